@@ -12,6 +12,7 @@
 | `an_interrupted_restore_serves_nobody_until_another_finishes` | The test raced the restore with a signal, and the restore could finish first. It now holds the command at a fixed point |
 | `a_mount_point_that_has_gone_stops_no_cluster_with_other_nodes_nor_one_whose_note_is_deleted` | Its two nodes share a directory. If the second started first, it made the mount point again, and the first rightly waited. They now start in order |
 | `a_rewind_that_was_never_used_does_not_give_up_what_was_committed_after_it` | `rewind` failed once on a busy machine, just after a crash, and its output was not kept. The tests took a process for dead once its first thread was a zombie, when the others may still hold the store's lock. They now wait for every thread. That cause is likely, and was not shown |
+| `a_cloned_node_never_joins_but_the_node_itself_may_move` | The test dialled the clone's gateway as soon as its worker had been refused, and once that was before the gateway had started. It now waits for the gateway, and still requires that it does not serve |
 | Any test that read from a Redis client while a child exited | `SIGCHLD` interrupted the read. The tests' client now blocks it |
 
 **The default lease and timeout.** The clusters of several nodes that judge a needless rollback now have the default lease, and most have the default timeout. Two went back to their former 30 s, each after one `TRYAGAIN`:

@@ -122,5 +122,6 @@ A later review compared `crates/verify/src/checker`, the simulator's players and
 
 ## A slow disk with no queue
 
-The outside check's `slow_disks_lose_nothing_with_two_copies` failed at 7c9aac5. Its slow disk is meant to be one queue that takes 12 MB a second, but it was a mutex, which the thread with a long write could take again at once.
-The other threads' writes then made no progress for seconds, which is a stalled disk and not a slow one. It now serves writes in the order in which they came, at the same rate. The rule's steps and limits are unchanged.
+The outside check's `slow_disks_lose_nothing_with_two_copies` failed now and then. Its slow disk is meant to be one queue that takes 12 MB a second, but it was a mutex, which a thread with a run of writes could take again at once.
+The other threads' writes then made no progress for seconds, which is a stalled disk and not a slow one. It now serves pieces of 256 KiB in the order in which they came, at the same rate. The rule's steps and limits are unchanged.
+A second reader confirmed the cause. e807cd4 failed 3 runs of 15 with the mutex, which held small writes for up to 8.7 s, and none of 15 with the queue. 253b789 still fails it, in three runs of three.

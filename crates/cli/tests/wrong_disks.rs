@@ -355,6 +355,7 @@ fn a_cloned_node_never_joins_but_the_node_itself_may_move() {
         spawn_node(&cluster, "clone", 1, &format!("{port}\ndir = 'clone'\ndata_dir = 'copy'"));
     wait_until_it_says(&clone, "its disk is a copy of node 1's");
     count_once(&cluster);
+    wait_until_it_says(&clone, "gateway started");
     let mut through_clone = Client::connect(&format!("127.0.0.11:{}", ports.first));
     through_clone.0.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
     assert!(through_clone.call::<u64>("DBSIZE").is_err(), "its gateway must not serve");
