@@ -443,3 +443,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E66 | [A story of the simulator holds a disk to a fixed size while its data grows](bug-E66-story-bounds-a-disk-whose-data-grows.md) |
 | E67 | [After a library's lone `EXEC`, its writes were never told how to end the halt](bug-E67-writes-behind-a-lone-exec.md) |
 | E68 | [A session on a suspended machine could lose more than a second's span](bug-E68-suspended-session-is-not-held-back.md) |
+| E69 | [The settings for node-redis could end the caller's program](bug-E69-node-redis-settings-end-the-program.md) |

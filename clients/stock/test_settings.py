@@ -1,10 +1,11 @@
 """What stock clients do when things fail, by default and with the settings in README.md."""
 
+import subprocess
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import DURABLE, LIBRARIES, Cluster, Proxy, codes, connect, documented_settings, eventually
+from rig import DURABLE, HERE, LIBRARIES, Cluster, Proxy, codes, connect, documented_settings, eventually
 
 # A paused worker is waited for, and costs no rollback.
 LONG_LEASE = ["--lease-ms", "60000", "--max-loss-ms", "60000", "--evict-stalled-ms", "0", "--on-crash", "rollback"]
@@ -57,7 +58,27 @@ class DefaultSettings(unittest.TestCase):
         self.assertIn("at most 64 MiB", large)
 
 
+# Ends the connection at `SESSION BEGIN`, and says whether the caller could catch that.
+BREAK_AT_BEGIN = """
+import net from "node:net";
+const server = net.createServer((socket) => socket.on("data", (data) => {
+  for (const command of `${data}`.split(/^\\*\\d+\\r\\n/m).slice(1)) {
+    if (command.includes("BEGIN")) return socket.end();
+    socket.write(command.includes("HELLO") ? "%1\\r\\n+proto\\r\\n:3\\r\\n" : "+OK\\r\\n");
+  }
+})).listen(0, "127.0.0.1", async () => {
+  await connect("127.0.0.1", server.address().port).catch(() => console.log("caught"));
+  server.close();
+});
+"""
+
+
 class BrokenConnections(unittest.TestCase):
+    def test_a_break_while_node_redis_asks_for_a_session_does_not_end_the_program(self):
+        program = documented_settings("On the session port", "node-redis") + BREAK_AT_BEGIN
+        node = subprocess.run(["node", "--input-type=module"], input=program, cwd=HERE, capture_output=True, text=True, timeout=120)
+        self.assertEqual((node.returncode, node.stdout), (0, "caught\n"), node.stderr)
+
     def setUp(self):
         self.cluster = Cluster(self)
         self.proxy = Proxy(self, self.cluster.port)
