@@ -452,3 +452,80 @@ fn an_earlier_release_that_ran_on_only_one_of_the_upgrades_witnesses_is_not_repl
     let disks = [Bare(4, 1), Upgraded, Upgraded];
     assert!(is_held_back(plain_upgrade(), store, &[&disks]), "open bug A48: it is written over");
 }
+
+/// The worker of a node on that machine.
+fn running_on(machine: u8, node: u16, cluster: ClusterId) -> Join {
+    let (address, incarnation) = (([10, 0, 0, machine], 1).into(), Incarnation(machine.into()));
+    Join {
+        worker: WorkerId { node: NodeId(node), index: 0 },
+        member: Member { address, incarnation },
+        is_blank: false,
+        seen: Some((cluster, Revision(1))),
+        ..blank_join()
+    }
+}
+
+/// Whether a coordinator on machine `own` finds that these machines vouch for a record which has nodes
+/// 0, 1 and 2 on machines 0, 1 and 3. Machine 2 was node 2 before. `change` may alter what each says.
+fn do_vouch(own: u8, machines: &[u8], change: impl Fn(u8, &mut Verdict)) -> bool {
+    let node_on = |machine: u8| u16::from(machine.min(2));
+    let mut config =
+        CoordinatorConfig { founders: vec![1; 3], node: NodeId(node_on(own)), ..config() };
+    config.settings.copies = 2;
+    let first = gone_on(&config, Contents::default(), 1);
+    let cluster = Record::decode(&first).unwrap().view.cluster;
+    let join_of = |machine| running_on(machine, node_on(machine), cluster);
+    let with_machines = |mut store: Contents, machines: [u8; 3]| {
+        let mut record = Record::decode(&store).unwrap();
+        for Join { worker, member, .. } in machines.map(join_of) {
+            record.view.layout.nodes.get_mut(&worker.node).unwrap().workers = vec![Some(member)];
+        }
+        record.marking.unmarked.clear();
+        record.marking.mark.count += 1;
+        store.call(StoreRequest::Swap(record.replace(&store)));
+        store
+    };
+    let before = with_machines(first, [0, 1, 2]);
+    let mut store = with_machines(before.clone(), [0, 1, 3]);
+    config.site.nodes.insert(config.node, join_of(own).member.address);
+
+    let (now, mut links) = (Now::default(), Links::default());
+    let mut standby = Standby::new(now.time, None);
+    let reply = store.call(standby.poll_store(now.time, &config, [].into_iter()).unwrap());
+    standby.handle_store(now, &config, Setbacks::default(), reply).unwrap();
+    let mut visitors = BTreeMap::new();
+    for &machine in machines {
+        let (join, link) = (join_of(machine), links.accept());
+        let held = if machine == 2 { &before } else { &store };
+        let mut verdict = Verdict { is_suspect: false, ..report_of(held.clone()) };
+        change(machine, &mut verdict);
+        visitors.insert(link, Some(join.clone()));
+        standby.ask_witnesses(now.time, &visitors, &mut links);
+        standby.handle_verdict(now.time, &config, (&join, link), verdict);
+    }
+    standby.claim.unwrap().is_vouched_for()
+}
+
+#[test]
+#[should_panic(expected = "open bug A58:")]
+fn a_machine_that_was_replaced_while_it_ran_does_not_vouch_for_a_record() {
+    let lose_disk = |machine, verdict: &mut Verdict| {
+        if machine == 0 {
+            verdict.answer = Answer::Report { held: None, record: None, later_bare: None };
+        }
+    };
+    for own in [1, 2] {
+        assert!(!do_vouch(own, &[1, 2], |_, _| ()), "open bug A58: it makes a second majority");
+        assert!(!do_vouch(own, &[0, 1, 2], lose_disk), "open bug A58: it makes up for a lost disk");
+    }
+}
+
+#[test]
+fn neither_a_replaced_machine_nor_one_that_has_moved_keeps_sound_witnesses_waiting() {
+    for machines in [&[1, 3][..], &[1, 2, 3], &[0, 1, 2]] {
+        assert!(do_vouch(1, machines, |_, _| ()), "{machines:?}");
+    }
+    assert!(do_vouch(1, &[0, 1, 2], |_, verdict| verdict.is_suspect = true));
+    // A claim has cleared node 2 on machine 4, but no leader has admitted it there.
+    assert!(do_vouch(1, &[1, 4], |_, _| ()));
+}
