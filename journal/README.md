@@ -445,3 +445,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E67 | [After a library's lone `EXEC`, its writes were never told how to end the halt](bug-E67-writes-behind-a-lone-exec.md) |
 | E68 | [A session on a suspended machine could lose more than a second's span](bug-E68-suspended-session-is-not-held-back.md) |
 | E69 | [The settings for node-redis could end the caller's program](bug-E69-node-redis-settings-end-the-program.md) |
+| E70 | [A step of the wall clock could halt a session on a healthy cluster](bug-E70-clock-step-halts-a-session.md) |

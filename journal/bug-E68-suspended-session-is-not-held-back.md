@@ -18,3 +18,5 @@ Commands without a session are not held. In 24 steps of 50 ms to two days, both 
 A native client reads the clocks once more for each batch, which was not measured. No message or format has changed.
 
 **What is left.** A suspension of under 10 ms is not counted, nor one that the wall clock does not show.
+
+**An independent attempt.** A tester made 153 steps of 15 ms to two days, both ways, under 108,000 operations, with no error or rollback. With long versions the tester found [E70](bug-E70-clock-step-halts-a-session.md). The native client was not tried.

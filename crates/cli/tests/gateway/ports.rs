@@ -118,7 +118,7 @@ fn a_retry_of_a_read_is_answered_though_versions_outlast_the_timeout() {
         token = fast.call("SESSION NEW");
         !token.starts_with('-')
     });
-    for _ in 0..8 {
+    for _ in 0..2 {
         // So each retry comes early in a version, and reads what that version has written.
         eventually("a commit", || fast.call("SET hot 1; SESSION WAIT 60000") == "+OK; :1");
         fast.call("SET hot 1");

@@ -75,6 +75,10 @@ impl<T> Core<T> {
         if !is_at_risk && !session.may_send(now, max_age) {
             reached("client: holds a session back");
             let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
+            // If only the wall clock has aged the reply, its version may be far from its seal.
+            if session.may_send(now, self.max_exposure) {
+                return self.await_commit(now, key, oldest);
+            }
             return self.park(key, committed(oldest));
         }
         let has_ticket = run.ticket.is_some();

@@ -243,6 +243,17 @@ fn a_session_that_ages_while_its_machine_is_suspended_is_held_back_too() {
 }
 
 #[test]
+fn a_session_that_only_the_wall_clock_holds_back_asks_for_its_commit() {
+    let mut script = Script::new();
+    let session = script.session_after(&[(0, 3)]);
+    script.now.wall.0 += 60_000;
+    script.submit(session, 1);
+    script.assert_quiet();
+    let mut messages = script.messages.iter();
+    assert!(messages.any(|(_, it)| matches!(it, Message::Awaited(_, Version(3)))));
+}
+
+#[test]
 fn short_suspensions_add_up_and_count_for_no_more_than_they_lasted() {
     let mut script = Script::new();
     let session = script.session_after(&[(0, 3)]);
