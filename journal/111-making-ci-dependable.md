@@ -31,6 +31,8 @@ The outside check's default is now `recover`. [Open bugs](../docs/architecture.m
 - The whole suite has not been run ten times over on one commit. It has run five times at load averages of 200 to 1,100, on commits from 70b7443 to 479b8fe, and each run failed something.
   Those failures are above, but for two tests that a fix had just broken. It has since passed on 7d9f33a and the commit that was checked before it, and on 53973bf at a load average of up to 300.
   It passed on 72493a2, and on acc411f both idle and at a load average of up to 440. At 1ba087b, with up to 500, it failed one seed of the simulator, which was [D62](bug-D62-dead-runs-turn-a-node-away.md).
+  It then ran ten times in a row on busy cores, eight of them on 4437684, and passed eight times. One failure was the race in the test of a cloned node, above.
+  In the other, at a load average of 350 to 500, `workers_that_are_killed_or_paused_under_load_cost_no_rollback` had requests time out after 1 s, before its first fault. Starvation is likely, and was not shown. That test is unchanged.
 - At a load average of 400 to 600, some tests of backups and of large frames timed out once each, and passed later. Starvation is likely, and was not shown.
 - One run of a real-process case for D2a had a rollback at a load of 300, with 30 MiB free. Its cause was not found.
 - Some tests on real processes still have a lease of 3 to 5 s or a timeout of 30 s. [Most clusters of several nodes](112-tests-that-were-replaced.md#tests-that-were-changed-after-they-failed) now have the defaults.

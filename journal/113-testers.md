@@ -48,3 +48,20 @@ Three more took 539d363, and new testers again attacked the fixes. In 1,176 rand
 | Holes that a fix had left, or bugs that it had caused | A51 to A57, B56, B57 |
 
 One more fix was undone. The temporary file for B45's long pipelines had caused three bugs of its own.
+
+## The last set
+
+Three more took e807cd4, and a fourth checked P70 and P72. **Each of them found a bug,** so the search has not run dry, and more should be expected.
+
+| Part | Bugs |
+| --- | --- |
+| The operator's tools | A58 |
+| The core, and every promise | A59 |
+| The gateway and clients | B58, E69 |
+| Bugs that a fix had caused | D74, E70 |
+
+These leads were not followed to the end:
+
+- `rewind` with a clone's config that names the original's etcd may not see the original's nodes, and could then end all of its tokens. That is by reading.
+- One raw pipeline that named go-redis on the session port, with writes, `SESSION RESET` and reads with tokens, took 5.3 s, which is long enough for that library to repeat it. It was not shown with the library.
+- `LPOS` with the least `RANK`, `EXPIRETIME` near the greatest time, and error texts with a zero byte differed from Redis 7.0. So did one `MGET` and one `HMGET` in 1.1 million commands, probably through short deadlines.
