@@ -11,3 +11,5 @@
 **Test.** `test_a_break_while_node_redis_asks_for_a_session_does_not_end_the_program`, in `clients/stock/test_settings.py`, runs the page's code. It failed before the fix.
 
 **Cost.** None.
+
+**An independent attempt.** A second reader suspected the settings for the other two ports. They were run against a closed port and a broken handshake, and the caller could catch both.

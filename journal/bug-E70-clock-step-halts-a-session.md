@@ -11,3 +11,5 @@
 **Test.** `a_session_that_only_the_wall_clock_holds_back_asks_for_its_commit` in `crates/client/tests/core/lanes.rs`. It failed before the fix.
 
 **Cost.** One early checkpoint for each such step. Where waiting does not hasten commits, as with a `min_checkpoint_ms` above the timeout, the command can still time out. That is a cost of E68's fix, since a step looks just like a suspension.
+
+**What is left.** A second reader saw that a token carries the step as plain age, so its session is held and does not ask. A token's command got `INDOUBT` in that scene before E68's fix too, and `RETRY` settles it.
