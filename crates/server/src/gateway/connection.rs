@@ -176,6 +176,8 @@ impl Connection {
                 self.conversation.answer_plain(turn);
                 let has_more = self.start_commands(turn);
                 let is_backlogged = self.is_backlogged();
+                // The pipeline's first write may have just started.
+                self.conversation.plain.cutoff = self.conversation.plain_cutoff(turn);
                 self.conversation.plain.send(turn, is_backlogged);
                 // An answer may free a command that was waiting for it.
                 self.conversation.answer_plain(turn) || has_more

@@ -498,6 +498,7 @@ impl Conversation {
         let last_moment = self.last_moment(turn, true);
         self.plain.may_be_repeat = self.may_be_repeat();
         self.plain.is_for_go_redis = self.is_go_redis;
+        self.plain.cutoff = self.plain_cutoff(turn);
         self.plain.answer(turn, &mut self.output, last_moment).unwrap_or_else(|error| {
             self.break_off(error);
             false

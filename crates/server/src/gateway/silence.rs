@@ -110,6 +110,13 @@ impl Conversation {
         }
     }
 
+    /// When all plain commands must have ended. Only go-redis needs that, since any reply breaks
+    /// another library's silence.
+    #[inline]
+    pub fn plain_cutoff(&self, turn: &Turn) -> Time {
+        if self.is_go_redis { self.last_moment(turn, true) } else { Time(u64::MAX) }
+    }
+
     /// Whether a library may have given up on a command that was `due` then, and sent it again on
     /// another connection. go-redis gives up on a whole pipeline, however late a command of it was read.
     #[inline]

@@ -504,11 +504,12 @@ fn no_write_of_go_redis_starts_on_a_plain_port_once_its_pipeline_has_taken_too_l
         let mut rig = Rig::new();
         let id = rig.connect_to(port);
         rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
-        rig.send(id, "INCR {a}");
+        rig.send(id, "GET {a}");
         // Something is always unanswered, and no command has waited for long.
         for now_ms in (0..MAX_SILENCE_MS + 1000).step_by(500) {
             rig.pass_ms(500);
-            rig.send(id, if now_ms % 1000 == 0 { "INCR {b}" } else { "INCR {a}" });
+            let name = if now_ms < MAX_SILENCE_MS { "GET" } else { "INCR" };
+            rig.send(id, &format!("{name} {}", if now_ms % 1000 == 0 { "{b}" } else { "{a}" }));
             if !rig.requests().is_empty() {
                 rig.serve();
             }
@@ -524,5 +525,52 @@ fn no_write_of_go_redis_starts_on_a_plain_port_once_its_pipeline_has_taken_too_l
         rig.pass_ms(STEP_MS);
         rig.send(id, "INCR {a}");
         assert_eq!(rig.requests().len(), 1, "{port:?}: the next pipeline is refused too");
+    }
+}
+
+#[test]
+fn reads_behind_a_write_of_go_redis_end_within_its_one_timeout() {
+    let large = Reply::Bulk(vec![b'x'; 1 << 20]);
+    let held_back = format!("; GET {{b}}{}", "; GET {a}; GET {b}".repeat(40));
+    for port in [Port::Fast, Port::Durable] {
+        for behind in ["; DBSIZE".repeat(6), held_back.clone()] {
+            let mut rig = Rig::new();
+            let id = rig.connect_to(port);
+            rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
+            rig.set_second_shard_serving(false);
+            rig.send(id, &format!("INCR {{b}}{behind}"));
+            serve_and_commit(&mut rig);
+            let mut heard = Vec::new();
+            for _ in 0..MAX_SILENCE_MS / STEP_MS {
+                rig.serve_all(|name| Some(&large).filter(|_| name == "get"));
+                rig.pass_ms(STEP_MS);
+                heard.extend(rig.read(id));
+            }
+            heard.extend(rig.read(id));
+            assert_eq!(heard.len(), 1 + behind.matches(';').count(), "{port:?}: {heard:?}");
+            assert_eq!(heard[0], ":1", "{port:?}");
+            rig.send(id, "INCR {b}");
+            rig.serve_all(|_| Some(&Reply::Int(1)));
+            rig.commit();
+            rig.publish();
+            assert_eq!(rig.read(id), [":1"], "{port:?}: the next pipeline, after {behind}");
+        }
+    }
+}
+
+#[test]
+fn a_write_of_go_redis_that_starts_late_ends_within_its_one_timeout() {
+    for port in [Port::Fast, Port::Durable] {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(port);
+        rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
+        rig.send(id, "INCR {a}");
+        for now_ms in (500..MAX_SILENCE_MS).step_by(500) {
+            rig.pass_ms(500);
+            rig.send(id, if now_ms % 1000 == 0 { "INCR {a}" } else { "INCR {b}" });
+            serve_and_commit(&mut rig);
+            assert_eq!(rig.read(id), [":1"], "{port:?}");
+        }
+        assert_eq!(first_heard(&mut rig, id, |_, _| {}), (500, "-INDOUBT".into()), "{port:?}");
     }
 }

@@ -46,6 +46,8 @@ pub struct Bounds {
     /// Only parts before this one are sent.
     pub end: EntryId,
     pub extension: Extension,
+    /// No part is sent or awaited past this, whenever it is due.
+    pub cutoff: Time,
 }
 
 /// The time that parts are given beyond their own.
@@ -206,7 +208,7 @@ impl Lanes {
                 return false;
             }
             let earliest = lane.earliest_due(id, queue.part(id), bounds, turn.config.op_timeout);
-            if turn.now.time < queue.part(id).due.max(earliest) {
+            if turn.now.time < queue.part(id).due.max(earliest).min(bounds.cutoff) {
                 break (id, earliest);
             }
             lane.pop(queue);
@@ -249,7 +251,7 @@ impl Lanes {
                         || widen(turn, &mut grant, needed_bytes, self.reply_bytes))
             });
             if !joins {
-                break due;
+                break due.min(bounds.cutoff);
             }
             id = lane.pop(queue).expect("it joins");
         };

@@ -32,6 +32,8 @@ pub struct Pipeline {
     /// Its writes may also have been sent on a connection that broke.
     pub may_be_repeat: bool,
     pub is_for_go_redis: bool,
+    /// Everything ends by then, however much time it has been given.
+    pub cutoff: Time,
     /// The queue holds a cluster-wide command, which nothing may join.
     is_exclusive: bool,
     /// The parts before this one are known to be fit to answer.
@@ -59,6 +61,7 @@ impl Pipeline {
             timeouts: Timeouts::default(),
             may_be_repeat: false,
             is_for_go_redis: false,
+            cutoff: Time(u64::MAX),
             is_exclusive: false,
             settled_until: 0,
             watched: None,
@@ -186,12 +189,18 @@ impl Pipeline {
     /// Those that admit only the front.
     #[inline]
     fn bounds(&mut self) -> Bounds {
-        let (front, extension) = (self.front_parts(), self.extension);
-        Bounds { front_end: front.end, is_joined: front.len() > 1, end: front.end, extension }
+        let (front, extension, cutoff) = (self.front_parts(), self.extension, self.cutoff);
+        Bounds {
+            front_end: front.end,
+            is_joined: front.len() > 1,
+            end: front.end,
+            extension,
+            cutoff,
+        }
     }
 
     /// Writes the replies whose turn has come, up to the backlog, and returns whether there was one.
-    /// A wait that is at the front already ends by `last_moment`. Parts never take that long.
+    /// A wait that is at the front already ends by `last_moment`. No one part takes that long.
     #[inline]
     pub fn answer(
         &mut self,
@@ -217,7 +226,7 @@ impl Pipeline {
         while output.bytes().len() < most_bytes
             && self.answer_front(turn, output.tail(), last_moment)?
         {
-            last_moment = last_moment.max(whole_time);
+            last_moment = last_moment.max(whole_time).min(self.cutoff);
             (self.extension.front_due, self.lacks_room) = (whole_time, false);
         }
         let has_answered = self.queue.ids().start != front;
@@ -285,7 +294,7 @@ impl Pipeline {
     #[inline]
     fn settle(&mut self, turn: &mut Turn, id: EntryId) -> bool {
         let (now, part) = (turn.now.time, self.queue.part(id));
-        let (shard, due) = (part.shard, part.due);
+        let (shard, due) = (part.shard, part.due.min(self.cutoff));
         match part.state {
             State::Failed(_) => true,
             State::Sent => false,
@@ -293,6 +302,7 @@ impl Pipeline {
                 let (bounds, timeout) = (self.bounds(), turn.config.op_timeout);
                 let due =
                     due.max(self.lanes.earliest_due(id, self.queue.part(id), bounds, timeout));
+                let due = due.min(self.cutoff);
                 if now < due {
                     self.alarm = Some(due);
                     return false;
