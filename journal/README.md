@@ -183,6 +183,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A56 | [A sound cluster could be taken for a back-out, and the advice then lost data](bug-A56-advice-after-a-false-refusal.md) |
 | A57 | [A start that was refused left no note of its disk](bug-A57-refused-start-leaves-no-note.md) |
 | A58 | [A machine that was replaced while only cut off is still a witness (open)](bug-A58-replaced-machine-is-still-a-witness.md) |
+| A59 | [With one copy, a shard was moved to a disk that `status` asked to have replaced](bug-A59-shard-moves-to-a-wrong-disk.md) |
+| A60 | [With one copy, a shard confirms writes on a disk that `status` asks to have replaced (open)](bug-A60-idle-shard-serves-from-a-wrong-disk.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -232,6 +232,58 @@ fn a_drain_says_that_its_node_must_stay_while_the_only_other_has_a_shard_that_do
     (0..2).for_each(|drained| drain_beside_a_lost_shard("", drained));
 }
 
+/// Node 2 runs on a copy of its disk that lacks one of its shards, while another is written to.
+/// Returns whether that write can be read once the node has its own disk again.
+fn keeps_a_write_to_a_wrong_disk(drains_first: bool) -> bool {
+    let fleet = configured("copies = 1\nfounders = 3", 3);
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    let owners = fleet.wait_until_healthy().column("node");
+    let its: Vec<_> = (0..SHARDS).filter(|&shard| owners[shard] == 2).collect();
+    let (disk, own) = (disk_of(&fleet, 2), fleet.0.scratch().join("own"));
+    nodes[2].stop();
+    copy(&disk, &own);
+    fs::remove_dir_all(disk.join(format!("shard-{}", its[0]))).unwrap();
+    nodes[2] = fleet.spawn(2);
+    fleet.wait_for_problem("restore this disk");
+    let (mut client, key) = (fleet.0.connect(), key_on(its[1], SHARDS));
+    assert_eq!(client.call(&format!("INCR {key}")), Ok(2));
+    client.commit();
+
+    if drains_first {
+        let _drain = Running::spawn(fleet.command("drain 2"));
+        eventually("the moves", || {
+            fleet.status().0["shards"].as_array().is_some_and(|shards| {
+                let has_left = |it: &serde_json::Value| it["node"] != 2 && it["problem"].is_null();
+                its[1..].iter().all(|&shard| has_left(&shards[shard]))
+            })
+        });
+    }
+    nodes[2].stop();
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(own, &disk).unwrap();
+    nodes[2] = fleet.spawn(2);
+    let mut is_kept = false;
+    eventually("the loads", || {
+        let status = fleet.status().0;
+        let problem = |shard: usize| status["shards"][shard]["problem"].to_string();
+        is_kept = status["healthy"] == true;
+        is_kept || (problem(its[1]).contains("restore this disk") && !drains_first)
+    });
+    is_kept && fleet.0.connect().call(&format!("GET {key}")) == Ok(2)
+}
+
+#[test]
+#[should_panic(expected = "open bug A60:")]
+fn with_one_copy_a_write_outlasts_the_return_of_a_nodes_own_disk() {
+    assert!(keeps_a_write_to_a_wrong_disk(false), "open bug A60: it is only on the wrong disk");
+}
+
+#[test]
+fn with_one_copy_a_drain_saves_what_was_written_to_a_wrong_disk() {
+    assert!(keeps_a_write_to_a_wrong_disk(true));
+}
+
 #[test]
 fn a_drain_frees_no_needed_witness_on_etcd_either() {
     let Some(etcd) = Etcd::start() else { return };

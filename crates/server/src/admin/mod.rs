@@ -41,6 +41,8 @@ pub enum AdminError {
     NotDurable(NodeId),
     #[error("node {0} holds no shard, but must keep running: {1}. Then run this command again")]
     StillNeeded(NodeId, String),
+    #[error("node {0} must keep running, since its shards have nowhere to go: {1}")]
+    NoTaker(NodeId, String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -106,6 +108,9 @@ impl Admin {
             }
             if let Some(cause) = why_no_only_witness(&status).filter(|_| left == 0) {
                 return Err(AdminError::StillNeeded(node, cause.to_owned()));
+            }
+            if let Some(cause) = why_no_taker(&status).filter(|_| left > 0) {
+                return Err(AdminError::NoTaker(node, cause.to_owned()));
             }
             thread::sleep(DRAIN_POLL);
             status = self.ask(&Message::GetStatus, DRAIN_PATIENCE)?;
@@ -177,6 +182,21 @@ pub(crate) fn no_only_witness(node: NodeId, shard: ShardId) -> String {
 fn why_no_only_witness(status: &ClusterStatus) -> Option<&str> {
     let problems = status.shards.iter().flat_map(|shard| &shard.problem);
     problems.flat_map(|it| it.split("; ")).find(|it| it.contains(MAY_NOT_BE_THE_ONLY_WITNESS))
+}
+
+const TAKES_NO_SHARDS: &str = "takes no shards";
+
+/// The problem that the status shows while every node that a drain could use may have the wrong disk.
+pub(crate) fn no_taker(node: NodeId, shard: ShardId) -> String {
+    format!(
+        "node {node} {TAKES_NO_SHARDS}, since shard {shard} does not load from its disk, which may \
+         be the wrong one. Restore that shard's files, or add another node"
+    )
+}
+
+fn why_no_taker(status: &ClusterStatus) -> Option<&str> {
+    let problems = status.shards.iter().flat_map(|shard| &shard.problem);
+    problems.flat_map(|it| it.split("; ")).find(|it| it.contains(TAKES_NO_SHARDS))
 }
 
 /// Whether the cluster might commit nothing without `node`, though it holds no shard.

@@ -10,6 +10,7 @@ use tidemark_wire::{
 };
 
 use super::Leader;
+use crate::admin::no_taker;
 
 /// A disk slower than this is worth an operator's attention.
 const NOTABLE_STALL: Duration = Duration::from_secs(1);
@@ -57,6 +58,13 @@ impl Leader {
                 shard.problem = both.or_else(|| Some(needed.clone()));
             }
         }
+        if let Some(why) = self.why_drains_wait() {
+            let is_draining = |node| layout.nodes.get(&node).is_some_and(|it| it.is_draining);
+            for shard in shards.iter_mut().filter(|it| is_draining(it.placement.owner)) {
+                let both = shard.problem.take().map(|own| format!("{own}; {why}"));
+                shard.problem = both.or_else(|| Some(why.clone()));
+            }
+        }
         if let Some(problem) = &self.store_problem {
             for shard in &mut shards {
                 let own = shard.problem.as_deref().unwrap_or("serving with the witnesses alone");
@@ -80,6 +88,25 @@ impl Leader {
             readings: self.readings.clone(),
             lost_operations: self.lost.total(),
         }
+    }
+
+    /// Says so if, with one copy, every node that is not draining has a shard that does not load.
+    fn why_drains_wait(&self) -> Option<String> {
+        let layout = &self.view.layout;
+        if self.view.settings.copies > 1 {
+            return None;
+        }
+        let is_unloadable = |shard: &ShardId| {
+            let state = self.heard[shard.index()].state.as_ref();
+            state.is_some_and(|it| matches!(it.stage, Stage::Unloadable(_)))
+        };
+        let unloadable = ShardId::all(layout.shards.len()).filter(is_unloadable);
+        let by_owner: BTreeMap<_, _> =
+            unloadable.map(|shard| (self.placement(shard).owner, shard)).collect();
+        let staying = layout.nodes.iter().filter(|(_, it)| !it.is_draining);
+        let barred: Option<Vec<_>> =
+            staying.map(|(node, _)| by_owner.get_key_value(node)).collect();
+        barred?.first().map(|&(&node, &shard)| no_taker(node, shard))
     }
 
     fn shard_status(&self, now: Time, shard: ShardId) -> ShardStatus {

@@ -28,6 +28,8 @@ struct Rig {
     workers: Vec<(Link, WorkerId)>,
     /// Nodes that do not answer as witnesses.
     frozen: Vec<NodeId>,
+    /// A shard that gets no further than this stage.
+    stuck: Option<(ShardId, Stage)>,
     /// The nodes that have been asked as witnesses, and how many bytes that took.
     asked: BTreeSet<NodeId>,
     witness_bytes: usize,
@@ -99,8 +101,8 @@ impl Rig {
             (link, worker)
         };
         let workers = (0..count).map(join).collect();
-        let (strands, frozen, asked) = Default::default();
-        Rig { leader, links, strands, workers, frozen, asked, witness_bytes: 0, now }
+        let (strands, frozen, stuck, asked) = Default::default();
+        Rig { leader, links, strands, workers, frozen, stuck, asked, witness_bytes: 0, now }
     }
 
     /// Every worker joins again, through one of 32 relays.
@@ -123,6 +125,7 @@ impl Rig {
         let mut pulses = vec![Pulse::default(); self.workers.len()];
         for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
             let stage = if at.phase == Phase::Serving { Stage::Serving } else { Stage::Loaded };
+            let stage = self.stuck.clone().filter(|it| it.0 == shard).map_or(stage, |it| it.1);
             let state = ShardState { shard, tenure: at.tenure, stage, ..ShardState::default() };
             pulses[usize::from(at.owner.0)].states.push(state);
         }
@@ -667,4 +670,32 @@ fn a_leader_gives_way_if_only_lifelines_reach_it() {
         rig.leader.tick(rig.now, &signs, &mut rig.links);
     }
     assert!(rig.leader.is_isolated(rig.now.time));
+}
+
+#[test]
+fn with_one_copy_no_shard_moves_to_a_node_until_its_own_have_loaded() {
+    let (own, target) = (ShardId(5), NodeId(2));
+    for stage in [Stage::Unloadable("lost".to_owned()), Stage::Loading] {
+        let mut config = CoordinatorConfig { founders: vec![1; 3], ..Rig::config() };
+        (config.settings.shards, config.settings.copies) = (6, 1);
+        let mut rig = Rig::leading_workers(config.clone(), Record::found(&config), 3);
+        let moves_after_a_while = |rig: &mut Rig, stage: Option<Stage>| {
+            if stage.is_some() {
+                rig.leader.assign(rig.now.time, own, target);
+            }
+            rig.stuck = stage.map(|stage| (own, stage));
+            (0..20).for_each(|_| drop(rig.turn()));
+            ShardId::all(6).filter(|&it| rig.leader.plans.move_of(it) == Some(target)).count()
+        };
+        moves_after_a_while(&mut rig, None);
+        assert_eq!(rig.serving(), 6);
+        (0..2).for_each(|node| rig.leader.set_draining(NodeId(node), true).unwrap());
+        assert_eq!(moves_after_a_while(&mut rig, None), 4);
+
+        // Those are called off, and no others begin.
+        assert_eq!(moves_after_a_while(&mut rig, Some(stage.clone())), 0);
+        let problem = rig.leader.status(rig.now.time).shards[0].problem.clone().unwrap_or_default();
+        assert_eq!(problem.contains("node 2 takes no shards"), stage != Stage::Loading);
+        assert_eq!(moves_after_a_while(&mut rig, None), 4);
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time};
-use tidemark_wire::WorkerId;
+use tidemark_wire::{Phase, Stage, WorkerId};
 
 use super::Leader;
 
@@ -28,6 +28,9 @@ pub(super) struct Tally {
     pub is_shunned: bool,
     /// A slow link has lately cost it its shards, and some other node can take shards.
     pub is_doubted: bool,
+    /// With one copy, a shard of its own has not loaded. If its disk is the wrong one, whatever
+    /// moved there would be gone once its own was put back.
+    pub may_have_wrong_disk: bool,
 }
 
 /// By node id.
@@ -54,7 +57,7 @@ impl Census {
 
     /// The nodes that shards may move to.
     pub fn takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
-        self.willing().filter(|(_, tally)| !tally.is_shunned)
+        self.willing().filter(|(_, tally)| !tally.is_shunned && !tally.may_have_wrong_disk)
     }
 
     /// Those of them that are given shards which need not go to any node in particular.
@@ -81,6 +84,19 @@ impl Leader {
             census.of(placement.owner).owned += 1;
             placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
         }
+        if self.view.settings.copies == 1 {
+            for (placement, heard) in layout.shards.iter().zip(&self.heard) {
+                let is_missing = match heard.state.as_ref().map(|state| &state.stage) {
+                    Some(Stage::Unloadable(_)) => true,
+                    Some(Stage::Loaded) => false,
+                    // One that has just moved here still has its old copy, and says nothing of the disk.
+                    _ => {
+                        matches!(placement.phase, Phase::Loading(_)) && placement.copies.len() == 1
+                    }
+                };
+                census.of(placement.owner).may_have_wrong_disk |= is_missing;
+            }
+        }
         // Evening out can wait for a node to prove itself. An operator should not have to.
         let is_draining = (layout.nodes.iter())
             .any(|(&node, record)| record.is_draining && census.get(node).copies > 0);
@@ -101,7 +117,7 @@ impl Leader {
                         && self.roster.has_sat_out(now, worker, penalty_times)
                 });
         }
-        if !is_draining || census.willing().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
+        if !is_draining || census.takers().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
             for &node in layout.nodes.keys() {
                 census.of(node).is_shunned = self.ailments.is_shunned(now, node);
             }

@@ -73,8 +73,9 @@ impl Leader {
     pub(super) fn review_move(&mut self, now: Time, shard: ShardId, census: &mut Census) {
         let placement = self.placement(shard);
         if let Phase::Leaving { to } = placement.phase {
+            let is_unsafe = census.get(to).may_have_wrong_disk && to != placement.owner;
             let since = *self.plans.leaving_since.entry(shard).or_insert(now);
-            if !census.of(to).is_willing || now - since > LEAVE_PATIENCE {
+            if !census.of(to).is_willing || is_unsafe || now - since > LEAVE_PATIENCE {
                 reached("coordinator: calls off a move");
                 self.plans.moves.remove(&shard);
                 self.plans.leaving_since.remove(&shard);
@@ -83,7 +84,8 @@ impl Leader {
             return;
         }
         let Some(to) = self.plans.move_of(shard) else { return self.plan_escape(shard, census) };
-        if !census.of(to).is_willing || census.of(to).is_shunned {
+        let target = census.get(to);
+        if !target.is_willing || target.is_shunned || target.may_have_wrong_disk {
             self.plans.moves.remove(&shard);
         } else if !placement.copies.contains(&to) {
             self.update(shard, |placement| placement.copies.push(to));
