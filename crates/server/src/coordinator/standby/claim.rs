@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
-use tidemark_wire::{Edition, Join, Link, Links, Revision, Term};
+use tidemark_wire::{Answer, Edition, Join, Layout, Link, Links, Revision, Term};
 
 use crate::coordinator::alone::may_have_gone_on;
 use crate::coordinator::record::Record;
 use crate::coordinator::witnesses::Witnesses;
-use crate::coordinator::{Contents, CoordinatorStore, StoreRequest, Swap};
+use crate::coordinator::{Contents, CoordinatorStore, StoreRequest, Swap, wrong_disk};
 
 /// If the witnesses that a record names have not vouched for it by now, it may be so old that they
 /// have all been replaced.
@@ -55,19 +55,47 @@ pub(super) struct Claim {
     /// A witness has said something that the draft does not take into account.
     pub is_stale: bool,
     pub began: Time,
+    /// That of the draft's source. The draft itself may have forgotten the addresses.
+    layout: Option<Layout>,
+    /// Who has answered on each link that is open, and whether it has shown that it is not on its own
+    /// record. If it is, and the draft has its node elsewhere, it has been replaced and has not moved.
+    speakers: BTreeMap<Link, (Join, bool)>,
 }
 
 impl Claim {
     pub fn new(now: Time, found: Contents, copies: usize) -> Claim {
         let witnesses = Witnesses::new(Term::default(), copies);
-        Claim { found, draft: None, witnesses, is_stale: false, began: now }
+        Claim {
+            found,
+            draft: None,
+            witnesses,
+            is_stale: false,
+            began: now,
+            layout: None,
+            speakers: BTreeMap::new(),
+        }
     }
 
     pub fn has_term(&self) -> bool {
         self.witnesses.term() != Term::default()
     }
 
+    pub fn set_draft(&mut self, draft: Option<Draft>) {
+        let source = draft.as_ref().and_then(|it| Record::decode(&it.source).ok());
+        (self.layout, self.draft) = (source.map(|it| it.view.layout), draft);
+    }
+
+    pub fn note_speaker(&mut self, join: &Join, link: Link, answer: &Answer) {
+        let (_, is_new) = self.speakers.entry(link).or_insert_with(|| (join.clone(), false));
+        if let Answer::Report { record: Some(kept), .. } = answer
+            && let Ok(own) = Record::decode_kept(kept)
+        {
+            *is_new = own.view.layout.member(join.worker) != Some(join.member);
+        }
+    }
+
     pub fn ask(&mut self, now: Time, visitors: &BTreeMap<Link, Option<Join>>, links: &mut Links) {
+        self.speakers.retain(|link, _| visitors.contains_key(link));
         let mut by_node = BTreeMap::<NodeId, Vec<Link>>::new();
         for (&link, join) in visitors {
             join.iter().for_each(|it| by_node.entry(it.worker.node).or_default().push(link));
@@ -91,7 +119,12 @@ impl Claim {
 
     /// Whether the reports so far show that the draft has every change that was announced.
     pub fn is_vouched_for(&mut self) -> bool {
-        let Claim { draft, witnesses, is_stale, .. } = self;
+        let Claim { draft, witnesses, is_stale, layout, speakers, .. } = self;
+        let is_replaced = |(join, is_new): &(Join, bool)| {
+            !is_new && layout.as_ref().is_some_and(|it| wrong_disk::rivals(it, join).count() > 0)
+        };
+        witnesses.replaced =
+            speakers.iter().filter(|(_, it)| is_replaced(it)).map(|(&link, _)| link).collect();
         witnesses.beside_store = draft.as_ref().and_then(|it| it.beside_store);
         draft.as_ref().is_some_and(|it| !*is_stale && witnesses.check(&it.record.marking))
     }
@@ -100,6 +133,7 @@ impl Claim {
     pub fn seal(&mut self) -> Swap {
         let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
         self.witnesses.beside_store = None;
+        self.witnesses.replaced.clear();
         if source.revision != Revision::default() && *source != self.found {
             reached("coordinator: writes a store again that has gone back");
             tracing::warn!(

@@ -507,7 +507,6 @@ fn do_vouch(own: u8, machines: &[u8], change: impl Fn(u8, &mut Verdict)) -> bool
 }
 
 #[test]
-#[should_panic(expected = "open bug A58:")]
 fn a_machine_that_was_replaced_while_it_ran_does_not_vouch_for_a_record() {
     let lose_disk = |machine, verdict: &mut Verdict| {
         if machine == 0 {
@@ -515,8 +514,8 @@ fn a_machine_that_was_replaced_while_it_ran_does_not_vouch_for_a_record() {
         }
     };
     for own in [1, 2] {
-        assert!(!do_vouch(own, &[1, 2], |_, _| ()), "open bug A58: it makes a second majority");
-        assert!(!do_vouch(own, &[0, 1, 2], lose_disk), "open bug A58: it makes up for a lost disk");
+        assert!(!do_vouch(own, &[1, 2], |_, _| ()), "it makes a second majority");
+        assert!(!do_vouch(own, &[0, 1, 2], lose_disk), "it makes up for a lost disk");
     }
 }
 
@@ -528,4 +527,14 @@ fn neither_a_replaced_machine_nor_one_that_has_moved_keeps_sound_witnesses_waiti
     assert!(do_vouch(1, &[0, 1, 2], |_, verdict| verdict.is_suspect = true));
     // A claim has cleared node 2 on machine 4, but no leader has admitted it there.
     assert!(do_vouch(1, &[1, 4], |_, _| ()));
+}
+
+#[test]
+#[should_panic(expected = "open bug A58:")]
+fn a_replaced_machine_that_has_restarted_does_not_make_up_for_a_lost_disk() {
+    let change = |machine, verdict: &mut Verdict| match machine {
+        0 => verdict.answer = Answer::Report { held: None, record: None, later_bare: None },
+        _ => verdict.is_suspect = machine == 2,
+    };
+    assert!(!do_vouch(1, &[0, 1, 2], change), "open bug A58: it counts as any other suspect");
 }

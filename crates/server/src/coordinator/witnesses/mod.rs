@@ -166,6 +166,9 @@ pub(super) struct Witnesses {
     /// In a claim, the node that shares a disk with the store, if it may have gone on
     /// [alone](super::alone), and the edition that was found in the store.
     pub beside_store: Option<(NodeId, Edition)>,
+    /// In a claim, the links to machines that seem to have been replaced. Unless it has restarted, each
+    /// is asked for its whole record, which may show that it has only moved.
+    pub replaced: BTreeSet<Link>,
     /// For now the record is offered to this node alone.
     pub goes_first: Option<NodeId>,
     /// The store's node, and the count of the last change that [passed it over](super::alone). It
@@ -187,6 +190,7 @@ impl Witnesses {
             offer,
             proven,
             beside_store,
+            replaced: BTreeSet::new(),
             goes_first: None,
             passed_over: None,
         }
@@ -240,7 +244,8 @@ impl Witnesses {
                 let (ask, due_in) = if peer.promised_by.is_none() && term != Term::default() {
                     (Ask::Promise, 0)
                 } else if is_checking {
-                    (Ask::Report { known }, self.check_round)
+                    let is_in_doubt = self.replaced.contains(&link) && !peer.is_suspect;
+                    (Ask::Report { known: known.filter(|_| !is_in_doubt) }, self.check_round)
                 } else if peer.is_writing {
                     // A worker that hears nothing makes its link again, and its answer is then lost.
                     (Ask::Confirm, 0)
@@ -346,7 +351,7 @@ impl Witnesses {
 
     /// The best that the node has said in a check whose second asking began with `round`.
     fn standing(&self, node: NodeId, round: u64, marking: &Marking) -> Option<Standing> {
-        let of_peer = |peer: &Peer| {
+        let of_peer = |(link, peer): (&Link, &Peer)| {
             let (answered, held, was_suspect) = peer.report?;
             let has_promised = peer.promised_by.is_some_and(|by| by <= round);
             (answered >= round && (has_promised || self.term == Term::default())).then_some(())?;
@@ -358,10 +363,11 @@ impl Witnesses {
                     Standing::Old
                 }
                 _ if was_suspect => Standing::Suspect,
+                Some(_) if self.replaced.contains(link) => Standing::Replaced,
                 _ => Standing::Sound,
             })
         };
-        self.nodes.get(&node)?.peers.values().filter_map(of_peer).max()
+        self.nodes.get(&node)?.peers.iter().filter_map(of_peer).max()
     }
 
     /// Whether the node, which holds `held`, may have gone back along with the store.
@@ -448,6 +454,9 @@ impl Witnesses {
             (None, None) => "has not answered".to_owned(),
             (None, Some(Standing::Empty)) => "has lost its record".to_owned(),
             (None, Some(Standing::Old)) => "may have an old disk, like the store".to_owned(),
+            (None, Some(Standing::Replaced)) => {
+                "answers only from a machine that has been replaced".to_owned()
+            }
             (None, Some(Standing::Suspect)) => "has restarted".to_owned(),
             (None, Some(Standing::Sound)) => "is ready".to_owned(),
         };

@@ -12,6 +12,8 @@ pub(super) enum Standing {
     Empty,
     /// Its disk seems to have gone back with the store, so it is worth no more than an empty one.
     Old,
+    /// Another machine has taken its id, and may have accepted changes since. It is worth no more either.
+    Replaced,
     /// It has restarted, so its disk may be an old one.
     Suspect,
     Sound,
@@ -47,7 +49,13 @@ impl Quorum {
             answers += 1;
             match standing {
                 Standing::Empty | Standing::Old if !planted("an empty disk counts") => empty += 1,
-                Standing::Suspect if !planted("a check strikes out no suspect") => suspects += 1,
+                // Where none can be spared, a check needs every node anyway.
+                Standing::Replaced if self.spares_one(size) => empty += 1,
+                Standing::Suspect | Standing::Replaced
+                    if !planted("a check strikes out no suspect") =>
+                {
+                    suspects += 1
+                }
                 _ => {}
             }
         }
