@@ -56,8 +56,9 @@ Three more took e807cd4, and a fourth checked P70 and P72. **Each of them found 
 | Part | Bugs |
 | --- | --- |
 | The operator's tools | A58 |
-| The core, and every promise | A59 |
+| The core, and every promise | A59, A60 |
 | The gateway and clients | B58, E69 |
+| A hole that a fix had left | B59 |
 | Bugs that a fix had caused | D74, E70 |
 
 These leads were not followed to the end:

@@ -17,4 +17,5 @@ B57's test expected a write's result 5 s after its pipeline began, which is this
 
 **Cost.** On these ports, as on the session port, the reads of a go-redis pipeline that has written get `TRYAGAIN` after 4.5 s, even with no fault and a longer timeout in the library.
 
-**Not covered.** A read that was sent to its shard before the pipeline's first write started keeps its deadline. By the code, that can be past the cutoff if the read was held back, or sent late. No run has shown it.
+**An independent attempt.** A tester ran 84 more pipelines through a cut, and each wrote once. Two other shapes showed [B59](bug-B59-read-before-a-write-outlasts-go-redis.md).
+The tester agreed that B57's old test was wrong, and found that the new one asserts as much. But the cutoff would probably make it pass even without B57's own fix.

@@ -117,6 +117,16 @@ impl Conversation {
         if self.is_go_redis { self.last_moment(turn, true) } else { Time(u64::MAX) }
     }
 
+    /// Whether a pipeline's first write must wait for the plain commands before it. They were sent
+    /// with no cutoff, so one of them might outlast it.
+    #[inline]
+    pub fn must_first_write_wait(&self, turn: &Turn) -> bool {
+        self.is_go_redis
+            && !self.silence.has_written
+            && !self.plain.is_empty()
+            && turn.now.time + turn.config.op_timeout > self.silence_limit(turn)
+    }
+
     /// Whether a library may have given up on a command that was `due` then, and sent it again on
     /// another connection. go-redis gives up on a whole pipeline, however late a command of it was read.
     #[inline]

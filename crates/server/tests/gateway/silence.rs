@@ -574,3 +574,37 @@ fn a_write_of_go_redis_that_starts_late_ends_within_its_one_timeout() {
         assert_eq!(first_heard(&mut rig, id, |_, _| {}), (500, "-INDOUBT".into()), "{port:?}");
     }
 }
+
+#[test]
+fn no_write_of_go_redis_starts_behind_a_read_that_could_outlast_its_one_timeout() {
+    for port in [Port::Fast, Port::Durable] {
+        for write in ["INCR {b}", "MULTI; INCR {b}; EXEC"] {
+            let mut rig = Rig::new();
+            let id = rig.connect_to(port);
+            rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
+            rig.set_second_shard_serving(false);
+            for (command, pause_ms) in [("GET {a}", 2700), ("GET {a}", 600)] {
+                rig.send(id, command);
+                (0..pause_ms / STEP_MS).for_each(|_| rig.pass_ms(STEP_MS));
+            }
+            rig.send(id, write);
+            for _ in 0..OP_TIMEOUT_MS / STEP_MS {
+                assert!(rig.requests().is_empty(), "{port:?}: {write} has started");
+                rig.pass_ms(STEP_MS);
+            }
+            assert_eq!(rig.read(id).len(), 3 + write.matches(';').count(), "{port:?}: {write}");
+        }
+    }
+}
+
+#[test]
+fn a_late_write_of_go_redis_starts_once_the_reads_before_it_are_answered() {
+    let mut rig = Rig::new();
+    let id = rig.connect_to(Port::Fast);
+    rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
+    rig.send(id, "GET {a}");
+    rig.pass_ms(2000);
+    rig.send(id, "INCR {b}");
+    (0..2).for_each(|_| serve_and_commit(&mut rig));
+    assert_eq!(rig.read(id), [":1", ":1"]);
+}

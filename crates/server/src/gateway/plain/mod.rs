@@ -42,12 +42,15 @@ impl Conversation {
             });
         }
         let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
-        let overdue_at = turn.overdue_at();
+        let (overdue_at, must_write_wait) = (turn.overdue_at(), self.must_first_write_wait(turn));
         let command = encode(turn.scratch, args)?;
         self.has_sent_data = true;
         let is_write = command.is_write();
         if is_write && turn.may_be_given_up {
             return Err(self.of_attempt(Refusal::TooLate, is_write));
+        }
+        if is_write && must_write_wait {
+            return Ok(Step::Later);
         }
         self.note_write_if(is_write);
         let split = match command.route().map(|route| shard_for(route, view)) {
@@ -73,6 +76,10 @@ impl Conversation {
             let refused = self.transaction.take_if(|_| outcome.is_err());
             let is_write = refused.is_some_and(|transaction| transaction.has_write);
             return outcome.map_err(|refusal| self.of_attempt(refusal, is_write));
+        }
+        let has_write = self.transaction.as_ref().is_some_and(|it| it.has_write);
+        if has_write && self.must_first_write_wait(turn) {
+            return Ok(Step::Later);
         }
         turn.scratch.clear();
         let transaction = self.transaction.take().expect("the caller checked");
