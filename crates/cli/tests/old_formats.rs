@@ -10,7 +10,7 @@ use std::time::UNIX_EPOCH;
 use common::{Client, Cluster, Ports, Running, skip};
 use redis::{Value, from_redis_value};
 
-const RELEASES: [&str; 2] = ["13c9553", "253b789"];
+const RELEASES: [&str; 3] = ["13c9553", "253b789", "496776a"];
 const OLD_PORT: u16 = 15300;
 const OLD_FLAGS: &str = "--workers 3 --session-ttl 365days";
 
@@ -74,6 +74,27 @@ fn open_data_directory(release: &str) {
     assert_eq!(cluster.connect().counters(4), counts);
 }
 
+/// A sorted set that was once large keeps `-0`, as in Redis. 496776a was the first to record which were.
+fn assert_knows_which_sets_were_large(client: &mut Client) {
+    for era in ["snapshot", "log"] {
+        for (key, score) in [("shrunk", "-0"), ("small", "0")] {
+            assert_eq!(client.call(&format!("ZADD {era}:{key} -0 new")), Ok(1));
+            assert_eq!(client.call(&format!("ZSCORE {era}:{key} new")), Ok(score.to_owned()));
+            assert_eq!(client.call(&format!("ZCARD {era}:{key}")), Ok(3));
+        }
+    }
+}
+
+#[test]
+fn old_witnesses_records_stand_in_for_a_store_that_is_gone() {
+    let mut cluster = unpack(RELEASES[2]);
+    std::fs::remove_file(cluster.scratch().join("data/coordinator/store.redb")).unwrap();
+    cluster.start(OLD_FLAGS);
+    cluster.wait_until_healthy();
+    assert_holds_the_old_data(&mut cluster.connect());
+    assert_knows_which_sets_were_large(&mut cluster.connect());
+}
+
 #[test]
 fn old_tokens_keep_their_place_their_losses_and_their_receipts() {
     RELEASES.into_iter().for_each(use_tokens);
@@ -132,4 +153,7 @@ fn restore_backup(release: &str) {
     let restore = cluster.command("restore").arg(old.scratch().join("backup")).output().unwrap();
     assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
     assert_holds_the_old_data(&mut cluster.connect());
+    if release == RELEASES[2] {
+        assert_knows_which_sets_were_large(&mut cluster.connect());
+    }
 }
