@@ -6,12 +6,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client::Core;
+use tidemark_coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
 use tidemark_dpr::{ClientId, Incarnation, NodeId, Now, ShardId, Time, WallTime};
+use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_log::MemDisk;
-use tidemark_server::coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
-use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
-use tidemark_server::worker::{MarkFile, ShardDisk, Tuning, Worker, WorkerConfig};
-use tidemark_wire::{Action, Event, Link, Links, Member, Settings, TokenKey, Trust, WorkerId};
+use tidemark_proto::{Action, Event, Link, Links, Member, Settings, TokenKey, Trust, WorkerId};
+use tidemark_worker::{MarkFile, ShardDisk, Tuning, Worker, WorkerConfig};
 
 pub const SHARDS: usize = 2;
 pub const START: Now = Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) };

@@ -4,7 +4,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::{Cluster, assert_resp};
-use tidemark_server::gateway::Port;
+use tidemark_gateway::Port;
 
 /// Stands for a good token, which the fuzzer could never guess.
 const TOKEN: u8 = 0xff;

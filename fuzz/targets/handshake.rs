@@ -9,8 +9,8 @@ use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
-use tidemark_wire::net::{Hub, Security};
-use tidemark_wire::{Links, Trust};
+use tidemark_proto::{Links, Trust};
+use tidemark_runtime::{Hub, Security};
 
 /// The magic and the version, with which each end's greeting begins.
 const PREFIX_BYTES: usize = 10;

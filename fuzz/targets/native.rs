@@ -8,8 +8,8 @@ use tidemark_dpr::{
     Attempt, ClientId, ClusterId, Edge, SessionId, ShardId, Stamp, Version, WorldLine,
 };
 use tidemark_fuzz::{CLIENT_ID, Cluster, command_from};
-use tidemark_wire::trunk::{Channel, Trunks, split};
-use tidemark_wire::{Event, Frames, Message, ReplyLimit, Request, TokenClaim, Trust};
+use tidemark_proto::trunk::{Channel, Trunks, split};
+use tidemark_proto::{Event, Frames, Message, ReplyLimit, Request, TokenClaim, Trust};
 
 #[derive(Arbitrary, Debug)]
 enum Act<'a> {

@@ -5,8 +5,8 @@
 
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::{Cluster, assert_resp};
-use tidemark_server::gateway::Port;
-use tidemark_wire::net::seeds_ticket;
+use tidemark_gateway::Port;
+use tidemark_runtime::seeds_ticket;
 
 const PASSWORD: &str = "no fuzzer will guess this";
 /// Stands for the ticket of a native client, which anyone at a gateway's address may have been sent.

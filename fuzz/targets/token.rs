@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::{Cluster, START, assert_resp, token_key};
-use tidemark_wire::Token;
+use tidemark_proto::Token;
 
 const USES: [&str; 5] = ["DO @ INCR a", "RETRY @ INCR b", "INFO @", "WAIT 10 @", "ACK 1 @"];
 

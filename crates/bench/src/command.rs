@@ -11,18 +11,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tidemark_client::{Options, discover, seeds_in};
-use tidemark_server::cores::Cores;
-use tidemark_server::node::{Process, Role, local};
-use tidemark_wire::net::Security;
+use tidemark_node::{Process, Role, up};
+use tidemark_runtime::Security;
+use tidemark_runtime::cores::Cores;
 
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
 use crate::run::{self, Controls, ProcessorTimes, Settings};
-use crate::target::Target;
 use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
-use crate::target::tasks;
 use crate::target::tokens::{Gateway, TokenLink};
+use crate::target::{Target, tasks};
 use crate::workload::Workload;
 
 #[derive(Debug, clap::Args)]
@@ -59,7 +58,7 @@ pub struct Args {
     // each takes a core and slows a lone client. Ask for them if many threads talk to many workers.
     /// Threads that carry the others' requests on shared connections; with 0 each has its own
     /// [default: one for every six threads, if there are eight or more]
-    #[arg(long, value_name = "N")]
+    #[arg(long = "couriers", value_name = "N")]
     couriers: Option<usize>,
     /// Decides the data and the draws [default: random]
     #[arg(long, value_name = "N")]
@@ -185,7 +184,7 @@ impl Args {
         if let Some(address) = &self.target.cluster {
             return Ok(address.to_socket_addrs()?.take(1).collect());
         }
-        let cluster = local::open(self.dir().expect("one target is required"))?;
+        let cluster = up::open(self.dir().expect("one target is required"))?;
         Ok(cluster.machines.values().map(|machine| machine.address(Role::Gateway)).collect())
     }
 
@@ -196,7 +195,7 @@ impl Args {
             ensure!(status.success(), "`{command}` failed ({status})");
             return Ok(());
         }
-        let processes = local::processes(self.dir().expect("--restart needs it"));
+        let processes = up::processes(self.dir().expect("--restart needs it"));
         for worker in processes.iter().filter(|it| matches!(it.role, Role::Worker(_))) {
             let pid = Pid::from_raw(worker.pid as i32).context("a worker has no pid")?;
             kill_process(pid, Signal::KILL)?;
@@ -258,7 +257,7 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
 
 fn processor_times(dir: &Path) -> ProcessorTimes {
     let timed = |process: Process| Some((process.pid, process.processor_time()?));
-    local::processes(dir).into_iter().filter_map(timed).collect()
+    up::processes(dir).into_iter().filter_map(timed).collect()
 }
 
 /// Prints the report of a whole run from those of its parts. Fails on any wrong answer or error.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidemark_dpr::Time;
-use tidemark_server::cores::Cores;
+use tidemark_runtime::cores::Cores;
 
 use crate::audit::audit;
 use crate::barrier::Barrier;

@@ -7,7 +7,7 @@ use serde::Deserialize;
 /// Players are numbered in 31 bits, which leaves a bit to mark a session as busy.
 const MAX_PLAYERS: u32 = 1 << 31;
 /// A value and its command must fit in one request.
-const MAX_STATE_BYTES: usize = tidemark_wire::MAX_REQUEST_BYTES / 2;
+const MAX_STATE_BYTES: usize = tidemark_proto::MAX_REQUEST_BYTES / 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {

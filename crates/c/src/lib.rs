@@ -20,7 +20,6 @@ use std::time::Duration;
 
 use ::tidemark_client::{Client, Config, Security, TlsFiles};
 use pollster::block_on;
-
 use queue::{Finished, Queue, with_queue};
 use session::{Call, Lease, Slot, keep_for_thread, lease};
 use status::tidemark_status::{self, *};

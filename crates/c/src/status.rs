@@ -6,7 +6,6 @@ use std::fmt::Display;
 use std::io::Write;
 
 use tidemark_client::{Error, ErrorKind};
-
 use tidemark_status::*;
 
 /// What became of a call. `tidemark_message` says more about any but `TIDEMARK_OK`.

@@ -5,10 +5,10 @@ use std::mem::MaybeUninit;
 use std::ptr::null;
 
 use tidemark_client::{Args, Replies, ReplyItem, ReplyReader};
+use tidemark_type::*;
 
 use crate::status::tidemark_status::{self, TIDEMARK_BAD_ARGUMENT};
 use crate::status::{Checked, fail};
-use tidemark_type::*;
 
 /// Far more than a shard accepts. A length beyond it is a mistake, and is not followed.
 const MAX_COMMAND_BYTES: usize = 1 << 30;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
-use tidemark_server::backup::{self, Manifest};
+use tidemark_node::backup::{self, Manifest};
 
 use crate::target::Target;
 

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tidemark_server::node::local;
-use tidemark_wire::net::{Security, TlsFiles};
+use tidemark_node::up;
+use tidemark_runtime::{Security, TlsFiles};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +28,7 @@ pub fn run(Args { bench, password_file, tls_ca }: Args) -> anyhow::Result<()> {
         text.map(|text| text.trim_end_matches(['\r', '\n']).to_owned())
     };
     let Security { password, tls, .. } = match bench.dir() {
-        Some(dir) => local::open(dir)?.security(),
+        Some(dir) => up::open(dir)?.security(),
         None => Security {
             password: password_file.map(read).transpose()?,
             tls: tls_ca.map(TlsFiles::trusting),

@@ -17,8 +17,8 @@ use pollster::block_on;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tidemark_client::{Client, Error, Rollback, Session};
-use tidemark_server::admin::{Report, runs};
-use tidemark_server::node::Role;
+use tidemark_node::Role;
+use tidemark_node::admin::{Report, runs};
 
 const PLAYERS: [&str; 8] = ["ann", "bob", "cat", "dan", "eve", "fay", "gus", "hal"];
 const STARTING_GOLD: i64 = 1_000_000;

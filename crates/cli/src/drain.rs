@@ -2,7 +2,7 @@
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_dpr::NodeId;
-use tidemark_server::admin::Admin;
+use tidemark_node::admin::Admin;
 
 use crate::target::Target;
 

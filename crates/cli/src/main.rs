@@ -84,7 +84,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::MetricsToken(target) => {
             target.settings().map(|c| println!("{}", c.metrics_token()))
         }
-        Command::Serve { .. } => tidemark_server::node::serve().map_err(anyhow::Error::from_boxed),
+        Command::Serve { .. } => tidemark_node::serve().map_err(anyhow::Error::from_boxed),
     }
 }
 

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use tidemark_dpr::NodeId;
-use tidemark_server::node;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,5 +15,5 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    Ok(node::run(&args.config, NodeId(args.id))?)
+    Ok(tidemark_node::run(&args.config, NodeId(args.id))?)
 }

@@ -3,9 +3,9 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
-use tidemark_server::admin::rewind::Plan;
-use tidemark_server::admin::runs;
-use tidemark_wire::Mark;
+use tidemark_node::admin::rewind::Plan;
+use tidemark_node::admin::runs;
+use tidemark_proto::Mark;
 
 use crate::target::Target;
 

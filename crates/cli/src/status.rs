@@ -3,9 +3,9 @@
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
-use tidemark_server::admin::{Report, runs};
-use tidemark_server::node::Role;
-use tidemark_wire::ShardState;
+use tidemark_node::Role;
+use tidemark_node::admin::{Report, runs};
+use tidemark_proto::ShardState;
 
 use crate::target::Target;
 

@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use tidemark_server::admin::Report;
-use tidemark_server::node::{Cluster, local};
+use tidemark_node::admin::Report;
+use tidemark_node::{Cluster, up};
 
 #[derive(clap::Args)]
 pub struct Target {
     /// The directory of a cluster started with `tidemark up`
-    #[arg(long, value_name = "D", default_value = local::DEFAULT_DIR)]
+    #[arg(long, value_name = "D", default_value = up::DEFAULT_DIR)]
     dir: PathBuf,
     /// The config of a cluster started with `tidemark node`
     #[arg(long, value_name = "FILE", conflicts_with = "dir")]
@@ -18,12 +18,12 @@ pub struct Target {
 impl Target {
     /// For a command that talks to the cluster.
     pub fn cluster(&self) -> anyhow::Result<Cluster> {
-        Ok(self.config.as_deref().map_or_else(|| local::open_running(&self.dir), Cluster::load)?)
+        Ok(self.config.as_deref().map_or_else(|| up::open_running(&self.dir), Cluster::load)?)
     }
 
     /// For a command that only reads its settings.
     pub fn settings(&self) -> anyhow::Result<Cluster> {
-        Ok(self.config.as_deref().map_or_else(|| local::open(&self.dir), Cluster::load)?)
+        Ok(self.config.as_deref().map_or_else(|| up::open(&self.dir), Cluster::load)?)
     }
 
     pub fn report(&self) -> anyhow::Result<Report> {

@@ -10,9 +10,9 @@ use ratatui::layout::{Constraint, Layout};
 use ratatui::style::{Color, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Paragraph, Row, Table, Wrap};
-use tidemark_server::admin::Report;
-use tidemark_server::admin::holdup::{Finding, Holdup, findings, verdict};
-use tidemark_wire::ShardStatus;
+use tidemark_node::admin::Report;
+use tidemark_node::admin::holdup::{Finding, Holdup, findings, verdict};
+use tidemark_proto::ShardStatus;
 
 use crate::status::headline;
 use crate::target::Target;

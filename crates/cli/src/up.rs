@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use tidemark_server::node::local::{self, UpOptions};
-use tidemark_server::node::{DEFAULT_PORT, Knobs, TlsPaths};
+use tidemark_node::up::{self, UpOptions};
+use tidemark_node::{DEFAULT_PORT, Knobs, TlsPaths};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the cluster keeps its files. Run again on the same one, it recovers
-    #[arg(long, value_name = "D", default_value = local::DEFAULT_DIR)]
+    #[arg(long, value_name = "D", default_value = up::DEFAULT_DIR)]
     dir: PathBuf,
     /// The gateways' session port. The fast port is P+4 and the durable port P+5. All other ports
     /// lie in the 999 above it
@@ -73,5 +73,5 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
     let options =
         UpOptions { dir, port, shards, nodes, workers, copies, etcd, password_file, tls, tuning };
-    Ok(local::up(&options)?)
+    Ok(up::up(&options)?)
 }

@@ -7,15 +7,15 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use common::{Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal, wait_for};
 use redis::{RedisResult, Value};
 use rustix::fs::{CWD, FileType, Mode, OFlags, fcntl_setfl, mknodat, open};
-use tidemark_server::admin::Admin;
+use tidemark_node::admin::Admin;
 
 const TRADERS: usize = 4;
 /// Each trader's session goes round this many accounts, which lie on all the shards.
@@ -197,9 +197,9 @@ fn a_backup_outlasts_many_rollbacks_and_holds_what_survived_them() {
             source.wait_until_healthy();
         }
     };
-    let config = tidemark_server::node::local::open(&source.dir()).unwrap();
+    let config = tidemark_node::up::open(&source.dir()).unwrap();
     let dir = source.scratch().join("backup");
-    tidemark_server::backup::take(&config, &dir, 256 << 10, disturb).unwrap();
+    tidemark_node::backup::take(&config, &dir, 256 << 10, disturb).unwrap();
     assert_eq!(rollbacks, ROLLBACKS);
 
     let target = Cluster::up("--shards 3 --workers 1");
@@ -413,9 +413,9 @@ fn a_restore_that_is_replaced_before_its_last_step_does_not_report_success() {
 
     // An empty backup has no commit to wait for, so only the last step follows its progress.
     let target = Cluster::up("--shards 1 --workers 1");
-    let config = tidemark_server::node::local::open(&target.dir()).unwrap();
+    let config = tidemark_node::up::open(&target.dir()).unwrap();
     let overtake = |_, _| succeed(&target, "restore", &other);
-    let refusal = tidemark_server::backup::restore(&config, &empty, overtake).unwrap_err();
+    let refusal = tidemark_node::backup::restore(&config, &empty, overtake).unwrap_err();
     assert!(refusal.to_string().contains("another restore"), "{refusal}");
     assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
 }
@@ -427,7 +427,7 @@ fn a_cluster_that_a_restore_has_closed_still_names_a_full_disk() {
     let mut target = Cluster::stopped();
     let Some(disk) = SmallDisk::mount(target.dir().join("node-0")) else { return };
     target.start("--shards 1 --workers 1 --lease-ms 5000");
-    let config = tidemark_server::node::local::open(&target.dir()).unwrap();
+    let config = tidemark_node::up::open(&target.dir()).unwrap();
     let fill = |_, _| {
         disk.fill();
         eventually("both problems", || {
@@ -436,7 +436,7 @@ fn a_cluster_that_a_restore_has_closed_still_names_a_full_disk() {
         });
         disk.empty();
     };
-    tidemark_server::backup::restore(&config, &empty, fill).unwrap();
+    tidemark_node::backup::restore(&config, &empty, fill).unwrap();
 }
 
 #[test]
@@ -450,7 +450,7 @@ fn no_shard_shifts_between_the_attempts_of_a_backup() {
     let dir = cluster.scratch().join("backup");
     let backup = spawn(&cluster, "backup --rate 1KiB", &dir);
     wait_until_under_way(&dir);
-    let leader = Admin::new(&tidemark_server::node::local::open(&cluster.dir()).unwrap());
+    let leader = Admin::new(&tidemark_node::up::open(&cluster.dir()).unwrap());
     let mut heard_at = Instant::now();
     eventually("the leader to hear of the backup", || {
         heard_at = Instant::now();

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use common::*;
-use tidemark_server::coordinator::embedded::EmbeddedStore;
+use tidemark_node::stores::embedded::EmbeddedStore;
 
 const SMALL: &str = "--shards 2 --workers 2";
 
@@ -280,9 +280,9 @@ fn with_one_copy_a_drain_passes_over_a_node_that_has_too_little_room() {
 
 #[test]
 fn the_embedded_store_outlives_a_full_disk() {
-    use tidemark_server::coordinator::embedded::EmbeddedStore;
-    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
-    use tidemark_wire::Revision;
+    use tidemark_coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
+    use tidemark_node::stores::embedded::EmbeddedStore;
+    use tidemark_proto::Revision;
 
     let scratch = tempfile::tempdir().unwrap();
     let Some(disk) = SmallDisk::mount(scratch.path().join("disk")) else { return };

@@ -252,8 +252,8 @@ fn an_etcd_that_is_emptied_is_written_again_from_the_witnesses_and_founds_nothin
 
 #[test]
 fn an_old_etcd_is_rewound_though_a_witness_is_gone_for_good() {
-    use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
-    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
+    use tidemark_coordinator::{CoordinatorStore, StoreReply, StoreRequest, Swap};
+    use tidemark_node::stores::etcd::{EtcdOptions, EtcdStore};
 
     let Some(etcd) = Etcd::start() else { return };
     let (urls, cluster_name) = (etcd.urls.clone(), "main".to_owned());
@@ -290,7 +290,7 @@ fn an_old_etcd_is_rewound_though_a_witness_is_gone_for_good() {
 #[test]
 fn the_example_config_is_valid() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tidemark.toml");
-    tidemark_server::node::Config::load(path.as_ref()).unwrap().validate().unwrap();
+    tidemark_node::Config::load(path.as_ref()).unwrap().validate().unwrap();
 }
 
 #[test]
@@ -379,7 +379,7 @@ fn up_does_not_do_without_an_etcd_that_is_out_of_reach() {
     let Some(etcd) = Etcd::start() else { return };
     let mut cluster = three_nodes(&format!("--copies 2 --etcd {}", etcd.urls.join(",")));
     (0..etcd.urls.len()).for_each(|member| signal(etcd.pid(member), Signal::KILL));
-    std::thread::sleep(tidemark_server::coordinator::FALL_BACK_AFTER * 3 / 2);
+    std::thread::sleep(tidemark_coordinator::FALL_BACK_AFTER * 3 / 2);
     assert!(!cluster.running().output().contains("trying the witnesses alone"));
 }
 
@@ -401,9 +401,9 @@ fn status_quotes_an_etcd_that_is_out_of_space_and_goes_on_doing_so() {
 
 #[test]
 fn etcd_does_not_show_the_key_for_tokens_and_they_outlive_a_change_of_the_peer_secret() {
-    use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
-    use tidemark_server::coordinator::{CoordinatorStore, StoreReply, StoreRequest};
-    use tidemark_wire::{Token, TokenKey};
+    use tidemark_coordinator::{CoordinatorStore, StoreReply, StoreRequest};
+    use tidemark_node::stores::etcd::{EtcdOptions, EtcdStore};
+    use tidemark_proto::{Token, TokenKey};
 
     let Some(etcd) = Etcd::start() else { return };
     let fleet = Fleet(Cluster::stopped());

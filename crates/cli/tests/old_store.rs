@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use common::*;
-use tidemark_server::coordinator::embedded::EmbeddedStore;
+use tidemark_node::stores::embedded::EmbeddedStore;
 
 const SHARDS: usize = 2;
 const SMALL: &str = "--shards 2 --workers 2";

@@ -10,11 +10,11 @@ use std::path::Path;
 use common::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidemark_server::coordinator::embedded::{EmbeddedError, EmbeddedStore};
-use tidemark_server::coordinator::etcd::{EtcdOptions, EtcdStore};
-use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
-use tidemark_wire::Revision;
-use tidemark_wire::net::TlsFiles;
+use tidemark_coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use tidemark_node::stores::embedded::{EmbeddedError, EmbeddedStore};
+use tidemark_node::stores::etcd::{EtcdOptions, EtcdStore};
+use tidemark_proto::Revision;
+use tidemark_runtime::TlsFiles;
 
 fn put(expected: u64, name: &str, value: &[u8]) -> StoreRequest {
     let (puts, deletes) = (vec![(name.to_owned(), value.to_vec())], Vec::new());

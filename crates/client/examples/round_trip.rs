@@ -5,7 +5,7 @@
 //! Times are the client thread's processor time, in the quickest of many stretches: the one that
 //! the rest of the machine disturbed least.
 
-#[path = "../tests/common/mod.rs"]
+#[path = "../../client-core/tests/common/mod.rs"]
 mod common;
 
 use std::net::SocketAddr;
@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use tidemark_client::{Call, Core, Mode, Options, Reactor};
 use tidemark_dpr::{ClientId, Edge, Now, Session, ShardId, Version};
-use tidemark_wire::net::{Hub, Security};
-use tidemark_wire::{
+use tidemark_proto::{
     Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Revision, Step, Trust, View,
 };
+use tidemark_runtime::{Hub, Security};
 
 const WORKERS: usize = 16;
 const SHARDS: usize = 128;

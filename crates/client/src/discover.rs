@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tidemark_wire::net::{Security, Stream, Tls, os_rng, seeds_ticket};
+use tidemark_proto::seeds_ticket;
+use tidemark_runtime::{Security, Stream, Tls, os_rng};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: u64 = 1 << 20;

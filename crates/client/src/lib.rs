@@ -48,18 +48,10 @@
 //! many busy reactors should have them share a [`Switchboard`].
 
 mod api;
-mod core;
 mod discover;
 mod reactor;
 mod switchboard;
 
-pub use tidemark_store::Reply;
-pub use tidemark_store::reply::{Item as ReplyItem, Reader as ReplyReader};
-pub use tidemark_wire::net::{Security, TlsFiles};
-
-pub use crate::core::{
-    Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Replies, Returned,
-};
 pub use api::{
     Arg, Args, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
     Rollback, Scores, Session, Typed,
@@ -67,3 +59,9 @@ pub use api::{
 pub use discover::{ConnectError, discover, seeds_in};
 pub use reactor::{Options, Reactor};
 pub use switchboard::Switchboard;
+pub use tidemark_client_core::{
+    Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Replies, Returned,
+};
+pub use tidemark_runtime::{Security, TlsFiles};
+pub use tidemark_store::Reply;
+pub use tidemark_store::reply::{Item as ReplyItem, Reader as ReplyReader};

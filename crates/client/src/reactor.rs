@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidemark_dpr::{ClientId, Now};
-use tidemark_wire::net::{Clock, Hub, Security, os_rng};
-use tidemark_wire::{Event, Trust};
+use tidemark_proto::{Event, Trust};
+use tidemark_runtime::{Clock, Hub, Security, os_rng};
 
 use crate::switchboard::Line;
 use crate::{ConnectError, Core, Switchboard};

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::net::{Shutdown, TcpListener};
 
 use tidemark_client::discover;
-use tidemark_wire::net::Security;
+use tidemark_runtime::Security;
 
 #[test]
 fn whoever_listens_at_a_gateways_address_is_not_sent_the_password() {

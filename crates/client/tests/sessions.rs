@@ -1,5 +1,6 @@
 //! The async API over real sockets, against a stand-in worker that has a real store.
 
+#[path = "../../client-core/tests/common/mod.rs"]
 mod common;
 mod typed;
 
@@ -16,12 +17,12 @@ use tidemark_client::{
     seeds_in,
 };
 use tidemark_dpr::{ClientId, ClusterId, Recovery, Version, WallTime};
-use tidemark_store::{Changes, Command, Store};
-use tidemark_wire::net::Hub;
-use tidemark_wire::{
+use tidemark_proto::{
     BadToken, Change, ClusterTime, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Message,
     Outcome, Phase, TokenKey, Trust, View,
 };
+use tidemark_runtime::Hub;
+use tidemark_store::{Changes, Command, Store};
 
 /// Runs every shard in one version, which commits or rolls back when the test says so.
 struct Worker {
@@ -468,7 +469,7 @@ fn a_client_finds_the_workers_through_a_gateway_with_one_password_for_both() {
     let security = Security { password: Some("pw".into()), ..Security::default() };
     let cluster = Cluster::start(&security);
     let seed = cluster.address.to_string();
-    let ticket = tidemark_wire::net::seeds_ticket("pw");
+    let ticket = tidemark_proto::seeds_ticket("pw");
     let question = format!("*3\r\n$8\r\nTIDEMARK\r\n$5\r\nSEEDS\r\n$64\r\n{ticket}\r\n");
     let address = gateway(vec![(question.leak(), format!("*1\r\n${}\r\n{seed}\r\n", seed.len()))]);
     let client = block_on(Client::connect_with(&address, Config { security, ..Config::default() }));
@@ -796,7 +797,7 @@ fn a_client_whose_view_is_old_does_not_set_a_tokens_stamp_back() {
     let key = original.worker.lock().unwrap().view.token_key.clone();
     let [given, next] = [given, next].map(|text| {
         let now = tidemark_dpr::Now::default();
-        tidemark_wire::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap().stamp
+        tidemark_proto::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap().stamp
     });
     assert_eq!((given.version(), next), (Version(1), given));
 }
@@ -844,7 +845,7 @@ fn a_token_is_written_by_the_driver_with_most_progress_whatever_its_revision() {
     while on_a_new_thread(session.within(Duration::from_millis(20)).wait_committed()).is_err() {}
 
     let (text, now) = (block_on(client.session().token()).unwrap(), tidemark_dpr::Now::default());
-    let token = tidemark_wire::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap();
+    let token = tidemark_proto::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap();
     assert_eq!(token.basis.point.era, EraId(1));
 }
 
@@ -868,7 +869,7 @@ fn no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt() {
 
     let Ok(text) = block_on(session.token()) else { return };
     let now = tidemark_dpr::Now::default();
-    let token = tidemark_wire::Token::decode(text.as_bytes(), &view.token_key, Duration::MAX, now);
+    let token = tidemark_proto::Token::decode(text.as_bytes(), &view.token_key, Duration::MAX, now);
     let current = cluster.worker.lock().unwrap().view.frontier.stamp();
     assert_eq!(token.unwrap().stamp, current, "open bug E60: shards may refuse this stamp");
 }

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::ClientId;
-use tidemark_dpr::*;
+use tidemark_dpr::{ClientId, *};
 
 const A: ShardId = ShardId(0);
 const B: ShardId = ShardId(1);

@@ -15,10 +15,10 @@ use std::{fmt, io};
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
+use tidemark_proto::copy::Payload;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::fs::{ReadFile, SECTOR_BYTES};
-use crate::job::Payload;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The size of a file's header, and of a record's.

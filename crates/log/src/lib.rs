@@ -14,10 +14,13 @@
 //! positions would survive. A replica blocks on an [`Fs`]: [`DiskFs`] in production, [`MemDisk`]
 //! in simulation. Small blocks of many shards share one sync by going through a [`Spool`] first.
 //! Nothing here reads a clock or draws an unseeded random number.
+//!
+//! [`Job`]: tidemark_proto::Job
+//! [`Ack`]: tidemark_proto::Ack
 
 mod format;
 mod fs;
-mod job;
+mod hashed;
 mod replica;
 mod spool;
 mod writer;
@@ -25,9 +28,9 @@ mod writer;
 pub use format::Footprint;
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
-    Stamp, Stat, Volume, WriteFile, is_media_error,
+    SharedMemory, Stamp, Stat, TailMemory, Volume, WriteFile, is_media_error,
 };
-pub use job::{Ack, Hashed, Job, Recent, RunningHash};
+pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replica, room_for};
 pub use spool::{Shelf, Spool, SpoolId, SpoolLimits, Tidying};
-pub use writer::{CopyState, CopyStatus, Limits, SnapshotPhase, Writer};
+pub use writer::{Limits, SnapshotPhase, Writer};

@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use common::{CLUSTER, Rig, SHARD, load, replica};
 use tempfile::TempDir;
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
-use tidemark_log::{CopyState, DiskFs, Fs, LoadError, Replica};
+use tidemark_log::{DiskFs, Fs, LoadError, Replica};
+use tidemark_proto::CopyState;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A shard's directory, which does not exist yet.

@@ -8,7 +8,8 @@ use std::time::UNIX_EPOCH;
 
 use common::{DIR, Rig, load, replica};
 use tidemark_dpr::NodeId;
-use tidemark_log::{CopyState, DiskFs, MemDisk, SnapshotPhase};
+use tidemark_log::{DiskFs, MemDisk, SnapshotPhase};
+use tidemark_proto::CopyState;
 
 const MEDDLINGS: [fn(&Path); 4] = [delete, cut_short, swap, overwrite];
 

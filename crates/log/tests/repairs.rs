@@ -4,7 +4,8 @@ mod common;
 
 use common::{DIR, Rig, load, recover, replica};
 use tidemark_dpr::{NodeId, Position, Tenure};
-use tidemark_log::{CopyState, Limits, LoadError, MemDisk};
+use tidemark_log::{Limits, LoadError, MemDisk};
+use tidemark_proto::CopyState;
 
 /// One file has a bad sector, and a scrub has found it.
 fn find_bad_sector(rig: &mut Rig, disk: &MemDisk) {

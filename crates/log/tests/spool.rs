@@ -7,9 +7,9 @@ use std::sync::Arc;
 use common::{CLUSTER, load};
 use tidemark_dpr::{Incarnation, NodeId, Position, ShardId, Tenure, Time};
 use tidemark_log::{
-    CopyState, Footprint, Job, LoadError, MemDisk, Replica, Shelf, Spool, SpoolId, SpoolLimits,
-    Volume, Writer,
+    Footprint, LoadError, MemDisk, Replica, Shelf, Spool, SpoolId, SpoolLimits, Volume, Writer,
 };
+use tidemark_proto::{CopyState, Job};
 
 const NODE: NodeId = NodeId(0);
 const SHARDS: usize = 20;

@@ -4,7 +4,8 @@ mod common;
 
 use common::{DIR, Rig, load, recover, replica};
 use tidemark_dpr::{NodeId, Position, Tenure};
-use tidemark_log::{CopyState, Job, Limits, MemDisk, SnapshotPhase, Writer};
+use tidemark_log::{Limits, MemDisk, SnapshotPhase, Writer};
+use tidemark_proto::{CopyState, Job};
 
 const SMALL: Limits = Limits {
     retained_bytes: 64 << 10,

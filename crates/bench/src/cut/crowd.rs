@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, bail};
 use tidemark_dpr::{NodeId, Time};
-use tidemark_wire::net::{Clock, Hub, Security};
-use tidemark_wire::{Change, Event, Feed, Frame, Frames, Link, Links, Message, Trust};
+use tidemark_proto::{Change, Event, Feed, Frame, Frames, Link, Links, Message, Trust};
+use tidemark_runtime::{Clock, Hub, Security};
 
 use super::Plan;
 use super::lag::{Sent, Timeline};

@@ -20,7 +20,7 @@ use std::{fmt, thread};
 use anyhow::ensure;
 use serde::Serialize;
 use tidemark_dpr::{Cut, ShardId, Time};
-use tidemark_wire::net::Clock;
+use tidemark_runtime::Clock;
 
 use self::lag::Micros;
 use self::pattern::Pattern;

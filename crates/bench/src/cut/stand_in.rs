@@ -8,10 +8,9 @@ use anyhow::{bail, ensure};
 use tidemark_dpr::{
     Checkpoint, Cut, Incarnation, NodeId, Position, ShardId, Time, Version, Versions, WorldLine,
 };
-use tidemark_log::{CopyState, CopyStatus};
-use tidemark_wire::{
-    Beat, Change, Feed, Join, Member, Message, Phase, Placement, Pulse, Revision, ShardReport,
-    ShardState, Stage, Verdict, WorkerId,
+use tidemark_proto::{
+    Beat, Change, CopyState, CopyStatus, Feed, Join, Member, Message, Phase, Placement, Pulse,
+    Revision, ShardReport, ShardState, Stage, Verdict, WorkerId,
 };
 
 use super::Plan;

@@ -9,7 +9,7 @@ use std::{fs, thread};
 use anyhow::{Context, ensure};
 use tempfile::TempDir;
 use tidemark_dpr::NodeId;
-use tidemark_server::node::{self, Cluster, Config, Knobs, NodeConfig};
+use tidemark_node::{Cluster, Config, Knobs, NodeConfig};
 
 const START_PATIENCE: Duration = Duration::from_secs(30);
 /// Stand-ins share a few threads, so they can be late in ways that real workers are not. They beat
@@ -43,7 +43,8 @@ impl Subject {
             nodes: (0..workers).map(node).collect(),
             ..Config::default()
         })?;
-        let mut subject = Subject { address, child: node::spawn_coordinator(&cluster)?, _dir: dir };
+        let mut subject =
+            Subject { address, child: tidemark_node::spawn_coordinator(&cluster)?, _dir: dir };
         let began = Instant::now();
         while TcpStream::connect(address).is_err() {
             let is_alive = subject.child.try_wait()?.is_none();

@@ -9,7 +9,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use tidemark_dpr::{Cut, Edge, Frontier, Time, Version, WorldLine};
-use tidemark_wire::Revision;
+use tidemark_proto::Revision;
 
 use super::meter::Meter;
 use crate::model::Effect;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tidemark_client::{Answer, Failure};
 use tidemark_dpr::{Frontier, Session, ShardId, WorldLine};
-use tidemark_wire::Revision;
+use tidemark_proto::Revision;
 
 pub use self::session::{PlayerSession, Tracked};
 use crate::keys::Topology;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tidemark_client::{Call, Mode, Options, Reactor, Switchboard};
 use tidemark_dpr::{Frontier, Now, Rollback, Session, ShardId};
-use tidemark_wire::{Revision, Settings, Trust};
+use tidemark_proto::{Revision, Settings, Trust};
 
 use super::{Completion, Link, Target};
 use crate::keys::Topology;

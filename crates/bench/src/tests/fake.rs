@@ -12,8 +12,8 @@ use tidemark_dpr::{
     Cut, Edge, Frontier, Recovery, Rollback, Session, SessionId, ShardId, Standing, Time, Version,
     WallTime,
 };
+use tidemark_proto::Revision;
 use tidemark_store::{Changes, Command, Reply, Route, Store, Undo, encode_command, shard_of};
-use tidemark_wire::Revision;
 
 use crate::keys::Topology;
 use crate::report::Outcome;

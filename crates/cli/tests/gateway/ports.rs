@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidemark_server::gateway::Port::{Durable, Fast};
+use tidemark_gateway::Port::{Durable, Fast};
 
 use crate::common::{Cluster, Signal, SmallDisk, eventually, open_bug, signal};
 use crate::raw::{Raw, assert_starts};

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use tidemark_server::gateway::{Port, Ports};
+use tidemark_gateway::{Port, Ports};
 
 use crate::common::{Cluster, PATIENCE};
 

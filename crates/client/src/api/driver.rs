@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tidemark_dpr::{Now, ShardId, Time};
-use tidemark_wire::Point;
+use tidemark_proto::Point;
 
 use crate::{Call, Completion, Core, Failure, Lent, Mode, Reactor, Replies};
 

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidemark_dpr::WorldLine;
+use tidemark_proto::BadToken;
 use tidemark_store::{Command, Reply};
-use tidemark_wire::BadToken;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[non_exhaustive]

@@ -20,18 +20,18 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_channel::oneshot;
-use rand::Rng;
-use tidemark_dpr::{Now, SessionId};
-use tidemark_wire::net::{Security, os_rng};
-use tidemark_wire::{BadToken, Release, Token};
-
-use crate::{ConnectError, Core, Options, discover};
 pub use args::{Arg, Args, End, Place, Scores};
 pub use error::{Error, ErrorKind, Operation, Rollback};
+use futures_channel::oneshot;
 use pool::Pool;
+use rand::Rng;
 pub use replies::{FromReply, Pending, Typed};
 pub use session::Session;
+use tidemark_dpr::{Now, SessionId};
+use tidemark_proto::{BadToken, Release, Token};
+use tidemark_runtime::{Security, os_rng};
+
+use crate::{ConnectError, Core, Options, discover};
 
 #[derive(Clone, Debug)]
 pub struct Config {

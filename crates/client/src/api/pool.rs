@@ -13,14 +13,14 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
-use tidemark_wire::Trust;
-use tidemark_wire::net::Clock;
+use tidemark_client_core::Lineage;
+use tidemark_proto::Trust;
+use tidemark_runtime::Clock;
 
 use super::Error;
 use super::driver::{Driver, Help, Job, Key, Outcome, UNLED_AFTER};
 use super::fork::Process;
 use super::search::{Finding, Origin, SEARCH_AFTER, Search};
-use crate::core::Lineage;
 use crate::{ConnectError, Core, Lent, Options, Reactor, Switchboard};
 
 /// About a round trip to a worker on the same machine or rack.

@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use tidemark_wire::Trust;
+use tidemark_client_core::Lineage;
+use tidemark_proto::Trust;
 
-use crate::core::Lineage;
 use crate::{Options, Reactor, discover};
 
 /// Several times as long as a feed takes to move to another worker.

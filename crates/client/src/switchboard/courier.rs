@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use tidemark_wire::net::Hub;
-use tidemark_wire::trunk::{Carried, Channel, MAX_CHANNELS, entry, split};
-use tidemark_wire::{Event, Link, Links};
+use tidemark_proto::trunk::{Carried, Channel, MAX_CHANNELS, entry, split};
+use tidemark_proto::{Event, Link, Links};
+use tidemark_runtime::Hub;
 
 use super::mail::{Bell, Jack, Mail, Note};
 

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use mio::Waker;
 use tidemark_dpr::Now;
-use tidemark_wire::trunk::entry;
-use tidemark_wire::{Event, Link, Links};
+use tidemark_proto::trunk::entry;
+use tidemark_proto::{Event, Link, Links};
 
 use super::Switchboard;
 use super::mail::{Bell, Jack, MAX_IDLE_BYTES, Mail, Mailbox, Note};
@@ -139,8 +139,8 @@ impl Drop for Line {
 mod tests {
     use std::num::NonZero;
 
-    use tidemark_wire::Trust;
-    use tidemark_wire::net::Hub;
+    use tidemark_proto::Trust;
+    use tidemark_runtime::Hub;
 
     use super::*;
     use crate::Options;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use mio::Waker;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_wire::Link;
+use tidemark_proto::Link;
 
 /// An empty buffer larger than this is given back.
 pub const MAX_IDLE_BYTES: usize = 1 << 20;

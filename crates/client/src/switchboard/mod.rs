@@ -4,7 +4,7 @@
 //! its loop, and every worker does the same for it. Those calls are most of the reply time. With a
 //! [`Switchboard`], threads leave their requests in memory for a few *couriers*: threads that each
 //! look after some of the workers, and carry everyone's requests to each on one
-//! [trunk](tidemark_wire::trunk). Only requests go this way. The view comes by a thread's own link.
+//! [trunk](tidemark_proto::trunk). Only requests go this way. The view comes by a thread's own link.
 
 mod courier;
 mod line;
@@ -17,8 +17,8 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::{io, thread};
 
-use tidemark_wire::Trust;
-use tidemark_wire::net::Hub;
+use tidemark_proto::Trust;
+use tidemark_runtime::Hub;
 
 use self::courier::Courier;
 pub(crate) use self::line::Line;

@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use stateright::{Model, Property};
-use tidemark_dpr::ClientId;
-use tidemark_dpr::*;
+use tidemark_dpr::{ClientId, *};
 
 use crate::{prove, refute};
 

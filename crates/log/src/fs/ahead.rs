@@ -2,10 +2,9 @@
 //! while it applies, and the processor idle while it reads.
 
 use std::fs::File;
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread;
+use std::{io, thread};
 
 use super::buffers::Mapping;
 

@@ -350,7 +350,8 @@ impl ReadFile for DirectReader {
 
 #[cfg(target_os = "linux")]
 mod cache {
-    use std::{fs::File, io};
+    use std::fs::File;
+    use std::io;
 
     use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 
@@ -366,7 +367,8 @@ mod cache {
 /// Other systems are for development, and use their cache.
 #[cfg(not(target_os = "linux"))]
 mod cache {
-    use std::{fs::File, io};
+    use std::fs::File;
+    use std::io;
 
     pub fn bypass(_: &File, _: bool) -> io::Result<()> {
         Ok(())

@@ -6,16 +6,17 @@ mod disk;
 mod memory;
 mod meter;
 mod progress;
+mod shared_memory;
 
 use std::io;
-
-use rustix::io::Errno;
-use tidemark_dpr::{ClusterId, ShardId};
 
 pub use disk::{DiskFs, DiskVolume};
 pub use memory::{DiskImage, MemDisk};
 pub use meter::ReadMeter;
 pub use progress::DiskProgress;
+use rustix::io::Errno;
+pub use shared_memory::{SharedMemory, TailMemory};
+use tidemark_dpr::{ClusterId, ShardId};
 
 /// Every write is a multiple of this. So no sector is written twice, and a torn write cannot
 /// damage what an earlier sync made safe.

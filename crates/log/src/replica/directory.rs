@@ -6,6 +6,7 @@ use std::io;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Position, Tenure};
+use tidemark_proto::copy::Payload;
 
 use super::LoadError;
 use super::files::{Appender, ReadBack, survey};
@@ -16,7 +17,6 @@ use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
 };
 use crate::fs::{Fs, ReadMeter, Stat, is_media_error, is_read_only};
-use crate::job::Payload;
 use crate::spool::SpoolId;
 
 pub(super) type Result<T> = std::result::Result<T, LoadError>;

@@ -3,6 +3,7 @@
 use std::io;
 
 use tidemark_dpr::{Position, Tenure};
+use tidemark_proto::copy::Payload;
 
 use super::index::{Contents, Span};
 use crate::format::{
@@ -10,7 +11,6 @@ use crate::format::{
     digest,
 };
 use crate::fs::{SECTOR_BYTES, Stamp, Stat, WriteFile};
-use crate::job::Payload;
 
 static PADDING: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 

@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::Position;
+use tidemark_proto::copy::Reach;
 
 use super::scrub::Scrub;
 use crate::format::{FileKind, FileName, Footprint, Record};
 use crate::fs::{Stamp, Stat};
-use crate::job::Reach;
 use crate::spool::Spooled;
 
 /// Stands for the spool in a [`Place`], whose `at` then indexes [`Index::spooled`].

@@ -11,7 +11,7 @@ use super::directory::{Directory, Result};
 use super::files::SnapshotCheck;
 use super::index::{IN_SPOOL, Route, Span};
 use crate::format::{FileKind, FileName, Footprint, Kind, padded};
-use crate::job::Recent;
+use crate::hashed::Recent;
 
 pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
 

@@ -19,6 +19,7 @@ use std::{io, mem};
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, Position, ShardId};
+use tidemark_proto::copy::{Ack, Job, Payload, Reach, Reply, StreamId, Work};
 
 use self::directory::Directory;
 pub use self::error::LoadError;
@@ -28,7 +29,7 @@ pub(crate) use self::room::MIN_FREE_BYTES;
 pub use self::room::room_for;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
 use crate::fs::{Fs, ReadMeter};
-use crate::job::{Ack, Job, Payload, Reach, Recent, Reply, StreamId, Work};
+use crate::hashed::Recent;
 
 /// One copy of a shard's log and snapshots. Only one may use a directory at a time.
 pub struct Replica {

@@ -9,13 +9,13 @@ use std::{io, mem};
 use bytes::Bytes;
 use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::reached;
+use tidemark_proto::copy::{Ack, Job, Payload, Reply, Work};
 
 use super::directory::Directory;
 use super::index::Index;
 use super::{LoadError, Replica};
 use crate::format::HEADER_BYTES;
 use crate::fs::WriteFile;
-use crate::job::{Ack, Job, Payload, Reply, Work};
 use crate::spool::{Shelf, SpoolId, Spooled};
 
 #[derive(Default)]

@@ -17,13 +17,13 @@ use std::collections::BTreeMap;
 use std::io;
 
 use tidemark_dpr::probe::{planted, reached};
+use tidemark_proto::copy::{Ack, Job, Payload};
 
 pub use self::names::SpoolId;
 pub(crate) use self::shelf::Spooled;
 use self::shelf::Written;
 pub use self::shelf::{Shelf, Tidying};
 use crate::format::{Kind, Record};
-use crate::job::{Ack, Job, Payload};
 use crate::replica::{Appender, Replica};
 
 /// What goes through the spool, and for how long. Every sync of a segment carries at least the

@@ -6,11 +6,11 @@ use std::sync::{Arc, Mutex};
 
 use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::{planted, reached};
+use tidemark_proto::copy::Payload;
 
 use super::{SpoolId, SpoolLimits};
 use crate::format::{Kind, Record, Records, Salt};
 use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error, is_read_only};
-use crate::job::Payload;
 
 const DIR: &str = "spool";
 

@@ -10,14 +10,14 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Position, Time};
+use tidemark_proto::copy::{Ack, Job, Reach, Reply, StreamId, Work};
+use tidemark_proto::{CopyState, CopyStatus};
 
 use super::Limits;
 use super::stream::{Progress, Stream};
 use super::tail::Tail;
-use crate::job::{Ack, Job, Reach, Reply, StreamId, Work};
 use crate::replica::{MIN_FREE_BYTES, room_for};
 
 /// The first wait after a failure. It doubles with each failure that follows.
@@ -36,29 +36,6 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
 /// A disk that has had no room for this long is not waiting for a snapshot to end.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
-
-/// How one copy is doing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CopyStatus {
-    pub node: NodeId,
-    pub state: CopyState,
-    /// How much of the log it is not known to have synced.
-    pub lag_bytes: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CopyState {
-    /// It has not said what it holds, and counts for nothing.
-    Opening,
-    /// The same, but its disk is seen to be reading, as it must after a restart.
-    Reading,
-    /// It needs a snapshot, or has one whose end is not yet committed.
-    Refilling,
-    /// It follows the log, and no rollback can undo its starting point.
-    Current,
-    /// Why it last failed. It is being retried, and has not worked since.
-    Failed(String),
-}
 
 pub(super) struct Follower {
     pub node: NodeId,

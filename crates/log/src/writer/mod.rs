@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Position, Tenure, Time};
+use tidemark_proto::CopyStatus;
+use tidemark_proto::copy::{Ack, Job, Payload, StreamId};
 
-pub use self::copy::{CopyState, CopyStatus};
 use self::copy::{Follower, Question};
 use self::stream::Stream;
 use self::tail::Tail;
 use crate::format::{Footprint, chain, padded};
-use crate::job::{Ack, Hashed, Job, Payload, Recent, StreamId};
+use crate::hashed::{Hashed, Recent};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);

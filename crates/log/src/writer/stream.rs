@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Time};
+use tidemark_proto::copy::{Payload, Reach, Work};
 
 use super::Limits;
 use super::tail::Tail;
 use crate::format::padded;
-use crate::job::{Payload, Reach, Work};
 
 pub(super) struct Stream {
     /// What the copy said when the stream opened.

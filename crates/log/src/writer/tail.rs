@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use tidemark_dpr::Position;
+use tidemark_proto::copy::Payload;
 
 use crate::format::{chain, padded};
-use crate::job::{Hashed, Payload, Recent};
+use crate::hashed::{Hashed, Recent};
 
 /// About the most positions that a copy is asked to choose from.
 const MAX_OFFERS: usize = 32;

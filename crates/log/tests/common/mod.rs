@@ -5,9 +5,8 @@
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Tenure, Time};
-use tidemark_log::{
-    CopyState, Footprint, Fs, Job, Limits, LoadError, MemDisk, Replica, SnapshotPhase, Writer,
-};
+use tidemark_log::{Footprint, Fs, Limits, LoadError, MemDisk, Replica, SnapshotPhase, Writer};
+use tidemark_proto::{CopyState, Job};
 
 pub const CLUSTER: ClusterId = ClusterId(0xc1);
 pub const SHARD: ShardId = ShardId(17);

@@ -19,9 +19,8 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use shard::{History, Owner};
 use tidemark_dpr::{NodeId, Position, Tenure, Time};
-use tidemark_log::{
-    Ack, CopyState, DiskImage, Footprint, Job, Limits, MemDisk, Replica, SnapshotPhase, Writer,
-};
+use tidemark_log::{DiskImage, Footprint, Limits, MemDisk, Replica, SnapshotPhase, Writer};
+use tidemark_proto::{Ack, CopyState, Job};
 
 const NODES: usize = 4;
 const STEPS: usize = 1500;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rustix::process::{Pid, Signal};
 use serde::Deserialize;
-use tidemark_wire::net::Security;
+use tidemark_runtime::Security;
 
 use super::host::{self, Daemon, Disk, Firewall};
 use super::load::Target;

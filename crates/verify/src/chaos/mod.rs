@@ -25,8 +25,8 @@ use rand::rngs::SmallRng;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tidemark_dpr::{MAX_SLOTS, Time};
-use tidemark_server::node::OnCrash;
-use tidemark_wire::net::Security;
+use tidemark_node::OnCrash;
+use tidemark_runtime::Security;
 
 use self::cluster::Cluster;
 use self::faults::{FaultKind, Injector};

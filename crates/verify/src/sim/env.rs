@@ -6,13 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, WallTime};
+use tidemark_gateway::{Port, Ports};
 use tidemark_log::MemDisk;
-use tidemark_server::coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest};
-use tidemark_server::gateway::{Port, Ports};
-use tidemark_server::relay;
-use tidemark_server::worker::BeingFreed;
-use tidemark_wire::{ClusterStatus, WorkerId};
+use tidemark_membership::BeingFreed;
+use tidemark_proto::{ClusterStatus, WorkerId};
 
 use super::dice::Dice;
 use super::network::{Host, Me, Network, Socket, address};
@@ -258,11 +257,11 @@ impl Env {
         let nodes: Vec<Host> = (0..founders.len()).filter(|_| *is_crowd).collect();
         // As many as a crowd would have if each worker stood for two.
         let workers = 2 * usize::from(founders.iter().sum::<u16>());
-        relay::choose_nodes(&nodes, |host| host < *coordinators, workers)
+        tidemark_membership::choose_nodes(&nodes, |host| host < *coordinators, workers)
     }
 
     pub fn relays_for(&self, worker: WorkerId) -> Vec<SocketAddr> {
-        relay::order_for(
+        tidemark_membership::order_for(
             worker,
             self.relays().into_iter().map(|it| address(it, RELAY_PORT)).collect(),
         )

@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use tidemark_dpr::probe::{self, Paths};
-use tidemark_server::node::OnCrash;
+use tidemark_node::OnCrash;
 
 pub use self::run::Summary;
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_coordinator::Contents;
 use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_log::DiskImage;
-use tidemark_server::coordinator::Contents;
-use tidemark_server::node::OnCrash;
+use tidemark_node::OnCrash;
 
 use super::env::{
     COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, REFUSED_WRITE_HANGS, RELAY_PORT,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_dpr::Time;
-use tidemark_wire::Trust;
+use tidemark_proto::Trust;
 
 use super::dice::Dice;
 

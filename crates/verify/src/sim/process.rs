@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_dpr::Time;
-use tidemark_wire::{Action, Event, Frames, Link, Links};
+use tidemark_proto::{Action, Event, Frames, Link, Links};
 
 use super::env::Env;
 use super::network::{Arrival, Me, Socket};

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
-use tidemark_server::gateway::Port;
-use tidemark_server::node::OnCrash;
-use tidemark_wire::Trust;
+use tidemark_gateway::Port;
+use tidemark_node::OnCrash;
+use tidemark_proto::Trust;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::dice::Dice;

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use tidemark_coordinator::FALL_BACK_AFTER;
 use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SpoolLimits};
-use tidemark_server::coordinator::FALL_BACK_AFTER;
-use tidemark_server::node::OnCrash;
-use tidemark_server::worker::Tuning;
-use tidemark_wire::Settings;
+use tidemark_node::OnCrash;
+use tidemark_proto::Settings;
+use tidemark_worker::Tuning;
 
 use super::dice::Dice;
 use crate::history::Extras;

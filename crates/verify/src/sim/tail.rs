@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use tidemark_dpr::probe::reached;
-use tidemark_server::worker::TailMemory;
+use tidemark_log::TailMemory;
 
 const SEGMENT_BYTES: usize = 128;
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine, probe};
-use tidemark_server::node::OnCrash;
-use tidemark_wire::{ClusterStatus, Settings};
+use tidemark_node::OnCrash;
+use tidemark_proto::{ClusterStatus, Settings};
 
 use super::dice::Dice;
 use super::env::{COORDINATOR_PORT, Env};

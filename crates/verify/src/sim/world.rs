@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, NodeId, Time};
-use tidemark_server::node::OnCrash;
-use tidemark_wire::{Trust, WorkerId};
+use tidemark_node::OnCrash;
+use tidemark_proto::{Trust, WorkerId};
 
 use super::env::{Env, MAX_GATEWAYS};
 use super::network::{Arrival, Host, KEEPALIVE_INTERVAL, Me, Pid, Socket};

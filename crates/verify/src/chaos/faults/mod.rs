@@ -20,7 +20,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use tidemark_dpr::Time;
-use tidemark_server::node::OnCrash;
+use tidemark_node::OnCrash;
 
 use super::cluster::Cluster;
 use super::host;

@@ -22,8 +22,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidemark_client::{Options, Reactor, Switchboard};
 use tidemark_dpr::{ShardId, Time};
-use tidemark_wire::Trust;
-use tidemark_wire::net::Security;
+use tidemark_proto::Trust;
+use tidemark_runtime::Security;
 
 use self::stock::Library;
 pub use self::stock::LibraryName;

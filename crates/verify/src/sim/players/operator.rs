@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{Time, Version};
-use tidemark_wire::{Event, Frame, Frames, Link, Links, Message};
+use tidemark_proto::{Event, Frame, Frames, Link, Links, Message};
 
 use crate::sim::env::Env;
 use crate::sim::network::Me;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time};
-use tidemark_server::gateway::Port;
+use tidemark_gateway::Port;
 use tidemark_store::Reply;
 
 use super::redis::{GRACE, interpret, is_queueing, parse, render, render_as};

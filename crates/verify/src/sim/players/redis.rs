@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
-use tidemark_server::gateway::Port;
+use tidemark_gateway::Port;
 use tidemark_store::Reply;
 
 use super::{Move, Player};

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use tidemark_dpr::{Time, WorldLine};
-use tidemark_server::gateway::Port;
+use tidemark_gateway::Port;
 use tidemark_store::Reply;
 
 use super::Player;

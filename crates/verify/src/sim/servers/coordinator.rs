@@ -1,10 +1,11 @@
 //! A [`Coordinator`], and its thread that waits on the store.
 
+use tidemark_coordinator::{
+    Coordinator, CoordinatorConfig, CoordinatorStore, Site, StoreReply, StoreRequest,
+};
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
-use tidemark_server::coordinator::{
-    CROWD, Coordinator, CoordinatorConfig, CoordinatorStore, Site, StoreReply, StoreRequest,
-};
+use tidemark_membership::CROWD;
 
 use crate::sim::env::{COORDINATOR_PORT, Env, REFUSED_WRITE_HANGS, STORE_HOST};
 use crate::sim::network::{Me, address};

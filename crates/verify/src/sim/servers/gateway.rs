@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_client::Core;
 use tidemark_dpr::{ClientId, Time};
-use tidemark_server::gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
+use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 
 use crate::sim::env::{Env, GATEWAY_PORT};
 use crate::sim::network::{Arrival, Me, Socket, address};

@@ -2,7 +2,7 @@
 //! is a process, so that it can also fail alone.
 
 use tidemark_dpr::Time;
-use tidemark_server::relay::Relay;
+use tidemark_membership::Relay;
 
 use crate::sim::env::{Env, RELAY_PORT};
 use crate::sim::network::{Me, address};

@@ -2,8 +2,8 @@
 //! [`World`](crate::sim::world::World) does the rest.
 
 use tidemark_dpr::{NodeId, Time};
-use tidemark_server::worker::Lifeline;
-use tidemark_wire::WorkerId;
+use tidemark_membership::Lifeline;
+use tidemark_proto::WorkerId;
 
 use crate::sim::env::Env;
 use crate::sim::network::Me;

@@ -6,11 +6,10 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
-use tidemark_server::node::OnCrash;
-use tidemark_server::worker::{
-    Disks, Errand, Exit, Finished, Lifeline, MarkFile, Question, Worker, WorkerConfig,
-};
-use tidemark_wire::{Link, Member, Verdict, WorkerId};
+use tidemark_membership::Lifeline;
+use tidemark_node::OnCrash;
+use tidemark_proto::{Link, Member, Verdict, WorkerId};
+use tidemark_worker::{Disks, Errand, Exit, Finished, MarkFile, Question, Worker, WorkerConfig};
 
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};

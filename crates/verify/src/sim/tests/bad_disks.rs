@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, WorldLine};
-use tidemark_server::worker::Tuning;
-use tidemark_wire::Trust;
+use tidemark_proto::Trust;
+use tidemark_worker::Tuning;
 
 use super::long_jobs::{guards_against, play_until};
 use super::repairs::{black_out, copies_on};

@@ -1,6 +1,6 @@
 //! One machine is badly connected, or does not know every coordinator.
 
-use tidemark_wire::WorkerId;
+use tidemark_proto::WorkerId;
 
 use super::*;
 use crate::sim::env::worker_address;

@@ -1,7 +1,7 @@
 //! A disk that makes progress is not taken for a stalled one, however long a job waits for it.
 
-use tidemark_log::CopyState;
-use tidemark_server::worker::Tuning;
+use tidemark_proto::CopyState;
+use tidemark_worker::Tuning;
 
 use super::long_jobs::{guards_against, slow_down_reads};
 use super::*;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe;
 use tidemark_log::{Limits, SpoolLimits};
-use tidemark_server::worker::Tuning;
+use tidemark_worker::Tuning;
 
 use super::{cluster_with, play};
 use crate::sim::run::finish;

@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use tidemark_client::{Call, Completion, Core, Mode};
 use tidemark_dpr::{ClientId, Now, Session, ShardId};
-use tidemark_server::worker::Tuning;
+use tidemark_proto::Trust;
 use tidemark_store::encode_command;
-use tidemark_wire::Trust;
+use tidemark_worker::Tuning;
 
 use super::*;
 use crate::sim::env::PLAYER_HOSTS;

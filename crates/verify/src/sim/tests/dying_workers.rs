@@ -1,6 +1,6 @@
 //! With `--on-crash recover`: a worker that dies loses nothing, and on any doubt there is a rollback.
 
-use tidemark_server::worker::Tuning;
+use tidemark_worker::Tuning;
 
 use super::*;
 
@@ -90,7 +90,7 @@ fn a_paused_worker_that_is_alone_on_its_machine_is_replaced_with_no_rollback() {
 /// Has node 1's supervisor speak for its dead worker for this long, with progress every so often.
 fn free_for(world: &mut World, millis: u64, progress_every_ms: u64) {
     let being_freed = world.env.machines[1].being_freed.clone();
-    let worker = tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(1), index: 0 };
+    let worker = tidemark_proto::WorkerId { node: tidemark_dpr::NodeId(1), index: 0 };
     for done in (0..millis).step_by(progress_every_ms as usize) {
         *being_freed.lock().unwrap().entry(worker).or_default() += 1;
         play(world, progress_every_ms.min(millis - done));
@@ -194,7 +194,7 @@ fn rollbacks_while_freeing_and(
     for done in (0..=*millis.iter().flatten().max().unwrap()).step_by(100) {
         for &(host, millis) in &dying {
             let worker =
-                tidemark_wire::WorkerId { node: tidemark_dpr::NodeId(host as u16), index: 0 };
+                tidemark_proto::WorkerId { node: tidemark_dpr::NodeId(host as u16), index: 0 };
             *world.env.machines[host].being_freed.lock().unwrap() =
                 (done < millis).then_some((worker, done)).into_iter().collect();
         }

@@ -1,6 +1,6 @@
 //! Many writers at one shard, whose bound on uncommitted bytes is tiny.
 
-use tidemark_server::worker::Tuning;
+use tidemark_worker::Tuning;
 
 use super::*;
 use crate::sim::run::add_plain_players;

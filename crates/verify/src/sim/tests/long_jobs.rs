@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, WorldLine, probe};
 use tidemark_log::{Limits, SpoolLimits, Volume};
-use tidemark_server::worker::Tuning;
-use tidemark_wire::Phase;
+use tidemark_proto::Phase;
+use tidemark_worker::Tuning;
 
 use super::repairs::black_out;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};

@@ -1,6 +1,6 @@
 //! A store that has gone back, and what the witnesses that guard against it may cost.
 
-use tidemark_server::admin::is_needed_as_witness;
+use tidemark_node::admin::is_needed_as_witness;
 
 use super::*;
 use crate::sim::run::settle;

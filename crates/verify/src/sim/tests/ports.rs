@@ -1,8 +1,8 @@
 //! A story of the durable port that random runs seldom tell.
 
 use tidemark_dpr::ShardId;
-use tidemark_server::gateway::{Port, Ports};
-use tidemark_wire::Trust;
+use tidemark_gateway::{Port, Ports};
+use tidemark_proto::Trust;
 
 use super::*;
 use crate::history::{Action, OpId, Workload};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{ShardId, probe};
-use tidemark_wire::Trust;
+use tidemark_proto::Trust;
 
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::{COORDINATOR_PORT, PLAYER_HOSTS};

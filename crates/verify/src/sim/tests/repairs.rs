@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, probe};
-use tidemark_log::{CopyState, Limits};
-use tidemark_server::admin::is_spare_copy;
-use tidemark_server::worker::Tuning;
+use tidemark_log::Limits;
+use tidemark_node::admin::is_spare_copy;
+use tidemark_proto::CopyState;
+use tidemark_worker::Tuning;
 
 use super::{allow_rollbacks, cluster, cluster_with, play, status, worker_on};
 use crate::history::Fault;

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_server::worker::Tuning;
+use tidemark_worker::Tuning;
 
 use super::bad_links::leader;
 use super::*;
@@ -303,7 +303,7 @@ fn start_with_some_shards_in_service(seed: u64) -> Result<(), String> {
     (0..3).for_each(|host| world.boot(host));
     while status(world).worldline == WorldLine(1) {
         assert!(world.env.now - since < Duration::from_secs(30), "there is no rollback");
-        if status(world).shards[2].placement.phase == tidemark_wire::Phase::Serving {
+        if status(world).shards[2].placement.phase == tidemark_proto::Phase::Serving {
             return Err("a shard may use its versions again before the rollback".into());
         }
         play(world, 10);

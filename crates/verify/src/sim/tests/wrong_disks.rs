@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_dpr::{NodeId, ShardId, Time, probe};
-use tidemark_wire::{Phase, ShardStatus, Stage};
+use tidemark_proto::{Phase, ShardStatus, Stage};
 
 use super::long_jobs::guards_against;
 use super::{allow_rollbacks, cluster_with, play, status};

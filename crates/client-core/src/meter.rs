@@ -1,0 +1,133 @@
+//! The client's [`Readings`]: a sample of its requests is timed, and every answer is counted.
+//!
+//! A request that is not timed costs a countdown, and an addition to its shard's count. No clock
+//! is read: the times are those that the core is handed anyway.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{Cut, Edge, Frontier, Recovery, ShardId, Time, Version, WorldLine};
+use tidemark_proto::{Lost, Readings};
+
+use super::table::Key;
+
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// About how many requests are timed between two reports. A quiet client times them all.
+const SAMPLES_PER_REPORT: u32 = 128;
+
+#[derive(Clone, Copy)]
+struct Sample {
+    since: Time,
+    /// How many requests it stands for.
+    weight: u32,
+}
+
+#[derive(Default)]
+pub struct Meter {
+    readings: Readings,
+    report_at: Time,
+    /// How many requests pass untimed between two samples. It is even, so that the samples do not
+    /// fall into step with a debit and a credit.
+    gap: u32,
+    countdown: u32,
+    samples: u32,
+    /// By the index of their keys.
+    awaiting_reply: BTreeMap<usize, Sample>,
+    awaiting_commit: Vec<(Edge, Sample)>,
+    /// Every answer that is counted here was given in this world-line.
+    worldline: WorldLine,
+    /// By shard, the version of its latest answer, and how many operations it has answered in it.
+    latest: Vec<(Version, u64)>,
+    /// The same for earlier versions, until they commit. Shards' bounds on what is uncommitted
+    /// bound this, and `awaiting_commit`.
+    earlier: Vec<(Edge, u64)>,
+    /// By the world-line that ended, until it is reported.
+    pub lost: Vec<(WorldLine, Lost)>,
+}
+
+impl Meter {
+    /// Whether to time the request that has just been handed in.
+    #[inline]
+    pub fn picks(&mut self) -> bool {
+        let is_due = self.countdown == 0;
+        self.countdown = if is_due { self.gap } else { self.countdown - 1 };
+        is_due
+    }
+
+    #[cold]
+    pub fn start(&mut self, now: Time, key: Key) {
+        self.awaiting_reply.insert(key.index(), Sample { since: now, weight: self.gap + 1 });
+        self.samples += 1;
+        if self.samples == 2 * SAMPLES_PER_REPORT {
+            (self.samples, self.gap) = (SAMPLES_PER_REPORT, 2 * self.gap + 2);
+        }
+    }
+
+    /// A timed request has its result. `at` is where it ran, if it did.
+    #[cold]
+    pub fn finish(&mut self, now: Time, key: Key, at: Option<Edge>) {
+        let sample = self.awaiting_reply.remove(&key.index()).expect("it was started");
+        self.readings.reply.observe(now - sample.since, sample.weight);
+        self.awaiting_commit.extend(at.map(|at| (at, Sample { since: now, ..sample })));
+    }
+
+    #[inline]
+    pub fn count(&mut self, Edge { shard, version }: Edge, operations: u32) {
+        let latest = &mut self.latest[shard.index()];
+        if latest.0 != version {
+            let (version, count) = std::mem::replace(latest, (version, 0));
+            self.earlier.push((Edge { shard, version }, count));
+        }
+        latest.1 += u64::from(operations);
+    }
+
+    /// Must hear of a new world-line before any answer from it is counted.
+    pub fn follow(&mut self, now: Time, frontier: &Frontier) {
+        if let Some(cut) = frontier.cut_of(self.worldline) {
+            self.commit(now, cut);
+        }
+        if self.worldline != frontier.worldline {
+            if let Some(recovery) = frontier.recoveries.get(&self.worldline) {
+                let lost = self.lost_in(recovery);
+                self.lost.extend((lost != Lost::default()).then_some((self.worldline, lost)));
+            }
+            self.awaiting_commit.clear();
+            self.earlier.clear();
+            self.latest.clear();
+            self.worldline = frontier.worldline;
+        }
+        self.latest.resize(frontier.cut.shards(), Default::default());
+    }
+
+    fn commit(&mut self, now: Time, cut: &Cut) {
+        self.earlier.retain(|(at, _)| !cut.covers(at.shard, at.version));
+        let is_committed = |(at, _): &mut (Edge, Sample)| cut.covers(at.shard, at.version);
+        for (_, sample) in self.awaiting_commit.extract_if(.., is_committed) {
+            self.readings.commit.observe(now - sample.since, sample.weight);
+        }
+    }
+
+    fn lost_in(&self, recovery: &Recovery) -> Lost {
+        let latest = ShardId::all(self.latest.len()).zip(&self.latest);
+        let latest = latest.map(|(shard, &(version, count))| (Edge { shard, version }, count));
+        let all = self.earlier.iter().copied().chain(latest);
+        let mut lost = Lost::default();
+        for (at, count) in all.filter(|(at, _)| !recovery.cut.covers(at.shard, at.version)) {
+            lost.count(recovery.has_failed(at.shard), count);
+        }
+        lost
+    }
+
+    /// What there is to report, if it is time.
+    pub fn poll_report(&mut self, now: Time) -> Option<Box<Readings>> {
+        if now < self.report_at {
+            return None;
+        }
+        if self.samples < SAMPLES_PER_REPORT / 2 {
+            self.gap = self.gap / 4 * 2;
+        }
+        (self.report_at, self.samples) = (now + REPORT_EVERY, 0);
+        self.countdown = self.countdown.min(self.gap);
+        self.readings.take()
+    }
+}

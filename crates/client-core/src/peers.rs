@@ -1,0 +1,260 @@
+//! The links that carry requests: one for each worker, opened when first needed.
+//!
+//! A client at a switchboard may have two, one carried and one of its own. New requests take the
+//! kind that its driver last chose, and replies come back on either. They are given up together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use slab::Slab;
+use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
+use tidemark_proto::trunk::entry;
+use tidemark_proto::{Link, Links, Member, Message, Release, RestoreId};
+
+const FIRST_RECONNECT: Duration = Duration::from_millis(1);
+const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
+/// Hints gather for this long, and then ride with the next request to their worker.
+const RELEASE_GATHER: Duration = Duration::from_millis(1);
+/// They wait no longer than this for one.
+const RELEASE_DELAY: Duration = Duration::from_millis(50);
+const MAX_RELEASES: usize = 1024;
+/// A request that is given up stays in its link's buffer, though its slot goes to the next. So a
+/// link is left once this much has been given up on it with no answer in between.
+const MAX_FORSAKEN_BYTES: usize = 4 << 20;
+/// A worker is unreachable once its links have broken for this long with no answer, and no longer gap.
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
+/// About what a request takes beyond its commands.
+const REQUEST_HEAD_BYTES: usize = 64;
+
+/// How long to wait before connecting again, after `failures` in a row.
+pub fn reconnect_delay(failures: u32) -> Duration {
+    (FIRST_RECONNECT * (1 << failures.min(8))).min(LONGEST_RECONNECT)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PeerId(usize);
+
+struct Peer {
+    address: SocketAddr,
+    link: Option<Link>,
+    /// Of the kind that new requests do not take.
+    resting: Option<Link>,
+    failures: u32,
+    incarnation: Incarnation,
+    /// When the first and the last of a run of those failures came.
+    failed: (Time, Time),
+    forsaken_bytes: usize,
+    releases: Vec<Release>,
+    releases_ride_at: Time,
+}
+
+impl Peer {
+    fn has(&self, link: Link) -> bool {
+        self.link == Some(link) || self.resting == Some(link)
+    }
+
+    fn is_unreachable(&self) -> bool {
+        self.failures > 0 && self.failed.1 - self.failed.0 >= UNREACHABLE_AFTER
+    }
+
+    fn hang_up(&mut self, links: &mut Links) {
+        self.link.take().into_iter().chain(self.resting.take()).for_each(|link| links.close(link));
+    }
+}
+
+pub struct Peers {
+    client: ClientId,
+    cluster: Option<ClusterId>,
+    pub restore: Option<RestoreId>,
+    peers: Slab<Peer>,
+    by_member: BTreeMap<(SocketAddr, Incarnation), PeerId>,
+    by_link: Vec<Option<PeerId>>,
+    releases_due: Option<Time>,
+}
+
+impl Peers {
+    pub fn new(client: ClientId) -> Peers {
+        Peers {
+            client,
+            cluster: None,
+            restore: None,
+            peers: Slab::new(),
+            by_member: BTreeMap::new(),
+            by_link: Vec::new(),
+            releases_due: None,
+        }
+    }
+
+    /// From now on, workers of any other cluster will refuse this client.
+    pub fn join(&mut self, cluster: ClusterId) {
+        self.cluster = Some(cluster);
+    }
+
+    pub fn hello(&self) -> Message {
+        Message::Hello { client: self.client, cluster: self.cluster }
+    }
+
+    /// A new process at an old address is a new peer: a machine that lost power never hung up.
+    pub fn meet(&mut self, Member { address, incarnation }: Member) -> PeerId {
+        *self.by_member.entry((address, incarnation)).or_insert_with(|| {
+            PeerId(self.peers.insert(Peer {
+                address,
+                link: None,
+                resting: None,
+                failures: 0,
+                incarnation,
+                failed: Default::default(),
+                forsaken_bytes: 0,
+                releases: Vec::new(),
+                releases_ride_at: Time(0),
+            }))
+        })
+    }
+
+    pub fn knows(&self, Member { address, incarnation }: Member) -> bool {
+        self.by_member.contains_key(&(address, incarnation))
+    }
+
+    /// Forgets every other peer, and closes its links. Returns those of them that were unreachable.
+    pub fn keep_only(&mut self, wanted: &BTreeSet<PeerId>, links: &mut Links) -> Vec<Member> {
+        let mut unreachable = Vec::new();
+        self.by_member.retain(|&(address, incarnation), id| {
+            let is_wanted = wanted.contains(id);
+            if !is_wanted {
+                let mut peer = self.peers.remove(id.0);
+                peer.hang_up(links);
+                unreachable
+                    .extend(peer.is_unreachable().then_some(Member { address, incarnation }));
+            }
+            is_wanted
+        });
+        unreachable
+    }
+
+    #[inline]
+    fn peer(&mut self, id: PeerId) -> &mut Peer {
+        &mut self.peers[id.0]
+    }
+
+    pub fn at(&self, link: Link) -> Option<PeerId> {
+        let is_on = |id: &PeerId| self.peers.get(id.0).is_some_and(|peer| peer.has(link));
+        // A broken link's index can go to a new link before the news of the break is handled.
+        let usual = self.by_link.get(link.index()).copied().flatten().filter(is_on);
+        usual.or_else(|| self.by_member.values().copied().find(is_on))
+    }
+
+    /// Chooses the kind of link that new requests take.
+    #[inline]
+    pub fn carry(&mut self, is_carried: bool, links: &mut Links) {
+        if links.carry_requests(is_carried) != is_carried {
+            for (_, peer) in &mut self.peers {
+                std::mem::swap(&mut peer.link, &mut peer.resting);
+            }
+        }
+    }
+
+    /// The link to write a request to.
+    #[inline]
+    pub fn link(&mut self, now: Time, id: PeerId, links: &mut Links) -> Link {
+        let peer = self.peer(id);
+        match peer.link {
+            Some(link) if peer.releases.is_empty() || now < peer.releases_ride_at => link,
+            _ => self.connect_and_release(id, links),
+        }
+    }
+
+    #[cold]
+    fn connect_and_release(&mut self, id: PeerId, links: &mut Links) -> Link {
+        let link = self.peer(id).link.unwrap_or_else(|| {
+            let link = links.connect_for_requests(self.peer(id).address);
+            links.send(link, &self.hello());
+            links.send(link, &Message::RequestsFor(self.peer(id).incarnation));
+            if let Some(id) = self.restore {
+                links.send(link, &Message::Restoring(id));
+            }
+            *entry(&mut self.by_link, link) = Some(id);
+            *self.peer(id).link.insert(link)
+        });
+        let releases = std::mem::take(&mut self.peer(id).releases);
+        if !releases.is_empty() {
+            links.send(link, &Message::Release(releases));
+        }
+        link
+    }
+
+    pub fn answered(&mut self, id: PeerId) {
+        let peer = self.peer(id);
+        (peer.failures, peer.forsaken_bytes) = (0, 0);
+    }
+
+    /// A request on `link` has been given up. Returns whether the link should be too.
+    pub fn forsake(&mut self, link: Link, command_bytes: usize) -> bool {
+        let Some(id) = self.at(link) else { return false };
+        let peer = self.peer(id);
+        peer.forsaken_bytes += REQUEST_HEAD_BYTES + command_bytes;
+        peer.forsaken_bytes > MAX_FORSAKEN_BYTES
+    }
+
+    /// Call it before each [`disconnect`](Self::disconnect). Returns the process if it is unreachable.
+    pub fn note_failure(&mut self, now: Time, id: PeerId) -> Option<Incarnation> {
+        let peer = self.peer(id);
+        let (first, last) = peer.failed;
+        let is_run = peer.failures > 0 && now - last < UNREACHABLE_AFTER;
+        peer.failed = (if is_run { first } else { now }, now);
+        (now - peer.failed.0 >= UNREACHABLE_AFTER).then_some(peer.incarnation)
+    }
+
+    /// Gives up the peer's links. Returns how long to wait before making another.
+    pub fn disconnect(&mut self, id: PeerId, links: &mut Links) -> Duration {
+        let peer = self.peer(id);
+        peer.hang_up(links);
+        peer.releases.clear();
+        peer.forsaken_bytes = 0;
+        peer.failures = peer.failures.saturating_add(1);
+        reconnect_delay(peer.failures - 1)
+    }
+
+    pub fn release(&mut self, now: Time, id: PeerId, release: Release, links: &mut Links) {
+        self.releases_due.get_or_insert(now + RELEASE_DELAY);
+        let peer = self.peer(id);
+        if peer.releases.is_empty() {
+            peer.releases_ride_at = now + RELEASE_GATHER;
+        }
+        peer.releases.push(release);
+        if peer.releases.len() >= MAX_RELEASES {
+            self.connect_and_release(id, links);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.releases_due
+    }
+
+    pub fn tick(&mut self, now: Time, links: &mut Links) {
+        if self.releases_due.take_if(|due| *due <= now).is_some() {
+            let owed = self.peers.iter().filter(|(_, peer)| !peer.releases.is_empty());
+            for id in owed.map(|(id, _)| PeerId(id)).collect::<Vec<_>>() {
+                self.connect_and_release(id, links);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_break_is_noticed_even_after_its_links_index_has_been_reused() {
+        let (mut peers, links) = (Peers::new(ClientId(1)), &mut Links::default());
+        let [first, second] = [1, 2].map(|port| {
+            let address = SocketAddr::from(([127, 0, 0, 1], port));
+            peers.meet(Member { address, incarnation: Incarnation(1) })
+        });
+        let broken = peers.link(Time(0), first, links);
+        links.forget(broken);
+        assert_eq!(peers.link(Time(0), second, links).index(), broken.index());
+        assert_eq!(peers.at(broken), Some(first));
+    }
+}

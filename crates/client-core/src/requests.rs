@@ -1,0 +1,489 @@
+//! A request's life: whether it may be sent, what its reply means, and what silence means.
+//!
+//! A request is *doubtful* once any attempt at it has gone unanswered. From then on only a reply
+//! that says it ran, a refusal that the shard has recorded, or a rollback that says it is lost,
+//! settles it.
+
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{
+    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, SessionId, ShardId, Standing, Time,
+    Version,
+};
+use tidemark_proto::{Link, Message, Outcome, Reply, ReplyLimit, Request, TokenClaim};
+
+use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
+use super::{Answer, Core, Failure, Mode, OnDeferral, Replies, Returned};
+
+/// A refused request is not sent again this close to its deadline. It is known not to have run, and
+/// one more attempt, still in flight at the deadline, would only put it in doubt.
+const LAST_CALL: Duration = Duration::from_millis(20);
+/// How often a shard is offered one of the requests that it has deferred.
+const TURN_EVERY: Duration = Duration::from_millis(10);
+/// A slot's replies are dropped once it has been idle for between one and two of these.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+impl<T> Core<T> {
+    /// Takes an entry that is in no queue as far as it can go: out, into flight, or to wait.
+    #[inline]
+    pub(super) fn advance(&mut self, now: Time, key: Key) {
+        let Some(view) = &self.subscription.view else { return self.park(key, Until::Decided) };
+        let Pending { session, seen, goal, deadline, .. } = &mut self.table[key];
+        if seen.is_some_and(|seen| view.eras.lack(seen)) {
+            let failure = goal.unless_it_may_have_run(Failure::OtherHistory);
+            return self.complete(key, Err(failure));
+        }
+        if matches!(goal, Goal::Run(run) if run.held.is_some()) {
+            return self.advance_held(now, key);
+        }
+        match session.catch_up(&view.frontier) {
+            Standing::Current => {}
+            Standing::Undecided => {
+                reached("client: a session waits for a newer view or the fence");
+                return self.park(key, Until::Decided);
+            }
+            Standing::Lost(rollback) => {
+                if rollback.worldline < view.frontier.worldline {
+                    reached("client: a session sleeps through several rollbacks");
+                }
+                return self.complete(key, Err(Failure::Lost(rollback)));
+            }
+            Standing::Expired => {
+                let failure = goal.unless_it_may_have_run(Failure::Expired);
+                return self.complete(key, Err(failure));
+            }
+        }
+        let run = match (goal, session.after()) {
+            (Goal::Run(run), _) => run,
+            (Goal::Commit, Some(newest)) => return self.await_commit(now, key, newest),
+            (Goal::Commit | Goal::Decide, _) => return self.complete(key, Ok(Answer::default())),
+        };
+        let Some(lane) = self.lanes.get_mut(run.shard.index()) else {
+            let why = format!("ERR the cluster has no shard {}", run.shard);
+            return self.complete(key, Err(Failure::Invalid(why)));
+        };
+        if run.kind == Kind::Native && !run.is_doubtful() {
+            run.stamp = self.subscription.stamp;
+        }
+        // An attempt that may have run in this world-line has already taken the risk.
+        let is_at_risk = run.unanswered_in == Some(session.worldline());
+        let max_age = match session.id() {
+            SessionId::NONE => self.max_exposure,
+            _ => self.suspensions.limit(now, self.max_exposure),
+        };
+        if !is_at_risk && !session.may_send(now, max_age) {
+            reached("client: holds a session back");
+            let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
+            // If only the wall clock has aged the reply, its version may be far from its seal.
+            if session.may_send(now, self.max_exposure) {
+                return self.await_commit(now, key, oldest);
+            }
+            return self.park(key, committed(oldest));
+        }
+        let has_ticket = run.ticket.is_some();
+        let was_refused = has_ticket || run.was_deferred;
+        if was_refused && !run.is_doubtful() && deadline.is_some_and(|due| due - now < LAST_CALL) {
+            return self.park(key, Until::Decided);
+        }
+        if lane.admits(has_ticket) {
+            return self.send(now, key);
+        }
+        run.waits_since.get_or_insert(self.subscription.cut_bits(run.shard));
+        lane.push(&mut self.lane_chains, key, run.ticket);
+        self.table[key].place = Place::InLane;
+    }
+
+    /// A retry's answer counts if its own world-line commits it. Otherwise the retry starts again,
+    /// from a session that never heard of that answer.
+    #[cold]
+    fn advance_held(&mut self, now: Time, key: Key) {
+        let frontier = &self.subscription.view.as_ref().expect("it has been sent").frontier;
+        let pending = &mut self.table[key];
+        let held = pending.run().held.take().expect("the caller checked");
+        let at = held.at;
+        if held.is_committed(frontier) || planted("answer a retry before it commits") {
+            self.late_answers.forget(pending.session.id());
+            let operations = pending.run().operations.into();
+            pending.session.record(at, operations, now);
+            pending.session.catch_up(frontier);
+            self.complete(key, Ok(Answer { at: Some(at), replies: held.replies }));
+        } else if held.worldline == frontier.worldline {
+            pending.run().held = Some(held);
+            self.await_commit(now, key, at);
+        } else {
+            reached("client: a retry's answer is rolled back, and it starts again");
+            self.advance(now, key);
+        }
+    }
+
+    /// Parks an entry whose caller waits for `edge` to commit, and asks the cluster to hurry.
+    fn await_commit(&mut self, now: Time, key: Key, edge: Edge) {
+        if self.table[key].deadline.is_none_or(|due| due > now) {
+            self.subscription.await_version(edge.version, &mut self.links);
+        }
+        self.park(key, committed(edge));
+    }
+
+    #[inline]
+    fn send(&mut self, now: Time, key: Key) {
+        let (pending, commands) = self.table.with_commands(key);
+        let Pending { session, goal: Goal::Run(run), place, .. } = pending else {
+            unreachable!("only requests are sent")
+        };
+        let lane = &mut self.lanes[run.shard.index()];
+        let attempt = match run.kind {
+            Kind::Retry => Attempt::Retry,
+            _ if run.is_doubtful() => Attempt::Again,
+            _ => Attempt::First,
+        };
+        let is_native = run.kind == Kind::Native;
+        let Ticket { slot, serial } = *run.ticket.get_or_insert_with(|| {
+            assert!(!is_native || attempt == Attempt::First, "a new serial would run it twice");
+            lane.take_ticket(key)
+        });
+        let claim = TokenClaim {
+            session: session.id(),
+            number: session.issued() + 1,
+            made_in: run.made_in,
+        };
+        let waited = |since| self.subscription.cut_bits(run.shard).wrapping_sub(since);
+        let waited = run.waits_since.map_or(0, waited).min(Request::MAX_VERSIONS_WAITED.into());
+        let request = Request {
+            worldline: session.worldline(),
+            shard: run.shard,
+            slot,
+            serial,
+            after: session.after(),
+            stamp: run.stamp,
+            attempt,
+            asks_last_change: run.asks_last_change,
+            versions_waited: waited as u8,
+            reply_limit: run.reply_limit,
+            token: (!is_native).then_some(claim),
+            commands,
+        };
+        let route = lane.route.expect("the lane admitted it");
+        let link = self.peers.link(now, route.peer, &mut self.links);
+        request.encode(self.links.request(link));
+        lane.in_flight += 1;
+        *place = Place::InFlight(link, request.worldline);
+    }
+
+    #[inline]
+    pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: &Reply) {
+        let Reply { worldline, shard, slot, serial, outcome, body } = *reply;
+        let Some(lane) = self.lanes.get_mut(shard.index()) else { return };
+        let Some(key) = lane.holder(slot) else { return };
+        let Pending { session, goal: Goal::Run(run), place, .. } = &mut self.table[key] else {
+            unreachable!("only requests hold slots")
+        };
+        if *place != Place::InFlight(link, worldline) || run.ticket != Some(Ticket { slot, serial })
+        {
+            return;
+        }
+        lane.in_flight -= 1;
+        // This answers the first attempt, and says nothing of a later one on the same link.
+        let is_unsure = outcome == Outcome::OutOfMemory && run.is_doubtful();
+        // A client that has slept for long stamps a request by an old view, until it has a new one.
+        let is_behind = outcome == Outcome::Stale && run.kind == Kind::Native && !run.is_doubtful();
+        let waits_alone = outcome == Outcome::Deferred || is_unsure;
+        // A receipt in a slot's name can be found only through that slot.
+        if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
+            return self.defer(now, shard, key);
+        }
+        if outcome == Outcome::Busy || waits_alone || is_behind {
+            *place = Place::InLane;
+            run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
+            lane.push(&mut self.lane_chains, key, run.ticket);
+            if let Some(pause) = lane.refused() {
+                self.pause(shard, now + pause);
+            }
+            return;
+        }
+        lane.served();
+        let queue = run.was_deferred.then_some(Until::Turn(shard, run.reply_limit));
+        match outcome {
+            Outcome::Ran(version) if run.kind == Kind::Retry => {
+                let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
+                run.held = Some(Box::new(Held { worldline, at, replies }));
+                self.advance_held(now, key);
+            }
+            Outcome::Ran(version) if run.asks_last_change => {
+                let at = (version != Version(0)).then_some(Edge { shard, version });
+                self.complete(key, Ok(Answer { at, replies: Replies::from_slice(body) }));
+            }
+            Outcome::Ran(version) => {
+                let at = Edge { shard, version };
+                session.record(at, run.operations.into(), now);
+                self.meter.count(at, run.operations);
+                if body.len() > INLINE_REPLIES_BYTES && run.kind == Kind::Native {
+                    self.note_kept(now, shard, slot);
+                    if body.len() >= LARGE_REPLIES_BYTES {
+                        self.links.send(link, &Message::Received { shard, slot, serial });
+                    }
+                }
+                self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
+            }
+            Outcome::Stale if run.kind == Kind::Native => self.complete(key, Err(Failure::InDoubt)),
+            Outcome::Stale => self.complete(key, Err(Failure::Stale)),
+            Outcome::Doubted => self.complete(key, Err(Failure::InDoubt)),
+            Outcome::OutOfMemory | Outcome::Refused => {
+                self.complete(key, Err(Failure::OutOfMemory))
+            }
+            Outcome::TooLong(bytes) => self.hand_back(key, bytes as usize),
+            Outcome::Invalid => {
+                self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
+            }
+            Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
+        }
+        self.pump(now, shard);
+        if let Some(queue) = queue {
+            // Two for one, so that a queue drains quickly once the worker has time.
+            (0..2).for_each(|_| self.give_turn(now, queue));
+        }
+    }
+
+    /// Fails a request whose replies are too long, with all that it takes to send it again.
+    #[cold]
+    fn hand_back(&mut self, key: Key, reply_bytes: usize) {
+        let (pending, commands) = self.table.with_commands(key);
+        let (deadline, seen, run) = (pending.deadline, pending.seen, pending.run());
+        let mode = match run.kind {
+            Kind::Native if run.asks_last_change => Mode::Read,
+            Kind::Native => Mode::Native,
+            Kind::Token => Mode::Token { stamp: run.stamp, made_in: run.made_in },
+            Kind::Retry => Mode::Retry { stamp: run.stamp },
+        };
+        let request = Returned {
+            shard: run.shard,
+            commands: commands.to_vec(),
+            operations: run.operations,
+            mode,
+            deadline,
+            unanswered_in: run.unanswered_in.filter(|_| run.kind != Kind::Native),
+            seen,
+            reply_bytes: reply_bytes.max(run.reply_limit.bytes() + 1),
+        };
+        self.complete(key, Err(Failure::TooLong(Box::new(request))));
+    }
+
+    /// A request that the shard cannot take, though it serves others, waits outside its lane. So no
+    /// crowd of long requests holds up the rest.
+    #[cold]
+    fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
+        let run = self.table[key].run();
+        if run.on_deferral == OnDeferral::Fail && !run.is_doubtful() {
+            self.complete(key, Err(Failure::Deferred));
+        } else {
+            run.was_deferred = true;
+            run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
+            let queue = Until::Turn(shard, run.reply_limit);
+            self.park(key, queue);
+            self.turn_at.get_or_insert(now + TURN_EVERY);
+        }
+        self.lanes[shard.index()].served();
+        self.pump(now, shard);
+    }
+
+    #[cold]
+    pub(super) fn give_turns(&mut self, now: Time) {
+        let first = Until::Turn(ShardId(0), ReplyLimit::at_least(0));
+        let mut queues: Vec<_> = self.parked.groups_from(first).collect();
+        // The first request to arrive may take all the time that a worker has, so each queue leads in turn.
+        let round = (u128::from(now.0) / TURN_EVERY.as_nanos()) as usize;
+        let share_a_shard = |a: &Until, b: &Until| matches!((a, b), (Until::Turn(a, _), Until::Turn(b, _)) if a == b);
+        queues.chunk_by_mut(share_a_shard).for_each(|it| it.rotate_left(round % it.len()));
+        // So does each shard, since a worker's shards share its time and its memory.
+        let leader = queues.get(round % queues.len().max(1));
+        let lead = queues.iter().position(|it| leader.is_some_and(|to| share_a_shard(it, to)));
+        queues.rotate_left(lead.unwrap_or(0));
+        self.turn_at = (!queues.is_empty()).then(|| now + TURN_EVERY);
+        queues.into_iter().for_each(|queue| self.give_turn(now, queue));
+    }
+
+    #[cold]
+    fn give_turn(&mut self, now: Time, queue: Until) {
+        if let Some(key) = self.parked.pop(queue) {
+            self.advance(now, key);
+        }
+    }
+
+    #[inline]
+    fn note_kept(&mut self, now: Time, shard: ShardId, slot: u16) {
+        self.lanes[shard.index()].note_kept(slot);
+        self.tidy_at.get_or_insert(now + TIDY_EVERY);
+    }
+
+    /// Slots are used again newest first, so those that one burst took may never be. A shard would
+    /// keep their replies for as long as this client writes to it.
+    #[cold]
+    pub(super) fn tidy_slots(&mut self, now: Time) {
+        for (shard, lane) in ShardId::all(self.lanes.len()).zip(&mut self.lanes) {
+            let has_more = lane.tidy(|route, Ticket { slot, serial }| {
+                let link = self.peers.link(now, route.peer, &mut self.links);
+                self.links.send(link, &Message::Received { shard, slot, serial });
+            });
+            if has_more {
+                self.tidy_at = Some(now + TIDY_EVERY);
+            }
+        }
+    }
+
+    /// Sends what the lane now has room for.
+    #[inline]
+    pub(super) fn pump(&mut self, now: Time, shard: ShardId) {
+        while let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_chains) {
+            self.advance(now, key);
+        }
+    }
+
+    /// Gives up on the replies to all that is in flight to a shard.
+    pub(super) fn recall(&mut self, now: Time, shard: ShardId) {
+        let lane = &mut self.lanes[shard.index()];
+        for slot in lane.slots() {
+            let Some(key) = lane.holder(slot) else { continue };
+            let pending = &mut self.table[key];
+            if let Place::InFlight(_, worldline) = pending.place {
+                pending.run().unanswered_in = Some(worldline);
+                pending.place = Place::InLane;
+                lane.push(&mut self.lane_chains, key, pending.run().ticket);
+            }
+        }
+        lane.in_flight = 0;
+        if lane.doubt_releases() {
+            self.tidy_at.get_or_insert(now + TIDY_EVERY);
+        }
+    }
+
+    /// Looks again at all that waits in a lane, so that a session hears of its loss even while
+    /// the shard that it wants is down.
+    pub(super) fn reconsider(&mut self, now: Time, shard: ShardId) {
+        for key in self.lanes[shard.index()].take_all(&mut self.lane_chains) {
+            self.advance(now, key);
+        }
+    }
+
+    /// A parked request gives up its slot, so that it holds nobody else back. It has no more use
+    /// for it: either no attempt has run, or its receipt is in its session's name, or its session
+    /// has lost operations and only waits to be told.
+    #[inline(never)]
+    pub(super) fn park(&mut self, key: Key, until: Until) {
+        let pending = &mut self.table[key];
+        if let Goal::Run(run) = &mut pending.goal
+            && let Some(ticket) = run.ticket.take()
+        {
+            self.lanes[run.shard.index()].give_back(ticket);
+        }
+        pending.place = Place::Parked(until);
+        self.parked.insert(until, key);
+    }
+
+    /// Fails the waits that nobody wants any more. It looks at every wait that there is.
+    pub fn end_waits(&mut self, now: Time, is_unwanted: impl Fn(&T) -> bool) {
+        let may_hold_waits = |until| !matches!(until, Until::Turn(..));
+        for key in self.parked.take_from(Until::Decided, may_hold_waits) {
+            match &self.table[key] {
+                Pending { goal: Goal::Commit | Goal::Decide, tag, .. } if is_unwanted(tag) => {
+                    self.complete(key, Err(Failure::NotRun));
+                }
+                // To advance it would be to take its confirmation as given.
+                &Pending { place: Place::Parked(until @ Until::Confirmed(_)), .. } => {
+                    self.park(key, until);
+                }
+                _ => self.advance(now, key),
+            }
+        }
+    }
+
+    /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
+    pub(super) fn expire(&mut self, now: Time, key: Key) -> Option<ShardId> {
+        let Pending { goal, place, deadline, .. } = &mut self.table[key];
+        if let (Some(overdue), Goal::Run(run)) = (&mut self.overdue, goal)
+            && (run.is_doubtful() || matches!(place, Place::InFlight(..)))
+        {
+            self.deadlines.remove(deadline.take().expect("it has just passed"), key);
+            overdue.push_back(key);
+            return None;
+        }
+        if let (&mut Pending { place: Place::InFlight(link, _), .. }, commands) =
+            self.table.with_commands(key)
+            && self.peers.forsake(link, commands.len())
+        {
+            self.lose(now, link);
+        }
+        let pending = &mut self.table[key];
+        let place = pending.place;
+        let mut shard = None;
+        match place {
+            Place::Parked(until) => self.parked.remove(until, key),
+            Place::InLane => {
+                let run = pending.run();
+                let lane = &mut self.lanes[shard.insert(run.shard).index()];
+                lane.remove(&mut self.lane_chains, key, run.ticket);
+            }
+            Place::InFlight(..) => {
+                self.lanes[shard.insert(pending.run().shard).index()].in_flight -= 1;
+            }
+            Place::Nowhere => unreachable!("every entry is placed before control returns"),
+        }
+        if self.takes_late_answer(key) {
+            reached("client: a retry gives the answer to an earlier one");
+            self.advance_held(now, key);
+            return shard;
+        }
+        let pending = &mut self.table[key];
+        let failure = match (&pending.goal, &self.subscription.view) {
+            (Goal::Run(run), _) if run.is_doubtful() || matches!(place, Place::InFlight(..)) => {
+                Failure::InDoubt
+            }
+            (Goal::Run(run), _) if run.was_deferred && run.on_deferral != OnDeferral::Wait => {
+                Failure::Deferred
+            }
+            (Goal::Commit, Some(view)) if !pending.seen.is_some_and(|it| view.eras.lack(it)) => {
+                pending.session.catch_up(&view.frontier);
+                Failure::NotRun
+            }
+            _ => Failure::NotRun,
+        };
+        // It may have run, and nobody will say how large its replies are.
+        if let Goal::Run(Run { shard, kind: Kind::Native, ticket: Some(ticket), .. }) = pending.goal
+            && failure == Failure::InDoubt
+        {
+            self.note_kept(now, shard, ticket.slot);
+        }
+        self.complete(key, Err(failure));
+        shard
+    }
+
+    /// For an entry that has timed out. Whether it is a retry that now holds a committed answer.
+    fn takes_late_answer(&mut self, key: Key) -> bool {
+        let (Pending { session, goal, .. }, commands) = self.table.with_commands(key);
+        let (Goal::Run(run), Some(view)) = (goal, &self.subscription.view) else { return false };
+        run.held = run.held.take().and_then(|held| {
+            self.late_answers.exchange(session, (run.stamp, commands), held, &view.frontier)
+        });
+        run.held.is_some()
+    }
+
+    #[inline]
+    fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
+        let Pending { deadline, goal, .. } = &self.table[key];
+        if let Some(deadline) = *deadline {
+            self.deadlines.remove(deadline, key);
+        }
+        if let Goal::Run(run) = goal {
+            if let Some(ticket) = run.ticket {
+                self.lanes[run.shard.index()].give_back(ticket);
+            }
+            if run.is_timed {
+                self.meter.finish(self.latest, key, result.as_ref().ok().and_then(|it| it.at));
+            }
+        }
+        self.completions.push_back((key, result));
+    }
+}
+
+fn committed(edge: Edge) -> Until {
+    Until::Committed(edge.shard, edge.version)
+}

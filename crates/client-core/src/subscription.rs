@@ -1,0 +1,383 @@
+//! The client's copy of the view, fed by one worker at a time.
+//!
+//! The feed has a link to itself. So it never queues behind replies, and leaving a worker that has
+//! lost touch with the coordinator puts no request in doubt.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::{ClusterId, Incarnation, Now, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_proto::{
+    ClusterClock, ClusterTime, Eras, Feed, Link, Links, Message, Point, TokenKey, View,
+};
+
+use super::peers::reconnect_delay;
+use super::silences::{MAX_SILENCE, Silences};
+
+/// A new feed is given this many times as long at most, once every worker has been too slow.
+const MAX_PATIENCE: u32 = 3;
+/// After a longer gap, a confirmation that was not asked for may have waited through a pause.
+const MAX_CONFIRMATION_GAP: Duration = Duration::from_secs(5);
+/// How many confirmations in a row put right a clock that has stood still. The worker's may have too.
+/// The leader tells it the time after the first, may replace the clock by the second, and has heard
+/// of the wall clocks by the third.
+const WAKING_ROUNDS: u8 = 3;
+
+/// What a feed item changed, beyond the cut.
+#[derive(Clone, Copy, Default)]
+pub struct News {
+    pub has_layout: bool,
+    pub has_worldline: bool,
+    pub has_fence: bool,
+    pub has_era: bool,
+}
+
+/// What tells one history from another. A copy of a cluster, or one that has been rewound, keeps its
+/// id, but has a new key for tokens. One that was started from a snapshot of its disks lacks some eras.
+#[derive(Clone)]
+pub struct Lineage {
+    pub(super) cluster: ClusterId,
+    token_key: TokenKey,
+    eras: Eras,
+    point: Point,
+}
+
+impl Lineage {
+    pub fn of(view: &View) -> Lineage {
+        let (token_key, eras) = (view.token_key.clone(), view.eras.clone());
+        Lineage { cluster: view.cluster, token_key, eras, point: view.point() }
+    }
+
+    /// Whether the view is an earlier or a later one of the same history.
+    pub fn has(&self, view: &View) -> bool {
+        self.names(view) && (view.eras.include(self.point) || self.eras.include(view.point()))
+    }
+
+    fn names(&self, view: &View) -> bool {
+        (view.cluster, &view.token_key) == (self.cluster, &self.token_key)
+    }
+}
+
+struct Source {
+    link: Link,
+    /// Steps and confirmations mean nothing without the whole view that they follow.
+    has_whole: bool,
+}
+
+/// How far its copy of the clock has been ahead of every time that it was told `since`.
+#[derive(Clone, Copy)]
+struct Lead {
+    since: Time,
+    least_ms: u64,
+    latest_ms: u64,
+}
+
+impl Lead {
+    fn new(since: Time, ms: u64) -> Lead {
+        Lead { since, least_ms: ms, latest_ms: ms }
+    }
+}
+
+#[derive(Default)]
+pub struct Subscription {
+    pub view: Option<View>,
+    /// The view's, kept because every request needs it.
+    pub stamp: Stamp,
+    /// Of the view.
+    pub point: Point,
+    pub clock: Option<ClusterClock>,
+    /// Whether a confirmation has come since it was told of that clock. A new leader starts one of its
+    /// own, and grants nothing until its witnesses have answered, and so have offered the old one.
+    is_clock_confirmed: bool,
+    /// The clock may have jumped. If it did, the leader will have replaced it by this time.
+    clock_doubted_until: Time,
+    clock_lead: Option<Lead>,
+    /// Between confirmations, since it has had a clock.
+    silences: Silences,
+    watched_at: Option<Now>,
+    /// The clock may have stood still. The confirmation that is awaited, and how many are left with it.
+    waking: Option<(u64, u8)>,
+    /// If it has one, it takes no view of any other.
+    pub lineage: Option<Lineage>,
+    pub seeds: Vec<SocketAddr>,
+    /// When a worker of its cluster last spoke, or else when it first called one.
+    pub heard_at: Option<Time>,
+    source: Option<Source>,
+    /// When to give up the source, or if there is none, to find one.
+    due: Time,
+    latest: Option<SocketAddr>,
+    /// Workers tried in this round. A round begins when a feed is live, or all have been tried.
+    tried: BTreeSet<SocketAddr>,
+    failed_rounds: u32,
+    failures: u32,
+    asked: u64,
+    confirmed: u64,
+    /// When the view was last known to be up to date.
+    current_at: Option<Time>,
+    /// The confirmation that will show that again after a gap, and when it was asked for.
+    recheck: Option<(u64, Time)>,
+    /// The newest version that a session has waited for.
+    awaited: Option<(WorldLine, Version)>,
+}
+
+impl Subscription {
+    pub fn new(seeds: Vec<SocketAddr>) -> Subscription {
+        Subscription { seeds, ..Subscription::default() }
+    }
+
+    #[inline]
+    pub fn is_on(&self, link: Link) -> bool {
+        self.source.as_ref().is_some_and(|source| source.link == link)
+    }
+
+    /// The low bits of a shard's committed version, which are enough to tell how far it has moved.
+    pub fn cut_bits(&self, shard: ShardId) -> u16 {
+        self.view.as_ref().map_or(0, |view| view.frontier.cut[shard].0 as u16)
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        (!self.seeds.is_empty()).then_some(self.due)
+    }
+
+    #[inline]
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due <= now
+    }
+
+    /// Moves on to the next worker.
+    pub fn switch(&mut self, now: Time, hello: &Message, links: &mut Links) {
+        self.heard_at.get_or_insert(now);
+        let was_silent = self.source.take().map(|source| links.close(source.link)).is_some();
+        let Some(address) = self.choose(was_silent) else { return };
+        let link = links.connect(address);
+        links.send(link, hello);
+        links.send(link, &Message::Subscribe);
+        if self.asked > self.confirmed {
+            links.send(link, &Message::Confirm(self.asked));
+        }
+        if let Some((worldline, version)) = self.awaited {
+            links.send(link, &Message::Awaited(worldline, version));
+        }
+        self.tried.insert(address);
+        (self.source, self.latest) = (Some(Source { link, has_whole: false }), Some(address));
+        self.due = now + MAX_SILENCE * (self.failed_rounds + 1).min(MAX_PATIENCE);
+    }
+
+    /// Seeds first, then members. Silence is often a whole machine's, so after it another machine
+    /// is preferred.
+    fn choose(&mut self, was_silent: bool) -> Option<SocketAddr> {
+        let members = self.view.iter().flat_map(|view| view.layout.members());
+        let all: Vec<_> =
+            self.seeds.iter().copied().chain(members.map(|(_, member)| member.address)).collect();
+        if all.iter().all(|address| self.tried.contains(address)) {
+            self.tried.clear();
+            self.failed_rounds = (self.failed_rounds + 1).min(MAX_PATIENCE);
+        }
+        let suspect = self.latest.filter(|_| was_silent).map(|address| address.ip());
+        let untried = all.into_iter().filter(|address| !self.tried.contains(address));
+        untried.min_by_key(|address| Some(address.ip()) == suspect)
+    }
+
+    /// The source's link broke, or it is not to be believed.
+    pub fn abandon(&mut self, now: Time, links: &mut Links) {
+        if let Some(source) = self.source.take() {
+            links.close(source.link);
+            self.due = now + reconnect_delay(self.failures);
+            self.failures = self.failures.saturating_add(1);
+        }
+    }
+
+    /// Asks whether the view is up to date. Returns the number that will answer.
+    pub fn ask(&mut self, links: &mut Links) -> u64 {
+        self.asked += 1;
+        self.send(&Message::Confirm(self.asked), links);
+        self.asked
+    }
+
+    pub fn has_answered(&self, number: u64) -> bool {
+        number <= self.confirmed
+    }
+
+    /// Says that a session waits for a version of the view's world-line, once for each version.
+    pub fn await_version(&mut self, version: Version, links: &mut Links) {
+        let worldline = self.view.as_ref().expect("a wait is judged by a view").frontier.worldline;
+        if self.awaited < Some((worldline, version)) {
+            self.awaited = Some((worldline, version));
+            self.send(&Message::Awaited(worldline, version), links);
+        }
+    }
+
+    pub fn report_unreachable(&self, process: Incarnation, links: &mut Links) {
+        if let Some(&nearest) = self.seeds.first() {
+            self.send(&Message::Unreachable(process, nearest), links);
+        }
+    }
+
+    /// To the source, if there is one.
+    pub fn send(&self, message: &Message, links: &mut Links) {
+        if let Some(source) = &self.source {
+            links.send(source.link, message);
+        }
+    }
+
+    /// Takes the source's `Confirmed`. Returns whether it answers anything new.
+    pub fn confirm(&mut self, now: Time, number: u64, links: &mut Links) -> bool {
+        if !self.source.as_ref().is_some_and(|source| source.has_whole) || number > self.asked {
+            return false;
+        }
+        (self.heard_at, self.is_clock_confirmed) = (Some(now), true);
+        (self.due, self.failures, self.failed_rounds) = (now + MAX_SILENCE, 0, 0);
+        self.tried.retain(|&address| Some(address) == self.latest);
+        let is_new = number > self.confirmed;
+        self.confirmed = self.confirmed.max(number);
+        self.note_current(now, links);
+        if let Some((_, left)) = self.waking.take_if(|(number, _)| *number <= self.confirmed)
+            && left > 1
+        {
+            self.waking = Some((self.ask(links), left - 1));
+        }
+        if self.clock.is_some() {
+            if self.silences.is_silent(now) {
+                self.send(&Message::Subscribe, links);
+            }
+            self.silences.note_heard(now);
+        }
+        is_new
+    }
+
+    fn note_current(&mut self, now: Time, links: &mut Links) {
+        if let Some((_, asked_at)) = self.recheck.take_if(|(number, _)| *number <= self.confirmed) {
+            self.current_at = Some(asked_at);
+        }
+        if self.current_at.is_none_or(|at| now <= at + MAX_CONFIRMATION_GAP) {
+            self.current_at = Some(now);
+        } else if self.recheck.is_none() {
+            self.recheck = Some((self.ask(links), now));
+        }
+    }
+
+    /// Asks for the time if the machine may have been suspended since the last call.
+    pub fn watch_clock(&mut self, now: Now, links: &mut Links) {
+        if self.may_have_just_woken(now) {
+            self.send(&Message::Subscribe, links);
+            self.waking = Some((self.ask(links), WAKING_ROUNDS));
+        }
+        self.watched_at = Some(now);
+    }
+
+    #[inline]
+    fn may_have_just_woken(&self, now: Now) -> bool {
+        self.clock.is_some()
+            && self.watched_at.is_some_and(|at| ClusterClock::may_have_stood_still(at, now))
+    }
+
+    #[inline]
+    pub fn may_be_behind(&self, now: Now) -> bool {
+        self.waking.is_some() || self.may_have_just_woken(now)
+    }
+
+    pub fn may_make_token(&self, now: Time) -> bool {
+        let Some(view) = &self.view else { return false };
+        self.clock.is_none_or(|it| self.is_clock_confirmed && it.read(now).spread_ms.is_some())
+            && self.current_at.is_none_or(|at| now <= at + view.settings.retention_margin())
+    }
+
+    /// Takes the source's `Clock`.
+    pub fn set_clock(&mut self, now: Time, told: ClusterTime) {
+        if !self.source.as_ref().is_some_and(|source| source.has_whole) {
+            return;
+        }
+        if self.clock.is_none() {
+            self.silences.note_heard(now);
+        }
+        self.drop_lead(now, told);
+        match self.clock.map(|clock| (clock.read(now), clock.is_stale(now))) {
+            Some((own, is_stale)) if own.began == told.began => {
+                if is_stale || (told.outranks(own) && told.contradicts(own)) {
+                    self.clock_doubted_until = now + 2 * ClusterClock::TELL_EVERY;
+                }
+            }
+            _ => self.is_clock_confirmed = false,
+        }
+        self.clock = Some(ClusterClock::follow(self.clock, told, now));
+    }
+
+    /// Messages that have waited come all at once. If the copy stays ahead, it is the wrong one, and
+    /// no leader will hear of that. So it is set back by the least that it was seen to be ahead.
+    fn drop_lead(&mut self, now: Time, told: ClusterTime) {
+        let Some(clock) = &mut self.clock else { return };
+        let Some(lead_ms) = clock.read(now).lead_ms(told) else { return self.clock_lead = None };
+        let lead = self.clock_lead.get_or_insert(Lead::new(now, lead_ms));
+        (lead.least_ms, lead.latest_ms) = (lead_ms.min(lead.least_ms), lead_ms);
+        // A worker that is out of touch with the leader may itself be a little behind.
+        let is_shown = clock.read(now).contradicts(told) || !self.silences.is_silent(now);
+        if is_shown && now >= lead.since + ClusterClock::TELL_EVERY / 2 {
+            clock.set_back(lead.least_ms);
+            self.clock_lead = clock.read(now).lead_ms(told).map(|ms| Lead::new(now, ms));
+        }
+    }
+
+    /// The most by which a jump may have put the clock ahead, if that is known.
+    pub fn clock_error(&self, now: Time) -> Option<Duration> {
+        let is_stale = self.clock.is_some_and(|clock| clock.is_stale(now));
+        let is_known = self.is_clock_confirmed && !is_stale && now >= self.clock_doubted_until;
+        let lead = Duration::from_millis(self.clock_lead.map_or(0, |lead| lead.latest_ms));
+        is_known.then(|| lead + self.silences.total(now))
+    }
+
+    /// Takes an item of the source's feed, or says why the source is not to be believed.
+    pub fn follow(&mut self, now: Time, feed: Feed) -> Result<News, &'static str> {
+        let source = self.source.as_mut().expect("the item came from it");
+        let has_layout = match (&feed, &self.view) {
+            (Feed::Whole(whole), None)
+                if self.lineage.as_ref().is_some_and(|it| !it.has(whole)) =>
+            {
+                return Err("it belongs to a different cluster than the one first met");
+            }
+            (Feed::Whole(whole), Some(view))
+                if whole.cluster != view.cluster
+                    || self.lineage.as_ref().is_some_and(|it| !it.names(whole)) =>
+            {
+                return Err("it belongs to a different cluster than the one first met");
+            }
+            (Feed::Whole(whole), Some(view))
+                if !whole.eras.include(self.point) && !view.eras.include(whole.point()) =>
+            {
+                return Err(
+                    "its cluster has gone back to an old copy, and lacks what was committed",
+                );
+            }
+            // It may only be behind. But so would the original look if this were a snapshot's copy,
+            // and the steps that followed would then be another history's.
+            (Feed::Whole(whole), Some(view))
+                if whole.point().era != self.point.era && !whole.is_later_than(view) =>
+            {
+                return Err("it is still in an era that its cluster has left");
+            }
+            (Feed::Whole(whole), view) => view.as_ref().is_none_or(|it| whole.is_later_than(it)),
+            (Feed::Step(step), _) if source.has_whole => step.changes_layout(),
+            (Feed::Step(_), _) => return Err("its feed did not begin with a whole view"),
+        };
+        (source.has_whole, self.heard_at) = (true, Some(now));
+        let before = self.view.as_ref().map(|view| (view.frontier.worldline, view.frontier.fenced));
+        match (&mut self.view, feed) {
+            (Some(view), Feed::Whole(mut whole)) if has_layout => {
+                whole.frontier.fenced = whole.frontier.fenced.max(view.frontier.fenced);
+                *view = *whole;
+            }
+            (Some(view), feed) => view.follow(&feed),
+            (None, Feed::Whole(whole)) => self.view = Some(*whole),
+            (None, Feed::Step(_)) => unreachable!("a step follows a whole view"),
+        }
+        let view = self.view.as_ref().expect("it was just fed");
+        let (after, era) = (&view.frontier, self.point.era);
+        (self.stamp, self.point) = (after.stamp(), view.point());
+        Ok(News {
+            has_layout,
+            has_era: era != self.point.era,
+            has_worldline: before.is_none_or(|(worldline, _)| worldline != after.worldline),
+            has_fence: before.is_none_or(|(_, fenced)| fenced != after.fenced),
+        })
+    }
+}

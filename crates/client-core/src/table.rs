@@ -1,0 +1,235 @@
+//! Everything that the core has been asked and has not completed: one entry for each busy session.
+//!
+//! Entries are reused newest first, and keep their command buffers, so a request allocates nothing.
+
+use std::num::NonZeroU32;
+use std::ops::{Index, IndexMut};
+
+use tidemark_dpr::cache::prefetch;
+use tidemark_dpr::{Edge, Frontier, Session, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_proto::{Link, Point, ReplyLimit};
+
+use super::{Failure, OnDeferral};
+
+/// A free entry keeps a command buffer of up to this size.
+const MAX_KEPT_COMMAND_BYTES: usize = 4096;
+const RESERVED_COMMAND_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key(NonZeroU32);
+
+impl Key {
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.get() as usize - 1
+    }
+}
+
+pub struct Pending<T> {
+    pub session: Session,
+    /// See [`Lent`](super::Lent).
+    pub seen: Option<Point>,
+    pub tag: T,
+    pub deadline: Option<Time>,
+    pub place: Place,
+    pub goal: Goal,
+}
+
+pub enum Goal {
+    Run(Run),
+    /// The session is wholly committed.
+    Commit,
+    /// The session's standing is known.
+    Decide,
+}
+
+impl Goal {
+    /// For a failure that says that it did not run. The answer to a retry says no such thing.
+    pub fn unless_it_may_have_run(&self, failure: Failure) -> Failure {
+        match self {
+            Goal::Run(run) if run.is_doubtful() && run.kind != Kind::Retry => Failure::InDoubt,
+            _ => failure,
+        }
+    }
+}
+
+pub struct Run {
+    pub shard: ShardId,
+    pub operations: u32,
+    pub kind: Kind,
+    /// For [`Mode::Read`](super::Mode::Read), whose kind is `Native`.
+    pub asks_last_change: bool,
+    /// Whether it is one of the meter's samples.
+    pub is_timed: bool,
+    /// Whether it has had to wait for [`Until::Turn`].
+    pub was_deferred: bool,
+    pub on_deferral: OnDeferral,
+    /// The low bits of its shard's cut when it first had to wait in its lane.
+    pub waits_since: Option<u16>,
+    pub reply_limit: ReplyLimit,
+    pub stamp: Stamp,
+    /// The world-line of the token, for [`Kind::Token`].
+    pub made_in: WorldLine,
+    pub ticket: Option<Ticket>,
+    /// The latest world-line in which an attempt of ours went unanswered.
+    pub unanswered_in: Option<WorldLine>,
+    /// A retry's answer, which counts only once it is committed.
+    pub held: Option<Box<Held>>,
+}
+
+impl Run {
+    /// Whether some attempt may have run, or may yet.
+    #[inline]
+    pub fn is_doubtful(&self) -> bool {
+        self.unanswered_in.is_some() || self.kind == Kind::Retry
+    }
+}
+
+/// A [`Mode`](super::Mode) without its stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Native,
+    Token,
+    Retry,
+}
+
+/// What names a request to its shard, in every attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub slot: u16,
+    pub serial: u64,
+}
+
+pub struct Held {
+    pub worldline: WorldLine,
+    pub at: Edge,
+    pub replies: super::Replies,
+}
+
+impl Held {
+    pub fn is_committed(&self, frontier: &Frontier) -> bool {
+        let Edge { shard, version } = self.at;
+        frontier.cut_of(self.worldline).is_some_and(|cut| cut.covers(shard, version))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// Only while it is being moved.
+    Nowhere,
+    InLane,
+    InFlight(Link, WorldLine),
+    Parked(Until),
+}
+
+/// What a parked entry waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Until {
+    /// A first view, a new world-line, or a fence.
+    Decided,
+    Committed(ShardId, Version),
+    Confirmed(u64),
+    /// Its turn among the requests that this shard had no time for.
+    /// Each limit on replies has a queue, so a crowd with one size of reply holds up no other.
+    Turn(ShardId, ReplyLimit),
+}
+
+impl<T> Pending<T> {
+    #[inline]
+    pub fn run(&mut self) -> &mut Run {
+        match &mut self.goal {
+            Goal::Run(run) => run,
+            Goal::Commit | Goal::Decide => unreachable!("only requests enter lanes"),
+        }
+    }
+}
+
+struct Entry<T> {
+    pending: Option<Pending<T>>,
+    commands: Vec<u8>,
+}
+
+pub struct Table<T> {
+    entries: Vec<Entry<T>>,
+    free: Vec<Key>,
+    command_bytes: usize,
+}
+
+impl<T> Table<T> {
+    pub fn new() -> Self {
+        Table { entries: Vec::new(), free: Vec::new(), command_bytes: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len() - self.free.len()
+    }
+
+    #[inline]
+    pub fn command_bytes(&self) -> usize {
+        self.command_bytes
+    }
+
+    #[inline(always)]
+    pub fn insert(&mut self, pending: Pending<T>, commands: &[u8]) -> Key {
+        let key = self.free.pop().unwrap_or_else(|| self.grow(0));
+        let entry = &mut self.entries[key.index()];
+        entry.pending = Some(pending);
+        entry.commands.extend_from_slice(commands);
+        self.command_bytes += commands.len();
+        key
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        prefetch(&self.entries[key.index()]);
+    }
+
+    /// Makes entries until there are `count`, to be used only after those that there are.
+    pub fn reserve(&mut self, count: usize) {
+        let missing = count.saturating_sub(self.entries.len());
+        self.entries.reserve_exact(missing);
+        let keys: Vec<_> = (0..missing).map(|_| self.grow(RESERVED_COMMAND_BYTES)).collect();
+        self.free.splice(..0, keys.into_iter().rev());
+    }
+
+    #[cold]
+    fn grow(&mut self, command_bytes: usize) -> Key {
+        self.entries.push(Entry { pending: None, commands: Vec::with_capacity(command_bytes) });
+        let count = u32::try_from(self.entries.len()).ok().and_then(NonZeroU32::new);
+        Key(count.expect("fewer than four billion sessions are busy"))
+    }
+
+    #[inline]
+    pub fn remove(&mut self, key: Key) -> Pending<T> {
+        let entry = &mut self.entries[key.index()];
+        self.command_bytes -= entry.commands.len();
+        if entry.commands.capacity() > MAX_KEPT_COMMAND_BYTES {
+            entry.commands = Vec::new();
+        }
+        entry.commands.clear();
+        self.free.push(key);
+        entry.pending.take().expect("a key is removed once")
+    }
+
+    #[inline]
+    pub fn with_commands(&mut self, key: Key) -> (&mut Pending<T>, &[u8]) {
+        let entry = &mut self.entries[key.index()];
+        (entry.pending.as_mut().expect("the key is live"), &entry.commands)
+    }
+}
+
+impl<T> Index<Key> for Table<T> {
+    type Output = Pending<T>;
+
+    #[inline]
+    fn index(&self, key: Key) -> &Pending<T> {
+        self.entries[key.index()].pending.as_ref().expect("the key is live")
+    }
+}
+
+impl<T> IndexMut<Key> for Table<T> {
+    #[inline]
+    fn index_mut(&mut self, key: Key) -> &mut Pending<T> {
+        self.with_commands(key).0
+    }
+}

@@ -1,0 +1,269 @@
+//! Leading with the witnesses alone, when a shared store has stopped working.
+//!
+//! A member of etcd that votes with an old disk can leave all of etcd hung, or split in two. But the
+//! witnesses' rules trust no store, and only need one to show the standbys that a leader lives. So:
+//!
+//! - A leader tells the other coordinators whenever a swap succeeds, and they do not claim meanwhile.
+//! - If most coordinators have known no leader for a while, one whose store fails takes a store in its
+//!   own memory. To the witnesses' rules that is only an old or empty store.
+//! - While it leads so, it keeps trying to write its record to the real store. Once it has, it steps
+//!   down, and the next claim is an ordinary one.
+//!
+//! That needs two copies. With one, a change may be on a single witness, and then only the store shows
+//! that its disk has gone back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, Time};
+use tidemark_proto::{Revision, Term};
+
+use super::record::Record;
+use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest};
+
+/// It outlasts an election of etcd's. A claim with the store in memory is also given this long.
+pub const FALL_BACK_AFTER: Duration = Duration::from_secs(10);
+/// Standbys take turns to fail at a claim, and each may take seconds over it.
+const FAILURE_LASTS: Duration = Duration::from_secs(30);
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// How long it counts that the store has moved, or that a coordinator knows no leader.
+const SIGN_LASTS: Duration = Duration::from_secs(1);
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(90);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Fallback {
+    /// `None` if it never does without the store.
+    patience: Option<Duration>,
+    /// When it last led, or had a sign that another does.
+    led_at: Time,
+    /// When each other coordinator last said that it knows no leader.
+    leaderless: BTreeMap<NodeId, Time>,
+    /// The highest revision that the real store has shown, and when it first did.
+    highest: (Revision, Time),
+    /// What the real store last gave.
+    contents: Contents,
+    /// When and why the real store last failed, and whether at a write, unless it has worked since.
+    failure: Option<(Time, String, bool)>,
+    /// Whether the real store's latest request was a swap.
+    is_writing: bool,
+    /// The store in memory, while it is in use.
+    memory: Option<Contents>,
+    /// When that was last taken or given up.
+    switched_at: Time,
+    /// The leader's next request to the real store, if that is the swap.
+    probe: Option<StoreRequest>,
+    /// Whether the real store's latest request was the leader's own attempt to go back to it.
+    is_probing: bool,
+    probe_at: Time,
+    heartbeat_at: Time,
+    review_at: Time,
+}
+
+impl Fallback {
+    pub fn new(now: Time, config: &CoordinatorConfig) -> Fallback {
+        let may = config.settings.copies > 1 || planted("do without the store with one copy");
+        let patience = config.fall_back_after.filter(|_| may);
+        Fallback { patience, led_at: now, switched_at: now, ..Fallback::default() }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.memory.is_some()
+    }
+
+    /// What is wrong with the real store, while the one in memory is in use.
+    pub fn problem(&self) -> Option<String> {
+        let (_, reason, _) = self.failure.as_ref().filter(|_| self.is_active())?;
+        Some(format!("the coordinator's store is not working: {reason}"))
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.review_at
+    }
+
+    pub fn is_review_due(&mut self, now: Time) -> bool {
+        let is_due = now >= self.review_at;
+        self.review_at = if is_due { now + REVIEW_EVERY } else { self.review_at };
+        is_due
+    }
+
+    pub fn note_leader(&mut self, now: Time) {
+        self.led_at = now;
+    }
+
+    pub fn note_leaderless(&mut self, now: Time, colleague: NodeId) {
+        self.leaderless.insert(colleague, now);
+    }
+
+    /// For a leader whose swap has succeeded.
+    pub fn is_heartbeat_due(&mut self, now: Time) -> bool {
+        let is_due = now >= self.heartbeat_at;
+        self.heartbeat_at = if is_due { now + HEARTBEAT_EVERY } else { self.heartbeat_at };
+        is_due
+    }
+
+    fn is_long(&self, wait: Duration) -> bool {
+        self.patience.is_some_and(|patience| wait > patience)
+    }
+
+    pub fn is_leaderless(&self, now: Time) -> bool {
+        self.is_long(now - self.led_at)
+    }
+
+    /// Whether a standby should take the store in memory. One that is only cut off from the store and
+    /// the leader must not, so most of the `coordinators` have to agree that there is none.
+    pub fn is_needed(&self, now: Time, coordinators: usize) -> bool {
+        let others = self.leaderless.values().filter(|&&at| now - at < SIGN_LASTS);
+        self.is_long(now - self.led_at.max(self.switched_at))
+            && self.failure.as_ref().is_some_and(|(at, ..)| now - *at < FAILURE_LASTS)
+            && 2 * (others.count() + 1) > coordinators
+    }
+
+    /// Whether a standby should go back to the real store, which may work by now.
+    pub fn has_expired(&self, now: Time) -> bool {
+        !self.is_leaderless(now) || self.is_long(now - self.switched_at)
+    }
+
+    /// Whether the real store had a record with a term when it was last read.
+    pub fn has_record(&self) -> bool {
+        Record::decode(&self.contents).is_ok_and(|it| it.marking.term != Term::default())
+    }
+
+    /// It begins with what the real store last gave, since that may have been rewound.
+    pub fn enter(&mut self, now: Time) {
+        (self.memory, self.switched_at) = (Some(self.contents.clone()), now);
+    }
+
+    pub fn leave(&mut self, now: Time) {
+        if self.memory.take().is_some() {
+            (self.switched_at, self.probe, self.is_probing) = (now, None, false);
+        }
+    }
+
+    /// # Panics
+    /// Unless it is active.
+    pub fn call(&mut self, request: StoreRequest) -> StoreReply {
+        self.memory.as_mut().expect("it is active").call(request)
+    }
+
+    /// For the real store, which must be idle.
+    pub fn poll_probe(&mut self, now: Time) -> Option<StoreRequest> {
+        let read = (self.is_active() && now >= self.probe_at).then_some(StoreRequest::Read);
+        self.probe.take().or(read).inspect(|_| self.is_probing = true)
+    }
+
+    /// Takes note of each request to the real store.
+    pub fn note_request(&mut self, request: &StoreRequest) {
+        self.is_writing = matches!(request, StoreRequest::Swap(_));
+    }
+
+    /// And of each reply, unless the store in memory is in use.
+    pub fn note_reply(&mut self, now: Time, reply: &StoreReply) {
+        let revision = match reply {
+            StoreReply::Failed(reason) => return self.note_failure(now, reason),
+            StoreReply::Swapped | StoreReply::Conflict => return self.failure = None,
+            StoreReply::Revision(revision) => *revision,
+            StoreReply::Contents(contents) => {
+                self.contents.clone_from(contents);
+                contents.revision
+            }
+        };
+        // One step may be a claim that was never answered, or another member's word.
+        let has_risen = revision > self.highest.0;
+        let shows_leader = has_risen && now - self.highest.1 < SIGN_LASTS;
+        self.highest = if has_risen { (revision, now) } else { self.highest };
+        self.led_at = if shows_leader { now } else { self.led_at };
+        // A store that can be read may still take no writes.
+        self.failure.take_if(|(.., was_writing)| shows_leader || !*was_writing);
+    }
+
+    fn note_failure(&mut self, now: Time, reason: &str) {
+        self.failure = Some((now, reason.to_owned(), self.is_writing));
+    }
+
+    /// Takes the real store's reply while the one in memory is in use. Gives `true` if it is time for
+    /// the leader to step down.
+    pub fn handle_probe(&mut self, now: Time, reply: StoreReply) -> bool {
+        self.probe_at = now + PROBE_EVERY;
+        let is_probe = std::mem::take(&mut self.is_probing);
+        match (reply, self.memory.as_ref().filter(|_| is_probe)) {
+            (StoreReply::Failed(reason), _) => self.note_failure(now, &reason),
+            (StoreReply::Contents(found), Some(memory)) => {
+                if found.revision != Revision::default() && !may_replace(&found, memory) {
+                    reached("coordinator: finds a record in its store that it must not replace");
+                    return true;
+                }
+                let mut swap = found.swap_to(memory);
+                swap.next = Revision(swap.next.max(found.revision).0 + 1);
+                self.probe = Some(StoreRequest::Swap(swap));
+            }
+            (StoreReply::Swapped, Some(_)) => {
+                reached("coordinator: goes back to its store");
+                self.failure = None;
+                return true;
+            }
+            _ => {}
+        }
+        false
+    }
+}
+
+/// Whether the leader's record, in `memory`, may take the place of the one `found` in the real store.
+fn may_replace(found: &Contents, memory: &Contents) -> bool {
+    let (Ok(found), Ok(own)) = (Record::decode(found), Record::decode(memory)) else {
+        return false;
+    };
+    if found.view.cluster != own.view.cluster {
+        return false;
+    }
+    let is_newer = found.marking.edition().refutes(&own.marking.edition());
+    // A rewind that nobody has claimed gives way, since writes have been confirmed without it.
+    let is_only_rewound = found.is_just_rewound();
+    if is_newer && is_only_rewound {
+        tracing::warn!(
+            "the store has been rewound, but the cluster has since gone on from the witnesses' \
+             record, which lacks nothing; undoing the rewind"
+        );
+    }
+    !is_newer || is_only_rewound || planted("write over a successor's record")
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::{WallTime, probe};
+
+    use super::*;
+    use crate::Rewind;
+    use crate::standby::tests::{config, gone_on};
+
+    /// Whether a leader that has `own` in memory writes it over what it has `found` in the real store.
+    fn replaces(own: &Contents, found: &Contents) -> bool {
+        let (now, mut fallback) = (Time::default(), Fallback::default());
+        fallback.note_reply(now, &StoreReply::Contents(own.clone()));
+        fallback.enter(now);
+        assert_eq!(fallback.poll_probe(now), Some(StoreRequest::Read));
+        let steps_down = fallback.handle_probe(now, StoreReply::Contents(found.clone()));
+        assert_eq!(fallback.poll_probe(now).is_none(), steps_down);
+        !steps_down
+    }
+
+    #[test]
+    fn a_leader_that_goes_back_to_its_store_replaces_no_record_that_a_later_leader_wrote() {
+        let old = gone_on(&config(), Contents::default(), 1);
+        let own = gone_on(&config(), old.clone(), 2);
+        let (mut rewound, rewind) = (old.clone(), Rewind::of(old.clone()).unwrap());
+        let swap = rewind.into_swap(None, &[NodeId(0)], &[], WallTime(3), [2; 32]);
+        rewound.call(StoreRequest::Swap(swap));
+        for found in [&Contents::default(), &old, &rewound] {
+            assert!(replaces(&own, found));
+        }
+        let stranger = CoordinatorConfig { entropy: [3; 32], ..config() };
+        assert!(!replaces(&own, &gone_on(&stranger, Contents::default(), 1)));
+        let later = gone_on(&config(), own.clone(), 4);
+        assert!(!replaces(&own, &later));
+        let bug = Some("write over a successor's record");
+        assert!(!cfg!(debug_assertions) || probe::observe(bug, || replaces(&own, &later)).0);
+        assert!(!replaces(&own, &gone_on(&config(), rewound, 4)));
+    }
+}

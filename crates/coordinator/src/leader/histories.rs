@@ -1,0 +1,61 @@
+//! Finding out, once it leads, that another history has commits which this leader's record lacks.
+//!
+//! A claim asks only the record's own witnesses. If the store is from a history that was given up,
+//! those may be no more than the disk that came with it. The other nodes join afterwards, and would
+//! cut their logs back to this record, so each is judged before it is admitted.
+
+use tidemark_dpr::NodeId;
+use tidemark_proto::{Answer, Ask, Join, Show, Term, Verdict};
+
+use super::Leader;
+use crate::record::Record;
+
+impl Leader {
+    /// Whether the joining node's mark shows that it went on after the last rewind, and without it.
+    pub fn is_contested_by_mark(&self, join: &Join) -> bool {
+        self.rewound.zip(join.mark).is_some_and(|(rewound, it)| rewound.is_outlived_at(&it.mark))
+    }
+
+    /// What a joining worker must answer before it is admitted, if its mark leaves room for doubt.
+    pub fn question_for(&self, join: &Join) -> Option<Show> {
+        let known = self.marks.stored().edition();
+        let is_in_doubt = self.has_only_witness_besides(join.worker.node)
+            && join.mark.is_some_and(|mark| mark.term != known.term);
+        let (cluster, ask) = (Some(self.view.cluster), Ask::Report { known: Some(known) });
+        is_in_doubt.then_some(Show { cluster, term: Term::default(), round: 0, ask })
+    }
+
+    /// Whether `node` reports a record that this leader's must not replace.
+    pub fn is_contested_by_record(&self, node: NodeId, verdict: &Verdict) -> bool {
+        let Answer::Report { record: Some(kept), .. } = &verdict.answer else { return false };
+        let Ok(theirs) = Record::decode_kept(kept) else { return false };
+        // As in a claim, one that has parted has only an old disk if two nodes back this record.
+        let has_parted = self.has_only_witness_besides(node)
+            && self.marks.stored().edition().refutes(&kept.edition)
+            && (theirs.has_parted_from(&self.lineage, &self.view.eras)
+                || self
+                    .given_up
+                    .as_ref()
+                    .is_some_and(|it| it.lacks_from(self.rewound, node, &theirs))
+                || self.has_gone_back_from(&theirs));
+        has_parted || self.rewound.is_some_and(|it| it.is_outlived_by(&theirs))
+    }
+
+    /// Whether the store and its only witness went back within an era that `theirs` has more of.
+    ///
+    /// A node may hold one change that was never announced, and that the store has lost. But that
+    /// change would follow a record with a single witness.
+    fn has_gone_back_from(&self, theirs: &Record) -> bool {
+        let Record { view, marking, lineage, .. } = theirs;
+        let before = if marking.former.is_empty() { &marking.witnesses } else { &marking.former };
+        self.alone_since.is_some_and(|since| marking.edition().refutes(&since))
+            && before.len() > 1
+            && *lineage == self.lineage
+            && !self.view.eras.include(view.eras.last_progress(&view.frontier))
+    }
+
+    fn has_only_witness_besides(&self, node: NodeId) -> bool {
+        let witnesses = &self.marks.stored().witnesses;
+        witnesses.len() == 1 && !witnesses.contains(&node)
+    }
+}

@@ -1,0 +1,472 @@
+//! The leader's side of [witnessing](crate::witnesses): it marks each change, holds changes
+//! and leases back until the witnesses have answered, and chooses who they are.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, Now, ShardId, Time, Version, WallTime};
+use tidemark_proto::problems::{no_only_witness, still_a_witness};
+use tidemark_proto::{
+    Edition, Link, Links, Mark, Message, Phase, Placement, Stage, Step, Term, Verdict,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Leader, Requests};
+use crate::Swap;
+use crate::alone::{Alone, is_drained};
+use crate::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in_turn};
+
+/// A change that has waited this long for its witnesses is worth an operator's attention.
+const NOTABLE_WAIT: Duration = Duration::from_secs(1);
+/// So is a round that has taken this long. An operator who waits for it gives up after a second.
+const NOTABLE_ROUND: Duration = Duration::from_millis(600);
+/// No change waits longer for a witness that it could do without.
+const LONGEST_LAG: Duration = Duration::from_millis(1500);
+/// The fewest that can do without any one of them.
+const ENOUGH_WITNESSES: usize = 3;
+
+pub(super) struct Marks {
+    /// As in the store. Only this is ever shown.
+    stored: Marking,
+    /// The stored change, and since when it has waited for the witnesses. No other is written
+    /// meanwhile, so that a change of witnesses is never passed over.
+    held: Option<(Time, Step)>,
+    /// The requests that the store has allowed, and since when each has waited for its round.
+    requests: VecDeque<(Time, Requests)>,
+    /// Since when some have waited, and no round has been confirmed.
+    unconfirmed_since: Option<Time>,
+    pub witnesses: Witnesses,
+    /// Who should be the witnesses from the next change on.
+    wanted: Nodes,
+    /// Other nodes that are shown the record, so that each has it before it becomes a witness.
+    candidates: Nodes,
+    pub alone: Alone,
+    /// The store's node, until its witness has accepted the stored change or has been passed over.
+    first: Option<NodeId>,
+    seed: u64,
+    wall: WallTime,
+}
+
+impl Marks {
+    /// `seed` must be random.
+    pub fn new(stored: Marking, witnesses: Witnesses, seed: u64, now: Now) -> Marks {
+        let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
+        let (held, requests, unconfirmed_since, alone) = Default::default();
+        Marks {
+            stored,
+            held,
+            requests,
+            unconfirmed_since,
+            witnesses,
+            wanted,
+            candidates,
+            alone,
+            first: None,
+            seed,
+            wall,
+        }
+    }
+
+    pub fn stored(&self) -> &Marking {
+        &self.stored
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// The sets of witnesses, of which a change now or the next one needs enough each.
+    pub fn groups(&self) -> impl Iterator<Item = &Nodes> {
+        let groups = [&self.stored.witnesses, &self.stored.former, &self.wanted];
+        groups.into_iter().filter(|group| !group.is_empty())
+    }
+
+    /// Whether the record must change for the witnesses' sake alone.
+    pub fn needs_change(&self) -> bool {
+        let Marking { witnesses, former, unmarked, .. } = &self.stored;
+        self.wanted != *witnesses
+            || !former.is_empty()
+            || unmarked.iter().any(|&node| self.witnesses.has_a_record(node))
+            || self.witnesses.passed_over.is_some_and(|(own, _)| self.has_accepted(own))
+    }
+
+    fn has_accepted(&self, node: NodeId) -> bool {
+        self.witnesses.has_accepted(node, &self.stored)
+    }
+
+    /// For the next change, whose cut reaches `highest`.
+    pub fn next(&self, now: Time, highest: Version) -> Marking {
+        let Marking { term, mark, witnesses, .. } = &self.stored;
+        let id = xxh3_64_with_seed(&now.0.to_le_bytes(), self.seed);
+        let mark = Mark { count: mark.count + 1, id, highest, at: self.wall, ..*mark };
+        let former = if self.wanted == *witnesses { Nodes::new() } else { witnesses.clone() };
+        let is_unmarked = |node: &&NodeId| {
+            (self.stored.unmarked.contains(node) || !witnesses.contains(node))
+                && !self.witnesses.has_a_record(**node)
+        };
+        let unmarked = self.wanted.union(&former).filter(is_unmarked).copied().collect();
+        Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked }
+    }
+
+    /// The store now has `step`, by `swap`, under `marking`. `own` is the store's node, if it may go on alone.
+    pub fn hold(
+        &mut self,
+        now: Time,
+        (marking, swap): (Marking, Swap),
+        step: Step,
+        own: Option<NodeId>,
+    ) {
+        self.first = own.filter(|own| {
+            marking.witnesses.contains(own) && !planted("the store's witness may lag")
+        });
+        self.witnesses.offer(marking.mark, swap);
+        if !marking.former.is_empty() {
+            reached("coordinator: changes its witnesses");
+            let ids: Vec<u16> = marking.witnesses.iter().map(|node| node.0).collect();
+            tracing::info!("the witnesses of the store are now nodes {ids:?}");
+        }
+        (self.stored, self.held) = (marking, Some((now, step)));
+    }
+
+    /// The held change, if it may now be announced.
+    pub fn release(&mut self) -> Option<Step> {
+        let is_synced = (self.witnesses.have_synced(&self.stored) && self.awaited().is_none())
+            || planted("announce before the witnesses")
+            || planted("announce before it is durable");
+        let (_, step) = self.held.take_if(|_| is_synced)?;
+        self.witnesses.passed_over.take_if(|(_, count)| *count < self.stored.mark.count);
+        Some(step)
+    }
+
+    /// The witness beside the store, if the held change must wait for it, since one that lags would be
+    /// taken for an [old disk](crate::alone) if the store went back.
+    fn awaited(&self) -> Option<NodeId> {
+        self.first.filter(|&own| !self.has_accepted(own))
+    }
+
+    /// Whether the held change has waited long enough for that witness.
+    fn has_given_up_on(&self, now: Time, own: NodeId) -> bool {
+        // One that keeps restarting is never overdue.
+        let is_late = self.held.as_ref().is_some_and(|(since, _)| now - *since > LONGEST_LAG);
+        is_late || self.witnesses.is_overdue(now, own) || !self.wanted.contains(&own)
+    }
+
+    /// An earlier release, or a cluster that was smaller, may have left the store's machine as the only
+    /// witness. No lease is granted until it has another, so no shard serves.
+    fn lacks_second_witness(&self) -> bool {
+        matches!(self.alone, Alone::Never(own) if self.stored.witnesses.iter().eq([&own]))
+    }
+
+    pub fn hold_requests(&mut self, now: Time, requests: Requests) {
+        self.requests.push_back((now, requests));
+        self.unconfirmed_since.get_or_insert(now);
+    }
+
+    /// The next that may be answered.
+    pub fn release_requests(&mut self) -> Option<Requests> {
+        if self.lacks_second_witness() {
+            return None;
+        }
+        let Marks { stored, requests, witnesses, .. } = self;
+        requests.front().filter(|it| witnesses.have_confirmed(stored, it.1.round))?;
+        let (_, released) = requests.pop_front()?;
+        self.unconfirmed_since = requests.front().map(|it| it.0);
+        Some(released)
+    }
+
+    /// How long requests have waited for the witnesses.
+    pub fn round_wait(&self, now: Time) -> Duration {
+        now - self.unconfirmed_since.unwrap_or(now)
+    }
+}
+
+impl Leader {
+    /// While no round is confirmed, operators are told why, and requests too old to be of use are dropped.
+    pub(super) fn refuse_unconfirmed(&mut self, now: Time, links: &mut Links) {
+        if self.marks.round_wait(now) <= NOTABLE_ROUND {
+            return;
+        }
+        let mut askers = Vec::new();
+        for (_, requests) in &mut self.marks.requests {
+            askers.extend(std::mem::take(&mut requests.askers));
+            askers.extend(std::mem::take(&mut requests.health_askers).into_keys());
+        }
+        if !askers.is_empty() {
+            links.broadcast(askers, &Message::Refused(self.witness_excuse(now)));
+        }
+        // The last stays, so that the wait ends when its round is confirmed.
+        let (requests, lease) = (&mut self.marks.requests, self.view.settings.lease);
+        while requests.len() > 1 && now - requests[0].0 > 2 * lease {
+            requests.pop_front();
+        }
+    }
+
+    fn witness_excuse(&self, now: Time) -> String {
+        let excuses = if self.marks.lacks_second_witness() {
+            "with one copy, the machine with the store may not be the only one. Start another node"
+                .to_owned()
+        } else {
+            self.marks.witnesses.excuses(now, &self.marks.stored)
+        };
+        format!("nothing commits until the store's witnesses answer: {excuses}")
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        now: Time,
+        from: (NodeId, Link),
+        verdict: &Verdict,
+        links: &mut Links,
+    ) {
+        let Marks { stored, witnesses, .. } = &mut self.marks;
+        witnesses.handle_verdict(now, from, verdict);
+        witnesses.clear_suspects(stored);
+        self.answer_confirmed(now, links);
+        self.announce_witnessed(now, links);
+        self.ask_witnesses(now, links);
+    }
+
+    /// A change that relaxes the rule is itself announced under the stricter one.
+    pub(super) fn rule_for_going_alone(&self) -> Alone {
+        let rule = |layout| Alone::of(self.config.store_node(), layout);
+        rule(&self.view.layout).max(rule(&self.announced.layout))
+    }
+
+    pub fn witnessed_term(&self) -> Term {
+        self.marks.stored.term
+    }
+
+    /// Whether a node's record has a change that this leader never wrote.
+    pub fn is_refuted_by(&self, edition: &Edition) -> bool {
+        edition.refutes(&self.marks.stored.edition())
+    }
+
+    /// The store's node, if a claim of the record as it stands could take it to have gone on alone.
+    pub(super) fn store_node_that_may_go_on(&self) -> Option<NodeId> {
+        let own = self.config.store_node();
+        let rules = [self.marks.alone, Alone::of(own, &self.view.layout)];
+        own.filter(|_| rules.iter().any(|rule| !matches!(rule, Alone::Never(_))))
+    }
+
+    /// Whether the held change could be announced without `own`. It is passed over only then, since it
+    /// can do nothing alone afterwards. A stopping node that owns no shard may have been let go already.
+    fn can_do_without(&self, now: Time, own: NodeId) -> bool {
+        let Marks { stored, witnesses, .. } = &self.marks;
+        let is_finishing = |node| {
+            let mut shards = self.announced.layout.shards.iter();
+            self.roster.stopping().any(|(worker, _)| worker.node == node)
+                && shards.any(|at| at.owner == node && !matches!(at.phase, Phase::Loading(_)))
+        };
+        let would_accept = |node| {
+            node != own
+                && !witnesses.is_overdue(now, node)
+                && (self.does_node_stay(now, node) || is_finishing(node))
+        };
+        stored.groups().all(|group| witnesses.are_enough(group, would_accept))
+    }
+
+    pub fn ask_witnesses(&mut self, now: Time, links: &mut Links) {
+        self.marks.first = self.marks.awaited();
+        if let Some(own) = self.marks.first
+            && self.marks.has_given_up_on(now, own)
+            && self.can_do_without(now, own)
+        {
+            reached("coordinator: passes over the store's witness");
+            let passed_over = Some((own, self.marks.stored.mark.count));
+            self.marks.witnesses.passed_over =
+                passed_over.filter(|_| !planted("pass over a witness with no note"));
+            self.marks.first = None;
+        }
+        // The other witness must not get ahead of that one either, even by a change that is never announced.
+        self.marks.witnesses.goes_first =
+            self.marks.first.filter(|_| !planted("the other witness may lead"));
+        let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
+        let audience = stored.audience().chain(candidates.iter().copied());
+        let links_to = |node| self.roster.links_to(node);
+        witnesses.ask(now, Some(stored.edition()), audience, links_to, links);
+    }
+
+    /// Keeps the witnesses that answer, and fills their number up with other nodes that do.
+    ///
+    /// Failing that, the witnesses become fewer, so that the cluster can outlast one failure after
+    /// another. But with two copies they stay two, so that the record outlives any one disk. So
+    /// they do if the one that is left [may not go on alone](crate::alone).
+    pub(super) fn review_witnesses(&mut self, now: Now) {
+        (self.marks.wall, self.marks.alone) = (now.wall, self.rule_for_going_alone());
+        self.review_proven_disks(now.time);
+        let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
+        let has_any = |is_so: &dyn Fn(&Placement) -> bool| layout.shards.iter().any(is_so);
+        let is_draining = |node: NodeId| layout.nodes.get(&node).is_none_or(|it| it.is_draining);
+        // A node that is stopping lingers after its last shard, for long enough to be replaced.
+        // If they all stop, they all stay witnesses, so that the next start can do without any one.
+        let is_going =
+            |&it: &NodeId| self.roster.is_stopping(it) || self.roster.links_to(it).is_empty();
+        let are_all_stopping = layout.nodes.keys().all(is_going);
+        let is_leaving = |node| {
+            self.roster.is_stopping(node)
+                && !are_all_stopping
+                && !has_any(&|at| at.owner == node && !matches!(at.phase, Phase::Loading(_)))
+        };
+        let is_overdue = |node| marks.witnesses.is_overdue(now, node);
+        // Two witnesses need each other, so a drained node that still runs is better than no third.
+        // One that is overdue is not counted, but is still asked.
+        let needs_the_drained = self.view.settings.copies > 1
+            && layout.nodes.values().filter(|it| !it.is_draining).count() < ENOUGH_WITNESSES;
+        let stopgaps =
+            if needs_the_drained { self.stopgap_witnesses(now, is_leaving) } else { Nodes::new() };
+        let is_stopgap = |node| stopgaps.contains(&node) || (needs_the_drained && is_overdue(node));
+        // The store's machine may need a second witness while every other node that answers is draining.
+        let can_stay = |node| {
+            !is_draining(node)
+                && !is_leaving(node)
+                && !is_overdue(node)
+                && !self.roster.links_to(node).is_empty()
+        };
+        let needs_the_draining = matches!(marks.alone, Alone::Never(own)
+            if !layout.nodes.keys().any(|&node| node != own && can_stay(node)))
+            && !planted("a draining node is never made a witness");
+        let is_fit = |node: NodeId| {
+            let is_needed = (is_stopgap(node) && layout.nodes.contains_key(&node))
+                || (needs_the_draining && !is_drained(layout, node));
+            (is_needed || !is_draining(node)) && !is_leaving(node)
+        };
+
+        let current = &marks.stored.witnesses;
+        let mut wanted: Nodes =
+            current.iter().copied().filter(|&it| is_fit(it) && !is_overdue(it)).collect();
+        let (mut candidates, mut vacancies) = (Nodes::new(), MAX_WITNESSES - wanted.len());
+        let others = layout.nodes.keys().take_while(|_| vacancies > 0);
+        for node in in_turn(others.copied().filter(|it| !current.contains(it))) {
+            if vacancies == 0 {
+                break;
+            }
+            if is_fit(node) && !self.roster.links_to(node).is_empty() {
+                candidates.insert(node);
+                if !is_overdue(node) {
+                    vacancies -= 1;
+                    wanted.extend(marks.witnesses.has_a_record(node).then_some(node));
+                }
+            }
+        }
+        let fewest = match marks.alone {
+            Alone::Never(own) if wanted.iter().all(|&node| node == own) => 2,
+            _ => self.view.settings.copies,
+        };
+        let mut spare: Vec<_> =
+            current.difference(&wanted).filter(|&&it| !is_drained(layout, it)).collect();
+        spare.sort_by_key(|&&node| (is_overdue(node), is_leaving(node)));
+        let spare: Nodes =
+            spare.into_iter().copied().take(fewest.saturating_sub(wanted.len())).collect();
+        wanted.extend(spare);
+
+        // A leader that is cut off must not leave its successor with only the witnesses on its side.
+        let may_change = (wanted.len() > 1
+            || wanted.first().is_some_and(|&only| marks.witnesses.may_accept_alone(only)))
+            && self.may_count_on(now, &wanted)
+            && [current, &wanted].iter().all(|nodes| marks.witnesses.are_prompt(now, nodes));
+        let wanted = if may_change { wanted } else { current.clone() };
+
+        let shown: Nodes = marks.stored.audience().chain(candidates.clone()).collect();
+        self.marks.witnesses.retain(|node| shown.contains(&node));
+        self.marks.candidates = candidates;
+        self.marks.wanted = wanted;
+        if self.marks.needs_change() && !self.marks.is_holding() {
+            self.write_within(now, Duration::ZERO);
+        }
+    }
+
+    /// The draining nodes that bring the witnesses up to three. More would be a danger, since each has
+    /// been told that it can be switched off.
+    fn stopgap_witnesses(&self, now: Time, is_leaving: impl Fn(NodeId) -> bool) -> Nodes {
+        let Marks { stored, witnesses, candidates, .. } = &self.marks;
+        let nodes = &self.view.layout.nodes;
+        let is_usable = |&node: &NodeId| {
+            !is_leaving(node)
+                && !witnesses.is_overdue(now, node)
+                && (stored.witnesses.contains(&node) || !self.roster.links_to(node).is_empty())
+        };
+        let (mut draining, others): (Vec<_>, Vec<_>) =
+            nodes.keys().copied().filter(is_usable).partition(|node| nodes[node].is_draining);
+        draining.sort_by_key(|node| (!stored.witnesses.contains(node), !candidates.contains(node)));
+        draining.into_iter().take(ENOUGH_WITNESSES.saturating_sub(others.len())).collect()
+    }
+
+    /// A node's disk has proved to be its own once every shard that it owns has loaded from it.
+    fn review_proven_disks(&mut self, now: Time) {
+        if self.view.settings.copies > 1 {
+            return;
+        }
+        let (layout, roster) = (&self.view.layout, &self.roster);
+        let Marks { stored, witnesses, candidates, alone, .. } = &mut self.marks;
+        let has_loaded = |shard: ShardId| {
+            let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+            matches!(stage, Some(Stage::Loaded | Stage::Serving))
+                && roster.is_up(now, layout, layout.owner(shard))
+        };
+        let has_all_loaded = |node: NodeId| {
+            let mut shards = ShardId::all(layout.shards.len()).zip(&layout.shards);
+            shards.all(|(shard, placement)| placement.owner != node || has_loaded(shard))
+        };
+        let linked = stored.audience().chain(candidates.iter().copied());
+        let linked = linked.filter(|&node| !roster.links_to(node).is_empty());
+        witnesses.proven = linked
+            .filter(|&node| *alone != Alone::Never(node))
+            .filter(|&node| witnesses.proven.contains(&node) || has_all_loaded(node))
+            .collect();
+    }
+
+    /// Names the nodes that have been drained, and are still witnesses. With one copy, the others may be
+    /// unable to commit without them, whatever the store is.
+    pub(super) fn needed_witnesses(&self) -> Option<String> {
+        let is_kept = |&node: &NodeId| {
+            self.view.settings.copies == 1 && is_drained(&self.announced.layout, node)
+        };
+        let kept: Vec<_> =
+            self.marks.stored.audience().filter(is_kept).map(still_a_witness).collect();
+        if kept.is_empty() {
+            return None;
+        }
+        let cause = self.last_node_in_doubt().map(|(node, shard)| no_only_witness(node, shard));
+        Some(kept.into_iter().chain(cause).collect::<Vec<_>>().join("; "))
+    }
+
+    /// The only node that is not drained, and a shard of its own that keeps its disk from being proven.
+    fn last_node_in_doubt(&self) -> Option<(NodeId, ShardId)> {
+        let layout = &self.announced.layout;
+        let mut left = layout.nodes.keys().copied().filter(|&node| !is_drained(layout, node));
+        let (Some(node), None) = (left.next(), left.next()) else { return None };
+        let is_unloadable = |shard: &ShardId| {
+            let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+            matches!(stage, Some(Stage::Unloadable(_)))
+        };
+        let shard = ShardId::all(layout.shards.len()).find(is_unloadable)?;
+        (!self.marks.witnesses.proven.contains(&node)).then_some((node, shard))
+    }
+
+    /// What an operator should know about the witnesses, and whether it holds everything else up.
+    pub(super) fn witness_problem(&self, now: Time) -> Option<(String, bool)> {
+        let Marks { stored, held, witnesses, candidates, .. } = &self.marks;
+        let is_held = held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT);
+        if is_held || self.marks.round_wait(now) > NOTABLE_ROUND {
+            return Some((self.witness_excuse(now), true));
+        }
+        // An operator who sees no problem may take the next disk away.
+        let is_blank = |node: &&NodeId| {
+            !witnesses.has_a_record(**node) && !self.roster.links_to(**node).is_empty()
+        };
+        // The same goes while there are too few to do without any one of them.
+        let fewest = stored.former.len().min(stored.witnesses.len());
+        let size = if stored.former.is_empty() { stored.witnesses.len() } else { fewest };
+        let is_short = size < ENOUGH_WITNESSES;
+        let added = stored.witnesses.difference(&stored.former).filter(|_| fewest > 0);
+        let has_copies = self.view.settings.copies > 1;
+        let candidates =
+            candidates.iter().filter(|&&it| has_copies || !witnesses.is_overdue(now, it));
+        let problem = match stored.witnesses.iter().find(is_blank) {
+            Some(&node) => format!("lacks the record: {}", witnesses.excuse(node, stored)),
+            None => format!("is being added: node {}", added.chain(candidates).find(|_| is_short)?),
+        };
+        Some((format!("a witness of the store {problem}"), false))
+    }
+}

@@ -1,0 +1,140 @@
+//! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
+//! even the nodes out, or to get away from a bad disk.
+
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_proto::{Links, Message, Phase};
+
+use super::Leader;
+use super::balance::REHEARSAL_PATIENCE;
+use super::census::Census;
+
+/// How long a shard may refuse requests while it waits to be handed over.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_MOVES_TO_A_NODE: usize = 4;
+
+impl Leader {
+    /// Empties draining nodes, and evens out the rest.
+    pub(super) fn plan_moves(&mut self, census: &mut Census) {
+        let layout = &self.view.layout;
+        let may_avoid = census.trusted_takers().any(|(node, _)| !self.is_avoided(node));
+        let avoided: Vec<_> =
+            layout.nodes.keys().filter(|&&it| may_avoid && self.is_avoided(it)).collect();
+        loop {
+            let takers = || census.trusted_takers().filter(|(node, _)| !avoided.contains(&node));
+            let free = takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
+            let Some((to, emptiest)) = free.min_by_key(|(_, tally)| tally.owned) else { return };
+            if takers().any(|(_, tally)| tally.owned < emptiest.owned) {
+                return;
+            }
+            let is_draining = |node: NodeId| layout.nodes[&node].is_draining;
+            let must_empty = |node: NodeId| is_draining(node) || census.get(node).is_unreachable;
+            let has_surplus = |node: NodeId| {
+                let tally = census.get(node);
+                (tally.is_willing && tally.owned > emptiest.owned + 1)
+                    || (tally.owned > 0 && (must_empty(node) || avoided.contains(&&node)))
+            };
+            if !layout.nodes.keys().any(|&node| has_surplus(node)) {
+                return;
+            }
+            let fits = self.fits_on(to);
+            let is_movable = |shard: &ShardId| {
+                let placement = self.placement(*shard);
+                placement.phase == Phase::Serving
+                    && placement.retiring.is_none()
+                    && placement.heir.is_none()
+                    && has_surplus(placement.owner)
+                    && !self.plans.moves.contains_key(shard)
+                    && (avoided.is_empty() || must_empty(placement.owner) || fits(*shard))
+            };
+            // Best of all is a shard going back to the node that it was founded on.
+            let merit = |shard: &ShardId| {
+                let placement = self.placement(*shard);
+                let is_home =
+                    shard.index() * layout.founders / layout.shards.len() == usize::from(to.0);
+                let owned = census.get(placement.owner).owned;
+                (is_draining(placement.owner), is_home, placement.copies.contains(&to), owned)
+            };
+            let Some(shard) =
+                ShardId::all(layout.shards.len()).filter(is_movable).max_by_key(merit)
+            else {
+                return;
+            };
+            drop(fits);
+            self.plans.moves.insert(shard, to);
+            census.transfer(layout.shards[shard.index()].owner, to);
+            census.of(to).incoming += 1;
+        }
+    }
+
+    /// A move: make the next owner a copy, wait for it to catch up and to preload, and ask the owner to leave.
+    pub(super) fn review_move(&mut self, now: Time, shard: ShardId, census: &mut Census) {
+        let placement = self.placement(shard);
+        if let Phase::Leaving { to } = placement.phase {
+            let is_unsafe = census.get(to).may_have_wrong_disk && to != placement.owner;
+            let since = *self.plans.leaving_since.entry(shard).or_insert(now);
+            if !census.of(to).is_willing || is_unsafe || now - since > LEAVE_PATIENCE {
+                reached("coordinator: calls off a move");
+                self.plans.moves.remove(&shard);
+                self.plans.leaving_since.remove(&shard);
+                self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
+            }
+            return;
+        }
+        let Some(to) = self.plans.move_of(shard) else { return self.plan_escape(shard, census) };
+        let target = census.get(to);
+        if !target.is_willing || target.is_shunned || target.may_have_wrong_disk {
+            self.plans.moves.remove(&shard);
+        } else if !placement.copies.contains(&to) {
+            self.update(shard, |placement| placement.copies.push(to));
+        } else if let Some(state) =
+            self.vouched_state(shard, to).filter(|it| it.holders.contains(&to))
+        {
+            let worker = self.view.layout.worker_on(to, shard);
+            // If writes outrun the preload, waiting for it only leaves more to replay afterwards.
+            let offset = self.finder.positions()[shard.index()].offset;
+            let begun = (now, offset + state.memory_bytes / 2);
+            let (since, outrun_at) = *self.plans.preloads.entry(shard).or_insert(begun);
+            if self.balance.outcome(worker, shard).is_some()
+                || offset > outrun_at
+                || now - since.max(self.roster.worked_at(worker)) > REHEARSAL_PATIENCE
+                || planted("move with no preload")
+            {
+                self.update(shard, |placement| placement.phase = Phase::Leaving { to });
+            }
+        }
+    }
+
+    /// A worker keeps what it has preloaded for as long as it is asked to.
+    pub fn ask_for_preloads(&mut self, links: &mut Links) {
+        let (layout, plans) = (&self.view.layout, &mut self.plans);
+        plans.preloads.retain(|shard, _| plans.moves.contains_key(shard));
+        for &shard in plans.preloads.keys() {
+            let worker = layout.worker_on(plans.moves[&shard], shard);
+            if let Some(link) = self.roster.admitted(layout, worker).and_then(|it| it.link) {
+                links.send(link, &Message::Preload(shard, self.finder.positions()[shard.index()]));
+            }
+        }
+    }
+
+    /// An owner's own copy cannot be removed. So once a condemned one has its replacement, the
+    /// shard moves to one of the others.
+    fn plan_escape(&mut self, shard: ShardId, census: &mut Census) {
+        let placement = self.placement(shard);
+        if !self.ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
+            return;
+        }
+        let is_sound =
+            |node| placement.copies.contains(&node) && !self.ailments.is_condemned(shard, node);
+        let sound = || census.takers().filter(|&(node, _)| is_sound(node));
+        if sound().count() >= self.view.settings.full_copies()
+            && let Some((to, _)) = sound().min_by_key(|(_, tally)| tally.owned)
+        {
+            reached("coordinator: moves a shard off a bad disk");
+            census.transfer(placement.owner, to);
+            self.plans.moves.insert(shard, to);
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! What workers say to the leader. One joins, and is greeted with the view. From then on it sends
+//! *pulses*, which carry its reports, its shards' states, and the *beats* that ask for its lease.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Incarnation, Time, Version};
+use tidemark_proto::{
+    Beat, ClusterClock, ClusterTime, Detour, Join, Link, Links, Message, Pulse, Revision,
+    ShardReport, ShardState, WorkerId,
+};
+
+use super::rollback::Failure;
+use super::roster::Presence;
+use super::{BEAT_PATIENCE, Leader};
+
+/// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
+const SLOW_WRITE: Duration = Duration::from_millis(20);
+/// A longer gap between a worker's beats, by its clock or the leader's, may be a jump of that clock.
+/// So the two compare the cluster's time at once, before any gateway has stopped allowing for a jump.
+const MAX_BEAT_GAP: Duration = Duration::from_millis(400);
+
+pub(super) struct LeaseRequest {
+    pub link: Link,
+    pub holder: Incarnation,
+    pub beat: Beat,
+    pub arrived: Time,
+}
+
+impl Leader {
+    /// Whether a worker has heard of a revision or a change that this leader never wrote.
+    pub fn is_behind(&self, join: &Join) -> bool {
+        join.seen.is_some_and(|(cluster, revision)| {
+            cluster == self.view.cluster && revision > self.stored
+        }) || join.mark.is_some_and(|mark| self.is_refuted_by(&mark))
+    }
+
+    /// Returns a link that this one replaces.
+    pub fn handle_join(
+        &mut self,
+        now: Time,
+        link: Link,
+        join: Join,
+        links: &mut Links,
+    ) -> Option<Link> {
+        links.send(link, &Message::Lead(self.term));
+        links.send(link, &Message::Clock(self.clock.read(now)));
+        links.share(link, self.greetings.outline(&self.announced));
+        self.repeat_orders(link, links);
+        self.review_soon();
+        self.marks.witnesses.handle_join(join.worker.node, link);
+        self.roster.join(now, link, join)
+    }
+
+    /// A worker has kept the clock running since an earlier leader, or while this one was suspended.
+    pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
+        if let Some(time) = self.clock.read(now).corrected_by(theirs) {
+            self.clock = ClusterClock::showing(time, now);
+            links.broadcast(self.roster.links(), &Message::Clock(time));
+        }
+    }
+
+    /// Done only as leases are granted. Before that, the witnesses may not have joined yet, and one
+    /// node would seem to be alone.
+    pub(super) fn review_wall_clocks(&mut self, now: Time) {
+        let time = self.clock.read(now);
+        let is_awaited = time.spread_ms.is_none();
+        let last = std::mem::replace(&mut self.wall_clocks_reviewed_at, self.reviewed_at);
+        if last == self.reviewed_at && !is_awaited {
+            return;
+        }
+        let is_alone = || {
+            // Tokens do not wait for a node that has joined and fallen silent.
+            let counts = |it: &Presence| {
+                it.link.is_some() && (!is_awaited || now - it.heard < self.view.settings.lease)
+            };
+            let joined = self.roster.workers.iter().filter(|(_, it)| counts(it));
+            joined.map(|(id, _)| id.node).collect::<BTreeSet<_>>().len() == 1
+        };
+        if let Some(time) = self.wall_clocks.correct(now, time, is_alone) {
+            self.clock = ClusterClock::showing(time, now);
+            self.untold_time = self.roster.links().collect();
+        }
+    }
+
+    /// A worker behind a relay waits for the review, when one copy does for all who have asked.
+    pub fn handle_get_view(&mut self, link: Link, links: &mut Links) {
+        self.awaiting_view.insert(link);
+        if !links.is_carried(link) {
+            self.send_views(links);
+        }
+    }
+
+    pub(super) fn send_views(&mut self, links: &mut Links) {
+        if self.allowance.is_spent() {
+            return;
+        }
+        let mut paid_for = BTreeSet::new();
+        for link in std::mem::take(&mut self.awaiting_view) {
+            let (frame, connection) =
+                (self.greetings.whole(&self.announced), links.connection_of(link));
+            if !self.allowance.is_spent() && paid_for.insert(connection) {
+                self.allowance.spend(frame.len());
+            }
+            if paid_for.contains(&connection) {
+                links.share(link, frame);
+                self.repeat_orders(link, links);
+            } else {
+                self.awaiting_view.insert(link);
+            }
+        }
+    }
+
+    /// These mean nothing to a worker until it has the view.
+    fn repeat_orders(&self, link: Link, links: &mut Links) {
+        links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
+        if self.failure.as_ref().is_some_and(Failure::is_flushing) || self.resignation.is_some() {
+            links.send(link, &Message::Flush(self.view.frontier.worldline));
+        }
+    }
+
+    pub fn handle_closed(&mut self, link: Link, worker: WorkerId) {
+        self.awaiting_view.remove(&link);
+        if let Some(presence) = self.roster.workers.get_mut(&worker) {
+            presence.link.take_if(|open| *open == link);
+        }
+    }
+
+    pub fn handle_pulse(
+        &mut self,
+        now: Time,
+        link: Link,
+        worker: WorkerId,
+        pulse: Pulse,
+        links: &mut Links,
+    ) {
+        let presence = self.roster.workers.get_mut(&worker).filter(|p| p.link == Some(link));
+        let Some(presence) = presence else { return };
+        (presence.heard, presence.is_stopping) = (now, pulse.is_stopping);
+        presence.note_link(now, pulse.is_link_slow);
+        presence.is_rerouting = pulse.is_rerouting;
+        if let Some(count) = pulse.work_done.filter(|&count| count != presence.work_done.0) {
+            presence.work_done = (count, now);
+        }
+        let member = presence.join.as_ref().expect("a link comes with a join").member;
+        if !std::mem::replace(&mut presence.has_answered, true) {
+            self.review_soon();
+        }
+        self.roster.note_worldline(member.incarnation, pulse.worldline);
+        match pulse.wall {
+            Some(wall) if wall.is_of(self.clock.read(now)) => {
+                self.wall_clocks.note(now, worker.node, wall);
+            }
+            Some(_) => _ = self.untold_time.insert(link),
+            None => {}
+        }
+        if self.view.layout.member(worker) != Some(member) {
+            return pulse.beat.into_iter().for_each(|_| links.send(link, &Message::Noted));
+        }
+        if let Some(beat) = pulse.beat {
+            self.note_beat(now, link, worker, beat);
+            let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
+            self.ask_for_lease(now, worker, request, pulse.revision, links);
+        }
+        pulse.unreachable.iter().for_each(|&(from, it)| self.handle_unreachable(now, from, it));
+        pulse.readings.iter().for_each(|readings| self.readings.add(readings));
+        for (ended, counts) in pulse.lost {
+            self.lost.note(member.incarnation, ended, counts, self.view.frontier.worldline);
+        }
+        pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
+        if let Some(shards) = pulse.rehearsed {
+            self.balance.note_rehearsed(worker, shards);
+        }
+        // Version numbers from before a rollback have been given out again.
+        if pulse.worldline != self.view.frontier.worldline && !planted("take old reports") {
+            return;
+        }
+        self.handle_reports(now, worker, pulse.highest, pulse.reports);
+        self.demand.note_highest(now, self.highest);
+        self.demand.note_worker(pulse.highest, pulse.awaited, pulse.load_per_s);
+        if pulse.is_copy_behind {
+            self.demand.note_copy_behind();
+        }
+        if pulse.highest == self.highest {
+            self.stragglers.excuse(link);
+        }
+        if let Some(resignation) = self.resignation.as_mut().filter(|_| pulse.is_flushed) {
+            resignation.note_flushed(worker);
+        }
+        if let Some(failure) = self.failure.as_mut().filter(|_| pulse.is_flushed) {
+            failure.note_flushed(worker);
+            self.review_soon();
+        }
+    }
+
+    fn note_beat(&mut self, now: Time, link: Link, worker: WorkerId, beat: Beat) {
+        let presence = self.roster.workers.entry(worker).or_default();
+        let (sent, arrived) = std::mem::replace(&mut presence.last_beat, (beat.sent, now));
+        if (beat.sent - sent).max(now - arrived) > MAX_BEAT_GAP {
+            self.untold_time.insert(link);
+        }
+    }
+
+    /// The grant follows the next swap, and a round of the witnesses. `seen` is the revision of the worker's view.
+    fn ask_for_lease(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        request: LeaseRequest,
+        seen: Revision,
+        links: &mut Links,
+    ) {
+        let is_store_slow = self.writing.is_some() && now - self.wrote_at > SLOW_WRITE;
+        if is_store_slow || self.marks.round_wait(now) > SLOW_WRITE {
+            // The worker must not conclude that its link is dead.
+            links.send(request.link, &Message::Noted);
+        }
+        let is_urgent = request.beat.is_urgent || seen <= self.term;
+        self.next.requests.leases.insert(worker, request);
+        self.write_within(now, if is_urgent { Duration::ZERO } else { self.beat_patience() });
+    }
+
+    pub fn handle_freeing(&mut self, now: Time, worker: WorkerId) {
+        self.roster.workers.entry(worker).or_default().freeing_at = Some(now);
+    }
+
+    pub fn handle_detour(&mut self, now: Time, detour: Detour) {
+        let Detour { worker, incarnation, worldline, highest, reports } = detour;
+        if self.view.layout.member(worker).is_some_and(|it| it.incarnation == incarnation) {
+            self.roster.workers.entry(worker).or_default().detoured = Some(now);
+            if worldline == self.view.frontier.worldline {
+                self.handle_reports(now, worker, highest, reports);
+            }
+        }
+    }
+
+    pub(super) fn handle_reports(
+        &mut self,
+        now: Time,
+        from: WorkerId,
+        highest: Version,
+        reports: Vec<ShardReport>,
+    ) {
+        let is_news = |it: &&ShardReport| {
+            it.shard.index() < self.heard.len()
+                && it.report.through > self.finder.persisted(it.shard)
+        };
+        if let Some(oldest) = reports.iter().filter(is_news).map(|it| it.report.through).min() {
+            self.delays.note_report(now, from, (self.view.frontier.worldline, oldest));
+        }
+        reports.into_iter().for_each(|report| self.handle_report(now, report));
+        if highest > self.highest {
+            self.highest = highest;
+            self.stragglers.begin(now + self.gathering_time());
+        }
+    }
+
+    /// A tenure is given to one process, so a report or a state with the current one is the owner's.
+    fn handle_report(&mut self, now: Time, ShardReport { shard, tenure, report }: ShardReport) {
+        if self.view.layout.shards.get(shard.index()).is_some_and(|at| at.tenure == tenure) {
+            let heard = &mut self.heard[shard.index()];
+            if report.needs > report.after {
+                heard.deps.clone_from(&report.deps);
+            }
+            if report.position != heard.persisted.0 {
+                heard.persisted = (report.position, now);
+            }
+            if self.finder.report(shard, report) {
+                self.unsearched_since.get_or_insert(now);
+            }
+        }
+    }
+
+    fn handle_state(&mut self, revision: Revision, state: ShardState) {
+        let index = state.shard.index();
+        if self.view.layout.shards.get(index).is_some_and(|at| at.tenure == state.tenure) {
+            let heard = &mut self.heard[index];
+            let is_news = heard.state.as_ref().is_none_or(|old| old.stage != state.stage);
+            (heard.state, heard.revision) = (Some(state), revision);
+            if is_news {
+                self.review_soon();
+            }
+        }
+    }
+
+    /// Beats come with reports. A grant that waits for their cut leaves in the same packet.
+    fn beat_patience(&self) -> Duration {
+        let for_store = if self.config.is_store_shared { BEAT_PATIENCE } else { Duration::ZERO };
+        for_store + self.gathering_time() * 2
+    }
+}

@@ -1,0 +1,411 @@
+//! Who is alive, who may still be answering, and who has been failing too often.
+//!
+//! Two questions are kept apart. Whether a worker may still be answering is one of safety, and its
+//! lease settles it. Whether to give up on it is one of policy: that costs players their last
+//! actions, so the more evidence there is of life, the longer the leader waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
+use tidemark_proto::{Join, Layout, Link, Revision, View, WorkerId};
+
+/// A leader that goes this long between two looks at its workers was itself held up.
+const OWN_PAUSE: Duration = Duration::from_millis(150);
+/// How long a leader that hears from under half the nodes assumes that the fault is its own.
+const ISOLATION_PATIENCE: Duration = Duration::from_secs(10);
+/// How long workers get to reconnect once that ends.
+const RECONNECT_GRACE: Duration = Duration::from_secs(1);
+/// How many leases a worker may be silent while its machine is known to be up.
+const LEASES_FOR_A_LIVE_NODE: u32 = 3;
+/// The least that it gets while its supervisor is heard, which takes half a second to kill a paused
+/// worker, and may take longer to reap a large one.
+const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(3);
+/// And while its process is known to run. A long command ends by then; a wedged loop does not.
+/// A dead process that is being freed gets as long after the last progress in that.
+const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
+/// And while its link is too slow for a lease. If the leader's own is the slow one, the other workers
+/// have said so by then.
+const LEASES_FOR_A_SLOW_LINK: u32 = 5;
+/// How long a link that has cost a rollback must not have been called slow, to be trusted again.
+const DOUBT_LASTS: Duration = Duration::from_secs(45);
+/// However long a worker has been silent, it gets this part of a lease to answer a new leader.
+const WELCOME_SHARE_OF_LEASE: u32 = 4;
+/// A worker that has not failed for this long starts with a clean sheet.
+const STRIKES_LAST: Duration = Duration::from_secs(30);
+/// Failures that cost a worker nothing. Each after them doubles its wait, up to the most.
+const FREE_STRIKES: u32 = 2;
+const FIRST_PENALTY: Duration = Duration::from_millis(250);
+const MAX_PENALTY: Duration = Duration::from_secs(4);
+
+/// When a coordinator, leading or not, last heard from each worker by any link.
+pub type SignsOfLife = BTreeMap<WorkerId, Time>;
+
+/// The nodes that have given a sign of life `within` this long.
+pub fn nodes_heard(signs: &SignsOfLife, now: Time, within: Duration) -> BTreeSet<NodeId> {
+    signs.iter().filter(|&(_, &at)| now - at < within).map(|(worker, _)| worker.node).collect()
+}
+
+/// What a new leader learned as a standby, and need not wait to learn again.
+#[derive(Clone, Copy)]
+pub struct Vigil {
+    /// Since when it has listened for signs of life.
+    pub began: Time,
+    /// When the witnesses had accepted its claim. They confirm no round that an earlier leader begins
+    /// after that, so every lease of an earlier leader's was asked for by then.
+    pub leases_asked_by: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Presence {
+    pub link: Option<Link>,
+    /// From the newest process to join as this worker.
+    pub join: Option<Join>,
+    /// Whether that process has answered its welcome. A join alone may be a dead one's, come late.
+    pub has_answered: bool,
+    /// When its event loop last spoke.
+    pub heard: Time,
+    /// When its last beat was sent, by its own clock, and when that arrived.
+    pub last_beat: (Time, Time),
+    /// Its latest sign of life, as of the last look.
+    alive: Time,
+    /// When it was last heard of by way of a standby.
+    pub detoured: Option<Time>,
+    /// When its supervisor last said that freeing a dead process's memory has made progress lately.
+    pub freeing_at: Option<Time>,
+    pub is_stopping: bool,
+    /// Since when it has said that its link is too slow to bring a lease.
+    pub slow_since: Option<Time>,
+    /// When it last said so.
+    slow_at: Option<Time>,
+    /// Whether it has cost a rollback in that spell of slowness.
+    has_failed_slow: bool,
+    /// Whether it is still trying other relays for a better one.
+    pub is_rerouting: bool,
+    /// Its count of the work done on loads, and when that last changed.
+    pub work_done: (u64, Time),
+    /// The first revision that records that process.
+    pub admitted: Revision,
+    strikes: u32,
+    struck_at: Time,
+}
+
+impl Presence {
+    pub fn note_link(&mut self, now: Time, is_slow: bool) {
+        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+        if is_slow {
+            (self.has_failed_slow, self.slow_at) = (self.is_doubted(now), Some(now));
+        }
+    }
+
+    fn is_doubted(&self, now: Time) -> bool {
+        self.has_failed_slow && self.slow_at.is_some_and(|at| now - at < DOUBT_LASTS)
+    }
+}
+
+/// Until `until`, some process may be answering in `worldline` or a later one.
+#[derive(Clone, Copy)]
+struct Lease {
+    until: Time,
+    worldline: WorldLine,
+}
+
+pub(super) struct Roster {
+    pub workers: BTreeMap<WorkerId, Presence>,
+    /// The supervisor that was last found running a node at the same time as another.
+    pub turned_away: BTreeMap<NodeId, Incarnation>,
+    /// When each supervisor that replaces workers without loss was last heard, as of the last look.
+    supervisors: BTreeMap<NodeId, Time>,
+    /// `None` stands for processes that were taken off the record before their leases ran out.
+    leases: BTreeMap<Option<Incarnation>, Lease>,
+    /// A lease as the coordinator counts it, with room for clocks that run at different rates.
+    lease: Duration,
+    /// Silence before this is not held against anyone.
+    amnesty: Time,
+    began: Time,
+    /// When the leader last came back from being held up.
+    resumed_at: Time,
+    looked_at: Time,
+    isolated_since: Option<Time>,
+    /// When it last heard too few. Until then a slow link said nothing about the worker at its end.
+    isolated_at: Time,
+    /// Whether most nodes would be heard if slow links counted.
+    are_most_linked: bool,
+    /// Whether another node can take a lost one's shards.
+    has_copies: bool,
+}
+
+impl Roster {
+    pub fn new(view: &View, vigil: Vigil, now: Time) -> Roster {
+        let lease = view.settings.lease + view.settings.lease / 8;
+        let inherited =
+            Lease { until: vigil.leases_asked_by + lease, worldline: view.frontier.fenced };
+        let members = view.layout.members().map(|(_, member)| Some(member.incarnation));
+        let has_unknown = view.frontier.fenced < view.frontier.worldline
+            || view.layout.forgotten_owners().next().is_some();
+        let unknown = has_unknown.then_some(None);
+        let leases = members.chain(unknown).map(|holder| (holder, inherited)).collect();
+        Roster {
+            workers: BTreeMap::new(),
+            turned_away: BTreeMap::new(),
+            supervisors: BTreeMap::new(),
+            leases,
+            lease,
+            amnesty: vigil.began,
+            began: now,
+            resumed_at: now,
+            looked_at: now,
+            isolated_since: None,
+            isolated_at: Time::default(),
+            are_most_linked: false,
+            has_copies: view.settings.copies > 1,
+        }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = Link> + '_ {
+        self.workers.values().filter_map(|presence| presence.link)
+    }
+
+    pub fn workers_of(&self, node: NodeId) -> impl Iterator<Item = &Presence> {
+        let workers = WorkerId { node, index: 0 }..=WorkerId { node, index: u16::MAX };
+        self.workers.range(workers).map(|(_, presence)| presence)
+    }
+
+    pub fn links_to(&self, node: NodeId) -> Vec<Link> {
+        self.workers_of(node).filter_map(|presence| presence.link).collect()
+    }
+
+    /// Whether every worker of the node has been told to stop.
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        self.workers_of(node).map(|presence| presence.is_stopping).min().unwrap_or(false)
+    }
+
+    /// Whether any worker of the node has said that it is stopping, and has not been replaced.
+    pub fn is_any_stopping(&self, node: NodeId) -> bool {
+        self.workers_of(node).any(|presence| presence.is_stopping)
+    }
+
+    /// The workers that are stopping and still connected.
+    pub fn stopping(&self) -> impl Iterator<Item = (WorkerId, Link)> + '_ {
+        let stopping = self.workers.iter().filter(|(_, presence)| presence.is_stopping);
+        stopping.filter_map(|(&worker, presence)| Some((worker, presence.link?)))
+    }
+
+    /// Returns the link that this one replaces.
+    pub fn join(&mut self, now: Time, link: Link, join: Join) -> Option<Link> {
+        for &dead in &join.dead {
+            self.leases.remove(&Some(dead));
+        }
+        let presence = self.workers.entry(join.worker).or_default();
+        // A process that is stopping may join again, as when its relay has stopped first.
+        let is_same = presence.join.as_ref().is_some_and(|it| it.member == join.member);
+        presence.is_stopping &= is_same;
+        presence.slow_since.take_if(|_| !is_same);
+        (presence.join, presence.heard) = (Some(join), now);
+        presence.has_answered = false;
+        presence.link.replace(link).filter(|&replaced| replaced != link)
+    }
+
+    /// The grant follows the view on the worker's link, so it is good only from `worldline` on.
+    pub fn grant(&mut self, holder: Incarnation, asked_at: Time, worldline: WorldLine) {
+        let until = asked_at + self.lease;
+        let lease = self.leases.entry(Some(holder)).or_insert(Lease { until, worldline });
+        lease.until = lease.until.max(until);
+    }
+
+    pub fn note_worldline(&mut self, holder: Incarnation, worldline: WorldLine) {
+        if let Some(lease) = self.leases.get_mut(&Some(holder)) {
+            lease.worldline = lease.worldline.max(worldline);
+        }
+    }
+
+    /// The oldest world-line in which any process could still answer.
+    pub fn fenced(&mut self, now: Time, announced: WorldLine) -> WorldLine {
+        self.leases.retain(|_, lease| now < lease.until);
+        self.leases.values().map(|lease| lease.worldline).fold(announced, WorldLine::min)
+    }
+
+    /// Works out whether silence is the workers' fault or the leader's. Call it often.
+    ///
+    /// It is the leader's if under half the nodes are heard, or just half and `is_half_enough` denies that
+    /// those will do. A worker is not heard if its link is too slow for a lease, or it cannot make one.
+    pub fn look(
+        &mut self,
+        now: Time,
+        layout: &Layout,
+        signs: &SignsOfLife,
+        is_half_enough: impl FnOnce(&BTreeSet<NodeId>) -> bool,
+    ) {
+        for (&worker, &at) in signs {
+            if worker == WorkerId::supervisor(worker.node) {
+                self.supervisors.insert(worker.node, at);
+            } else {
+                self.workers.entry(worker).or_default().alive = at;
+            }
+        }
+        if now - std::mem::replace(&mut self.looked_at, now) > OWN_PAUSE.min(self.lease / 2) {
+            (self.amnesty, self.resumed_at) = (self.amnesty.max(now), now);
+        }
+        let recent =
+            self.workers.iter().filter(|(_, p)| p.join.is_some() && now - p.alive < self.lease / 2);
+        let linked = recent.filter(|(_, p)| {
+            p.link.is_some() || now - p.heard < self.lease * LEASES_FOR_A_LIVE_NODE
+        });
+        let prompt = linked.clone().filter(|(_, p)| p.slow_since.is_none());
+        let heard: BTreeSet<NodeId> = prompt.map(|(worker, _)| worker.node).collect();
+        let nodes = layout.nodes.values().filter(|node| !node.is_draining).count();
+        let linked: BTreeSet<NodeId> = linked.map(|(worker, _)| worker.node).collect();
+        self.are_most_linked = linked.len() * 2 > nodes;
+        if heard.len() * 2 > nodes || (heard.len() * 2 == nodes && is_half_enough(&heard)) {
+            self.isolated_since = None;
+        } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_PATIENCE {
+            self.amnesty = now + RECONNECT_GRACE;
+        }
+        if !self.hears_enough() {
+            self.isolated_at = now;
+        }
+    }
+
+    pub fn hears_enough(&self) -> bool {
+        self.isolated_since.is_none()
+    }
+
+    /// Whether it hears too few only because their links are slow.
+    pub fn is_slowed(&self) -> bool {
+        !self.hears_enough() && self.are_most_linked
+    }
+
+    pub fn is_link_slow(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(|presence| presence.slow_since.is_some())
+    }
+
+    /// Whether a slow link has cost the node its shards, and has not been well for long since.
+    /// One that is close to the limit brings a lease now and then.
+    pub fn is_doubted(&self, now: Time, node: NodeId) -> bool {
+        self.workers_of(node).any(|presence| presence.is_doubted(now))
+    }
+
+    /// Whether its link has been too slow for so long that another node should have its shards.
+    pub fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
+        let presence = self.workers.get(&worker).filter(|presence| !presence.is_rerouting);
+        let since = presence.and_then(|presence| presence.slow_since);
+        let excused_until = self.amnesty.max(self.isolated_at);
+        let is_long =
+            |since: Time| now - since.max(excused_until) > self.lease * LEASES_FOR_A_SLOW_LINK;
+        self.has_copies && self.hears_enough() && since.is_some_and(is_long)
+    }
+
+    pub fn isolated_for(&self, now: Time) -> Duration {
+        now - self.isolated_since.unwrap_or(now)
+    }
+
+    pub fn silent_for(&self, now: Time, worker: WorkerId) -> Duration {
+        let heard = self.workers.get(&worker).map_or(Time::default(), |presence| presence.heard);
+        now - heard.max(self.amnesty).max(self.began)
+    }
+
+    /// How long the leader has listened for it in vain, whether or not it has heard other nodes.
+    pub fn unheard_for(&self, now: Time, worker: WorkerId) -> Duration {
+        let heard = self.workers.get(&worker).map_or(Time::default(), |presence| presence.heard);
+        now - heard.max(self.resumed_at)
+    }
+
+    /// When its loads were last seen to make progress.
+    pub fn worked_at(&self, worker: WorkerId) -> Time {
+        self.workers.get(&worker).map_or(Time::default(), |presence| presence.work_done.1)
+    }
+
+    /// Whether it has been silent for so long that it is not worth waiting for.
+    ///
+    /// While its lifeline is heard, only a connection or its event loop is held up. Failing that,
+    /// if its node's supervisor or other workers are heard, it is paused or being
+    /// replaced. With no sign from the whole machine, there is nothing to wait for but the lease.
+    pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
+        let alive = self.workers.get(&worker).map_or(Time::default(), |presence| presence.alive);
+        let lifeless = now - alive.max(self.amnesty);
+        if now - self.began < self.lease / WELCOME_SHARE_OF_LEASE {
+            false
+        } else if self.is_out_of_reach(now, worker) {
+            true
+        } else if lifeless <= self.lease {
+            self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
+                && !self.is_being_freed(now, worker)
+        } else {
+            let least = self.is_supervised(now, worker.node).then_some(SUPERVISOR_PATIENCE);
+            lifeless > (self.lease * LEASES_FOR_A_LIVE_NODE).max(least.unwrap_or_default())
+                || self.is_fading(now, worker)
+        }
+    }
+
+    /// Whether it has died, and freeing its memory has made progress lately enough to wait for a successor.
+    pub fn is_being_freed(&self, now: Time, worker: WorkerId) -> bool {
+        let freeing_at = self.workers.get(&worker).and_then(|presence| presence.freeing_at);
+        freeing_at.is_some_and(|at| now - at <= self.lease * LEASES_FOR_A_LIVE_NODE)
+    }
+
+    /// Any shard may depend on what such a worker ran, which only its successor can commit.
+    pub fn is_any_being_freed(&self, now: Time) -> bool {
+        self.workers.keys().any(|&worker| self.is_being_freed(now, worker))
+    }
+
+    /// Whether nothing at all has come from its machine for half a lease.
+    pub fn is_fading(&self, now: Time, worker: WorkerId) -> bool {
+        !self.is_node_talking(now, worker.node) && !self.is_detouring(now, worker)
+    }
+
+    fn is_node_talking(&self, now: Time, node: NodeId) -> bool {
+        self.workers_of(node).any(|presence| now - presence.alive < self.lease / 2)
+            || self.is_supervised(now, node)
+    }
+
+    fn is_supervised(&self, now: Time, node: NodeId) -> bool {
+        self.supervisors.get(&node).is_some_and(|&at| now - at < self.lease / 2)
+    }
+
+    /// Only the path from its machine to the leader's is down, and such a stall seldom lasts.
+    fn is_detouring(&self, now: Time, worker: WorkerId) -> bool {
+        let detoured = self.workers.get(&worker).and_then(|presence| presence.detoured);
+        detoured.is_some_and(|at| now - at < self.lease / 2)
+    }
+
+    /// The presence of the process that `layout` records as this worker, if that one has joined.
+    pub fn admitted(&self, layout: &Layout, worker: WorkerId) -> Option<&Presence> {
+        let presence = self.workers.get(&worker)?;
+        (layout.member(worker) == Some(presence.join.as_ref()?.member)).then_some(presence)
+    }
+
+    /// Whether it is connected, talking, and willing to take shards.
+    pub fn is_up(&self, now: Time, layout: &Layout, worker: WorkerId) -> bool {
+        self.admitted(layout, worker).is_some_and(|presence| {
+            // A join that a standby kept counts as heard when it takes over, however old it is.
+            let is_talking = now - presence.heard.min(presence.alive) < self.lease;
+            let is_prompt = presence.slow_since.is_none();
+            presence.link.is_some() && !presence.is_stopping && is_talking && is_prompt
+        })
+    }
+
+    /// Whether any worker is not up, apart from those of nodes that are being drained.
+    pub fn is_any_away(&self, now: Time, layout: &Layout) -> bool {
+        layout.members().any(|(worker, _)| {
+            !layout.nodes[&worker.node].is_draining && !self.is_up(now, layout, worker)
+        })
+    }
+
+    /// Notes that a worker has cost the cluster a rollback.
+    pub fn strike(&mut self, now: Time, worker: WorkerId) {
+        let presence = self.workers.entry(worker).or_default();
+        let earlier = if now - presence.struck_at < STRIKES_LAST { presence.strikes } else { 0 };
+        (presence.strikes, presence.struck_at) = (earlier + 1, now);
+        presence.has_failed_slow |= presence.slow_since.is_some();
+    }
+
+    /// Whether a worker that keeps failing has sat out `times` its penalty.
+    pub fn has_sat_out(&self, now: Time, worker: WorkerId, times: u32) -> bool {
+        self.workers.get(&worker).is_none_or(|presence| {
+            presence.strikes.checked_sub(FREE_STRIKES + 1).is_none_or(|doublings| {
+                let penalty = (FIRST_PENALTY * (1 << doublings.min(16))).min(MAX_PENALTY);
+                now - presence.struck_at >= penalty * times
+            })
+        })
+    }
+}

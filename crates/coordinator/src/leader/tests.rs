@@ -1,0 +1,701 @@
+//! One leader of 1,000 workers and 8,192 shards, judged by the bytes that it sends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
+use tidemark_proto::{
+    Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings,
+    ShardReport, ShardState, Stage, Strand, Strands, Term, Verdict, View, WorkerId,
+};
+
+use super::{Admission, Leader, Vigil};
+use crate::record::Record;
+use crate::witnesses::{MAX_WITNESSES, Witnesses};
+use crate::{Contents, CoordinatorConfig};
+
+mod reach;
+mod retention;
+
+const WORKERS: u16 = 1000;
+const SHARDS: usize = 8192;
+const TURN: Duration = Duration::from_millis(100);
+
+struct Rig {
+    leader: Leader,
+    links: Links,
+    strands: Strands,
+    workers: Vec<(Link, WorkerId)>,
+    /// Nodes that do not answer as witnesses.
+    frozen: Vec<NodeId>,
+    /// A shard that gets no further than this stage.
+    stuck: Option<(ShardId, Stage)>,
+    /// The nodes that have been asked as witnesses, and how many bytes that took.
+    asked: BTreeSet<NodeId>,
+    witness_bytes: usize,
+    now: Now,
+}
+
+impl Rig {
+    fn founded() -> Rig {
+        Rig::leading(Rig::config(), Record::found(&Rig::config()))
+    }
+
+    fn config() -> CoordinatorConfig {
+        let second = Duration::from_secs(1);
+        CoordinatorConfig {
+            node: NodeId(0),
+            rank: 0,
+            site: Default::default(),
+            colleagues: Vec::new(),
+            settings: Settings {
+                shards: SHARDS,
+                copies: 2,
+                max_loss: second,
+                session_ttl: second,
+                lease: second,
+            },
+            founders: vec![1; WORKERS.into()],
+            latecomers: Vec::new(),
+            is_store_shared: true,
+            fall_back_after: None,
+            evict_stalled_after: None,
+            balance_above: None,
+            max_memory_bytes: None,
+            min_checkpoint: Duration::ZERO,
+            crowd_above: tidemark_membership::CROWD,
+            sealing_key: Default::default(),
+            former_sealing_keys: Vec::new(),
+            entropy: [1; 32],
+        }
+    }
+
+    fn leading(config: CoordinatorConfig, record: Record) -> Rig {
+        Rig::leading_workers(config, record, WORKERS)
+    }
+
+    fn leading_workers(config: CoordinatorConfig, mut record: Record, count: u16) -> Rig {
+        let (mut links, now) = (Links::default(), Now::default());
+        let vigil = Vigil { began: now.time, leases_asked_by: now.time };
+        record.marking.term = Term { number: 1, id: 1 };
+        let mut witnesses = Witnesses::new(record.marking.term, config.settings.copies);
+        witnesses.offer(record.marking.mark, record.replace(&Contents::default()));
+        let mut leader = Leader::new(config, record, witnesses, vigil, now);
+        let join = |node: u16| {
+            let (link, worker) = (links.accept(), WorkerId { node: NodeId(node), index: 0 });
+            let address = ([10, 0, 0, 1], node).into();
+            let member = Member { address, incarnation: Incarnation(u64::MAX - u64::from(node)) };
+            let join = Join {
+                worker,
+                member,
+                node_workers: 1,
+                supervisor: Incarnation(0),
+                dead: vec![],
+                is_blank: true,
+                disk: Default::default(),
+                seen: None,
+                mark: None,
+                tails: vec![],
+            };
+            leader.handle_join(now.time, link, join, &mut links);
+            (link, worker)
+        };
+        let workers = (0..count).map(join).collect();
+        let (strands, frozen, stuck, asked) = Default::default();
+        Rig { leader, links, strands, workers, frozen, stuck, asked, witness_bytes: 0, now }
+    }
+
+    /// Every worker joins again, through one of 32 relays.
+    fn take_relays(&mut self) {
+        let relays: Vec<Link> = (0..32).map(|_| self.links.accept()).collect();
+        for (nth, (link, worker)) in self.workers.iter_mut().enumerate() {
+            let mut bundle = Bundle::default();
+            bundle.opened.push(Strand(nth as u64));
+            let events = self.strands.receive(relays[nth % 32], &bundle, &mut self.links);
+            let [Event::Accepted(strand, _)] = events[..] else { panic!("it did not open") };
+            let join = self.leader.roster.workers[worker].join.clone().unwrap();
+            self.leader.handle_join(self.now.time, strand, join, &mut self.links);
+            *link = strand;
+        }
+    }
+
+    /// Every worker says that it has whatever it was given. Returns all that is then sent.
+    fn turn(&mut self) -> BTreeMap<Link, Vec<u8>> {
+        self.now.time = self.now.time + TURN;
+        let mut pulses = vec![Pulse::default(); self.workers.len()];
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+            let stage = if at.phase == Phase::Serving { Stage::Serving } else { Stage::Loaded };
+            let stage = self.stuck.clone().filter(|it| it.0 == shard).map_or(stage, |it| it.1);
+            let state = ShardState { shard, tenure: at.tenure, stage, ..ShardState::default() };
+            pulses[usize::from(at.owner.0)].states.push(state);
+        }
+        for (&(link, worker), pulse) in self.workers.iter().zip(pulses) {
+            self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+        }
+        let signs = self.workers.iter().map(|&(_, worker)| (worker, self.now.time)).collect();
+        self.leader.tick(self.now, &signs, &mut self.links);
+        self.swap();
+        self.sent()
+    }
+
+    /// For `ms` milliseconds, each worker persists a version every 50, `lag` ms after it ends.
+    /// Returns the cuts that were announced, and the bytes that were sent apart from the witnesses' record.
+    fn report_for(&mut self, ms: u64, lag: impl Fn(WorkerId) -> u64) -> (Vec<Cut>, usize) {
+        let mut owned = vec![Vec::new(); self.workers.len()];
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+            owned[usize::from(at.owner.0)].push((shard, at.tenure));
+        }
+        let (mut cuts, mut bytes) = (vec![self.leader.announced.frontier.cut.clone()], 0);
+        self.witness_bytes = 0;
+        for at in (0..ms).step_by(5) {
+            self.now.time = self.now.time + Duration::from_millis(5);
+            for (&(link, worker), shards) in self.workers.iter().zip(&owned) {
+                let through = Version(at.saturating_sub(lag(worker)) / 50);
+                let after = self.leader.finder.persisted(shards[0].0);
+                if through > after {
+                    let (deps, position) =
+                        (Deps::default(), Position { offset: through.0, checksum: 0 });
+                    let report = Report { after, through, needs: through, deps, position };
+                    let of =
+                        |&(shard, tenure)| ShardReport { shard, tenure, report: report.clone() };
+                    let (worldline, highest) =
+                        (self.leader.view.frontier.worldline, through.next());
+                    let reports = shards.iter().map(of).collect();
+                    let pulse = Pulse { worldline, highest, reports, ..Pulse::default() };
+                    self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+                }
+            }
+            self.swap();
+            bytes += self.sent().values().map(Vec::len).sum::<usize>();
+            cuts.push(self.leader.announced.frontier.cut.clone());
+        }
+        cuts.dedup();
+        // The record's positions and a ragged cut, and never its layout.
+        let each = self.witness_bytes / MAX_WITNESSES / cuts.len();
+        assert!(each < 10 * SHARDS, "a witness is sent {each} bytes for a cut");
+        (cuts, bytes - self.witness_bytes)
+    }
+
+    /// The store takes the next swap, if one is due.
+    fn swap(&mut self) {
+        if self.leader.poll_swap(self.now.time).is_some() {
+            self.leader.handle_swapped(self.now.time, &mut self.links);
+        }
+    }
+
+    /// All that is sent. Questions to witnesses are answered at once.
+    fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {
+        let mut sent = BTreeMap::<Link, Vec<u8>>::new();
+        loop {
+            self.strands.send(&mut self.links);
+            let next = || self.links.poll_output().map(|(link, out)| (link, std::mem::take(out)));
+            let outputs: Vec<_> = std::iter::from_fn(next).collect();
+            if outputs.is_empty() {
+                return sent;
+            }
+            for (link, bytes) in outputs {
+                let witness_bytes = self.answer(link, &bytes);
+                self.witness_bytes += witness_bytes;
+                sent.entry(link).or_default().extend(bytes);
+            }
+        }
+    }
+
+    /// Returns how many of the bytes were questions to witnesses.
+    fn answer(&mut self, link: Link, bytes: &[u8]) -> usize {
+        let mut asked_bytes = 0;
+        for message in messages(bytes) {
+            match &message {
+                Message::Bundle(bundle) => {
+                    for (strand, bytes) in bundle.deliveries() {
+                        asked_bytes += self.answer(self.workers[strand.0 as usize].0, bytes);
+                    }
+                }
+                Message::Show(show) => {
+                    let &(_, worker) = self.workers.iter().find(|it| it.0 == link).unwrap();
+                    self.asked.insert(worker.node);
+                    asked_bytes += postcard::to_stdvec(&message).unwrap().len();
+                    if !self.frozen.contains(&worker.node) {
+                        let (from, verdict) =
+                            ((worker.node, link), Verdict::agreeing(show, Incarnation(0)));
+                        self.leader.handle_verdict(self.now.time, from, &verdict, &mut self.links);
+                    }
+                }
+                _ => {}
+            }
+        }
+        asked_bytes
+    }
+
+    /// Since this was last called, a turn ago. Each is sent the whole record twice at most.
+    fn take_witness_bytes(&mut self) -> usize {
+        assert!(self.witness_bytes < 2 * MAX_WITNESSES * 25 * SHARDS, "{}", self.witness_bytes);
+        std::mem::take(&mut self.witness_bytes)
+    }
+
+    fn serving(&self) -> usize {
+        let shards = &self.leader.announced.layout.shards;
+        shards.iter().filter(|at| at.phase == Phase::Serving).count()
+    }
+}
+
+fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
+    Frames(bytes).map(|frame| match frame {
+        Ok(Frame::Message(message)) => *message,
+        other => panic!("a coordinator sends only messages, not {other:?}"),
+    })
+}
+
+#[test]
+fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
+    let mut rig = Rig::founded();
+    for _ in 0..150 {
+        let bytes = rig.turn().values().map(Vec::len).sum::<usize>() - rig.take_witness_bytes();
+        assert!(bytes < 10_000_000, "{bytes} bytes, with {} shards serving", rig.serving());
+    }
+    assert_eq!(rig.serving(), SHARDS);
+}
+
+#[test]
+fn a_copy_from_before_any_shard_served_lacks_the_point_of_every_answer() {
+    let mut rig = Rig::founded();
+    let mut copy = rig.leader.announced.clone();
+    while rig.serving() == 0 {
+        copy = rig.leader.announced.clone();
+        rig.turn();
+    }
+    let (earlier, answered) = (copy.point(), rig.leader.announced.point());
+    assert_eq!(answered.progress, earlier.progress);
+    copy.eras.begin(tidemark_proto::EraId(1), &copy.frontier);
+    assert!(!copy.eras.include(answered));
+    assert!(copy.eras.include(earlier) && rig.leader.announced.eras.include(earlier));
+}
+
+#[test]
+fn a_review_looks_for_a_recorded_owner_once_however_many_shards_are_loaded() {
+    let mut rig = Rig::founded();
+    while rig.serving() == 0 {
+        let (_, reached) = tidemark_dpr::probe::observe(None, || rig.turn());
+        let walks = reached.get("coordinator: looks through every shard for a recorded owner");
+        assert!(walks.is_none_or(|&walks| walks == 1), "{walks:?}");
+    }
+}
+
+#[test]
+fn the_last_leader_stays_for_as_long_as_a_dead_worker_is_being_freed() {
+    let mut rig = Rig::founded();
+    while rig.serving() == 0 {
+        rig.turn();
+    }
+    rig.leader.resign(rig.now.time);
+    for _ in 0..50 {
+        rig.leader.handle_freeing(rig.now.time, rig.workers[0].1);
+        rig.turn();
+        assert_eq!(rig.leader.has_resigned(rig.now.time), None);
+    }
+    // Three leases, and the three seconds that any leader waits.
+    (0..65).for_each(|_| drop(rig.turn()));
+    assert!(rig.leader.has_resigned(rig.now.time).is_some());
+}
+
+#[test]
+fn the_status_shows_a_drain_only_once_the_witnesses_have_it() {
+    let (mut rig, node) = (Rig::founded(), NodeId(500));
+    rig.turn();
+    rig.leader.set_draining(node, true).unwrap();
+    assert_eq!(rig.leader.status(rig.now.time).draining, []);
+    assert!(rig.leader.set_draining(node, false).is_err());
+    (0..3).for_each(|_| drop(rig.turn()));
+    assert_eq!(rig.leader.status(rig.now.time).draining, [node]);
+    rig.leader.set_draining(node, false).unwrap();
+    assert_eq!(rig.leader.status(rig.now.time).draining, [node]);
+}
+
+#[test]
+fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
+    let mut old = Rig::founded();
+    old.turn();
+    let (known, mut record) = (old.leader.announced.clone(), Record::found(&old.leader.config));
+    record.view = known.clone();
+    record.view.revision.0 += 7;
+    record.view.frontier.cut = std::iter::repeat_n(Version(9), SHARDS).collect();
+    record.begin_era(&old.leader.config, Default::default());
+    let stored = record.view.clone();
+
+    let sent = Rig::leading(old.leader.config.clone(), record).sent();
+    assert_eq!(sent.len(), usize::from(WORKERS));
+    assert!(sent.values().all(|bytes| bytes.len() < 100));
+    let fill_in = |view: &View| {
+        messages(sent.values().next().unwrap()).find_map(|message| match message {
+            Message::Outline(outline) => view.fill_in(outline),
+            _ => None,
+        })
+    };
+    assert!(fill_in(&known) == Some(stored));
+    let mut behind = known;
+    behind.layout.shards[SHARDS - 1].phase = Phase::Serving;
+    assert!(fill_in(&behind).is_none());
+}
+
+#[test]
+fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
+    let mut rig = Rig::founded();
+    rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
+    let is_whole = |message| matches!(message, Message::Feed(Feed::Whole(_)));
+    let mut served = 0;
+    for _ in 0..60 {
+        let sent = rig.turn();
+        // The first turn also carries what was sent before it began.
+        assert!(sent.values().map(Vec::len).sum::<usize>() - rig.take_witness_bytes() < 18_000_000);
+        served += sent.values().filter(|bytes| messages(bytes).any(is_whole)).count();
+    }
+    assert_eq!(served, usize::from(WORKERS));
+}
+
+#[test]
+fn workers_behind_relays_all_get_the_whole_view_at_once_from_one_copy_for_each_relay() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    rig.take_relays();
+    rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
+    let sent = rig.turn();
+    assert!(sent.len() == 32 && sent.values().map(Vec::len).sum::<usize>() < 8_000_000);
+    let views_in = |message| match message {
+        Message::Bundle(bundle) => {
+            let is_view = |message| matches!(message, Message::Feed(Feed::Whole(_)));
+            bundle.deliveries().filter(|it| messages(it.1).any(is_view)).count()
+        }
+        other => panic!("{other:?} is not a bundle"),
+    };
+    let views = sent.values().flat_map(|bytes| messages(bytes)).map(views_in);
+    assert_eq!(views.sum::<usize>(), usize::from(WORKERS));
+}
+
+#[test]
+fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
+    let mut rig = Rig::founded();
+    (0..20).for_each(|_| drop(rig.turn()));
+    loop {
+        let asker = rig.links.accept();
+        rig.leader.handle_get_health(rig.now.time, asker, NodeId(3));
+        let bytes = (0..3).find_map(|_| rig.turn().remove(&asker)).expect("it has had its turn");
+        assert!(bytes.len() < 4000, "{} bytes", bytes.len());
+        let Some(Message::Status(status)) = messages(&bytes).next() else { panic!("no status") };
+        assert!(status.workers.iter().map(|it| it.worker.node).eq([NodeId(3)]));
+        if status.shards.iter().all(|shard| shard.serves()) {
+            return assert_eq!(rig.serving(), SHARDS);
+        }
+    }
+}
+
+#[test]
+fn only_workers_that_have_not_reached_the_highest_version_are_told_of_it() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let (worldline, highest) = (rig.leader.view.frontier.worldline, rig.leader.highest.next());
+    for &(link, worker) in &rig.workers[2..] {
+        let pulse = Pulse { worldline, highest, ..Pulse::default() };
+        rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    }
+    let is_news = |message| matches!(message, Message::Highest(_, version) if version == highest);
+    let told = rig.turn().into_iter().filter(|(_, bytes)| messages(bytes).any(is_news));
+    assert!(told.map(|(link, _)| link).eq(rig.workers[..2].iter().map(|&(link, _)| link)));
+}
+
+fn spread_over_120_ms(worker: WorkerId) -> u64 {
+    u64::from(worker.node.0) * 37 % 120
+}
+
+#[test]
+fn reports_that_are_spread_over_several_versions_still_make_level_cuts() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let (cuts, bytes) = rig.report_for(2000, spread_over_120_ms);
+    assert!(cuts.iter().all(|cut| cut.runs() == 1));
+    assert!(cuts.last().unwrap().highest() >= Version(36));
+    assert!(bytes < 2_000_000, "{bytes} bytes");
+}
+
+#[test]
+fn a_crowd_commits_around_a_stalled_worker_within_twenty_megabytes_a_second() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
+    let (cuts, bytes) = rig.report_for(4000, lag);
+    let committed = cuts.last().unwrap().versions().iter().filter(|&&it| it >= Version(60));
+    let stalled = rig.leader.view.layout.shards.iter().filter(|at| at.owner == NodeId(7));
+    assert_eq!(committed.count(), SHARDS - stalled.count());
+    assert!(bytes < 90_000_000, "{bytes} bytes");
+}
+
+#[test]
+fn with_relays_a_stalled_worker_does_not_make_the_others_cuts_rarer() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    rig.take_relays();
+    rig.turn();
+    let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
+    let (cuts, bytes) = rig.report_for(4000, lag);
+    assert!(cuts.len() > 70 && bytes < 20_000_000, "{} cuts in {bytes} bytes", cuts.len());
+}
+
+#[test]
+fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
+    let mut rig = Rig::founded();
+    while rig.serving() < SHARDS {
+        rig.turn();
+    }
+    rig.leader.config.crowd_above = usize::MAX;
+    let (waiting, idle) = (ShardId(0), ShardId(1));
+    let (after, tenure) = (Version(0), rig.leader.placement(waiting).tenure);
+    let (through, position) = (after.next(), Position { offset: 1, checksum: 0 });
+    let report =
+        Report { after, through, needs: through, deps: [idle].into_iter().collect(), position };
+    let reports = vec![ShardReport { shard: waiting, tenure, report }];
+    let pulse =
+        Pulse { worldline: rig.leader.view.frontier.worldline, reports, ..Pulse::default() };
+    let (link, worker) = rig.workers[0];
+    rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    rig.turn();
+    assert_eq!(rig.leader.announced.frontier.cut[waiting], after);
+
+    // As when every worker is stopping, so that no other report will ever come.
+    rig.leader.assign(rig.now.time, idle, NodeId(0));
+    rig.now.time = rig.now.time + TURN;
+    rig.leader.poll_swap(rig.now.time);
+    assert_eq!(rig.leader.view.frontier.cut[waiting], through);
+}
+
+#[test]
+fn a_worker_that_is_stopping_is_still_so_when_it_joins_by_another_relay() {
+    let mut rig = Rig::founded();
+    let ((link, worker), pulse) = (rig.workers[5], Pulse { is_stopping: true, ..Pulse::default() });
+    rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    rig.take_relays();
+    assert!(rig.leader.roster.is_stopping(worker.node));
+}
+
+#[test]
+fn a_crowd_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
+    let mut rig = Rig::founded();
+    (0..150).for_each(|_| drop(rig.turn()));
+    let shown_for = |rig: &mut Rig, turns: usize| -> BTreeSet<NodeId> {
+        rig.asked.clear();
+        (0..turns).for_each(|_| drop(rig.turn()));
+        rig.asked.clone()
+    };
+    shown_for(&mut rig, 10);
+    let witnesses = Vec::from_iter(shown_for(&mut rig, 5));
+    assert_eq!(witnesses.len(), 9);
+    assert!(witnesses.windows(2).all(|pair| pair[1].0 - pair[0].0 > 40), "{witnesses:?}");
+
+    rig.frozen = witnesses[..4].to_vec();
+    shown_for(&mut rig, 30);
+    let now_witnesses = rig.leader.marks.next(rig.now.time, Version(0)).witnesses;
+    assert!(now_witnesses.len() == 9 && rig.frozen.iter().all(|it| !now_witnesses.contains(it)));
+    assert!(!rig.leader.marks.needs_change() && !rig.leader.marks.is_holding());
+}
+
+#[test]
+fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_for_it() {
+    let mut rig = Rig::founded();
+    for (shard, heard) in ShardId::all(SHARDS).zip(&mut rig.leader.heard) {
+        let bytes = if shard == ShardId(0) { 1 << 30 } else { 100 << 20 };
+        let (memory_bytes, disk_bytes) = (bytes, 2 * bytes);
+        heard.state = Some(ShardState { shard, memory_bytes, disk_bytes, ..ShardState::default() });
+    }
+    let signs = rig.workers.iter().map(|&(_, worker)| (worker, rig.now.time)).collect();
+    rig.leader.tick(rig.now, &signs, &mut rig.links);
+    let sent = rig.sent();
+    let is_told = |link| {
+        messages(&sent[link])
+            .any(|it| matches!(it, Message::KeepRoomFor(bytes) if bytes == 1 << 30))
+    };
+    let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
+
+    let [large, others @ ..] = &rig.leader.view.layout.shards[..] else { unreachable!() };
+    let beside =
+        others.iter().filter(|it| it.copies.iter().any(|node| large.copies.contains(node)));
+    let owners = beside.map(|it| it.owner).filter(|&owner| owner != large.owner);
+    assert_eq!(told.collect::<BTreeSet<_>>(), owners.collect());
+}
+
+#[test]
+fn a_worker_is_told_what_only_the_others_could_log_to_its_disks() {
+    let mut rig = Rig::founded();
+    let (shard, memory_bytes, disk_bytes) = (ShardId(0), 1 << 30, 1 << 31);
+    rig.leader.heard[0].state =
+        Some(ShardState { shard, memory_bytes, disk_bytes, ..ShardState::default() });
+    let signs = rig.workers.iter().map(|&(_, worker)| (worker, rig.now.time)).collect();
+    rig.leader.tick(rig.now, &signs, &mut rig.links);
+    let sent = rig.sent();
+    let is_told = |link| {
+        messages(&sent[link]).any(|it| matches!(it, Message::OthersMayLog(n) if n == 1 << 30))
+    };
+    let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
+
+    let [large, others @ ..] = &rig.leader.view.layout.shards[..] else { unreachable!() };
+    let beside =
+        others.iter().filter(|it| it.copies.iter().any(|node| large.copies.contains(node)));
+    let owners = beside.map(|it| it.owner).filter(|&owner| owner != large.owner);
+    assert_eq!(told.collect::<BTreeSet<_>>(), owners.collect());
+}
+
+#[test]
+fn a_node_takes_its_id_to_a_new_address_after_five_seconds_though_few_others_are_heard() {
+    let mut rig = Rig::founded();
+    (0..20).for_each(|_| drop(rig.turn()));
+    let mut moved = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    moved.member = Member { address: ([10, 0, 0, 2], 1).into(), incarnation: Incarnation(1) };
+    let mut is_refused_after = |turns| {
+        for _ in 0..turns {
+            rig.now.time = rig.now.time + TURN;
+            rig.leader.tick(rig.now, &BTreeMap::new(), &mut rig.links);
+        }
+        rig.leader.refusal(rig.now.time, &moved).is_some()
+    };
+    assert_eq!([45, 10].map(&mut is_refused_after), [true, false]);
+}
+
+/// A cluster at work, and a join for its first worker from another supervisor at the same address.
+fn with_a_second_run() -> (Rig, Join) {
+    let mut rig = Rig::founded();
+    (0..20).for_each(|_| drop(rig.turn()));
+    let mut join = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    (join.member.incarnation, join.supervisor) = (Incarnation(1), Incarnation(1));
+    (rig, join)
+}
+
+#[test]
+fn a_second_machine_at_the_same_address_is_turned_away_while_the_first_is_heard() {
+    let (mut rig, second) = with_a_second_run();
+    let asked_at = rig.now.time;
+    for _ in 0..=10 {
+        assert_eq!(rig.leader.admission(rig.now.time, &second, asked_at), Admission::Hold);
+        rig.turn();
+    }
+    let (now, (link, worker)) = (rig.now.time, rig.workers[0]);
+    assert!(matches!(rig.leader.admission(now, &second, asked_at), Admission::Refuse(_)));
+
+    // The first machine restarts, and keeps the id.
+    rig.leader.handle_closed(link, worker);
+    let (restarted, later) =
+        (Join { supervisor: Incarnation(2), ..second.clone() }, now + 45 * TURN);
+    assert_eq!(rig.leader.admission(now, &restarted, now), Admission::Admit);
+    assert!(matches!(rig.leader.admission(later, &second, later), Admission::Refuse(_)));
+    assert_eq!(rig.leader.admission(later + 10 * TURN, &second, later), Admission::Admit);
+}
+
+#[test]
+fn a_machine_that_was_turned_away_does_not_take_the_id_by_reaching_a_new_leader_first() {
+    let mut rig = Rig::leading_workers(Rig::config(), Record::found(&Rig::config()), WORKERS - 1);
+    let (now, worker) = (rig.now.time, WorkerId { node: NodeId(WORKERS - 1), index: 0 });
+    let other = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    let first = Join { worker, ..other };
+    let mut second = Join { supervisor: Incarnation(1), ..first.clone() };
+    second.disk.was_turned_away = true;
+    assert_eq!(rig.leader.admission(now + 45 * TURN, &second, now), Admission::Hold);
+    assert_eq!(rig.leader.admission(now + 55 * TURN, &second, now), Admission::Admit);
+    assert_eq!(rig.leader.admission(now, &first, now), Admission::Admit);
+}
+
+#[test]
+fn a_stopped_owners_last_version_that_cannot_commit_does_not_keep_its_successor_out_for_ever() {
+    let (mut rig, successor) = with_a_second_run();
+    let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == successor.worker;
+    let shards: Vec<_> = ShardId::all(SHARDS).filter(is_its).collect();
+    let (shard, worldline) = (shards[0], rig.leader.view.frontier.worldline);
+    for shard in shards {
+        let tenure = rig.leader.placement(shard).tenure;
+        rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
+        rig.leader.heard[shard.index()].end = Some((tenure, worldline, Version(1000)));
+    }
+    let start = rig.now.time;
+    let is_kept_after = |leader: &mut Leader, seconds| {
+        leader.finish_for_stopped_owners(start + Duration::from_secs(seconds));
+        leader.last_version(shard).is_some()
+    };
+    assert_eq!([0, 10].map(|it| is_kept_after(&mut rig.leader, it)), [true; 2]);
+    rig.leader.roster.join(start, rig.workers[0].0, successor);
+    assert_eq!([10, 14, 16].map(|it| is_kept_after(&mut rig.leader, it)), [true, true, false]);
+}
+
+#[test]
+fn nor_does_it_keep_out_another_worker_of_a_node_that_comes_back_with_a_new_size() {
+    let (mut rig, mut other) = with_a_second_run();
+    let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == other.worker;
+    let shard = ShardId::all(SHARDS).find(is_its).unwrap();
+    let (tenure, worldline) =
+        (rig.leader.placement(shard).tenure, rig.leader.view.frontier.worldline);
+    rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
+    rig.leader.heard[shard.index()].end = Some((tenure, worldline, Version(1000)));
+    (other.worker.index, other.node_workers) = (other.node_workers, other.node_workers + 1);
+    let start = rig.now.time;
+    rig.leader.roster.join(start, rig.workers[0].0, other.clone());
+    rig.leader.roster.workers.get_mut(&other.worker).unwrap().has_answered = true;
+    let is_kept = [0, 4, 6].map(|seconds| {
+        rig.leader.finish_for_stopped_owners(start + Duration::from_secs(seconds));
+        rig.leader.last_version(shard).is_some()
+    });
+    assert_eq!(is_kept, [true, true, false]);
+}
+
+#[test]
+fn a_join_that_a_dead_run_left_behind_does_not_turn_a_restarted_node_away() {
+    let (mut rig, restarted) = with_a_second_run();
+    let (asked_at, link) = (rig.now.time, rig.workers[0].0);
+    let now = asked_at + 11 * TURN;
+    rig.leader.roster.join(now, link, Join { supervisor: Incarnation(2), ..restarted.clone() });
+    assert_eq!(rig.leader.admission(now, &restarted, asked_at), Admission::Hold);
+    assert_eq!(rig.leader.admission(now + 5 * TURN, &restarted, asked_at), Admission::Admit);
+}
+
+#[test]
+fn a_node_that_has_lost_power_is_admitted_before_its_old_lease_ends_and_a_successor_at_once() {
+    let (mut rig, restarted) = with_a_second_run();
+    let (now, successor) = (rig.now.time, Join { supervisor: Incarnation(0), ..restarted.clone() });
+    assert_eq!(rig.leader.admission(now, &successor, now), Admission::Admit);
+    assert_eq!(rig.leader.admission(now + 4 * TURN, &restarted, now), Admission::Hold);
+    assert_eq!(rig.leader.admission(now + 5 * TURN, &restarted, now), Admission::Admit);
+}
+
+#[test]
+fn a_leader_gives_way_if_only_lifelines_reach_it() {
+    let mut rig = Rig::founded();
+    (0..40).for_each(|_| drop(rig.turn()));
+    rig.workers.iter().for_each(|&(link, worker)| rig.leader.handle_closed(link, worker));
+    for _ in 0..50 {
+        rig.now.time = rig.now.time + TURN;
+        let signs = rig.workers.iter().map(|&(_, worker)| (worker, rig.now.time)).collect();
+        rig.leader.tick(rig.now, &signs, &mut rig.links);
+    }
+    assert!(rig.leader.is_isolated(rig.now.time));
+}
+
+#[test]
+fn with_one_copy_no_shard_moves_to_a_node_until_its_own_have_loaded() {
+    let (own, target) = (ShardId(5), NodeId(2));
+    for stage in [Stage::Unloadable("lost".to_owned()), Stage::Loading] {
+        let mut config = CoordinatorConfig { founders: vec![1; 3], ..Rig::config() };
+        (config.settings.shards, config.settings.copies) = (6, 1);
+        let mut rig = Rig::leading_workers(config.clone(), Record::found(&config), 3);
+        let moves_after_a_while = |rig: &mut Rig, stage: Option<Stage>| {
+            if stage.is_some() {
+                rig.leader.assign(rig.now.time, own, target);
+            }
+            rig.stuck = stage.map(|stage| (own, stage));
+            (0..20).for_each(|_| drop(rig.turn()));
+            ShardId::all(6).filter(|&it| rig.leader.plans.move_of(it) == Some(target)).count()
+        };
+        moves_after_a_while(&mut rig, None);
+        assert_eq!(rig.serving(), 6);
+        (0..2).for_each(|node| rig.leader.set_draining(NodeId(node), true).unwrap());
+        assert_eq!(moves_after_a_while(&mut rig, None), 4);
+
+        // Those are called off, and no others begin.
+        assert_eq!(moves_after_a_while(&mut rig, Some(stage.clone())), 0);
+        let problem = rig.leader.status(rig.now.time).shards[0].problem.clone().unwrap_or_default();
+        assert_eq!(problem.contains("node 2 takes no shards"), stage != Stage::Loading);
+        assert_eq!(moves_after_a_while(&mut rig, None), 4);
+    }
+}

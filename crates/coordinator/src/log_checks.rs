@@ -1,0 +1,93 @@
+//! Holding a rewound store back until the logs are known to reach back to it.
+//!
+//! `tidemark rewind` reads only the logs on its own machine, and lists the other shards in the store.
+//! Once that store is claimed, the witnesses refuse every newer one and the shards drop their newer
+//! files. So the standby is not shown it until some node has read each listed shard's log. If none
+//! can, nothing on the nodes has changed, and a newer store can still be put back.
+//!
+//! A shard whose only disk has come back empty is passed over, since no store would bring it back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_dpr::{NodeId, ShardId};
+use tidemark_proto::{Join, Link, Links, LogCheck, Message, Placement};
+
+use super::record::{self, Record};
+use super::{Contents, Site};
+
+pub(super) enum Obstacle {
+    Wait(String),
+    Refuse(String),
+}
+
+/// Whether a node has a newer record. The store may then be an old copy, from before it was first claimed.
+pub(super) fn is_overtaken(contents: &Contents, visitors: &BTreeMap<Link, Option<Join>>) -> bool {
+    let mut marks = visitors.values().flatten().filter_map(|join| join.mark);
+    Record::decode(contents)
+        .is_ok_and(|record| marks.any(|it| it.refutes(&record.marking.edition())))
+}
+
+#[derive(Default)]
+pub(super) struct LogChecks {
+    asked: BTreeSet<(Link, LogCheck)>,
+    answers: BTreeMap<(NodeId, LogCheck), Result<(), String>>,
+}
+
+impl LogChecks {
+    /// Why the store may not be claimed, if it may not. Asks whoever has yet to be asked.
+    pub fn review(
+        &mut self,
+        contents: &Contents,
+        site: &Site,
+        visitors: &BTreeMap<Link, Option<Join>>,
+        links: &mut Links,
+    ) -> Option<Obstacle> {
+        let unchecked = Some(record::unchecked(contents)).filter(|it| !it.is_empty())?;
+        let Record { view, positions, .. } = Record::decode(contents).ok()?;
+        let joined = visitors.iter().rev().filter_map(|(&link, it)| Some((it.as_ref()?, link)));
+        let empty = joined.clone().filter(|(it, _)| it.is_blank && it.mark.is_none());
+        let empty: BTreeSet<_> = empty.map(|(it, _)| it.worker.node).collect();
+        let is_lost = |at: &Placement| {
+            view.settings.copies == 1 && at.copies.iter().all(|node| empty.contains(node))
+        };
+        let is_any_left = !view.layout.shards.iter().all(is_lost);
+        let node_links: BTreeMap<_, _> = joined.map(|(it, link)| (it.worker.node, link)).collect();
+        let mut awaited: Option<(ShardId, NodeId)> = None;
+        for shard in unchecked {
+            let (cluster, position) = (view.cluster, *positions.get(shard.index())?);
+            let check = LogCheck { cluster, shard, position };
+            let copies = view.layout.shards[shard.index()].copies.iter().copied();
+            let copies = copies.filter(|node| site.nodes.contains_key(node));
+            let answer = |node: NodeId| self.answers.get(&(node, check));
+            if copies.clone().any(|node| answer(node).is_some_and(Result::is_ok))
+                || (is_any_left && is_lost(&view.layout.shards[shard.index()]))
+            {
+                continue;
+            }
+            let silent: Vec<_> = copies.clone().filter(|&node| answer(node).is_none()).collect();
+            let Some(&first) = silent.first() else {
+                let why = copies.filter_map(|node| answer(node)?.clone().err()).next();
+                return Some(Obstacle::Refuse(format!(
+                    "the store was rewound, but the logs no longer reach back to it. Nothing on the \
+                     nodes has been changed, so put a newer store in its place, or restore a backup \
+                     to a new cluster. {}",
+                    why.unwrap_or(format!("shard {shard}: none of its nodes is in the config"))
+                )));
+            };
+            awaited.get_or_insert((shard, first));
+            for &link in silent.iter().filter_map(|node| node_links.get(node)) {
+                if self.asked.insert((link, check)) {
+                    links.send(link, &Message::CheckLog(check));
+                }
+            }
+        }
+        let (shard, node) = awaited?;
+        let words =
+            format!("it was rewound, and waits for node {node} to read its log of shard {shard}");
+        Some(Obstacle::Wait(words))
+    }
+
+    pub fn handle_answer(&mut self, node: NodeId, check: LogCheck, outcome: Result<(), String>) {
+        self.answers.insert((node, check), outcome);
+    }
+}

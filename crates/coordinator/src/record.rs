@@ -1,0 +1,510 @@
+//! What the coordinator keeps in its store, split by how often each part changes.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{
+    ClusterId, Cut, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
+};
+use tidemark_proto::{
+    Change, Copies, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement, Revision,
+    Settings, Term, TokenKey, View,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::lost::LostOperations;
+use super::rewind::{GivenUp, Rewound};
+use super::sealing::SealedKey;
+use super::witnesses::Marking;
+use super::{Contents, CoordinatorConfig, Swap};
+
+/// It is also raised when the nodes' files change, so that an older release stops before it reads them.
+const FORMAT: u32 = 5;
+const OLDEST_FORMAT: u32 = 2;
+const HEAD: &str = "head";
+const CUT: &str = "cut";
+const LAYOUT: &str = "layout";
+/// A store from before there were marks may lack these two.
+const RESTORE: &str = "restore";
+const MARK: &str = "mark";
+/// A store of format 3 or earlier lacks this.
+const RESTORED: &str = "restored";
+/// One from before there were eras lacks this.
+const ERAS: &str = "eras";
+/// Only one that has had many eras has this.
+const DATED_ERA: &str = "dated-era";
+/// Only a store that has been rewound, and not claimed since, may have this.
+const UNCHECKED: &str = "unchecked";
+/// An earlier release had the key in the head, in the clear.
+const TOKEN_KEY: &str = "token-key";
+/// One from before there were terms lacks these two.
+const TERM: &str = "term";
+const LINEAGE: &str = "lineage";
+/// Only a store that has been rewound has this, and not one that an earlier release rewound.
+const REWOUND: &str = "rewound";
+/// Nor has it this until it has been claimed, beside a node that had a record.
+const GIVEN_UP: &str = "given-up";
+/// Only a store that was last claimed with a single witness has this.
+const ALONE_SINCE: &str = "alone-since";
+/// Only a store that was upgraded from before there were terms has this, and not if it was rewound first.
+const UPGRADED_AT: &str = "upgraded-at";
+/// Only a leader that keeps a recovery cut writes this.
+const WATCHED: &str = "watched";
+/// Only one that has heard of lost operations writes this.
+const LOST: &str = "lost-operations";
+/// Only a shared store has this. It names its coordinator too, since an earlier release leaves it behind.
+const LEADER_ADDRESS: &str = "leader-address";
+/// Only an embedded store with one copy has this. It names its coordinator for the same reason.
+const STORE_NODE: &str = "store-node";
+/// Only a witness's copy may have this. It names the edition that passed over the store's own witness.
+const PASSED_OVER: &str = "passed-over";
+const RECOVERY_PREFIX: &str = "recovery/";
+const NO_KEY: TokenKey = TokenKey([0; 32]);
+
+/// One run of one coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CoordinatorId(u128);
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    format: u32,
+    cluster: ClusterId,
+    /// All zeros, unless an earlier release wrote it.
+    token_key: TokenKey,
+    settings: Settings,
+    worldline: WorldLine,
+    fenced: WorldLine,
+    leader: CoordinatorId,
+}
+
+/// The points at which a record's history was made to part from another's.
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    /// The ids of the marks that `tidemark rewind` has made.
+    pub rewinds: Vec<u64>,
+    /// If the cluster is a copy, the coordinator that first claimed it as one.
+    pub copied_by: Option<CoordinatorId>,
+}
+
+/// Leaders have led for `span` since every world-line below this one had ended.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Watched {
+    pub below: WorldLine,
+    pub span: Duration,
+}
+
+pub(super) struct Record {
+    pub view: View,
+    /// Where each shard's log ends at the cut. It is how an old or damaged disk is recognised.
+    pub positions: Vec<Position>,
+    /// The process that wrote last.
+    pub leader: CoordinatorId,
+    /// Where that process listens, for a standby whose config does not name it.
+    pub leader_address: Option<SocketAddr>,
+    /// That process's node, if it keeps the rules for going on alone. An earlier release's did not.
+    pub store_node: Option<NodeId>,
+    pub marking: Marking,
+    /// Whether this very edition was kept without waiting for that node's witness.
+    pub has_passed_over: bool,
+    /// The key for tokens as it is stored. The view has it only once it has been
+    /// [opened](Record::open_token_key). `None` for an earlier release's.
+    pub sealed_key: Option<SealedKey>,
+    pub lineage: Lineage,
+    /// The last of its rewinds.
+    pub rewound: Option<Rewound>,
+    pub given_up: Option<GivenUp>,
+    /// If its latest claims each had a single witness, the edition that the first of them found.
+    pub alone_since: Option<Edition>,
+    /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
+    pub dated_era: Option<(EraId, WallTime)>,
+    /// The last change that a release from before there were terms made to it. A rewind gives it its own time.
+    pub upgraded_at: Option<Mark>,
+    pub watched: Watched,
+    pub lost: LostOperations,
+}
+
+impl CoordinatorConfig {
+    fn derive(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.entropy)
+    }
+
+    fn derive_id(&self, purpose: &str) -> u128 {
+        u128::from_le_bytes(*self.derive(purpose).first_chunk().expect("a key is longer"))
+    }
+
+    pub(super) fn token_key(&self) -> TokenKey {
+        TokenKey(self.derive("tidemark token key"))
+    }
+
+    fn seal(&self, key: &TokenKey, cluster: ClusterId) -> SealedKey {
+        self.sealing_key.seal(key, cluster, &self.derive("tidemark sealing nonces"))
+    }
+
+    pub(super) fn mark_seed(&self) -> u64 {
+        self.derive_id("tidemark mark ids") as u64
+    }
+
+    pub(super) fn term_id(&self, now: Time) -> u64 {
+        xxh3_64_with_seed(&now.0.to_le_bytes(), self.derive_id("tidemark term ids") as u64)
+    }
+
+    pub(super) fn era_after(&self, last: EraId, now: Time) -> EraId {
+        let input = [last.0.into(), now.0].map(u64::to_le_bytes);
+        let id = blake3::keyed_hash(&self.derive("tidemark era ids"), input.as_flattened());
+        EraId(u32::from_le_bytes(*id.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+
+    pub(super) fn shared_address(&self) -> Option<SocketAddr> {
+        self.site.address.filter(|_| self.is_store_shared)
+    }
+
+    /// Its node, if one disk there may hold the store, a witness and the only copy of a shard.
+    pub(super) fn store_node(&self) -> Option<NodeId> {
+        (!self.is_store_shared && self.settings.copies == 1).then_some(self.node)
+    }
+
+    pub(super) fn process_id(&self) -> CoordinatorId {
+        CoordinatorId(self.derive_id("tidemark coordinator id"))
+    }
+}
+
+impl Record {
+    /// A new cluster. Each founder gets a run of shards, whose copies are spread over the others.
+    pub fn found(config: &CoordinatorConfig) -> Record {
+        let (shards, founders) = (config.settings.shards, config.founders.len());
+        let place = |shard: ShardId| {
+            let owner = shard.index() * founders.min(shards) / shards;
+            let others =
+                (0..founders - 1).map(|step| owner + 1 + (shard.index() + step) % (founders - 1));
+            let nodes = std::iter::once(owner).chain(others).take(config.settings.full_copies());
+            let copies: Copies = nodes.map(|node| NodeId((node % founders) as u16)).collect();
+            Placement::new(copies, Phase::Loading(Position::default()))
+        };
+        let node =
+            |&workers: &u16| Node { workers: vec![None; workers.into()], is_draining: false };
+        let nodes = (0..).map(NodeId).zip(config.founders.iter().map(node)).collect();
+        let view = View {
+            revision: Revision::default(),
+            cluster: ClusterId(config.derive_id("tidemark cluster id")),
+            token_key: config.token_key(),
+            settings: config.settings.clone(),
+            layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
+            frontier: Frontier::new(shards),
+            restore: None,
+            restored: None,
+            eras: Default::default(),
+        };
+        let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
+        let sealed_key = Some(config.seal(&view.token_key, view.cluster));
+        Record {
+            view,
+            positions,
+            leader: config.process_id(),
+            leader_address: config.shared_address(),
+            store_node: config.store_node(),
+            marking,
+            has_passed_over: false,
+            sealed_key,
+            lineage: Lineage::default(),
+            rewound: None,
+            given_up: None,
+            alone_since: None,
+            dated_era: None,
+            upgraded_at: None,
+            watched: Watched::default(),
+            lost: LostOperations::default(),
+        }
+    }
+
+    pub fn decode(contents: &Contents) -> Result<Record, String> {
+        let format: u32 = read(contents, HEAD)?;
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
+            return Err(format!(
+                "its format is {format}, and this version reads {OLDEST_FORMAT} to {FORMAT}"
+            ));
+        }
+        let Head { cluster, token_key, settings, worldline, fenced, leader, .. } =
+            read(contents, HEAD)?;
+        let (cut, positions): (Cut, Vec<Position>) = read(contents, CUT)?;
+        let layout: Layout = read(contents, LAYOUT)?;
+        if [cut.shards(), positions.len(), layout.shards.len()] != [settings.shards; 3] {
+            return Err("its parts disagree about the number of shards".to_owned());
+        }
+        let mut frontier = Frontier { worldline, cut, recoveries: Default::default(), fenced };
+        for name in contents.entries.keys() {
+            if let Some(Ok(ended)) = name.strip_prefix(RECOVERY_PREFIX).map(str::parse) {
+                frontier
+                    .recoveries
+                    .insert(WorldLine(ended), Arc::new(read_recovery(contents, name)?));
+            }
+        }
+        let has_restore = contents.entries.contains_key(RESTORE);
+        let restore = if has_restore { read(contents, RESTORE)? } else { None };
+        let has_restored = contents.entries.contains_key(RESTORED);
+        let restored = if has_restored { read(contents, RESTORED)? } else { None };
+        let has_eras = contents.entries.contains_key(ERAS);
+        let eras = if has_eras { read(contents, ERAS)? } else { Eras::default() };
+        let revision = contents.revision;
+        let view = View {
+            revision,
+            cluster,
+            token_key,
+            settings,
+            layout,
+            frontier,
+            restore,
+            restored,
+            eras,
+        };
+        let has_mark = contents.entries.contains_key(MARK);
+        let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
+        let has_term = contents.entries.contains_key(TERM);
+        let mut lineage = Lineage::default();
+        if has_term {
+            (marking.term, lineage) = (read(contents, TERM)?, read(contents, LINEAGE)?);
+        }
+        let is_sealed = contents.entries.contains_key(TOKEN_KEY);
+        if !is_sealed && view.token_key == NO_KEY {
+            return Err(format!("`{TOKEN_KEY}` is missing"));
+        }
+        let sealed_key = is_sealed.then(|| read(contents, TOKEN_KEY)).transpose()?;
+        let watched = read(contents, WATCHED).unwrap_or_default();
+        let lost = read(contents, LOST).unwrap_or_default();
+        let has_rewound = contents.entries.contains_key(REWOUND);
+        let rewound = has_rewound.then(|| read(contents, REWOUND)).transpose()?;
+        let has_given_up = contents.entries.contains_key(GIVEN_UP);
+        let given_up = has_given_up.then(|| read(contents, GIVEN_UP)).transpose()?;
+        let is_alone = contents.entries.contains_key(ALONE_SINCE);
+        let alone_since = is_alone.then(|| read(contents, ALONE_SINCE)).transpose()?;
+        let is_upgraded = contents.entries.contains_key(UPGRADED_AT);
+        let upgraded_at = match marking.term == Term::default() {
+            true => Some(marking.mark),
+            false => is_upgraded.then(|| read(contents, UPGRADED_AT)).transpose()?,
+        };
+        let named: Option<(CoordinatorId, SocketAddr)> = read(contents, LEADER_ADDRESS).ok();
+        let leader_address = named.filter(|(of, _)| *of == leader).map(|(_, address)| address);
+        let named: Option<(CoordinatorId, NodeId)> = read(contents, STORE_NODE).ok();
+        let store_node = named.filter(|(of, _)| *of == leader).map(|(_, node)| node);
+        Ok(Record {
+            view,
+            positions,
+            leader,
+            leader_address,
+            store_node,
+            has_passed_over: read(contents, PASSED_OVER) == Ok(marking.edition()),
+            marking,
+            sealed_key,
+            lineage,
+            rewound,
+            given_up,
+            alone_since,
+            dated_era: read(contents, DATED_ERA).ok(),
+            upgraded_at,
+            watched,
+            lost,
+        })
+    }
+
+    pub fn decode_kept(kept: &Kept) -> Result<Record, String> {
+        Record::decode(&contents_of(kept))
+    }
+
+    /// Whether `tidemark rewind` wrote it, and no coordinator has claimed it since.
+    pub fn is_just_rewound(&self) -> bool {
+        self.lineage.rewinds.last() == Some(&self.marking.term.id)
+    }
+
+    /// Whether this record has made progress in an era that another of the same lineage never had.
+    pub fn has_parted_from(&self, lineage: &Lineage, eras: &Eras) -> bool {
+        self.lineage == *lineage && self.view.eras.have_parted_from(&self.view.frontier, eras)
+    }
+
+    /// Whether an earlier release made that change after the upgrade that this record comes from, as it
+    /// can once an upgrade has been backed out. If it went back further first, only the time shows it.
+    pub fn was_upgraded_before(&self, change: &Mark) -> bool {
+        let last = self.upgraded_at.unwrap_or(self.marking.mark);
+        change.refutes(&last) || (change.cluster == last.cluster && change.at > last.at)
+    }
+
+    /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
+    /// opens it, there is a new key, so that changing the secret never keeps a cluster from starting.
+    pub fn open_token_key(&mut self, config: &CoordinatorConfig) {
+        let mut keys = [&config.sealing_key].into_iter().chain(&config.former_sealing_keys);
+        let opened = match &self.sealed_key {
+            Some(sealed) => keys.find_map(|key| key.open(sealed, self.view.cluster)),
+            None => Some(self.view.token_key.clone()),
+        };
+        if opened.is_none() {
+            tracing::warn!(
+                "neither the peer secret nor a former one opens the key for tokens, so there is a \
+                 new key, and older tokens will get BADTOKEN"
+            );
+        }
+        self.set_token_key(config, opened.unwrap_or_else(|| config.token_key()));
+    }
+
+    pub fn set_token_key(&mut self, config: &CoordinatorConfig, key: TokenKey) {
+        self.sealed_key = Some(config.seal(&key, self.view.cluster));
+        self.view.token_key = key;
+    }
+
+    /// Every claim must, since nothing shows whether the record has been claimed before, in a copy.
+    pub fn begin_era(&mut self, config: &CoordinatorConfig, now: Time) {
+        self.view.eras.begin(config.era_after(self.view.point().era, now), &self.view.frontier);
+        let since = self.alone_since.unwrap_or(self.marking.edition());
+        self.alone_since = (self.marking.audience().count() == 1).then_some(since);
+    }
+
+    /// For a claim that has begun its era at that time.
+    pub fn forget_old_eras(&mut self, now: WallTime) {
+        let retention_ms = self.view.settings.retention().as_millis() as u64;
+        match self.dated_era.filter(|&(_, began)| began <= now) {
+            Some((_, began)) if now.0 - began.0 <= retention_ms => return,
+            Some((era, _)) => self.view.eras.forget_before(era),
+            None => {}
+        }
+        self.dated_era = self.view.eras.are_many().then(|| (self.view.point().era, now));
+    }
+
+    /// The swap that puts this record, at its own revision, in the place of `found`. What only leaders
+    /// count stays as it is there.
+    pub fn replace(&self, found: &Contents) -> Swap {
+        let Record {
+            view,
+            positions,
+            leader,
+            leader_address,
+            store_node,
+            marking,
+            sealed_key,
+            lineage,
+            rewound,
+            given_up,
+            alone_since,
+            dated_era,
+            upgraded_at,
+            ..
+        } = self;
+        let mut entries = BTreeMap::from([
+            head(view, *leader),
+            entry(CUT, &(&view.frontier.cut, positions)),
+            entry(LAYOUT, &view.layout),
+            entry(RESTORE, &view.restore),
+            entry(RESTORED, &view.restored),
+            entry(MARK, marking),
+            entry(ERAS, &view.eras),
+            entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
+            entry(TERM, &marking.term),
+            entry(LINEAGE, lineage),
+        ]);
+        entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
+        entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
+        entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
+        entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
+        entries.extend(upgraded_at.iter().map(|it| entry(UPGRADED_AT, it)));
+        entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
+        entries.extend(store_node.map(|node| entry(STORE_NODE, &(leader, node))));
+        let recoveries = view.frontier.recoveries.iter();
+        entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
+        let is_stale = |name: &&String| {
+            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT, PASSED_OVER]
+                .contains(&name.as_str())
+                || name.starts_with(RECOVERY_PREFIX))
+                && !entries.contains_key(name.as_str())
+        };
+        let deletes = found.entries.keys().filter(is_stale).cloned().collect();
+        entries.retain(|name, value| found.entries.get(name) != Some(value));
+        let puts = entries.into_iter().collect();
+        Swap { expected: found.revision, next: view.revision, puts, deletes }
+    }
+}
+
+/// Fills `swap` with the parts of the record that `changes` touched. `view` has had them applied.
+pub(super) fn write(
+    swap: &mut Swap,
+    view: &View,
+    positions: &[Position],
+    leader: CoordinatorId,
+    marking: &Marking,
+    changes: &[Change],
+) {
+    swap.puts.extend([head(view, leader), entry(MARK, marking)]);
+    if changes.iter().any(|change| matches!(change, Change::Cut(_))) {
+        swap.puts.push(entry(CUT, &(&view.frontier.cut, positions)));
+    }
+    if changes.iter().any(|change| matches!(change, Change::Node(..) | Change::Shard(..))) {
+        swap.puts.push(entry(LAYOUT, &view.layout));
+    }
+    if changes.iter().any(|change| matches!(change, Change::Restore(_) | Change::Restored(_))) {
+        swap.puts.extend([entry(RESTORE, &view.restore), entry(RESTORED, &view.restored)]);
+    }
+    for change in changes {
+        match change {
+            Change::RolledBack(ended, recovery) => {
+                swap.puts.push(entry(&recovery_name(ended), recovery))
+            }
+            Change::Era(..) => swap.puts.push(entry(ERAS, &view.eras)),
+            Change::Forget(ended) => swap.deletes.push(recovery_name(ended)),
+            Change::Cut(_)
+            | Change::Node(..)
+            | Change::Shard(..)
+            | Change::Restore(_)
+            | Change::Restored(_) => {}
+        }
+    }
+}
+
+/// The shards whose logs are not known to reach back to a store that has been rewound.
+pub(super) fn unchecked(contents: &Contents) -> Vec<ShardId> {
+    read(contents, UNCHECKED).unwrap_or_default()
+}
+
+pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId]) {
+    swap.puts.push(entry(UNCHECKED, &shards));
+}
+
+pub(super) fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
+    let entries = entries.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect();
+    Contents { revision: *revision, entries }
+}
+
+pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
+    swap.puts.push(entry(WATCHED, &watched));
+}
+
+pub(super) fn write_lost(swap: &mut Swap, lost: &LostOperations) {
+    swap.puts.push(entry(LOST, lost));
+}
+
+/// The entry by which a witness's copy of `edition` says that it [passed over](super::alone) the store's witness.
+pub(super) fn passed_over(edition: Edition) -> (String, Vec<u8>) {
+    entry(PASSED_OVER, &edition)
+}
+
+fn recovery_name(ended: &WorldLine) -> String {
+    format!("{RECOVERY_PREFIX}{ended}")
+}
+
+fn head(view: &View, leader: CoordinatorId) -> (String, Vec<u8>) {
+    let Frontier { worldline, fenced, .. } = view.frontier;
+    let (cluster, token_key, settings) = (view.cluster, NO_KEY, view.settings.clone());
+    entry(HEAD, &Head { format: FORMAT, cluster, token_key, settings, worldline, fenced, leader })
+}
+
+fn entry(name: &str, value: &impl Serialize) -> (String, Vec<u8>) {
+    (name.to_owned(), postcard::to_stdvec(value).expect("a vector takes any write"))
+}
+
+/// An earlier release's entry ends before the failed shards.
+fn read_recovery(contents: &Contents, name: &str) -> Result<Recovery, String> {
+    read(contents, name).or_else(|_| read(contents, name).map(|(cut, at)| Recovery::new(cut, at)))
+}
+
+fn read<T: DeserializeOwned>(contents: &Contents, name: &str) -> Result<T, String> {
+    let bytes = contents.entries.get(name).ok_or_else(|| format!("`{name}` is missing"))?;
+    postcard::from_bytes(bytes).map_err(|error| format!("`{name}` is unreadable: {error}"))
+}

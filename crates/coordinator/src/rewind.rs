@@ -1,0 +1,180 @@
+//! Making an old copy of the store the newest, when the one that came after it is lost.
+//!
+//! Nobody knows all that the lost history used, so the record leaps past it: its term, its mark, its
+//! revision, its world-line and every tenure. They leap together. So if no witness has a newer record,
+//! they have seen no earlier rewind that could have used the same numbers. If one has, the store is
+//! refused, since it names a rewind that the witness's record lacks.
+//!
+//! Such a record outranks every one that lacks the rewind, even if the operator has thought better of
+//! it and gone on from a snapshot. [`Rewound`] tells those records from the ones that were given up by
+//! their times, and [`GivenUp`] by their eras, in case a clock was wrong.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
+use tidemark_proto::{Copies, EraId, Eras, Kept, Mark, Phase, Term};
+
+use super::record::{Lineage, Record, write_unchecked};
+use super::sealing::SealedKey;
+use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
+use super::{Contents, Swap};
+
+/// More changes than a cluster makes in a century, and more rollbacks or loads of one shard than can
+/// have come since any copy whose logs still exist.
+const LEAP_CHANGES: u64 = 1 << 42;
+const LEAP_TURNS: u32 = 1_000_000;
+
+/// The mark that a rewind made. The operator gave up what had been committed by then, and no more.
+///
+/// Of a disk that nobody has read since, only the time tells which it is, since the history that was lost
+/// may have had any eras. So the mark's time is no earlier than that of any change that the rewind knew of.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Rewound(Mark);
+
+impl Rewound {
+    /// Whether `other` lacks this rewind, and was last changed before it.
+    pub fn gave_up(&self, other: &Record) -> bool {
+        self.is_missing_from(other) && !self.precedes(&other.marking.mark)
+    }
+
+    /// Whether `other` lacks this rewind, and has been changed since.
+    pub fn is_outlived_by(&self, other: &Record) -> bool {
+        self.is_missing_from(other) && self.precedes(&other.marking.mark)
+    }
+
+    /// The same, as far as a mark shows it. That of another rewind may have leapt as far as this one.
+    pub fn is_outlived_at(&self, mark: &Mark) -> bool {
+        mark.count < self.0.count && self.precedes(mark)
+    }
+
+    fn is_missing_from(&self, other: &Record) -> bool {
+        !other.lineage.rewinds.contains(&self.0.id)
+    }
+
+    fn precedes(&self, mark: &Mark) -> bool {
+        mark.cluster == self.0.cluster && mark.at > self.0.at
+    }
+}
+
+/// What a rewind gave up, as far as the first claim after it could see.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GivenUp {
+    /// The witnesses that gave that claim a record of this history.
+    nodes: Nodes,
+    /// Of the newest of those records.
+    lineage: Lineage,
+    eras: Eras,
+}
+
+impl GivenUp {
+    pub fn of(records: &BTreeMap<NodeId, Kept>) -> Option<GivenUp> {
+        let newest = records.values().max_by_key(|it| it.edition.age_order())?;
+        let Record { lineage, view, .. } = Record::decode_kept(newest).ok()?;
+        let mut this = GivenUp { nodes: Nodes::new(), lineage, eras: view.eras };
+        let is_included = |kept| Record::decode_kept(kept).is_ok_and(|it| this.includes(&it));
+        this.nodes = records.iter().filter(|it| is_included(it.1)).map(|(&node, _)| node).collect();
+        Some(this)
+    }
+
+    fn includes(&self, other: &Record) -> bool {
+        other.lineage.rewinds.iter().all(|id| self.lineage.rewinds.contains(id))
+            && !other.has_parted_from(&self.lineage, &self.eras)
+    }
+
+    /// Whether `other` lacks the rewind, and has commits that were not seen to be given up, though its
+    /// time says that they were. A cluster that goes on from a snapshot does so in a new era.
+    pub fn lacks(&self, rewound: Option<Rewound>, other: &Record) -> bool {
+        rewound.is_some_and(|it| it.gave_up(other)) && !self.includes(other)
+    }
+
+    /// The same, of a node's record. A node that was away may have had anything.
+    pub fn lacks_from(&self, rewound: Option<Rewound>, node: NodeId, other: &Record) -> bool {
+        self.nodes.contains(&node) && self.lacks(rewound, other)
+    }
+}
+
+pub struct Rewind {
+    found: Contents,
+    record: Record,
+}
+
+impl Rewind {
+    pub fn of(found: Contents) -> Result<Rewind, String> {
+        Ok(Rewind { record: Record::decode(&found)?, found })
+    }
+
+    /// Of the last change that is kept.
+    pub fn mark(&self) -> Mark {
+        self.record.marking.mark
+    }
+
+    pub fn worldline(&self) -> WorldLine {
+        self.record.view.frontier.worldline
+    }
+
+    pub fn has_one_copy(&self) -> bool {
+        self.record.view.settings.copies == 1
+    }
+
+    /// What each shard goes back to, and which nodes kept its log then.
+    pub fn shards(&self) -> impl Iterator<Item = (ShardId, Position, &Copies)> {
+        let (placements, positions) = (&self.record.view.layout.shards, &self.record.positions);
+        let shards = ShardId::all(placements.len()).zip(positions).zip(placements);
+        shards.map(|((shard, position), placement)| (shard, *position, &placement.copies))
+    }
+
+    /// The swap that does it. `seen` is the newest mark that any node is known to have, and `nodes` are
+    /// those that still exist. A coordinator will have the `unchecked` shards' logs read before it uses
+    /// the store. `entropy` must be secret and random.
+    pub fn into_swap(
+        self,
+        seen: Option<Mark>,
+        nodes: &[NodeId],
+        unchecked: &[ShardId],
+        now: WallTime,
+        entropy: [u8; 32],
+    ) -> Swap {
+        let Rewind { found, mut record } = self;
+        let (mark, view) = (record.marking.mark, &mut record.view);
+        let leaps = 1 + seen
+            .map_or(0, |it| (it.count / LEAP_CHANGES).saturating_sub(mark.count / LEAP_CHANGES));
+        let turns = LEAP_TURNS * leaps as u32;
+        view.revision.0 += LEAP_CHANGES * leaps;
+        view.frontier.worldline.0 += turns;
+        // A token may say that a lost write is committed, so none is accepted again. No secret opens
+        // this key, and the next leader draws another.
+        record.sealed_key = Some(SealedKey::default());
+        view.frontier.recoveries.clear();
+        for (placement, &position) in view.layout.shards.iter_mut().zip(&record.positions) {
+            placement.tenure.0 += turns;
+            (placement.phase, placement.heir) = (Phase::Loading(position), None);
+        }
+
+        let is_draining =
+            |node: &NodeId| view.layout.nodes.get(node).is_none_or(|it| it.is_draining);
+        let mut nodes = in_turn(nodes.iter().copied());
+        nodes.sort_by_key(is_draining);
+        let witnesses: Nodes = nodes.into_iter().take(MAX_WITNESSES).collect();
+        let id = blake3::derive_key("tidemark mark ids", &entropy);
+        let id = u64::from_le_bytes(*id.first_chunk().expect("a key is longer"));
+        view.eras = Eras::only(EraId(id as u32));
+        let count = (mark.count / LEAP_CHANGES + leaps) * LEAP_CHANGES;
+        let known_at = seen.map_or(mark.at, |it| it.at.max(mark.at));
+        let mark = Mark { count, id, at: now, ..mark };
+        let at = now.max(known_at);
+        (record.rewound, record.given_up) = (Some(Rewound(Mark { at, ..mark })), None);
+        // The upgrade may yet be backed out. But if this store is the earlier release's own, that
+        // release's later changes are just what is being given up.
+        let is_upgraded = record.marking.term != Term::default();
+        record.upgraded_at = record.upgraded_at.filter(|_| is_upgraded).map(|it| Mark { at, ..it });
+        // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
+        let (term, former, unmarked) =
+            (Term { number: count, id }, Nodes::new(), witnesses.clone());
+        record.marking = Marking { term, mark, witnesses, former, unmarked };
+        record.lineage.rewinds.push(id);
+        let mut swap = record.replace(&found);
+        write_unchecked(&mut swap, unchecked);
+        swap
+    }
+}

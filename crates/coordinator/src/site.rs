@@ -1,0 +1,40 @@
+//! Noticing that a store is being opened at other addresses than those it was written at.
+//!
+//! The record names each worker's address, and all that is announced is dialled: by gateways, by
+//! native clients and by owners that look for their copies. If the cluster's directory has been
+//! copied, those addresses are the original's. So the record forgets them before it is announced.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use tidemark_dpr::NodeId;
+use tidemark_proto::{Layout, Member, WorkerId};
+
+/// Where this coordinator's config says that the cluster runs. The default trusts every address.
+#[derive(Clone, Debug, Default)]
+pub struct Site {
+    /// The address of each node's first worker.
+    pub nodes: BTreeMap<NodeId, SocketAddr>,
+    /// The nodes that run a coordinator.
+    pub coordinators: Vec<NodeId>,
+    /// Where others reach this coordinator.
+    pub address: Option<SocketAddr>,
+    /// Whether this node's disk is a copy of one that ran at another address.
+    pub is_copy: bool,
+}
+
+impl Site {
+    /// The address of a worker on record, if the record shows the cluster to be somewhere else.
+    ///
+    /// The config may be out of date about other nodes, so it is `own` that decides. If that has no
+    /// worker on record, any node that is where the config says will do.
+    pub(super) fn elsewhere(&self, own: NodeId, layout: &Layout) -> Option<SocketAddr> {
+        let has_own = layout.members().any(|(worker, _)| worker.node == own);
+        let judged = || layout.members().filter(|(worker, _)| worker.node == own || !has_own);
+        let is_here = |(worker, member): (WorkerId, Member)| {
+            self.nodes.get(&worker.node) == Some(&member.node_address(worker))
+        };
+        let (_, member) = judged().next()?;
+        (!self.nodes.is_empty() && !judged().any(is_here)).then_some(member.address)
+    }
+}

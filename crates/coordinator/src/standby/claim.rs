@@ -1,0 +1,167 @@
+//! One attempt to lead: the steps by which the [witnesses](crate::witnesses) allow it.
+//!
+//! They are first asked only for reports, which bind nobody. So a coordinator that cannot succeed
+//! deposes no leader. Then come the check, the swap, and the witnesses' acceptance of what was swapped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, Time};
+use tidemark_proto::{Answer, Edition, Join, Layout, Link, Links, Revision, Term};
+
+use crate::alone::may_have_gone_on;
+use crate::record::Record;
+use crate::witnesses::Witnesses;
+use crate::{Contents, CoordinatorStore, StoreRequest, Swap, wrong_disk};
+
+/// If the witnesses that a record names have not vouched for it by now, it may be so old that they
+/// have all been replaced.
+const ASK_EVERY_NODE_AFTER: Duration = Duration::from_millis(250);
+
+/// The record to claim with. It still has the term that it was found with.
+pub(super) struct Draft {
+    pub record: Record,
+    /// What it was read from, which is the store or a witness's copy.
+    pub source: Contents,
+    /// For [`Witnesses::beside_store`].
+    pub beside_store: Option<(NodeId, Edition)>,
+}
+
+impl Draft {
+    pub fn edition(&self) -> Edition {
+        self.record.marking.edition()
+    }
+
+    /// The witness beside the store, if the claim needs it, and would make it look like an
+    /// [old disk](crate::alone) by reaching the other one first.
+    fn first_witness(&self) -> Option<NodeId> {
+        let Record { store_node, marking, .. } = &self.record;
+        let is_needed = |own| marking.groups().any(|it| it.len() <= 2 && it.contains(&own));
+        store_node.filter(|&own| is_needed(own) && may_have_gone_on(&self.record, own))
+    }
+
+    pub fn is_founding(&self) -> bool {
+        self.source.revision == Revision::default()
+    }
+}
+
+pub(super) struct Claim {
+    /// What the store holds.
+    pub found: Contents,
+    /// `None` while the store is empty and no witness has given its record.
+    pub draft: Option<Draft>,
+    pub witnesses: Witnesses,
+    /// A witness has said something that the draft does not take into account.
+    pub is_stale: bool,
+    pub began: Time,
+    /// That of the draft's source. The draft itself may have forgotten the addresses.
+    layout: Option<Layout>,
+    /// Who has answered on each link that is open, and whether it has shown that it is not on its own
+    /// record. If it is, and the draft has its node elsewhere, it has been replaced and has not moved.
+    speakers: BTreeMap<Link, (Join, bool)>,
+}
+
+impl Claim {
+    pub fn new(now: Time, found: Contents, copies: usize) -> Claim {
+        let witnesses = Witnesses::new(Term::default(), copies);
+        Claim {
+            found,
+            draft: None,
+            witnesses,
+            is_stale: false,
+            began: now,
+            layout: None,
+            speakers: BTreeMap::new(),
+        }
+    }
+
+    pub fn has_term(&self) -> bool {
+        self.witnesses.term() != Term::default()
+    }
+
+    pub fn set_draft(&mut self, draft: Option<Draft>) {
+        let source = draft.as_ref().and_then(|it| Record::decode(&it.source).ok());
+        (self.layout, self.draft) = (source.map(|it| it.view.layout), draft);
+    }
+
+    pub fn note_speaker(&mut self, join: &Join, link: Link, answer: &Answer) {
+        let (_, is_new) = self.speakers.entry(link).or_insert_with(|| (join.clone(), false));
+        if let Answer::Report { record: Some(kept), .. } = answer
+            && let Ok(own) = Record::decode_kept(kept)
+        {
+            *is_new = own.view.layout.member(join.worker) != Some(join.member);
+        }
+    }
+
+    pub fn ask(&mut self, now: Time, visitors: &BTreeMap<Link, Option<Join>>, links: &mut Links) {
+        self.speakers.retain(|link, _| visitors.contains_key(link));
+        let mut by_node = BTreeMap::<NodeId, Vec<Link>>::new();
+        for (&link, join) in visitors {
+            join.iter().for_each(|it| by_node.entry(it.worker.node).or_default().push(link));
+        }
+        let marking = self.draft.as_ref().map(|draft| &draft.record.marking);
+        let mut audience: BTreeSet<_> = marking.iter().flat_map(|it| it.audience()).collect();
+        if marking.is_none() || (!self.has_term() && now - self.began > ASK_EVERY_NODE_AFTER) {
+            audience.extend(by_node.keys());
+        }
+        // A node's record of any cluster shows that this one is not new.
+        let is_known = self.draft.as_ref().is_some_and(|draft| !draft.is_founding());
+        let known = marking.filter(|_| is_known).map(|it| it.edition());
+        let first = self.draft.as_ref().and_then(Draft::first_witness);
+        self.witnesses.goes_first = first.filter(|&own| {
+            marking.is_some_and(|it| !self.witnesses.has_accepted(own, it))
+                && !planted("a claim may leave the store's witness behind")
+        });
+        let links_to = |node| by_node.get(&node).cloned().unwrap_or_default();
+        self.witnesses.ask(now, known, audience.into_iter(), links_to, links);
+    }
+
+    /// Whether the reports so far show that the draft has every change that was announced.
+    pub fn is_vouched_for(&mut self) -> bool {
+        let Claim { draft, witnesses, is_stale, layout, speakers, .. } = self;
+        let is_replaced = |(join, is_new): &(Join, bool)| {
+            !is_new && layout.as_ref().is_some_and(|it| wrong_disk::rivals(it, join).count() > 0)
+        };
+        witnesses.replaced =
+            speakers.iter().filter(|(_, it)| is_replaced(it)).map(|(&link, _)| link).collect();
+        witnesses.beside_store = draft.as_ref().and_then(|it| it.beside_store);
+        draft.as_ref().is_some_and(|it| !*is_stale && witnesses.check(&it.record.marking))
+    }
+
+    /// Puts the claim's term on the draft, and gives the swap that makes the store hold it.
+    pub fn seal(&mut self) -> Swap {
+        let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
+        self.witnesses.beside_store = None;
+        self.witnesses.replaced.clear();
+        if source.revision != Revision::default() && *source != self.found {
+            reached("coordinator: writes a store again that has gone back");
+            tracing::warn!(
+                "the coordinator's store has been emptied or put back; writing it again from the \
+                 witnesses' record"
+            );
+        }
+        reached("coordinator: claims the store");
+        if record.marking.term == Term::default() {
+            // A release from before there were terms gave its witnesses no record.
+            record.marking.unmarked = record.marking.audience().collect();
+        }
+        record.marking.term = self.witnesses.term();
+        record.view.revision = Revision(record.view.revision.0 + 1);
+        source.call(StoreRequest::Swap(record.replace(source)));
+        self.found.swap_to(source)
+    }
+
+    pub fn handle_swapped(&mut self) {
+        let Draft { record, source, .. } = self.draft.as_ref().expect("it was sealed");
+        self.witnesses.offer(record.marking.mark, Contents::default().swap_to(source));
+        self.found = source.clone();
+    }
+
+    /// Whether the witnesses have accepted what was swapped.
+    pub fn is_accepted(&mut self) -> bool {
+        let marking = &self.draft.as_ref().expect("it was sealed").record.marking;
+        self.witnesses.clear_suspects(marking);
+        self.witnesses.have_synced(marking) || planted("a claim is no change")
+    }
+}

@@ -1,0 +1,606 @@
+//! Witnesses: the few nodes that keep the record, so that it survives a store that has gone back.
+//!
+//! The record names up to nine. Any one of their disks may come back old or empty, along with the
+//! store. These rules keep every announced change all the same:
+//!
+//! 1. A witness keeps a *promise* and the whole record, and refuses any term below its promise.
+//!    Records are ordered by the *term* of the coordinator that wrote them, and then by their count.
+//! 2. Each *run* of a worker begins as *suspect*. It makes promises, but accepts no record.
+//! 3. A *check* asks for a promise, and then for a report. A report counts only if its run had promised
+//!    before the asking began. [`quorum`] says how many are enough.
+//! 4. A *claim* takes the newest record of the store and the reports, whose witnesses must pass a check.
+//!    The coordinator puts its own term on it, and has that accepted before it serves.
+//! 5. A check *clears* the suspects that had promised before it. They then accept the record.
+//! 6. A change is announced once a majority have accepted it. A lease is granted once a majority have
+//!    confirmed the term, in a round that began after it was asked for.
+//! 7. A change of witnesses, and a check of that record, need both the old group and the new.
+//!
+//! [`Witnesses`] is one coordinator's talk with them, in one term.
+
+mod quorum;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{NodeId, Time};
+use tidemark_proto::{
+    Answer, Ask, Edition, Link, Links, Mark, Message, Revision, Run, Show, Term, Verdict, View,
+};
+
+use self::quorum::{Quorum, Standing};
+use super::{Swap, record};
+
+/// So that a large cluster goes on when any four machines are lost at once.
+pub(super) const MAX_WITNESSES: usize = 9;
+/// One worker answers for its node. If it has not by now, they are all asked.
+const ASK_ALL_AFTER: Duration = Duration::from_millis(50);
+/// A question is repeated this often, so that an idle cluster knows how its witnesses are.
+const SHOW_EVERY: Duration = Duration::from_millis(250);
+/// A witness that has accepted nothing for this long, though it was asked, is overdue.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// One that has accepted a record this lately was not lost at the same moment as one that is overdue.
+const PROMPT_WITHIN: Duration = Duration::from_millis(500);
+
+pub(super) type Nodes = BTreeSet<NodeId>;
+
+/// The order in which nodes are made witnesses. Neighbouring ids may share a rack, and so may every
+/// nth, so it steps by the golden ratio, which favours neither.
+pub(super) fn in_turn(nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    let mut nodes: Vec<_> = nodes.collect();
+    nodes.sort_by_key(|node| node.0.wrapping_mul(40_503));
+    nodes
+}
+
+/// The part of the record that says which change it is at, and who must have seen that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Marking {
+    /// It has an entry of its own in the store.
+    #[serde(skip)]
+    pub term: Term,
+    pub mark: Mark,
+    pub witnesses: Nodes,
+    /// The witnesses of the change before, if this one replaced any of them.
+    pub former: Nodes,
+    /// Those of either that may never have had a record, as in a new cluster. If such a node has none,
+    /// its disk is taken to be old, and not empty.
+    pub unmarked: Nodes,
+}
+
+impl Marking {
+    /// Of a record that has no mark, because it is new or was written before there were marks.
+    pub fn first(view: &View) -> Marking {
+        let (cluster, highest) = (view.cluster, view.frontier.cut.highest());
+        let staying = view.layout.nodes.iter().filter(|(_, node)| !node.is_draining);
+        let witnesses: Nodes =
+            in_turn(staying.map(|(&id, _)| id)).into_iter().take(MAX_WITNESSES).collect();
+        let (term, mark) = (Term::default(), Mark { cluster, highest, ..Mark::default() });
+        Marking { term, mark, unmarked: witnesses.clone(), witnesses, former: Nodes::new() }
+    }
+
+    pub fn edition(&self) -> Edition {
+        Edition { term: self.term, mark: self.mark }
+    }
+
+    pub fn audience(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.witnesses.union(&self.former).copied()
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &Nodes> {
+        let former = Some(&self.former).filter(|it| !it.is_empty());
+        [&self.witnesses].into_iter().chain(former)
+    }
+}
+
+/// What the run at the end of one link has been asked, and has said.
+#[derive(Default)]
+struct Peer {
+    run: Option<Run>,
+    is_suspect: bool,
+    is_cleared: bool,
+    /// The first round that began after it had promised.
+    promised_by: Option<u64>,
+    /// The round of its latest report, what its node then held, and whether it was then suspect.
+    report: Option<(u64, Option<Edition>, bool)>,
+    /// The round in which it was last asked for a promise or a report, and when to ask again.
+    asked: Option<u64>,
+    ask_at: Time,
+    asked_to_confirm: u64,
+    /// The count of the last record that it was sent.
+    sent: Option<u64>,
+    /// The same, but only since this run was cleared.
+    offered: Option<u64>,
+    /// Whether it has yet to answer that. No other is sent meanwhile.
+    is_writing: bool,
+}
+
+impl Peer {
+    fn may_accept(&self) -> bool {
+        self.promised_by.is_some() && (!self.is_suspect || self.is_cleared)
+    }
+}
+
+/// What one node has been asked, and has said.
+#[derive(Default)]
+struct Witness {
+    peers: BTreeMap<Link, Peer>,
+    /// The count of the newest record that it has accepted.
+    accepted: Option<u64>,
+    accepted_at: Time,
+    /// The latest round in which it has confirmed the term.
+    confirmed: u64,
+    failure: Option<String>,
+    /// To the worker that was first to accept that record, and the first to confirm that round.
+    writer: Option<Link>,
+    confirmer: Option<Link>,
+    shown: Option<u64>,
+    show_at: Time,
+    /// Since when it has owed an answer, and accepted nothing.
+    owing_since: Option<Time>,
+    unconfirmed_since: Option<Time>,
+}
+
+/// The record that the witnesses are to accept.
+struct Offer {
+    mark: Mark,
+    revision: Revision,
+    /// Each with the count at which it last changed, in that order.
+    entries: Vec<(u64, String, Bytes)>,
+}
+
+pub(super) struct Witnesses {
+    /// While it is zero, the witnesses are asked only for reports, which bind nobody.
+    term: Term,
+    quorum: Quorum,
+    nodes: BTreeMap<NodeId, Witness>,
+    round: u64,
+    /// The latest round that a run's promise has begun, and the latest that a lease has.
+    check_round: u64,
+    lease_round: u64,
+    offer: Option<Offer>,
+    /// With one copy, the nodes that have had all their shards loaded since they last joined, and may
+    /// therefore accept alone.
+    pub proven: Nodes,
+    /// In a claim, the node that shares a disk with the store, if it may have gone on
+    /// [alone](super::alone), and the edition that was found in the store.
+    pub beside_store: Option<(NodeId, Edition)>,
+    /// In a claim, the links to machines that seem to have been replaced. Unless it has restarted, each
+    /// is asked for its whole record, which may show that it has only moved.
+    pub replaced: BTreeSet<Link>,
+    /// For now the record is offered to this node alone.
+    pub goes_first: Option<NodeId>,
+    /// The store's node, and the count of the last change that [passed it over](super::alone). It
+    /// accepts nothing alone until a later one has been announced.
+    pub passed_over: Option<(NodeId, u64)>,
+}
+
+impl Witnesses {
+    pub fn new(term: Term, copies: usize) -> Witnesses {
+        let (quorum, nodes) = (Quorum::new(copies), BTreeMap::new());
+        let (round, check_round, lease_round, offer, proven, beside_store) = Default::default();
+        Witnesses {
+            term,
+            quorum,
+            nodes,
+            round,
+            check_round,
+            lease_round,
+            offer,
+            proven,
+            beside_store,
+            replaced: BTreeSet::new(),
+            goes_first: None,
+            passed_over: None,
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// From now on they are offered the record as `swap` leaves it, which has this mark.
+    pub fn offer(&mut self, mark: Mark, swap: Swap) {
+        let mut entries = self.offer.take().map(|it| it.entries).unwrap_or_default();
+        let mut puts = BTreeMap::from_iter(swap.puts);
+        entries.retain(|(_, name, value)| match puts.get(name) {
+            Some(new) => new[..] == value[..] && puts.remove(name).is_some(),
+            None => !swap.deletes.contains(name),
+        });
+        entries.extend(puts.into_iter().map(|(name, value)| (mark.count, name, value.into())));
+        self.offer = Some(Offer { mark, revision: swap.next, entries });
+    }
+
+    /// Begins a round for the leases, and the like, that have been asked for so far.
+    pub fn begin_lease_round(&mut self) -> u64 {
+        self.round += 1;
+        self.lease_round = self.round;
+        self.round
+    }
+
+    /// Asks each of `audience` whatever is due. `known` is the newest record that the coordinator has,
+    /// and `links_to` gives the links to a node's workers.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        known: Option<Edition>,
+        audience: impl Iterator<Item = NodeId>,
+        links_to: impl Fn(NodeId) -> Vec<Link>,
+        links: &mut Links,
+    ) {
+        let (cluster, term, round) = (known.map(|it| it.mark.cluster), self.term, self.round);
+        let is_checking = self.offer.is_none() || self.has_suspects_to_clear();
+        for node in audience {
+            let witness = self.nodes.entry(node).or_default();
+            let current = links_to(node);
+            witness.peers.retain(|link, _| current.contains(link));
+            current.into_iter().for_each(|link| _ = witness.peers.entry(link).or_default());
+            // A node that has gone is to be named as missing, whatever it last said.
+            witness.failure.take_if(|_| witness.peers.is_empty());
+            let mut send =
+                |link, ask| links.send(link, &Message::Show(Show { cluster, term, round, ask }));
+            for (&link, peer) in &mut witness.peers {
+                let (ask, due_in) = if peer.promised_by.is_none() && term != Term::default() {
+                    (Ask::Promise, 0)
+                } else if is_checking {
+                    let is_in_doubt = self.replaced.contains(&link) && !peer.is_suspect;
+                    (Ask::Report { known: known.filter(|_| !is_in_doubt) }, self.check_round)
+                } else if peer.is_writing {
+                    // A worker that hears nothing makes its link again, and its answer is then lost.
+                    (Ask::Confirm, 0)
+                } else {
+                    continue;
+                };
+                if peer.asked < Some(due_in) || now >= peer.ask_at {
+                    (peer.asked, peer.ask_at) = (Some(round), now + SHOW_EVERY);
+                    send(link, ask);
+                }
+            }
+            if let Some(offer) = &self.offer {
+                witness.ask_to_confirm(now, self.lease_round, &mut send);
+                if self.goes_first.is_none_or(|first| first == node) {
+                    // That node may have the record already, and one edition is written only one way.
+                    let is_noted = self
+                        .passed_over
+                        .is_some_and(|(own, count)| own != node && count == offer.mark.count);
+                    let note = is_noted.then_some(Edition { term, mark: offer.mark });
+                    witness.ask_to_accept(now, offer, note, &mut send);
+                }
+            }
+        }
+    }
+
+    fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.nodes.values().flat_map(|witness| witness.peers.values())
+    }
+
+    fn has_suspects_to_clear(&self) -> bool {
+        self.peers().any(|peer| peer.promised_by.is_some() && !peer.may_accept())
+    }
+
+    /// The node may have come back with another disk, so what it accepted before no longer counts.
+    pub fn handle_join(&mut self, node: NodeId, link: Link) {
+        if let Some(witness) = self.nodes.get_mut(&node).filter(|it| !it.peers.contains_key(&link))
+        {
+            *witness = Witness { peers: std::mem::take(&mut witness.peers), ..Witness::default() };
+        }
+    }
+
+    /// A higher promise, and a newer record, are for the caller to act on.
+    pub fn handle_verdict(&mut self, now: Time, (node, link): (NodeId, Link), verdict: &Verdict) {
+        let &Verdict { term, round, writes, run, is_suspect, promised, ref answer } = verdict;
+        let Some(witness) = self.nodes.get_mut(&node).filter(|_| term == self.term) else { return };
+        let Some(peer) = witness.peers.get_mut(&link) else { return };
+        peer.is_writing &= !writes || *answer == Answer::Promised;
+        if peer.run.is_some_and(|known| known.losses > run.losses) {
+            return;
+        } else if peer.run.replace(run).is_none_or(|known| known != run) {
+            if peer.promised_by.is_some() {
+                let (sent, is_writing) = (peer.sent, peer.is_writing);
+                *peer = Peer { run: Some(run), sent, is_writing, ..Peer::default() };
+                (witness.accepted, witness.shown) = (None, None);
+            }
+            (peer.is_suspect, peer.report) = (true, None);
+        }
+        // Its two threads' answers may overtake each other, and a run is cleared only once.
+        peer.is_suspect &= is_suspect;
+        match answer {
+            Answer::Failed(reason) => witness.failure = Some(reason.clone()),
+            _ if promised > term && term != Term::default() => {}
+            Answer::Refused => {}
+            Answer::Promised if peer.promised_by.is_some() => {}
+            Answer::Promised => {
+                self.round += 1;
+                (peer.promised_by, self.check_round) = (Some(self.round), self.round);
+                peer.is_cleared = self.offer.is_some() && planted("clear a suspect unchecked");
+            }
+            Answer::Report { held, .. } => peer.report = Some((round, *held, is_suspect)),
+            Answer::Confirmed if is_suspect => {}
+            Answer::Confirmed => witness.note_confirmed(now, link, round, self.lease_round),
+            &Answer::Accepted(count) => {
+                witness.note_confirmed(now, link, round, self.lease_round);
+                witness.note_accepted(now, link, count);
+            }
+        }
+    }
+
+    /// Whether a check of the record with this marking has passed. If so, it clears the suspects.
+    pub fn check(&mut self, marking: &Marking) -> bool {
+        let mut rounds: BTreeSet<u64> = self.peers().filter_map(|it| it.promised_by).collect();
+        rounds.extend((self.term == Term::default()).then_some(0));
+        let passes = |&round: &u64| {
+            marking.groups().all(|group| {
+                let standings = group.iter().filter_map(|&it| self.standing(it, round, marking));
+                self.quorum.vouches(group.len(), standings)
+            })
+        };
+        let Some(round) = rounds.into_iter().rev().find(passes) else { return false };
+        for peer in self.nodes.values_mut().flat_map(|witness| witness.peers.values_mut()) {
+            peer.is_cleared |= peer.promised_by.is_some_and(|by| by <= round);
+        }
+        true
+    }
+
+    /// For a leader, which checks only to clear suspects.
+    pub fn clear_suspects(&mut self, marking: &Marking) {
+        if self.has_suspects_to_clear() && self.check(marking) && !self.has_suspects_to_clear() {
+            reached("coordinator: clears a witness that has restarted");
+        }
+    }
+
+    /// The best that the node has said in a check whose second asking began with `round`.
+    fn standing(&self, node: NodeId, round: u64, marking: &Marking) -> Option<Standing> {
+        let of_peer = |(link, peer): (&Link, &Peer)| {
+            let (answered, held, was_suspect) = peer.report?;
+            let has_promised = peer.promised_by.is_some_and(|by| by <= round);
+            (answered >= round && (has_promised || self.term == Term::default())).then_some(())?;
+            Some(match held {
+                // It has accepted a record that it can no longer give.
+                Some(held) if held.refutes(&marking.edition()) => Standing::Empty,
+                None if !marking.unmarked.contains(&node) => Standing::Empty,
+                Some(held) if was_suspect && self.has_gone_back(node, held, marking) => {
+                    Standing::Old
+                }
+                _ if was_suspect => Standing::Suspect,
+                Some(_) if self.replaced.contains(link) => Standing::Replaced,
+                _ => Standing::Sound,
+            })
+        };
+        self.nodes.get(&node)?.peers.iter().filter_map(of_peer).max()
+    }
+
+    /// Whether the node, which holds `held`, may have gone back along with the store.
+    ///
+    /// Every change is written to the store first. So a store that lacks one has gone back, and if the
+    /// witness beside it is no newer, nothing shows what the two went on to accept alone.
+    fn has_gone_back(&self, node: NodeId, held: Edition, marking: &Marking) -> bool {
+        self.beside_store.is_some_and(|(own, found)| {
+            own == node && marking.edition().refutes(&found) && !held.refutes(&found)
+        }) && !planted("a machine that has gone back counts")
+    }
+
+    fn is_quorum(&self, group: &Nodes, is_so: impl Fn(&Witness) -> bool) -> bool {
+        self.are_enough(group, |node| self.nodes.get(&node).is_some_and(&is_so))
+    }
+
+    /// Whether those of `group` for which `is_so` holds could accept a change with no others.
+    pub fn are_enough(&self, group: &Nodes, is_so: impl Fn(NodeId) -> bool) -> bool {
+        let agreed = || group.iter().filter(|&&node| is_so(node));
+        let count = agreed().count();
+        count >= self.quorum.needed(group.len())
+            && (count > 1 || group.len() == 1 || agreed().all(|&node| self.may_accept_alone(node)))
+    }
+
+    /// A node whose shards do not load may have the wrong disk. Its own will then be put back, and
+    /// whatever it had accepted alone would be gone.
+    pub fn may_accept_alone(&self, node: NodeId) -> bool {
+        let is_passed_over = self.passed_over.is_some_and(|(own, _)| own == node)
+            && !planted("a witness that was passed over accepts alone");
+        (self.proven.contains(&node) && !is_passed_over)
+            || planted("half may accept")
+            || planted("a wrong disk accepts alone")
+    }
+
+    /// Whether the change may be announced.
+    pub fn have_synced(&self, marking: &Marking) -> bool {
+        let has_accepted = |it: &Witness| it.accepted == Some(marking.mark.count);
+        marking.groups().all(|group| self.is_quorum(group, has_accepted))
+    }
+
+    /// Whether the leases of this round may be granted.
+    pub fn have_confirmed(&self, marking: &Marking, round: u64) -> bool {
+        marking.groups().all(|group| self.is_quorum(group, |it| it.confirmed >= round))
+            || planted("leases skip the witnesses")
+    }
+
+    /// Whether enough of `nodes` are answering just now for a change to be announced.
+    pub fn are_prompt(&self, now: Time, nodes: &Nodes) -> bool {
+        self.is_quorum(nodes, |it| it.accepted.is_some() && now - it.accepted_at < PROMPT_WITHIN)
+    }
+
+    pub fn has_accepted(&self, node: NodeId, marking: &Marking) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.accepted == Some(marking.mark.count))
+    }
+
+    /// Whether it has accepted some record since it last joined.
+    pub fn has_a_record(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.accepted.is_some())
+    }
+
+    pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
+        let since = self.nodes.get(&node).and_then(|it| it.owing_since);
+        since.is_some_and(|since| now - since > OVERDUE_AFTER)
+    }
+
+    /// Forgets the nodes that are no longer asked, since what they said has gone stale.
+    pub fn retain(&mut self, is_asked: impl Fn(NodeId) -> bool) {
+        self.nodes.retain(|&node, _| is_asked(node));
+    }
+
+    /// What keeps `node` from counting, for an operator.
+    pub fn excuse(&self, node: NodeId, marking: &Marking) -> String {
+        self.trouble(node, marking).1
+    }
+
+    fn trouble(&self, node: NodeId, marking: &Marking) -> (Option<Standing>, String) {
+        let witness = self.nodes.get(&node);
+        let peers = witness.into_iter().flat_map(|it| it.peers.values());
+        let round = peers.clone().filter_map(|peer| Some(peer.report?.0)).max().unwrap_or(0);
+        let is_cleared = self.offer.is_some() && peers.clone().any(Peer::may_accept);
+        let standing = self.standing(node, round, marking).filter(|_| !is_cleared);
+        let words = match (witness.and_then(|it| it.failure.as_ref()), standing) {
+            (Some(reason), _) => format!("failed: {reason}"),
+            (None, None) => "has not answered".to_owned(),
+            (None, Some(Standing::Empty)) => "has lost its record".to_owned(),
+            (None, Some(Standing::Old)) => "may have an old disk, like the store".to_owned(),
+            (None, Some(Standing::Replaced)) => {
+                "answers only from a machine that has been replaced".to_owned()
+            }
+            (None, Some(Standing::Suspect)) => "has restarted".to_owned(),
+            (None, Some(Standing::Sound)) => "is ready".to_owned(),
+        };
+        (standing, format!("node {node} {words}"))
+    }
+
+    /// The same of every witness that has not accepted, with what the operator can safely do.
+    pub fn excuses(&self, now: Time, marking: &Marking) -> String {
+        let has_accepted = |node: &NodeId| {
+            let is_current = |it: &Witness| {
+                it.accepted == Some(marking.mark.count) && now - it.accepted_at < PROMPT_WITHIN
+            };
+            self.nodes.get(node).is_some_and(is_current)
+        };
+        let missing = marking.audience().filter(|node| !has_accepted(node));
+        let (standings, words): (Vec<_>, Vec<_>) =
+            missing.map(|node| self.trouble(node, marking)).unzip();
+        let is_any_empty = standings.contains(&Some(Standing::Empty));
+        let spares_one = marking.groups().all(|group| self.quorum.spares_one(group.len()));
+        let advice = if !standings.contains(&None) && standings.contains(&Some(Standing::Old)) {
+            "Put that machine's newest disk back, since it may have confirmed writes alone. If that \
+             is lost, or only the store has gone back, stop the node and delete the store. The \
+             cluster then goes on from the other nodes' record, without any such writes"
+        } else if !standings.contains(&None) && is_any_empty {
+            "Put a lost disk back. If none can be, and the store is known to be the newest, \
+             `tidemark rewind` starts from it"
+        } else if spares_one && !is_any_empty {
+            "Start or reconnect each that has not answered. If one machine is gone for good, start \
+             a node with its id and an empty disk"
+        } else {
+            "Start or reconnect each that has not answered, with its own disk"
+        };
+        format!("{}. {advice}", words.join(", "))
+    }
+}
+
+impl Witness {
+    /// The usual link, unless it has gone or is late.
+    fn usual(&self, link: Option<Link>, owed_for: Duration) -> Option<Link> {
+        let is_fit = |link: &Link| self.peers.get(link).is_some_and(|peer| !peer.is_suspect);
+        link.filter(|link| owed_for < ASK_ALL_AFTER && is_fit(link))
+    }
+
+    fn ask_to_confirm(&mut self, now: Time, round: u64, send: &mut impl FnMut(Link, Ask)) {
+        if self.confirmed >= round {
+            return;
+        }
+        let owed_for = now - *self.unconfirmed_since.get_or_insert(now);
+        let usual = self.usual(self.confirmer, owed_for);
+        for (&link, peer) in &mut self.peers {
+            let is_chosen =
+                !peer.is_suspect && peer.may_accept() && usual.is_none_or(|it| it == link);
+            if is_chosen && std::mem::replace(&mut peer.asked_to_confirm, round) < round {
+                send(link, Ask::Confirm);
+            }
+        }
+    }
+
+    /// `note` is the offer's edition, if the record is to say that it has passed a witness over.
+    fn ask_to_accept(
+        &mut self,
+        now: Time,
+        offer: &Offer,
+        note: Option<Edition>,
+        send: &mut impl FnMut(Link, Ask),
+    ) {
+        let &Offer { mark, revision, ref entries } = offer;
+        let count = Some(mark.count);
+        let is_due = std::mem::replace(&mut self.shown, count) != count || now >= self.show_at;
+        if is_due {
+            let owed_for = now - *self.owing_since.get_or_insert(now);
+            self.show_at = now + owed_for.clamp(ASK_ALL_AFTER, SHOW_EVERY);
+        }
+        let usual = self.usual(self.writer, now - self.owing_since.unwrap_or(now));
+        for (&link, peer) in self.peers.iter_mut().filter(|(_, it)| it.may_accept()) {
+            // Each suspect accepts one record, so that it can later stand in for the usual worker.
+            let is_chosen = peer.is_suspect || usual.is_none_or(|it| it == link);
+            let is_behind =
+                peer.offered != count && (peer.is_suspect || self.owing_since.is_some());
+            if is_chosen && !peer.is_writing && (is_due || is_behind) {
+                let part = |(changed, name, value): &(u64, String, Bytes)| {
+                    (name.clone(), (Some(*changed) > peer.sent).then(|| value.clone()))
+                };
+                let note = note.map(record::passed_over).map(|(name, it)| (name, Some(it.into())));
+                let (entries, cleared) = (entries.iter().map(part).chain(note).collect(), peer.run);
+                send(link, Ask::Accept { entries, mark, revision, cleared });
+                (peer.sent, peer.offered, peer.is_writing) = (count, count, true);
+                peer.ask_at = now + SHOW_EVERY;
+            }
+        }
+    }
+
+    fn note_confirmed(&mut self, now: Time, link: Link, round: u64, wanted: u64) {
+        if round > self.confirmed {
+            (self.confirmed, self.confirmer) = (round, Some(link));
+            self.unconfirmed_since = (round < wanted).then_some(now);
+        }
+    }
+
+    fn note_accepted(&mut self, now: Time, link: Link, count: u64) {
+        if Some(count) > self.accepted || self.owing_since.is_some() {
+            self.writer = Some(link);
+        }
+        (self.accepted, self.accepted_at) = (Some(count).max(self.accepted), now);
+        self.failure = None;
+        if self.accepted == self.shown {
+            (self.owing_since, self.show_at) = (None, now + SHOW_EVERY);
+        } else {
+            self.owing_since = Some(now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Record;
+    use crate::standby::tests::config;
+
+    #[test]
+    fn a_witness_that_failed_and_has_since_gone_is_named_as_one_that_has_not_answered() {
+        let (now, node, term) = (Time::default(), NodeId(0), Term::default());
+        let mut links = Links::default();
+        let link = links.accept();
+        let (marking, mut witnesses) = (Record::found(&config()).marking, Witnesses::new(term, 1));
+        let mut ask = |witnesses: &mut Witnesses, open: &[Link]| {
+            witnesses.ask(now, None, marking.audience(), |_| open.to_vec(), &mut links);
+        };
+        ask(&mut witnesses, &[link]);
+        let run = Run { incarnation: tidemark_dpr::Incarnation(1), losses: 0 };
+        let answer = Answer::Failed("the sync failed".into());
+        let verdict = Verdict {
+            term,
+            round: 0,
+            writes: false,
+            run,
+            is_suspect: true,
+            promised: term,
+            answer,
+        };
+        witnesses.handle_verdict(now, (node, link), &verdict);
+        ask(&mut witnesses, &[link]);
+        assert_eq!(witnesses.excuse(node, &marking), "node 0 failed: the sync failed");
+        ask(&mut witnesses, &[]);
+        assert_eq!(witnesses.excuse(node, &marking), "node 0 has not answered");
+    }
+}

@@ -1,0 +1,585 @@
+//! What one connection has said so far, and who handles the next thing that it says.
+//!
+//! The handlers are in `data`, `sweep`, `session`, `plain`, `local` and `catalog`. Each writes a
+//! reply, or returns a [`Refusal`], or hands a request to the client and notes what is [`Pending`].
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_client_core::{Answer, Call, Core, Failure, Lent, Mode, Returned};
+use tidemark_dpr::{Now, Session, ShardId, Time};
+use tidemark_proto::View;
+use tidemark_store::reply::{Malformed, Reader};
+
+use super::buffer::Buffer;
+use super::catalog::Verb;
+use super::data::{Run, SentRun, Transaction};
+use super::deadlines::with_grace;
+use super::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES, Room};
+use super::outbox::{Deferred, Outbox, PlaceId, Running, SpareBuffers};
+use super::plain::{BatchId, Pipeline};
+use super::refusal::{Halt, Refusal};
+use super::repeat::FirstPipeline;
+use super::resp::{Limits, Protocol, Writer};
+use super::session::{Confirming, Errand, Inquiry};
+use super::silence::Silence;
+use super::sweep::Sweep;
+use super::withheld::{Answering, Withheld};
+use super::{ConnectionId, GatewayConfig, Port, Ports};
+
+/// How long a connection may hold its place without giving the password.
+const AUTH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What the gateway's client hands back with each result.
+#[derive(Clone, Copy, Debug)]
+pub struct Tag {
+    pub(super) connection: ConnectionId,
+    pub(super) purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    /// A session's command.
+    Place(PlaceId),
+    /// Plain commands.
+    Batch(BatchId),
+    /// A commit that a plain command waits for.
+    Watch,
+}
+
+/// What a connection borrows from the gateway while it runs.
+pub struct Turn<'a> {
+    pub now: Now,
+    /// When the current command's time is up.
+    pub deadline: Time,
+    /// Whether that command has already waited for the whole timeout.
+    pub is_overdue: bool,
+    /// Whether its client may have stopped waiting for it, and sent it again elsewhere.
+    pub may_be_given_up: bool,
+    pub id: ConnectionId,
+    pub core: &'a mut Core<Tag>,
+    pub config: &'a GatewayConfig,
+    /// Where the next request's commands are encoded.
+    pub scratch: &'a mut Vec<u8>,
+    pub spare: &'a mut SpareBuffers,
+    /// Those of the whole thread.
+    pub holdings: Holdings,
+    pub room: Room,
+    /// Set if the connection's next step waits for other connections to free memory.
+    pub lacks_room: bool,
+}
+
+impl Turn<'_> {
+    #[inline]
+    pub fn tag(&self, purpose: Purpose) -> Tag {
+        Tag { connection: self.id, purpose }
+    }
+
+    /// The time, if the current command is overdue.
+    #[inline]
+    pub fn overdue_at(&self) -> Option<Time> {
+        self.is_overdue.then_some(self.now.time)
+    }
+
+    #[inline]
+    pub fn view(&self) -> &View {
+        self.core.view().expect("a command that needs a view waits for one")
+    }
+
+    /// What becomes of a command that needs a view, if the gateway has never had one.
+    #[inline]
+    pub fn without_view(&self, too_late: Refusal) -> Option<Result<Step, Refusal>> {
+        let outcome =
+            || if self.now.time < self.deadline { Ok(Step::NeedsView) } else { Err(too_late) };
+        self.core.view().is_none().then(outcome)
+    }
+
+    /// The same for a command without a token, which must not write if it may have been sent again.
+    #[inline]
+    pub fn hold(&self, may_write: bool, too_late: Refusal) -> Option<Result<Step, Refusal>> {
+        let is_refused = may_write && self.may_be_given_up;
+        if is_refused { Some(Err(Refusal::TooLate)) } else { self.without_view(too_late) }
+    }
+}
+
+/// How far a command got.
+pub enum Step {
+    /// It is answered or pending.
+    Taken,
+    /// It begins a run, which the commands behind it may join.
+    Run(Run),
+    /// Nothing was done. Offer it again when there is a view, or a newer one, or its time is up.
+    NeedsView,
+    /// Nothing was done. Offer it again when an earlier command has been answered.
+    Later,
+}
+
+/// A [`Call`] without its commands.
+pub struct Dispatch {
+    pub shard: ShardId,
+    pub operations: u32,
+    pub mode: Mode,
+    pub deadline: Time,
+}
+
+/// What to do when a session's request completes.
+pub enum Pending {
+    Run(SentRun),
+    Sweep(Box<Sweep>),
+    Errand(Errand),
+    Inquiry(Inquiry),
+    /// The commit that withheld replies wait for.
+    Commit,
+}
+
+impl Pending {
+    #[inline]
+    pub fn holdings(&self) -> Holdings {
+        let (running, replies) = match self {
+            Pending::Run(run) => (run.held_bytes(), 0),
+            Pending::Sweep(sweep) => (0, sweep.held_bytes()),
+            Pending::Errand(errand) => (errand.held_bytes(), 0),
+            Pending::Inquiry(_) | Pending::Commit => (0, 0),
+        };
+        Holdings { running, replies, ..Holdings::default() }
+    }
+}
+
+pub struct Conversation {
+    pub port: Port,
+    pub ports: Ports,
+    pub output: Buffer,
+    pub protocol: Protocol,
+    /// The connection's own session, unless the client has it.
+    pub session: Option<Session>,
+    /// Set once one of that session's data commands has failed, until `SESSION RESET`.
+    pub halt: Option<Halt>,
+    pub answering: Answering,
+    /// That session's replies that wait for their commit. No token's command starts behind them.
+    pub withheld: Withheld,
+    pub silence: Silence,
+    pub first_pipeline: FirstPipeline,
+    /// That library repeats commands in ways that the others do not.
+    pub is_go_redis: bool,
+    /// What is unanswered. One or the other is empty.
+    pub outbox: Outbox,
+    pub plain: Pipeline,
+    /// The place of the command whose request has just completed. Otherwise, it is a new command.
+    resumed: Option<PlaceId>,
+    /// The current command's reply, if it must wait for earlier ones.
+    draft: Vec<u8>,
+    pub transaction: Option<Box<Transaction>>,
+    pub confirming: Option<Confirming>,
+    /// How many commands the next run may hold.
+    pub run_limit: u32,
+    /// The rest of a run whose commands are being sent singly. They start as any others do.
+    pub unsent_run: Option<Box<SentRun>>,
+    /// Set until the password is given.
+    pub stranger_until: Option<Time>,
+    /// It stays set when `RESET` asks for the password again.
+    pub has_given_password: bool,
+    /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
+    /// if that has left, a stock client would run its whole pipeline again.
+    pub has_written_without_token: bool,
+    /// With a token or without, whatever became of it. An unknown command is neither, since
+    /// a library's handshake may hold one.
+    pub has_sent_data: bool,
+    /// No later `EXEC` can then belong to a `MULTI` that went on another connection.
+    pub has_sent_multi_or_exec: bool,
+    /// No further command will run.
+    pub is_over: bool,
+    /// Nothing more may be sent either, so the connection must be abandoned.
+    pub is_broken: bool,
+    pub client_id: u64,
+    pub client_name: Option<String>,
+    pub peer: SocketAddr,
+}
+
+impl Conversation {
+    pub fn new(
+        session: Session,
+        client_id: u64,
+        peer: SocketAddr,
+        port: Port,
+        ports: Ports,
+    ) -> Self {
+        Conversation {
+            port,
+            ports,
+            output: Buffer::default(),
+            protocol: Protocol::Resp2,
+            session: Some(session),
+            halt: None,
+            answering: Answering::default(),
+            withheld: Withheld::default(),
+            silence: Silence::default(),
+            first_pipeline: FirstPipeline::default(),
+            is_go_redis: false,
+            outbox: Outbox::default(),
+            plain: Pipeline::new(port == Port::Durable),
+            resumed: None,
+            draft: Vec::new(),
+            transaction: None,
+            confirming: None,
+            run_limit: 1,
+            unsent_run: None,
+            stranger_until: None,
+            has_given_password: false,
+            has_written_without_token: false,
+            has_sent_data: false,
+            has_sent_multi_or_exec: false,
+            is_over: false,
+            is_broken: false,
+            client_id,
+            client_name: None,
+            peer,
+        }
+    }
+
+    pub fn require_password(&mut self, config: &GatewayConfig, now: Time) {
+        self.stranger_until = config.password.is_some().then(|| now + AUTH_TIMEOUT);
+    }
+
+    #[inline]
+    pub fn is_stranger(&self) -> bool {
+        self.stranger_until.is_some()
+    }
+
+    /// Nothing starts while the connection's own session has a request in flight.
+    #[inline]
+    pub fn takes_commands(&self, turn: &Turn) -> bool {
+        let has_room = self.outbox.has_room(turn.room) && self.plain.has_room(turn.room);
+        has_room && self.session.is_some() && !self.is_over && !self.must_await_commit(turn)
+    }
+
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.outbox.is_empty() && self.plain.is_empty() && self.withheld.is_empty()
+    }
+
+    /// How many completions the client still owes it.
+    #[inline]
+    pub fn requests(&self) -> usize {
+        self.outbox.running() + self.plain.requests()
+    }
+
+    /// Call [`file_reply`](Self::file_reply) after this, or after any other way to a new reply.
+    #[inline]
+    pub fn execute(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Step {
+        let Some((name, rest)) = args.split_first() else { return Step::Taken };
+        let outcome = match Verb::named(name) {
+            verb if self.is_stranger() && !verb.is_some_and(Verb::admits_strangers) => {
+                Err(Refusal::NoAuth)
+            }
+            verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
+            None if self.port == Port::Session => self.start_data(turn, args),
+            None => self.start_plain(turn, args),
+            Some(Verb::Session) => self.session_command(turn, rest),
+            Some(verb) => self.local_command(turn, verb, args),
+        };
+        outcome.unwrap_or_else(|refusal| self.refuse(refusal))
+    }
+
+    pub fn refuse_large(&mut self) -> Step {
+        let (mib, args) = (Limits::TRUSTED.bytes >> 20, Limits::TRUSTED.args);
+        let why = format!("a command may have at most {mib} MiB and {args} arguments; split it");
+        self.refuse(Refusal::Other(why))
+    }
+
+    pub fn refuse(&mut self, refusal: Refusal) -> Step {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.spoil();
+        }
+        self.reply().error(refusal);
+        Step::Taken
+    }
+
+    #[inline]
+    pub fn complete(
+        &mut self,
+        turn: &mut Turn,
+        purpose: Purpose,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        match purpose {
+            Purpose::Place(place) => self.resume(turn, place, session, result),
+            Purpose::Batch(batch) => self.plain.complete(turn, batch, session.worldline(), result),
+            Purpose::Watch => self.plain.end_watch(),
+        }
+    }
+
+    #[inline]
+    fn resume(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        let reply_bytes = result.as_ref().map_or(0, |answer| answer.replies.len());
+        let running = self.outbox.resume(place, reply_bytes);
+        match result {
+            // A longer run is sent singly instead.
+            Err(Failure::TooLong(request))
+                if running.operations == 1 || request.reply_bytes() <= MAX_SHARED_REPLY_BYTES =>
+            {
+                self.outbox.forecast.note(request.reply_bytes(), running.operations);
+                let due = request.deadline().filter(|_| self.outbox.is_first(place));
+                let due = due.map(|due| with_grace(due, turn.now.time, turn.config.op_timeout));
+                self.outbox.defer(place, running, Deferred { session, request, due });
+            }
+            result => self.finish(turn, place, running, session, result),
+        }
+    }
+
+    /// Sends a request again whose replies were too long, if its turn has come and there is room for
+    /// them. Returns whether there was one, and it waits no longer. Time that it has spent behind
+    /// other commands, or behind replies that the client had not read, is not counted.
+    #[inline]
+    pub fn repeat_deferred(&mut self, turn: &mut Turn, is_backlogged: bool) -> bool {
+        let last_moment = self.last_moment(turn, true);
+        let Some(deferred) = self.outbox.first_deferred() else { return false };
+        if is_backlogged {
+            deferred.due = None;
+            return false;
+        }
+        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
+        let due = last_moment.min(*deferred.due.get_or_insert(now + timeout));
+        let known_bytes = deferred.request.reply_bytes();
+        let grant = turn.grant(Demand {
+            known_bytes,
+            expected_bytes: 0,
+            ahead_of_turn: None,
+            is_part: false,
+        });
+        if grant.is_none() && now < due {
+            return false;
+        }
+        let (place, running, Deferred { session, request, .. }) = self.outbox.take_deferred();
+        match grant.filter(|_| now < last_moment) {
+            Some(grant) => self.resubmit(turn, place, running, (session, request), grant, due),
+            None => {
+                self.plain.timeouts.note(turn, None);
+                self.finish(turn, place, running, session, Err(Failure::TooLong(request)));
+            }
+        }
+        true
+    }
+
+    #[cold]
+    fn resubmit(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        running: Running,
+        (session, request): (Session, Box<Returned>),
+        grant: Grant,
+        due: Time,
+    ) {
+        turn.reserve(grant);
+        self.outbox.suspend(place, Running { reserved_bytes: grant.reserved_bytes, ..running });
+        let due = with_grace(due, turn.now.time, turn.config.op_timeout);
+        let due = due.min(self.last_moment(turn, true));
+        let tag = turn.tag(Purpose::Place(place));
+        turn.core.resubmit(turn.now, session, &request, grant.limit, Some(due), tag);
+    }
+
+    /// Takes a command that has a place one step further.
+    #[inline]
+    fn finish(
+        &mut self,
+        turn: &mut Turn,
+        place: PlaceId,
+        Running { pending, protocol, .. }: Running,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        let latest_protocol = std::mem::replace(&mut self.protocol, protocol);
+        self.resumed = Some(place);
+        match pending {
+            Pending::Run(run) => self.finish_run(turn, session, run, result),
+            Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
+            Pending::Errand(errand) => self.finish_errand(turn, session, errand, result),
+            Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
+            Pending::Commit => self.finish_commit(turn, session, result),
+        }
+        self.file_reply(turn);
+        (self.protocol, self.resumed) = (latest_protocol, None);
+        self.outbox.drain(self.output.tail(), turn.spare);
+    }
+
+    /// Whether no reply in the outbox is owed before the current command's.
+    #[inline]
+    pub fn is_first(&self) -> bool {
+        self.outbox.is_first(self.place())
+    }
+
+    #[inline]
+    fn place(&self) -> PlaceId {
+        self.resumed.unwrap_or_else(|| self.outbox.back())
+    }
+
+    /// Notes that the current command waits for a request of `session`, and gives that its tag.
+    #[inline]
+    pub fn suspend(&mut self, turn: &Turn, session: &Session, pending: Pending) -> Tag {
+        self.suspend_for(turn, session, pending, 0, 0)
+    }
+
+    #[inline]
+    fn suspend_for(
+        &mut self,
+        turn: &Turn,
+        session: &Session,
+        pending: Pending,
+        operations: u32,
+        reserved_bytes: usize,
+    ) -> Tag {
+        let (place, protocol, session) = (self.place(), self.protocol, session.id());
+        self.outbox
+            .suspend(place, Running { pending, session, protocol, operations, reserved_bytes });
+        turn.tag(Purpose::Place(place))
+    }
+
+    /// Sends the commands in the turn's scratch, with a limit on their replies, and has the current
+    /// command wait for them.
+    #[inline]
+    pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
+        let Dispatch { shard, operations, mode, deadline } = to;
+        let is_first = self.is_first();
+        let deadline = deadline.min(self.last_moment(turn, is_first));
+        let demand = Demand {
+            known_bytes: 0,
+            expected_bytes: self.outbox.forecast.bytes() * operations as usize,
+            ahead_of_turn: (!is_first).then_some(self.outbox.holdings().replies),
+            is_part: false,
+        };
+        let grant = turn.grant(demand).unwrap_or_else(|| turn.free_grant(is_first));
+        turn.reserve(grant);
+        let seen = match &pending {
+            Pending::Errand(errand) => Some(errand.basis.point),
+            _ => None,
+        };
+        let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
+        let call =
+            Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
+        turn.core.submit_within(turn.now, Lent { session, seen }, call, grant.limit, tag);
+    }
+
+    /// Writes the current command's reply.
+    #[inline]
+    pub fn reply(&mut self) -> Writer<'_> {
+        let is_first = self.is_first() && self.plain.is_empty() && self.withheld.is_empty();
+        Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
+            .for_go_redis(self.is_go_redis)
+    }
+
+    /// Puts the current command's reply in line, if it could not be sent at once.
+    #[inline]
+    pub fn file_reply(&mut self, turn: &mut Turn) {
+        if self.draft.is_empty() {
+            return;
+        }
+        let reply = std::mem::replace(&mut self.draft, turn.spare.take());
+        if !self.withheld.is_empty() {
+            self.withheld.push(reply);
+        } else if self.plain.is_empty() {
+            self.outbox.answer(self.place(), reply);
+        } else {
+            self.plain.push_answered(&reply);
+            turn.spare.give(reply);
+        }
+    }
+
+    /// Answers what plain commands it can, and returns whether there were any.
+    #[inline]
+    pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
+        let last_moment = self.last_moment(turn, true);
+        self.plain.may_be_repeat = self.may_be_repeat();
+        self.plain.is_for_go_redis = self.is_go_redis;
+        self.plain.cutoff = self.plain_cutoff(turn);
+        self.plain.answer(turn, &mut self.output, last_moment).unwrap_or_else(|error| {
+            self.break_off(error);
+            false
+        })
+    }
+
+    /// Passes on `count` replies from a shard.
+    #[inline]
+    pub fn relay(&mut self, replies: &[u8], count: u32) {
+        let (mut replies, mut writer) = (Reader::new(replies), self.reply());
+        if let Err(error) = (0..count).try_for_each(|_| writer.value(&mut replies)) {
+            self.break_off(error);
+        }
+    }
+
+    /// Half a reply may have been written, and no error can follow that. Only a broken worker does
+    /// this.
+    #[cold]
+    fn break_off(&mut self, error: Malformed) {
+        tracing::error!(%error, "dropped a client; is a worker another version of Tidemark?");
+        (self.is_over, self.is_broken) = (true, true);
+    }
+
+    #[inline]
+    pub fn take_session(&mut self) -> Session {
+        self.session.take().expect("a command starts only when no request is in flight")
+    }
+
+    /// Makes `error` the last thing that the connection hears.
+    pub fn end_with(&mut self, error: impl Display) {
+        self.reply().error(error);
+        self.is_over = true;
+    }
+
+    /// Ends without a word, and frees all that it holds. Its requests must not be completed.
+    pub fn abandon(&mut self) {
+        (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
+        (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
+        self.withheld = Withheld::default();
+        (self.unsent_run, self.is_over) = (None, true);
+    }
+
+    #[inline]
+    pub fn transaction_bytes(&self) -> usize {
+        self.transaction.as_ref().map_or(0, |transaction| transaction.held_bytes())
+    }
+
+    #[inline]
+    pub fn holdings(&self) -> Holdings {
+        let own = Holdings {
+            early_input: 0,
+            input: self.transaction_bytes(),
+            running: self.outbox.table_bytes(),
+            replies: self.output.bytes().len() + self.withheld.held_bytes(),
+        };
+        own + self.outbox.holdings() + self.plain.holdings()
+    }
+}
+
+/// A word of a command in upper case, to match on. One too long to be a keyword is empty.
+pub struct Keyword {
+    bytes: [u8; 16],
+    length: usize,
+}
+
+impl Keyword {
+    #[inline]
+    pub fn of(word: &[u8]) -> Keyword {
+        let mut bytes = [0; 16];
+        let length = if word.len() <= bytes.len() { word.len() } else { 0 };
+        bytes.iter_mut().zip(word).for_each(|(upper, byte)| *upper = byte.to_ascii_uppercase());
+        Keyword { bytes, length }
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
+pub fn integer<N: std::str::FromStr>(arg: &[u8]) -> Result<N, Refusal> {
+    let number = str::from_utf8(arg).ok().and_then(|text| text.parse().ok());
+    number.ok_or_else(|| Refusal::other("value is not an integer or out of range"))
+}

@@ -1,0 +1,360 @@
+//! Data commands on a connection's own session, alone, pipelined, or in a transaction.
+
+use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Session, ShardId, Standing, Time};
+use tidemark_proto::{MAX_REQUEST_BYTES, View};
+use tidemark_store::{Command, Route, encode_command, shard_of};
+
+use super::catalog::Verb;
+use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
+use super::deadlines::with_grace;
+use super::intake::Shed;
+use super::port::Port;
+use super::refusal::{Halt, Refusal};
+
+const MAX_RUN_OPERATIONS: u32 = 64;
+/// Bounds a run's commands. The size of its replies is not known beforehand, so runs start short, and
+/// lengthen only while their replies stay under this too.
+const MAX_RUN_BYTES: usize = 64 << 10;
+const MAX_TRANSACTION_COMMANDS: usize = 1 << 20;
+/// Leaves room for each command's length.
+const MAX_TRANSACTION_BYTES: usize = MAX_REQUEST_BYTES - 8 * MAX_TRANSACTION_COMMANDS;
+
+/// Appends a command to `out`, and checks its name and its number of arguments.
+#[inline]
+pub fn encode<'a>(out: &'a mut Vec<u8>, args: &[&[u8]]) -> Result<Command<'a>, Refusal> {
+    let start = out.len();
+    encode_command(out, args);
+    Ok(Command::parse(&out[start..])?.0)
+}
+
+/// The one shard that must run a command, or `None` if they all must.
+#[inline]
+pub fn shard_for(route: Route, view: &View) -> Option<ShardId> {
+    match route {
+        Route::Slot(slot) => Some(shard_of(slot, view.settings.shards)),
+        Route::Anywhere => Some(ShardId(0)),
+        Route::EveryShard => None,
+    }
+}
+
+/// Consecutive commands for one shard, in the turn's scratch. They run together or not at all.
+pub struct Run {
+    shard: ShardId,
+    operations: u32,
+    limit: u32,
+    /// Whether its first command is refused at the memory limit. If not, no such command may
+    /// join, so that `OOM` is always the right answer to the first.
+    may_grow: bool,
+    has_write: bool,
+}
+
+impl Run {
+    /// Adds the command if it belongs. If not, it is judged in its own turn.
+    pub fn extend(&mut self, turn: &mut Turn, args: &[&[u8]]) -> bool {
+        let length = turn.scratch.len();
+        let bytes = length + args.iter().map(|arg| arg.len() + 1).sum::<usize>();
+        let is_data = args.first().is_some_and(|name| Verb::named(name).is_none());
+        if self.operations == self.limit || bytes > MAX_RUN_BYTES || !is_data {
+            return false;
+        }
+        let found = encode(turn.scratch, args).ok().filter(|c| self.may_grow || !c.may_grow());
+        let is_write = found.is_some_and(|command| command.is_write());
+        let found = found.filter(|_| !(is_write && turn.may_be_given_up));
+        let route = found.and_then(|command| command.route().ok());
+        let belongs = route.and_then(|route| shard_for(route, turn.view())) == Some(self.shard);
+        if belongs {
+            self.operations += 1;
+            self.has_write |= is_write;
+        } else {
+            turn.scratch.truncate(length);
+        }
+        belongs
+    }
+}
+
+/// A run that has been sent. A shard refuses one whose commands are too much work together, and
+/// they are then sent again one by one, so that none fails for its neighbours' sake.
+pub struct SentRun {
+    shard: ShardId,
+    deadline: Time,
+    /// How many of its commands the request in flight holds, and how many wait behind it.
+    sent: u32,
+    unsent: u32,
+    has_write: bool,
+    /// Those of its commands that may yet be sent singly.
+    commands: Vec<u8>,
+}
+
+impl SentRun {
+    pub fn held_bytes(&self) -> usize {
+        self.commands.capacity()
+    }
+}
+
+/// The commands since `MULTI`.
+#[derive(Default)]
+pub struct Transaction {
+    pub opened_at: Time,
+    pub has_write: bool,
+    encoded: Vec<u8>,
+    ends: Vec<usize>,
+    is_spoiled: bool,
+    /// Its commands were given up for want of room, so all the rest of it is refused too.
+    is_shed: bool,
+}
+
+impl Transaction {
+    pub fn new(opened_at: Time) -> Transaction {
+        Transaction { opened_at, ..Transaction::default() }
+    }
+
+    /// A command was refused, so `EXEC` will be too.
+    pub fn spoil(&mut self) {
+        (self.encoded, self.ends, self.is_spoiled) = (Vec::new(), Vec::new(), true);
+    }
+
+    pub fn shed(&mut self) {
+        self.is_shed = true;
+        self.spoil();
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.encoded.capacity() + self.ends.capacity() * size_of::<usize>()
+    }
+
+    fn queue(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
+        let command = encode(&mut self.encoded, args)?;
+        self.has_write |= command.is_write();
+        if command.route()? == Route::EveryShard {
+            return Err(Refusal::other("a cluster-wide command is not allowed in a transaction"));
+        }
+        self.ends.push(self.encoded.len());
+        if self.encoded.len() > MAX_TRANSACTION_BYTES || self.ends.len() > MAX_TRANSACTION_COMMANDS
+        {
+            return Err(Refusal::other("the transaction is too large; split it"));
+        }
+        Ok(())
+    }
+
+    /// Appends the whole as the one command `EXEC`.
+    pub fn encode<'a>(&self, out: &'a mut Vec<u8>) -> Result<Command<'a>, Refusal> {
+        if self.is_spoiled {
+            return Err(Refusal::ExecAbort);
+        }
+        let starts = [&0].into_iter().chain(&self.ends);
+        let commands = starts.zip(&self.ends).map(|(&start, &end)| &self.encoded[start..end]);
+        encode(out, &[&b"exec"[..]].into_iter().chain(commands).collect::<Vec<_>>())
+    }
+}
+
+impl Conversation {
+    #[inline]
+    pub fn start_data(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        turn.scratch.clear();
+        let command = encode(turn.scratch, args)?;
+        let (route, may_grow, has_write) =
+            (command.route()?, command.may_grow(), command.is_write());
+        if let Some(outcome) = self.hold_data(turn, has_write) {
+            return outcome;
+        }
+        match shard_for(route, turn.view()) {
+            Some(shard) => Ok(Step::Run(Run {
+                shard,
+                operations: 1,
+                limit: self.run_limit,
+                may_grow,
+                has_write,
+            })),
+            None => {
+                self.has_written_without_token |= has_write;
+                self.start_sweep(turn, args)
+            }
+        }
+    }
+
+    /// What becomes of a data command that may not be sent to a shard now.
+    #[inline]
+    fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Option<Result<Step, Refusal>> {
+        self.has_sent_data = true;
+        if !self.outbox.is_empty() || self.would_delay_withheld(turn) {
+            return Some(Ok(Step::Later));
+        }
+        if let Some(refusal) = self.refusal_if_halted(turn) {
+            let is_repeat = matches!(refusal, Refusal::Halted(halt) if halt.is_repeat);
+            let refusal = refusal.doubted_if(is_repeat && may_write);
+            return Some(Err(self.of_attempt(refusal, may_write)));
+        }
+        let outcome = turn.hold(may_write, Refusal::NotRun)?;
+        let outcome = outcome.map_err(|refusal| self.of_attempt(refusal, may_write));
+        self.halt = outcome.as_ref().err().map(|refusal| Halt::after(refusal, self.ports));
+        Some(outcome)
+    }
+
+    /// A halted session that has lost operations is told that first.
+    #[inline]
+    pub fn refusal_if_halted(&mut self, turn: &Turn) -> Option<Refusal> {
+        let halt = self.halt.filter(|_| !planted("go on after a halt"))?;
+        let known = self.session.as_mut().zip(turn.core.view());
+        Some(match known.map(|(session, view)| session.catch_up(&view.frontier)) {
+            Some(Standing::Lost(rollback)) => rollback.into(),
+            _ => Refusal::Halted(halt),
+        })
+    }
+
+    #[inline]
+    pub fn submit_run(&mut self, turn: &mut Turn, run: Run) {
+        let Run { shard, operations, has_write, .. } = run;
+        self.note_write_if(has_write);
+        let (commands, deadline) =
+            (if operations > 1 { turn.scratch.clone() } else { Vec::new() }, turn.deadline);
+        let run = SentRun { shard, deadline, sent: operations, unsent: 0, has_write, commands };
+        let session = self.take_session();
+        let to = Dispatch { shard, operations, mode: Mode::Native, deadline };
+        self.submit(turn, session, to, Pending::Run(run));
+    }
+
+    #[inline]
+    pub fn finish_run(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        mut run: SentRun,
+        result: Result<Answer, Failure>,
+    ) {
+        self.session = Some(session);
+        match result {
+            Ok(Answer { replies, .. }) => {
+                let is_small = replies.len() <= MAX_RUN_BYTES;
+                self.run_limit = if is_small { MAX_RUN_OPERATIONS.min(4 * run.sent) } else { 1 };
+                self.withhold(turn, run.sent, run.deadline);
+                self.relay(&replies, run.sent);
+            }
+            Err(Failure::Invalid(_) | Failure::TooLong(_)) if run.sent > 1 => run.unsent = run.sent,
+            Err(failure) => {
+                self.withhold(turn, run.sent + run.unsent, run.deadline);
+                return self.fail_run(failure, run.sent, run.unsent, run.has_write);
+            }
+        }
+        if run.unsent > 0 {
+            self.unsent_run = Some(Box::new(run));
+        }
+    }
+
+    /// Starts the next command of a run that is being sent singly. Returns whether there was one.
+    #[inline]
+    pub fn continue_run(&mut self, turn: &mut Turn) -> bool {
+        self.unsent_run.take().map(|run| self.submit_next(turn, *run)).is_some()
+    }
+
+    /// The client itself has held it up, so it has its whole time again.
+    pub fn restart_unsent_run(&mut self, turn: &Turn) {
+        if let Some(run) = &mut self.unsent_run {
+            run.deadline = turn.now.time + turn.config.op_timeout;
+        }
+    }
+
+    #[cold]
+    fn submit_next(&mut self, turn: &mut Turn, mut run: SentRun) {
+        if let Some(refusal) = self.refusal_if_halted(turn) {
+            let refusal = self.of_attempt(refusal, run.has_write);
+            return (0..run.unsent).for_each(|_| _ = self.reply().error(&refusal));
+        }
+        let length = Command::parse(&run.commands).expect("it was checked").0.as_bytes().len();
+        turn.scratch.clear();
+        turn.scratch.extend(run.commands.drain(..length));
+        let deadline = with_grace(run.deadline, turn.now.time, turn.config.op_timeout);
+        let to = Dispatch { shard: run.shard, operations: 1, mode: Mode::Native, deadline };
+        let rest = SentRun { sent: 1, unsent: run.unsent - 1, ..run };
+        let session = self.take_session();
+        self.submit(turn, session, to, Pending::Run(rest));
+    }
+
+    /// Answers each command of a run that failed. A lost session refuses whatever follows by
+    /// itself, and any other failure halts the session.
+    #[cold]
+    pub fn fail_data(&mut self, failure: Failure, commands: u32, has_write: bool) {
+        self.fail_run(failure, commands, 0, has_write);
+    }
+
+    /// The same, where `unsent` more were waiting to be sent singly, and so did not run here.
+    #[cold]
+    fn fail_run(&mut self, failure: Failure, commands: u32, unsent: u32, has_write: bool) {
+        let first = self.of_attempt(Refusal::of_connection(failure), has_write);
+        let halt = Halt::after(&first, self.ports);
+        // A rollback of withheld replies is never told, so it must halt the session too.
+        if !matches!(first, Refusal::Rollback(_)) || !self.withheld.is_empty() {
+            self.halt = Some(halt);
+        }
+        let rest = match first {
+            Refusal::Rollback(_) | Refusal::InDoubt | Refusal::MayHaveRun => first.clone(),
+            _ => Refusal::Halted(halt),
+        };
+        self.reply().error(first);
+        for _ in 1..commands {
+            self.reply().error(&rest);
+        }
+        let rest = if rest == Refusal::InDoubt { Refusal::Halted(halt) } else { rest };
+        let rest = self.of_attempt(rest, has_write);
+        for _ in 0..unsent {
+            self.reply().error(&rest);
+        }
+    }
+
+    /// Any command between `MULTI` and its end.
+    pub fn in_transaction(
+        &mut self,
+        turn: &mut Turn,
+        verb: Option<Verb>,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        if self.transaction.as_ref().is_some_and(|transaction| transaction.is_shed) {
+            let shed = Shed::of(args, true, self.may_be_repeat());
+            if shed.name().is_none() {
+                self.refuse_shed(turn, shed);
+                return Ok(Step::Taken);
+            }
+        }
+        match (verb, args) {
+            (Some(Verb::Exec), [_]) if self.port == Port::Session => return self.exec(turn),
+            (Some(Verb::Exec), [_]) => return self.exec_plain(turn),
+            (Some(Verb::Exec), _) => return Err(Refusal::arity("exec")),
+            (Some(Verb::Session), [_, rest @ ..]) => {
+                return self.session_in_transaction(turn, rest);
+            }
+            (Some(Verb::Discard), [_]) => {
+                self.transaction = None;
+                self.reply().ok();
+            }
+            (Some(Verb::Multi), [_]) => {
+                // Redis refuses this without spoiling the transaction.
+                self.reply().error("ERR MULTI calls can not be nested");
+            }
+            (Some(verb @ (Verb::Quit | Verb::Reset | Verb::Unsupported(_))), _) => {
+                return self.local_command(turn, verb, args);
+            }
+            (None | Some(Verb::Ping | Verb::Echo), _) => {
+                self.transaction.as_mut().expect("the caller checked").queue(args)?;
+                self.reply().status("QUEUED");
+            }
+            _ => return Err(Refusal::other("Command not allowed inside a transaction")),
+        }
+        Ok(Step::Taken)
+    }
+
+    fn exec(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        if let Some(outcome) = self.hold_data(turn, true) {
+            self.transaction.take_if(|_| outcome.is_err());
+            return outcome;
+        }
+        turn.scratch.clear();
+        let transaction = self.transaction.take().expect("the caller checked");
+        let command = transaction.encode(turn.scratch)?;
+        let (route, may_grow, has_write) =
+            (command.route()?, command.may_grow(), command.is_write());
+        let shard = shard_for(route, turn.view()).expect("checked as each was queued");
+        let operations = if planted("count a transaction twice") { 2 } else { 1 };
+        Ok(Step::Run(Run { shard, operations, limit: 1, may_grow, has_write }))
+    }
+}

@@ -1,0 +1,44 @@
+//! The gateway speaks the Redis protocol on one side, and is a native client on the other.
+//!
+//! It keeps nothing that matters. A connection's own session ends with the connection, and a token
+//! carries all that is known of its session, so a gateway may die at any moment.
+//!
+//! [`resp`] reads commands and writes replies. [`Gateway`] is a state machine that runs each
+//! connection's commands, and answers them in order. [`run`] gives each of a few threads its own
+//! `Gateway`, its own client and a share of the sockets. They share nothing but, if there are many,
+//! their connections to the workers.
+//!
+//! A connection's commands are of three kinds, and one kind never overtakes another.
+//!
+//! - Those of its own session, on the session [`Port`], run one request at a time (`data`). A
+//!   library that may reconnect unseen gets their replies only once they are committed (`withheld`).
+//! - Those of tokens run at the same time, one for each session (`session`, `outbox`).
+//! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
+//!
+//! Whatever its commands, a library is not kept waiting until it sends a write again (`silence`).
+//! Nor is a fault said to have kept a write from running, if it may have been sent before (`repeat`).
+
+mod buffer;
+mod catalog;
+mod connection;
+mod conversation;
+mod data;
+mod deadlines;
+mod intake;
+mod limits;
+mod local;
+mod machine;
+mod outbox;
+mod plain;
+mod port;
+mod refusal;
+mod repeat;
+pub mod resp;
+mod session;
+mod silence;
+mod sweep;
+mod withheld;
+
+pub use conversation::Tag;
+pub use machine::{ConnectionId, Gateway, GatewayConfig};
+pub use port::{Port, Ports};

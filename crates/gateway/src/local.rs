@@ -1,0 +1,239 @@
+//! What stock clients and tools say about the connection itself. None of it reaches a shard, so
+//! none of it is an operation.
+
+use tidemark_proto::seeds_ticket;
+use tidemark_store::reply::Item;
+use tidemark_store::slot_of;
+
+use super::catalog::{self, Feature, REDIS_VERSION, Verb};
+use super::conversation::{Conversation, Keyword, Step, Turn, integer};
+use super::data::Transaction;
+use super::plain::Wait;
+use super::port::Port;
+use super::refusal::{Halt, Refusal};
+use super::resp::Protocol;
+
+const MAX_NAME_BYTES: usize = 1024;
+
+impl Conversation {
+    pub fn local_command(
+        &mut self,
+        turn: &mut Turn,
+        verb: Verb,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        let is = |arg: &[u8], word: &str| arg.eq_ignore_ascii_case(word.as_bytes());
+        match (verb, &args[1..]) {
+            (Verb::Ping, []) => _ = self.reply().status("PONG"),
+            (Verb::Ping | Verb::Echo, [text]) => _ = self.reply().bulk(text),
+            (Verb::Hello, options) => self.hello(turn, options)?,
+            (Verb::Auth, [password]) => self.auth(turn, None, password)?,
+            (Verb::Auth, [user, password]) => self.auth(turn, Some(user), password)?,
+            (Verb::Select, [index]) => match i32::try_from(integer::<i64>(index)?) {
+                Ok(0) => _ = self.reply().ok(),
+                Ok(_) => return Err(Refusal::other("DB index is out of range")),
+                Err(_) => {
+                    return Err(Refusal::other(
+                        "value is out of range, value must between -2147483648 and 2147483647",
+                    ));
+                }
+            },
+            (Verb::Quit, _) => {
+                self.reply().ok();
+                self.is_over = true;
+            }
+            (Verb::Reset, []) => self.reset(turn),
+            (Verb::Time, []) => {
+                let (seconds, micros) = (turn.now.wall.0 / 1000, turn.now.wall.0 % 1000 * 1000);
+                self.reply().array(2).bulk(seconds.to_string()).bulk(micros.to_string());
+            }
+            (Verb::Multi, []) => {
+                self.has_sent_multi_or_exec = true;
+                self.transaction = Some(Box::new(Transaction::new(turn.now.time)));
+                self.reply().ok();
+            }
+            (Verb::Exec, []) => return Err(self.refuse_lone_exec()),
+            (Verb::Discard, []) => return Err(Refusal::other("DISCARD without MULTI")),
+            (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
+            (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
+            (Verb::Info, sections) => {
+                // Older Node libraries give no name, but open with this very ready check. A program
+                // that asks in any other form is still answered from memory.
+                if args == [b"info"] {
+                    self.note_library();
+                }
+                catalog::info(&mut self.reply(), turn, sections);
+            }
+            (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
+                catalog::config(&mut self.reply(), turn, names);
+            }
+            (Verb::Config, [other, ..]) => return Err(Refusal::subcommand("CONFIG", other)),
+            (Verb::Cluster, [slot, key]) if is(slot, "KEYSLOT") => {
+                self.reply().int(slot_of(key));
+            }
+            (Verb::Cluster, [_, ..]) => {
+                return Err(Refusal::other("This instance has cluster support disabled"));
+            }
+            (Verb::Tidemark, [seeds, ticket]) if is(seeds, "SEEDS") => {
+                let expected = turn.config.password.as_deref().map(seeds_ticket);
+                let expected = expected.ok_or_else(|| Refusal::other("no password is set"))?;
+                if !blake3::Hash::from_hex(ticket).is_ok_and(|given| given == expected) {
+                    return Err(Refusal::WrongPassword);
+                }
+                return self.seeds(turn);
+            }
+            (Verb::Tidemark, _) if self.is_stranger() => return Err(Refusal::NoAuth),
+            (Verb::Tidemark, [seeds]) if is(seeds, "SEEDS") => return self.seeds(turn),
+            (Verb::Tidemark, [other, ..]) => return Err(Refusal::subcommand("TIDEMARK", other)),
+            (Verb::WaitAof, _) if self.port == Port::Session => {
+                return Err(Feature::Wait.refusal(args[0]));
+            }
+            (Verb::WaitAof, [local, replicas, timeout_ms]) => {
+                return self.start_wait(turn, Wait::of_waitaof(local, replicas, timeout_ms)?);
+            }
+            (Verb::Unsupported(feature), _) => return Err(feature.refusal(args[0])),
+            // A web page can make a browser post to a local port, with commands for a body.
+            (Verb::Http, _) => (self.is_over, self.is_broken) = (true, true),
+            _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
+        }
+        Ok(Step::Taken)
+    }
+
+    /// A library repeats only what was unanswered when its connection broke, so its first `EXEC`
+    /// may end a transaction that has run.
+    fn refuse_lone_exec(&mut self) -> Refusal {
+        let is_first = !std::mem::replace(&mut self.has_sent_multi_or_exec, true);
+        if !(is_first && self.may_resend()) {
+            return Refusal::other("EXEC without MULTI");
+        }
+        if self.port == Port::Session {
+            self.halt.get_or_insert(Halt::in_repeat(self.ports));
+        }
+        Refusal::InDoubt
+    }
+
+    fn hello(&mut self, turn: &Turn, args: &[&[u8]]) -> Result<(), Refusal> {
+        let bad_version = || Refusal::other("Protocol version is not an integer or out of range");
+        let protocol = match args.first().map(|version| integer::<i64>(version)) {
+            None => self.protocol,
+            Some(Ok(2)) => Protocol::Resp2,
+            Some(Ok(3)) => Protocol::Resp3,
+            Some(Ok(_)) => return Err(Refusal::NoProtocol),
+            Some(Err(_)) => return Err(bad_version()),
+        };
+        let (mut options, mut name) = (args.get(1..).unwrap_or_default(), None);
+        while let [option, rest @ ..] = options {
+            options = match (Keyword::of(option).bytes(), rest) {
+                (b"AUTH", [user, password, rest @ ..]) => {
+                    self.check_password(turn, user, password)?;
+                    rest
+                }
+                (b"SETNAME", [given, rest @ ..]) => {
+                    name = Some(client_name(given)?);
+                    rest
+                }
+                _ => return Err(Refusal::syntax()),
+            };
+        }
+        if self.is_stranger() {
+            return Err(Refusal::NoAuth);
+        }
+        self.client_name = name.unwrap_or(self.client_name.take());
+        self.protocol = protocol;
+        let client_id = self.client_id;
+        let mut reply = self.reply();
+        reply.map(7).bulk("server").bulk("tidemark").bulk("version").bulk(REDIS_VERSION);
+        reply.bulk("proto").int(protocol as u8).bulk("id").int(client_id);
+        reply.bulk("mode").bulk("standalone").bulk("role").bulk("master");
+        reply.bulk("modules").array(0);
+        Ok(())
+    }
+
+    fn auth(&mut self, turn: &Turn, user: Option<&[u8]>, password: &[u8]) -> Result<(), Refusal> {
+        if user.is_none() && turn.config.password.is_none() {
+            return Err(Refusal::other(
+                "AUTH <password> called without any password configured for the default user. \
+                 Are you sure your configuration is correct?",
+            ));
+        }
+        self.check_password(turn, user.unwrap_or(b"default"), password)?;
+        self.reply().ok();
+        Ok(())
+    }
+
+    fn check_password(&mut self, turn: &Turn, user: &[u8], given: &[u8]) -> Result<(), Refusal> {
+        // Hashes are compared in constant time, and hide the password's length too.
+        let matches = |password: &String| blake3::hash(password.as_bytes()) == blake3::hash(given);
+        if !turn.config.password.as_ref().is_none_or(matches) || user != b"default" {
+            return Err(Refusal::WrongPassword);
+        }
+        (self.stranger_until, self.has_given_password) = (None, true);
+        Ok(())
+    }
+
+    /// The session stays, or this would be a way round a rollback.
+    fn reset(&mut self, turn: &Turn) {
+        (self.transaction, self.client_name, self.protocol) = Default::default();
+        if !self.is_stranger() {
+            self.require_password(turn.config, turn.now.time);
+        }
+        self.reply().status("RESET");
+    }
+
+    fn client(&mut self, subcommand: &[u8], args: &[&[u8]]) -> Result<(), Refusal> {
+        let (id, peer, resp) = (self.client_id, self.peer, self.protocol as u8);
+        let name = self.client_name.clone();
+        let (name, mut reply) = (name.as_deref(), self.reply());
+        match (Keyword::of(subcommand).bytes(), args) {
+            (b"ID", []) => reply.int(id),
+            (b"GETNAME", []) => {
+                reply.item(name.map_or(Item::Nil, |name| Item::Bulk(name.as_ref())))
+            }
+            (b"SETNAME", [name]) => {
+                self.client_name = client_name(name)?;
+                self.reply().ok();
+                return Ok(());
+            }
+            (b"INFO", []) | (b"LIST", _) => {
+                let name = name.unwrap_or_default();
+                reply.text(&format!(
+                    "id={id} addr={peer} name={name} age=0 idle=0 flags=N db=0 sub=0 psub=0 \
+                     multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 tot-mem=0 \
+                     user=default resp={resp}\n"
+                ))
+            }
+            (b"SETINFO", [_, value]) => {
+                self.is_go_redis |= value.starts_with(b"go-redis");
+                self.note_library();
+                self.reply().ok();
+                return Ok(());
+            }
+            (b"NO-EVICT" | b"NO-TOUCH", [_]) => reply.ok(),
+            (b"REPLY", [mode]) if mode.eq_ignore_ascii_case(b"ON") => reply.ok(),
+            _ => return Err(Refusal::subcommand("CLIENT", subcommand)),
+        };
+        Ok(())
+    }
+
+    /// The workers' addresses, for a native client that knows only a gateway's.
+    fn seeds(&mut self, turn: &Turn) -> Result<Step, Refusal> {
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        let (layout, mut reply) = (&turn.view().layout, self.reply());
+        reply.array(layout.members().count());
+        for (_, member) in layout.members() {
+            reply.bulk(member.address.to_string());
+        }
+        Ok(Step::Taken)
+    }
+}
+
+/// An empty name is no name.
+fn client_name(name: &[u8]) -> Result<Option<String>, Refusal> {
+    if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
+        let reason = "Client names cannot contain spaces, newlines or special characters.";
+        return Err(Refusal::other(reason));
+    }
+    Ok((!name.is_empty()).then(|| String::from_utf8_lossy(name).into_owned()))
+}

@@ -1,0 +1,372 @@
+//! Many connections over one native client: whose turn it is, and who may hold how much.
+//!
+//! A driver hands over bytes, calls [`Gateway::advance`], and then attends to each connection that
+//! [`Gateway::poll_changed`] names: it writes what is [`unsent`](Gateway::unsent), reads again if
+//! the connection [`wants_input`](Gateway::wants_input), and closes it if it
+//! [`is_finished`](Gateway::is_finished).
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_client_core::Core;
+use tidemark_dpr::{Now, Time, WorldLine};
+
+use super::connection::Connection;
+use super::conversation::{Conversation, Tag, Turn};
+use super::limits::Holdings;
+use super::outbox::SpareBuffers;
+use super::port::{Port, Ports};
+
+/// A client that has neither read nor written for this long loses its connection, if its unread
+/// replies keep another's command waiting and it can ask for them again.
+const MAX_NEGLECT: Duration = Duration::from_secs(60);
+/// How often such a client is looked for.
+const NEGLECT_REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// A reply of up to this size is counted in its connection's next turn, and not at once.
+const SMALL_REPLY_BYTES: usize = 512;
+/// What the shared encoding buffer keeps allocated after a large command.
+const KEPT_SCRATCH_BYTES: usize = 256 << 10;
+
+/// Chosen by the driver. It indexes a table, so keep it small, and reuse it once it is removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub usize);
+
+#[derive(Clone)]
+pub struct GatewayConfig {
+    /// How long a command may take from when it arrives.
+    pub op_timeout: Duration,
+    // This is off unless the config has `password_file`. `Config` in node/config.rs says what it
+    // gains, why it is off and when to set it (journal/18-links-over-tcp.md).
+    pub password: Option<String>,
+    /// For errors that send a client to another port.
+    pub ports: Ports,
+    /// Where `CLIENT ID` counts from, so that threads and processes give different ones.
+    pub first_client_id: u64,
+}
+
+struct Slot {
+    connection: Connection,
+    /// What the gateway's totals and queues now record of it.
+    holdings: Holdings,
+    alarm: Option<Time>,
+    is_ready: bool,
+    is_changed: bool,
+}
+
+pub struct Gateway {
+    config: GatewayConfig,
+    slots: Vec<Option<Slot>>,
+    /// These three hold a connection at most once.
+    ready: VecDeque<ConnectionId>,
+    changed: VecDeque<ConnectionId>,
+    alarms: BTreeSet<(Time, ConnectionId)>,
+    holdings: Holdings,
+    neglect_review_at: Time,
+    accepted: u64,
+    completions: u64,
+    /// The world-line of the last view seen.
+    worldline: Option<WorldLine>,
+    scratch: Vec<u8>,
+    spare: SpareBuffers,
+}
+
+impl Gateway {
+    pub fn new(config: GatewayConfig) -> Gateway {
+        Gateway {
+            config,
+            slots: Vec::new(),
+            ready: VecDeque::new(),
+            changed: VecDeque::new(),
+            alarms: BTreeSet::new(),
+            holdings: Holdings::default(),
+            neglect_review_at: Time(0),
+            accepted: 0,
+            completions: 0,
+            worldline: None,
+            scratch: Vec::new(),
+            spare: SpareBuffers::default(),
+        }
+    }
+
+    pub fn handle_accept(
+        &mut self,
+        now: Now,
+        core: &mut Core<Tag>,
+        id: ConnectionId,
+        peer: SocketAddr,
+        port: Port,
+    ) {
+        let client_id = self.config.first_client_id + self.accepted;
+        self.accepted += 1;
+        let (session, ports) = (core.new_session(), self.config.ports);
+        let mut conversation = Conversation::new(session, client_id, peer, port, ports);
+        conversation.require_password(&self.config, now.time);
+        if self.slots.len() <= id.0 {
+            self.slots.resize_with(id.0 + 1, || None);
+        }
+        let connection = Connection::new(conversation);
+        let holdings = Holdings::default();
+        let slot = Slot { connection, holdings, alarm: None, is_ready: false, is_changed: false };
+        assert!(self.slots[id.0].replace(slot).is_none(), "{id:?} is in use");
+        self.wake(id);
+    }
+
+    #[inline]
+    pub fn handle_input(&mut self, id: ConnectionId, bytes: &[u8]) {
+        self.slot(id).connection.receive(bytes);
+        self.wake(id);
+    }
+
+    /// The peer will send no more. What it has sent still runs.
+    pub fn handle_end(&mut self, id: ConnectionId) {
+        self.slot(id).connection.end_input();
+        self.wake(id);
+    }
+
+    /// The connection is broken. It is finished once its requests have come back.
+    pub fn handle_reset(&mut self, id: ConnectionId) {
+        self.slot(id).connection.abandon();
+        self.wake(id);
+    }
+
+    /// The first `count` of the [`unsent`](Self::unsent) bytes are on their way.
+    #[inline]
+    pub fn handle_sent(&mut self, id: ConnectionId, count: usize) {
+        if self.slot(id).connection.sent(count) {
+            self.wake(id);
+        }
+        self.recount(id);
+    }
+
+    /// Takes the client's completions, and gives a turn to each connection that can use one.
+    pub fn advance(&mut self, now: Now, core: &mut Core<Tag>) {
+        self.follow_worldline(core);
+        while let Some(&(_, id)) = self.alarms.first().filter(|&&(at, _)| at <= now.time) {
+            self.alarms.pop_first();
+            self.slot(id).alarm = None;
+            self.wake(id);
+        }
+        self.take_completions(now, core);
+        for _ in 0..self.ready.len() {
+            let id = self.ready.pop_front().expect("counted");
+            self.give_turn(now, core, id);
+        }
+        // Some requests are refused as they are submitted.
+        self.take_completions(now, core);
+        self.scratch.clear();
+        self.scratch.shrink_to(KEPT_SCRATCH_BYTES);
+    }
+
+    /// When to call [`advance`](Self::advance) again, if nothing happens sooner.
+    pub fn next_deadline(&self) -> Option<Time> {
+        if self.ready.is_empty() { self.alarms.first().map(|&(at, _)| at) } else { Some(Time(0)) }
+    }
+
+    /// How many requests have come back so far.
+    #[inline]
+    pub fn completions(&self) -> u64 {
+        self.completions
+    }
+
+    /// The next connection that may have new output, room for more input, or be finished.
+    #[inline]
+    pub fn poll_changed(&mut self) -> Option<ConnectionId> {
+        let id = self.changed.pop_front()?;
+        self.slot(id).is_changed = false;
+        Some(id)
+    }
+
+    #[inline]
+    pub fn unsent(&self, id: ConnectionId) -> &[u8] {
+        self.connection(id).unsent()
+    }
+
+    /// False while the connection is too far ahead of its commands or behind with its replies.
+    #[inline]
+    pub fn wants_input(&self, id: ConnectionId) -> bool {
+        self.connection(id).wants_input()
+    }
+
+    /// Whether it has nothing more to run or to send, so that it should be closed and removed.
+    #[inline]
+    pub fn is_finished(&self, id: ConnectionId) -> bool {
+        self.connection(id).is_finished()
+    }
+
+    /// Whether it has been given up, so that nothing more need reach it.
+    pub fn is_abandoned(&self, id: ConnectionId) -> bool {
+        self.connection(id).is_abandoned()
+    }
+
+    /// Whether it has yet to give the password, not counting the times that `RESET` asks again.
+    pub fn is_stranger(&self, id: ConnectionId) -> bool {
+        self.connection(id).has_always_been_stranger()
+    }
+
+    /// Forgets a finished connection.
+    pub fn remove(&mut self, id: ConnectionId) {
+        let slot = self.slots[id.0].take().filter(|slot| slot.connection.is_finished());
+        let slot = slot.expect("only a finished connection is removed");
+        self.holdings = self.holdings - slot.holdings;
+        if let Some(at) = slot.alarm {
+            self.alarms.remove(&(at, id));
+        }
+        if slot.is_ready {
+            self.ready.retain(|&other| other != id);
+        }
+        if slot.is_changed {
+            self.changed.retain(|&other| other != id);
+        }
+    }
+
+    /// The first view frees the commands that waited for it. After a rollback, idle connections'
+    /// sessions catch up at once, since the cut that judges them is not kept for ever.
+    fn follow_worldline(&mut self, core: &Core<Tag>) {
+        let Some(frontier) = core.view().map(|view| &view.frontier) else { return };
+        if self.worldline.replace(frontier.worldline) == Some(frontier.worldline) {
+            return;
+        }
+        for index in 0..self.slots.len() {
+            if let Some(slot) = &mut self.slots[index] {
+                slot.connection.catch_up(frontier);
+                self.wake(ConnectionId(index));
+            }
+        }
+    }
+
+    fn take_completions(&mut self, now: Now, core: &mut Core<Tag>) {
+        while let Some(completion) = core.poll_completion() {
+            let Tag { connection: id, purpose } = completion.tag;
+            let is_large =
+                completion.result.as_ref().is_ok_and(|it| it.replies.len() > SMALL_REPLY_BYTES);
+            let (slot, mut turn) = self.lend(now, core, id);
+            slot.connection.complete(&mut turn, purpose, completion.session, completion.result);
+            self.completions += 1;
+            self.wake(id);
+            if is_large {
+                self.recount(id);
+            }
+        }
+    }
+
+    #[inline]
+    fn lend<'a>(
+        &'a mut self,
+        now: Now,
+        core: &'a mut Core<Tag>,
+        id: ConnectionId,
+    ) -> (&'a mut Slot, Turn<'a>) {
+        let Gateway { config, slots, scratch, spare, .. } = self;
+        let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
+        let deadline = now.time + config.op_timeout;
+        let holdings = self.holdings;
+        let (room, is_overdue, lacks_room) = (holdings.room(), false, false);
+        let turn = Turn {
+            now,
+            deadline,
+            is_overdue,
+            may_be_given_up: false,
+            id,
+            core,
+            config,
+            scratch,
+            spare,
+            holdings,
+            room,
+            lacks_room,
+        };
+        (slot, turn)
+    }
+
+    fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) {
+        let (slot, mut turn) = self.lend(now, core, id);
+        slot.is_ready = slot.connection.run(&mut turn);
+        let lacks_room = turn.lacks_room;
+        let slot = self.slots[id.0].as_mut().expect("it has just run");
+        if slot.is_ready {
+            self.ready.push_back(id);
+        }
+        if !std::mem::replace(&mut slot.is_changed, true) {
+            self.changed.push_back(id);
+        }
+        let alarm = slot.connection.alarm();
+        if alarm != slot.alarm {
+            if let Some(at) = std::mem::replace(&mut slot.alarm, alarm) {
+                self.alarms.remove(&(at, id));
+            }
+            self.alarms.extend(alarm.map(|at| (at, id)));
+        }
+        self.recount(id);
+        if lacks_room && self.neglect_review_at <= now.time {
+            self.neglect_review_at = now.time + NEGLECT_REVIEW_EVERY;
+            self.drop_neglectful(now.time);
+        }
+    }
+
+    #[inline]
+    fn wake(&mut self, id: ConnectionId) {
+        if !std::mem::replace(&mut self.slot(id).is_ready, true) {
+            self.ready.push_back(id);
+        }
+    }
+
+    #[inline]
+    fn recount(&mut self, id: ConnectionId) {
+        self.count(id);
+        if self.holdings.has_too_much_input() {
+            self.relieve();
+        }
+    }
+
+    #[inline]
+    fn count(&mut self, id: ConnectionId) {
+        let slot = self.slot(id);
+        let holdings = slot.connection.holdings() - Holdings::ALLOWANCE;
+        let before = std::mem::replace(&mut slot.holdings, holdings);
+        self.holdings = self.holdings - before + holdings;
+    }
+
+    #[cold]
+    fn relieve(&mut self) {
+        while self.holdings.has_too_much_input() {
+            let id = self.greediest(|slot| slot.holdings.input).expect("someone holds it");
+            self.slot(id).connection.shed_all();
+            self.wake(id);
+            self.count(id);
+        }
+    }
+
+    #[cold]
+    fn drop_neglectful(&mut self, now: Time) {
+        let neglected = |slot: &mut Slot| {
+            let is_neglectful = slot.connection.neglected_for(now) >= MAX_NEGLECT;
+            let may_go = is_neglectful && !slot.connection.has_written_without_token();
+            if may_go { slot.holdings.replies } else { 0 }
+        };
+        if let Some(id) = self.greediest(neglected) {
+            let (peer, reply_bytes) = (self.connection(id).peer(), self.slot(id).holdings.replies);
+            tracing::warn!(%peer, reply_bytes, "others need room; dropped a client that reads no replies");
+            self.handle_reset(id);
+            self.count(id);
+        }
+    }
+
+    /// The connection with the most `bytes`, if any has some.
+    fn greediest(&mut self, bytes: impl Fn(&mut Slot) -> usize) -> Option<ConnectionId> {
+        let held = self.slots.iter_mut().zip(0..);
+        let held = held.filter_map(|(slot, index)| Some((bytes(slot.as_mut()?), index)));
+        held.max().filter(|&(bytes, _)| bytes > 0).map(|(_, index)| ConnectionId(index))
+    }
+
+    #[inline]
+    fn slot(&mut self, id: ConnectionId) -> &mut Slot {
+        self.slots[id.0].as_mut().expect("the driver names only connections that it has accepted")
+    }
+
+    #[inline]
+    fn connection(&self, id: ConnectionId) -> &Connection {
+        let slot = self.slots[id.0].as_ref();
+        &slot.expect("the driver names only connections that it has accepted").connection
+    }
+}

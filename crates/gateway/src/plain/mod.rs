@@ -1,0 +1,114 @@
+//! *Plain* commands: data commands on the fast and durable ports, which belong to no session.
+//!
+//! A connection's unanswered commands stand in one [`queue`], in the order that they came. Each
+//! also joins the [lane](lanes) for its shard. A lane has one request in flight at a time, which
+//! keeps a slot's commands in order, and lanes do not wait for each other. The [`pipeline`] answers
+//! from the front of the queue: on the fast port when a reply has come, and on the durable port
+//! when the cut covers it too. That is all the difference between them.
+//!
+//! A reply counts for nothing until the client is given it. If a rollback takes it before then, the
+//! command goes back to its lane with all that followed it there, and they run again in order.
+//!
+//! A command for several shards is [`split`] into a part for each. A [`wait`] is about the writes
+//! that have already left the queue.
+
+mod lanes;
+mod pipeline;
+mod queue;
+mod split;
+mod wait;
+
+pub use lanes::BatchId;
+pub use pipeline::Pipeline;
+use split::Split;
+use tidemark_store::{Command, CrossSlot};
+pub use wait::Wait;
+
+use super::conversation::{Conversation, Step, Turn};
+use super::data::{encode, shard_for};
+use super::refusal::Refusal;
+use super::sweep::Sweep;
+
+impl Conversation {
+    #[inline]
+    pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        turn.scratch.clear();
+        if let Some(outcome) = self.hold_plain(turn, false, Refusal::NotRun) {
+            return outcome.map_err(|refusal| {
+                let command = encode(turn.scratch, args);
+                self.has_sent_data |= command.is_ok();
+                self.of_attempt(refusal, command.is_ok_and(Command::is_write))
+            });
+        }
+        let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
+        let (overdue_at, must_write_wait) = (turn.overdue_at(), self.must_first_write_wait(turn));
+        let command = encode(turn.scratch, args)?;
+        self.has_sent_data = true;
+        let is_write = command.is_write();
+        if is_write && turn.may_be_given_up {
+            return Err(self.of_attempt(Refusal::TooLate, is_write));
+        }
+        if is_write && must_write_wait {
+            return Ok(Step::Later);
+        }
+        self.note_write_if(is_write);
+        let split = match command.route().map(|route| shard_for(route, view)) {
+            Ok(Some(shard)) if self.plain.timeouts.rules_out(shard, overdue_at) => {
+                return Err(self.of_attempt(Refusal::NotRun, is_write));
+            }
+            Ok(Some(shard)) => {
+                self.plain.push_command(shard, command, due, self.protocol);
+                return Ok(Step::Taken);
+            }
+            Ok(None) if !self.plain.is_empty() => return Ok(Step::Later),
+            Ok(None) => Split::cluster_wide(Sweep::plan(turn, args)?)?,
+            Err(CrossSlot) => Split::by_key(command, view.settings.shards)?,
+        };
+        self.plain.push_split(split, is_write, due, self.protocol);
+        Ok(Step::Taken)
+    }
+
+    /// A transaction is one plain command.
+    pub fn exec_plain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        self.has_sent_data = true;
+        if let Some(outcome) = self.hold_plain(turn, true, Refusal::NotRun) {
+            let refused = self.transaction.take_if(|_| outcome.is_err());
+            let is_write = refused.is_some_and(|transaction| transaction.has_write);
+            return outcome.map_err(|refusal| self.of_attempt(refusal, is_write));
+        }
+        let has_write = self.transaction.as_ref().is_some_and(|it| it.has_write);
+        if has_write && self.must_first_write_wait(turn) {
+            return Ok(Step::Later);
+        }
+        turn.scratch.clear();
+        let transaction = self.transaction.take().expect("the caller checked");
+        let command: Command = transaction.encode(turn.scratch)?;
+        let view = turn.core.view().expect("it was not held");
+        let shard = shard_for(command.route()?, view).expect("checked as each was queued");
+        self.note_write_if(command.is_write());
+        self.plain.push_command(shard, command, turn.deadline, self.protocol);
+        Ok(Step::Taken)
+    }
+
+    pub fn start_wait(&mut self, turn: &Turn, wait: Wait) -> Result<Step, Refusal> {
+        self.hold_plain(turn, false, Refusal::CannotKnow).unwrap_or_else(|| {
+            // It may be the end of a repeat, whose writes went on another connection and are lost.
+            if self.may_resend() && !self.has_sent_data {
+                return Err(Refusal::NothingToAwait);
+            }
+            self.plain.push_wait(wait, self.protocol);
+            Ok(Step::Taken)
+        })
+    }
+
+    /// What becomes of a command that may not join the pipeline now. It never overtakes a token's.
+    #[inline]
+    fn hold_plain(
+        &self,
+        turn: &Turn,
+        may_write: bool,
+        too_late: Refusal,
+    ) -> Option<Result<Step, Refusal>> {
+        if self.outbox.is_empty() { turn.hold(may_write, too_late) } else { Some(Ok(Step::Later)) }
+    }
+}

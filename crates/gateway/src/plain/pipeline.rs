@@ -1,0 +1,406 @@
+//! Answers a connection's plain commands in order, each as soon as its port allows.
+//!
+//! Only the command at the front can be answered, and none behind it is due earlier. So a
+//! connection needs one timer and watches one version, however many commands it has.
+
+use std::ops::Range;
+
+use tidemark_client_core::{Answer, Failure};
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Edge, ShardId, Time, WorldLine};
+use tidemark_store::Command;
+use tidemark_store::reply::{Malformed, Reader};
+
+use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
+use super::queue::{EntryId, Kind, Part, Queue, State};
+use super::split::{Join, Split};
+use super::wait::{Wait, Writes};
+use crate::buffer::Buffer;
+use crate::conversation::{Purpose, Turn};
+use crate::intake::Timeouts;
+use crate::limits::{Holdings, Room};
+use crate::refusal::Refusal;
+use crate::resp::{Protocol, Writer};
+
+pub struct Pipeline {
+    is_durable: bool,
+    queue: Queue,
+    lanes: Lanes,
+    writes: Writes,
+    /// Of the connection's tokens too.
+    pub timeouts: Timeouts,
+    /// Its writes may also have been sent on a connection that broke.
+    pub may_be_repeat: bool,
+    pub is_for_go_redis: bool,
+    /// Everything ends by then, however much time it has been given.
+    pub cutoff: Time,
+    /// The queue holds a cluster-wide command, which nothing may join.
+    is_exclusive: bool,
+    /// The parts before this one are known to be fit to answer.
+    settled_until: EntryId,
+    /// What the client has last been asked to wait for, and until when.
+    watched: Option<(Edge, Time)>,
+    watches: usize,
+    /// Whether some lane was last kept from sending because too much of replies was held.
+    is_held_back: bool,
+    /// Whether that was because the client had not read them.
+    is_backlogged: bool,
+    /// Whether the front was last kept from sending for want of room for its reply.
+    lacks_room: bool,
+    extension: Extension,
+    alarm: Option<Time>,
+}
+
+impl Pipeline {
+    pub fn new(is_durable: bool) -> Pipeline {
+        Pipeline {
+            is_durable,
+            queue: Queue::default(),
+            lanes: Lanes::new(is_durable),
+            writes: Writes::default(),
+            timeouts: Timeouts::default(),
+            may_be_repeat: false,
+            is_for_go_redis: false,
+            cutoff: Time(u64::MAX),
+            is_exclusive: false,
+            settled_until: 0,
+            watched: None,
+            watches: 0,
+            is_held_back: false,
+            is_backlogged: false,
+            lacks_room: false,
+            extension: Extension::default(),
+            alarm: None,
+        }
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.queue.ids().is_empty()
+    }
+
+    #[inline]
+    pub fn has_room(&self, room: Room) -> bool {
+        !self.is_exclusive
+            && self.queue.ids().len() < room.commands
+            && self.queue.byte_count() < room.bytes
+    }
+
+    /// How many completions the client still owes it.
+    #[inline]
+    pub fn requests(&self) -> usize {
+        self.lanes.in_flight() + self.watches
+    }
+
+    #[inline]
+    pub fn awaits_workers(&self) -> bool {
+        self.lanes.in_flight() > 0
+    }
+
+    /// When it next needs a turn, even if nothing completes.
+    #[inline]
+    pub fn alarm(&self) -> Option<Time> {
+        self.alarm
+    }
+
+    #[inline]
+    pub fn holdings(&self) -> Holdings {
+        let running = self.queue.held_bytes() + self.lanes.table_bytes() + self.writes.held_bytes();
+        Holdings { running, replies: self.lanes.reply_bytes(), ..Holdings::default() }
+    }
+
+    #[inline]
+    pub fn push_command(&mut self, shard: ShardId, it: Command, due: Time, protocol: Protocol) {
+        self.note_arrival(due);
+        self.push_part(shard, it.as_bytes(), it.is_write(), due, protocol);
+    }
+
+    pub fn push_split(&mut self, split: Split, is_write: bool, due: Time, protocol: Protocol) {
+        let Split { join, parts, commands } = split;
+        self.note_arrival(due);
+        self.is_exclusive = join.is_cluster_wide();
+        self.queue.push(Kind::Join(Box::new(join)), protocol, &[]);
+        for (shard, range) in parts {
+            self.push_part(shard, &commands[range], is_write, due, protocol);
+        }
+    }
+
+    pub fn push_wait(&mut self, wait: Wait, protocol: Protocol) {
+        self.queue.push(Kind::Wait(wait), protocol, &[]);
+    }
+
+    /// A reply that is already written out.
+    pub fn push_answered(&mut self, reply: &[u8]) {
+        self.queue.push(Kind::Answered, Protocol::default(), reply);
+    }
+
+    #[inline]
+    fn note_arrival(&mut self, due: Time) {
+        if self.is_empty() {
+            self.extension.front_due = self.extension.front_due.max(due);
+        }
+    }
+
+    #[inline]
+    fn push_part(&mut self, shard: ShardId, bytes: &[u8], is_write: bool, due: Time, p: Protocol) {
+        let state = State::Queued;
+        let part =
+            Part { shard, is_write, travels_alone: false, reply_bytes: 0, due, next: 0, state };
+        let id = self.queue.push(Kind::Part(part), p, bytes);
+        self.lanes.push(&mut self.queue, id);
+    }
+
+    #[inline]
+    pub fn complete(
+        &mut self,
+        turn: &Turn,
+        id: BatchId,
+        worldline: WorldLine,
+        result: Result<Answer, Failure>,
+    ) {
+        let front = self.front_parts();
+        self.lanes.complete(turn, &mut self.queue, id, worldline, result, front);
+    }
+
+    /// Has later waits cover a token's write, which ran at `edge` in `worldline`.
+    #[inline]
+    pub fn note_token_write(&mut self, turn: &Turn, worldline: WorldLine, edge: Edge) {
+        self.writes.note_in(worldline, edge, &turn.view().frontier);
+    }
+
+    /// However the watch ended, the view now shows why.
+    pub fn end_watch(&mut self) {
+        (self.watches, self.watched) = (self.watches - 1, None);
+    }
+
+    /// Sends what the lanes can. Call it only after [`answer`](Self::answer), in the same turn.
+    #[inline]
+    pub fn send(&mut self, turn: &mut Turn, is_backlogged: bool) {
+        // Replies that wait for the front's can be freed only by letting the front run.
+        let window_end = self.queue.ids().start + self.lanes.window(turn.room.bytes);
+        let mut bounds = self.bounds();
+        bounds.end = if is_backlogged { 0 } else { window_end.max(bounds.front_end) };
+        let was_lacking = std::mem::take(&mut turn.lacks_room);
+        self.is_held_back = self.lanes.send(turn, &mut self.queue, bounds);
+        (self.is_backlogged, self.lacks_room) = (is_backlogged, turn.lacks_room);
+        turn.lacks_room |= was_lacking;
+    }
+
+    /// Those that admit only the front.
+    #[inline]
+    fn bounds(&mut self) -> Bounds {
+        let (front, extension, cutoff) = (self.front_parts(), self.extension, self.cutoff);
+        Bounds {
+            front_end: front.end,
+            is_joined: front.len() > 1,
+            end: front.end,
+            extension,
+            cutoff,
+        }
+    }
+
+    /// Writes the replies whose turn has come, up to the backlog, and returns whether there was one.
+    /// A wait that is at the front already ends by `last_moment`. No one part takes that long.
+    #[inline]
+    pub fn answer(
+        &mut self,
+        turn: &mut Turn,
+        output: &mut Buffer,
+        mut last_moment: Time,
+    ) -> Result<bool, Malformed> {
+        let Some(view) = turn.core.view() else { return Ok(false) };
+        self.writes.follow(&view.frontier);
+        if self.lanes.review(&mut self.queue, &view.frontier) {
+            self.settled_until = 0;
+        }
+        let whole_time = turn.now.time + turn.config.op_timeout;
+        if self.is_held_back {
+            self.extension.earliest_due = whole_time;
+        }
+        if self.is_backlogged {
+            self.extension.front_due = whole_time;
+        }
+        self.alarm = None;
+        let front = self.queue.ids().start;
+        let most_bytes = turn.room.backlog_bytes;
+        while output.bytes().len() < most_bytes
+            && self.answer_front(turn, output.tail(), last_moment)?
+        {
+            last_moment = last_moment.max(whole_time).min(self.cutoff);
+            (self.extension.front_due, self.lacks_room) = (whole_time, false);
+        }
+        let has_answered = self.queue.ids().start != front;
+        if has_answered && self.is_empty() {
+            self.is_exclusive = false;
+            self.queue.shrink();
+            self.lanes.shrink();
+        }
+        Ok(has_answered)
+    }
+
+    #[inline]
+    fn answer_front(
+        &mut self,
+        turn: &mut Turn,
+        output: &mut Vec<u8>,
+        last_moment: Time,
+    ) -> Result<bool, Malformed> {
+        let parts = self.front_parts();
+        for id in parts.start.max(self.settled_until)..parts.end {
+            if !self.settle(turn, id) {
+                return Ok(false);
+            }
+            self.settled_until = id + 1;
+        }
+        let front = self.queue.ids().start;
+        let Some(entry) = self.queue.front_mut() else { return Ok(false) };
+        let protocol = entry.protocol;
+        match &mut entry.kind {
+            Kind::Answered => output.extend_from_slice(self.queue.bytes_of(front)),
+            Kind::Wait(wait) => {
+                let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
+                if let Err((edge, until)) = wait.answer(turn, &mut self.writes, &mut reply) {
+                    if turn.now.time < last_moment {
+                        self.watch(turn, edge, until.min(last_moment));
+                        return Ok(false);
+                    }
+                    reply.error(Refusal::WaitCutShort);
+                }
+            }
+            Kind::Part(_) | Kind::Join(_) => {}
+        }
+        let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
+        match self.queue.pop().kind {
+            Kind::Answered | Kind::Wait(_) => {}
+            Kind::Part(part) => self.answer_part(turn, part, &mut reply)?,
+            Kind::Join(join) => self.answer_join(turn, *join, &mut reply)?,
+        }
+        Ok(true)
+    }
+
+    /// The parts of the command at the front.
+    #[inline]
+    fn front_parts(&mut self) -> Range<EntryId> {
+        let front = self.queue.ids().start;
+        match self.queue.front_mut().map(|entry| &entry.kind) {
+            Some(Kind::Part(_)) => front..front + 1,
+            Some(Kind::Join(join)) => front + 1..front + 1 + join.parts(),
+            Some(Kind::Answered | Kind::Wait(_)) | None => front..front,
+        }
+    }
+
+    /// Whether a part of the front's is fit to answer. If not, the connection will be woken when it
+    /// may be.
+    #[inline]
+    fn settle(&mut self, turn: &mut Turn, id: EntryId) -> bool {
+        let (now, part) = (turn.now.time, self.queue.part(id));
+        let (shard, due) = (part.shard, part.due.min(self.cutoff));
+        match part.state {
+            State::Failed(_) => true,
+            State::Sent => false,
+            State::Queued => {
+                let (bounds, timeout) = (self.bounds(), turn.config.op_timeout);
+                let due =
+                    due.max(self.lanes.earliest_due(id, self.queue.part(id), bounds, timeout));
+                let due = due.min(self.cutoff);
+                if now < due {
+                    self.alarm = Some(due);
+                    return false;
+                }
+                let why = if self.lacks_room {
+                    self.timeouts.note(turn, None);
+                    Refusal::NoRoom
+                } else {
+                    Refusal::NotRun
+                };
+                self.lanes.expire(&mut self.queue, shard, why);
+                true
+            }
+            State::Replied(..) if !self.is_durable || planted("answer before the commit") => true,
+            State::Replied(batch, _) => {
+                let cut = &turn.view().frontier.cut;
+                match self.lanes.needs(batch).filter(|at| !cut.covers(at.shard, at.version)) {
+                    None => true,
+                    Some(edge) if now < due => {
+                        self.watch(turn, edge, due);
+                        false
+                    }
+                    Some(_) if planted("hold a reply past its time") => false,
+                    Some(_) => {
+                        part.is_write &= !planted("call a held reply not run");
+                        part.state = part.in_doubt();
+                        self.lanes.release(batch);
+                        true
+                    }
+                }
+            }
+        }
+    }
+
+    /// Has the connection woken once `edge` is committed, or at `until`. A rollback wakes it anyway.
+    fn watch(&mut self, turn: &mut Turn, edge: Edge, until: Time) {
+        if self.watched.is_some_and(|(watched, at)| watched == edge && at <= until) {
+            return;
+        }
+        // A connection that is gone keeps its id until its watches end.
+        let until = until.min(turn.now.time + turn.config.op_timeout);
+        (self.watches, self.watched) = (self.watches + 1, Some((edge, until)));
+        let session = session_after(turn.view().frontier.worldline, Some(edge), turn.now.time);
+        turn.core.wait_committed(turn.now, session, Some(until), turn.tag(Purpose::Watch));
+    }
+
+    #[inline]
+    fn answer_part(&mut self, turn: &Turn, part: Part, out: &mut Writer) -> Result<(), Malformed> {
+        match self.outcome(&part) {
+            Ok(reply) => out.value(&mut Reader::new(reply))?,
+            Err(refusal) => self.refuse(refusal, &part, out),
+        }
+        self.retire(turn, part, true);
+        Ok(())
+    }
+
+    fn answer_join(&mut self, turn: &Turn, join: Join, out: &mut Writer) -> Result<(), Malformed> {
+        let pop = |_| match self.queue.pop().kind {
+            Kind::Part(part) => part,
+            _ => unreachable!("a join's parts follow it"),
+        };
+        let parts: Vec<_> = (0..join.parts()).map(pop).collect();
+        let outcomes: Vec<_> = parts.iter().map(|part| self.outcome(part)).collect();
+        let whole = join.combine(&outcomes, parts[0].is_write)?;
+        match &whole {
+            Ok(reply) => out.value(&mut Reader::new(reply))?,
+            Err(refusal) => self.refuse(refusal, &parts[0], out),
+        }
+        parts.into_iter().for_each(|part| self.retire(turn, part, whole.is_ok()));
+        Ok(())
+    }
+
+    #[cold]
+    fn refuse(&self, refusal: &Refusal, part: &Part, out: &mut Writer) {
+        out.error(refusal.clone().doubted_if(part.is_write && self.may_be_repeat));
+    }
+
+    #[inline]
+    fn outcome<'a>(&'a self, part: &'a Part) -> Result<&'a [u8], &'a Refusal> {
+        match &part.state {
+            State::Replied(batch, range) => Ok(self.lanes.reply(*batch, range.clone())),
+            State::Failed(refusal) => Err(refusal),
+            State::Queued | State::Sent => unreachable!("it has been settled"),
+        }
+    }
+
+    /// A wait covers a write only if the client was given a result for it, or its own error.
+    #[inline]
+    fn retire(&mut self, turn: &Turn, part: Part, has_result: bool) {
+        let State::Replied(batch, _) = part.state else {
+            if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
+                self.timeouts.note(turn, Some(part.shard));
+            }
+            return;
+        };
+        if let Some(edge) = self.lanes.needs(batch).filter(|_| part.is_write && has_result) {
+            self.writes.note(edge, &turn.view().frontier.cut);
+        }
+        self.lanes.release(batch);
+    }
+}

@@ -1,0 +1,139 @@
+//! A connection's unanswered commands, oldest first. Their bytes share one buffer.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tidemark_dpr::{ShardId, Time};
+
+use super::lanes::BatchId;
+use super::split::Join;
+use super::wait::Wait;
+use crate::buffer::Buffer;
+use crate::limits::KEPT_DEPTH;
+use crate::refusal::Refusal;
+use crate::resp::Protocol;
+
+/// Entries are numbered from the connection's start.
+pub type EntryId = usize;
+
+pub struct Entry {
+    pub kind: Kind,
+    /// The one in force when the command came.
+    pub protocol: Protocol,
+    /// Where its bytes start, counted from the connection's start. They end where the next do.
+    start: usize,
+}
+
+pub enum Kind {
+    /// The gateway answered it by itself, and its bytes are the reply.
+    Answered,
+    Wait(Wait),
+    Part(Part),
+    /// A command for several shards, whose parts are the next entries.
+    Join(Box<Join>),
+}
+
+/// A command for one shard. Its bytes are kept until it is answered, in case it must run again.
+pub struct Part {
+    pub shard: ShardId,
+    pub is_write: bool,
+    /// A request that held it was refused whole, or gave too much, so it needs one to itself.
+    pub travels_alone: bool,
+    /// The size that a shard has reported for its reply, or for those of a request that held it.
+    pub reply_bytes: u32,
+    pub due: Time,
+    /// The part behind it in its lane or its batch, if there is one.
+    pub next: EntryId,
+    pub state: State,
+}
+
+pub enum State {
+    /// No attempt at it can survive.
+    Queued,
+    Sent,
+    /// With where the reply is among its batch's.
+    Replied(BatchId, Range<u32>),
+    Failed(Box<Refusal>),
+}
+
+impl Part {
+    pub fn requeue_alone(&mut self) -> State {
+        self.travels_alone = true;
+        State::Queued
+    }
+
+    /// The state of a part that may have run. A read has no effect either way.
+    pub fn in_doubt(&self) -> State {
+        State::Failed(Box::new(if self.is_write { Refusal::InDoubt } else { Refusal::NotRun }))
+    }
+}
+
+#[derive(Default)]
+pub struct Queue {
+    entries: VecDeque<Entry>,
+    front: EntryId,
+    bytes: Buffer,
+    taken_bytes: usize,
+}
+
+impl Queue {
+    #[inline]
+    pub fn ids(&self) -> Range<EntryId> {
+        self.front..self.front + self.entries.len()
+    }
+
+    #[inline]
+    pub fn byte_count(&self) -> usize {
+        self.bytes.bytes().len()
+    }
+
+    #[inline]
+    pub fn push(&mut self, kind: Kind, protocol: Protocol, bytes: &[u8]) -> EntryId {
+        let start = self.taken_bytes + self.byte_count();
+        self.bytes.tail().extend_from_slice(bytes);
+        self.entries.push_back(Entry { kind, protocol, start });
+        self.ids().end - 1
+    }
+
+    #[inline]
+    pub fn front_mut(&mut self) -> Option<&mut Entry> {
+        self.entries.front_mut()
+    }
+
+    #[inline]
+    pub fn pop(&mut self) -> Entry {
+        let length = self.bytes_of(self.front).len();
+        self.bytes.take(length);
+        (self.front, self.taken_bytes) = (self.front + 1, self.taken_bytes + length);
+        self.entries.pop_front().expect("it has bytes")
+    }
+
+    #[inline]
+    pub fn bytes_of(&self, id: EntryId) -> &[u8] {
+        let offset = |entry: &Entry| entry.start - self.taken_bytes;
+        let end = self.entries.get(id - self.front + 1).map_or(self.byte_count(), offset);
+        &self.bytes.bytes()[offset(&self.entries[id - self.front])..end]
+    }
+
+    #[inline]
+    pub fn part_at(&mut self, id: EntryId) -> Option<&mut Part> {
+        match &mut self.entries[id - self.front].kind {
+            Kind::Part(part) => Some(part),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn part(&mut self, id: EntryId) -> &mut Part {
+        self.part_at(id).expect("lanes and joins name only parts")
+    }
+
+    pub fn shrink(&mut self) {
+        self.entries.shrink_to(KEPT_DEPTH);
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.entries.capacity() * size_of::<Entry>() + self.bytes.held_bytes()
+    }
+}

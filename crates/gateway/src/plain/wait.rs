@@ -1,0 +1,142 @@
+//! `SESSION WAIT` and `WAITAOF`, which cover the writes that their connection has answered, with a
+//! token or without.
+
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Cut, Edge, Frontier, ShardId, Time, Version, WorldLine};
+
+use crate::conversation::{Turn, integer};
+use crate::limits::KEPT_DEPTH;
+use crate::refusal::Refusal;
+use crate::resp::Writer;
+
+/// The answered writes that are not known to be committed.
+#[derive(Default)]
+pub struct Writes {
+    worldline: WorldLine,
+    /// One version for each shard is enough, because they are judged as each world-line ends.
+    newest: HashMap<ShardId, Version>,
+    /// The world-line that began with the first loss that no wait has reported.
+    unreported: Option<WorldLine>,
+}
+
+impl Writes {
+    #[inline]
+    pub fn follow(&mut self, frontier: &Frontier) {
+        let ended = std::mem::replace(&mut self.worldline, frontier.worldline);
+        if ended == frontier.worldline || self.newest.is_empty() {
+            return;
+        }
+        let cut = frontier.cut_of(ended).filter(|_| !planted("report a write that survived"));
+        let has_survived = |(shard, version)| cut.is_some_and(|cut| cut.covers(shard, version));
+        if !self.newest.drain().all(has_survived) && !planted("forget a lost plain write") {
+            self.unreported.get_or_insert(ended.next());
+        }
+    }
+
+    #[inline]
+    pub fn note(&mut self, Edge { shard, version }: Edge, cut: &Cut) {
+        if cut.covers(shard, version) {
+            return;
+        }
+        if self.newest.len() == self.newest.capacity() && !self.newest.contains_key(&shard) {
+            self.drop_committed(cut);
+        }
+        let newest = self.newest.entry(shard).or_insert(version);
+        if !planted("wait for a shard's first write only") {
+            *newest = version.max(*newest);
+        }
+    }
+
+    /// The same for a write whose world-line may have ended since it ran.
+    #[inline]
+    pub fn note_in(&mut self, worldline: WorldLine, edge: Edge, frontier: &Frontier) {
+        self.follow(frontier);
+        if worldline == frontier.worldline {
+            self.note(edge, &frontier.cut);
+        } else if !frontier.cut_of(worldline).is_some_and(|it| it.covers(edge.shard, edge.version))
+        {
+            self.unreported.get_or_insert(worldline.next());
+        }
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.newest.allocation_size()
+    }
+
+    /// Leaves as much room again, so that its cost is spread over the notes that fill it.
+    fn drop_committed(&mut self, cut: &Cut) {
+        self.newest.retain(|&shard, &mut version| !cut.covers(shard, version));
+        self.newest.shrink_to(KEPT_DEPTH.max(2 * self.newest.len()));
+        self.newest.reserve(self.newest.len());
+    }
+
+    /// The one that is likely to be committed last.
+    fn last_uncommitted(&mut self, cut: &Cut) -> Option<Edge> {
+        self.drop_committed(cut);
+        let last = self.newest.iter().map(|(&shard, &version)| (version, shard)).max();
+        last.map(|(version, shard)| Edge { shard, version })
+    }
+}
+
+pub struct Wait {
+    is_waitaof: bool,
+    limit: Limit,
+}
+
+/// A wait's time runs from when the commands before it have been answered.
+enum Limit {
+    For(Duration),
+    Until(Time),
+}
+
+impl Wait {
+    pub fn of_session(limit: Duration) -> Wait {
+        Wait { is_waitaof: false, limit: Limit::For(limit) }
+    }
+
+    /// As in Redis, a timeout of 0 is no limit, and asking for no disk at all waits for nothing.
+    pub fn of_waitaof(local: &[u8], replicas: &[u8], timeout_ms: &[u8]) -> Result<Wait, Refusal> {
+        let asked: (u64, u64) = (integer(local)?, integer(replicas)?);
+        let limit = match (asked, integer(timeout_ms)?) {
+            ((2.., _), _) => return Err(Refusal::other("numlocal must be 0 or 1")),
+            ((0, 0), _) => Limit::For(Duration::ZERO),
+            (_, 0) => Limit::Until(Time(u64::MAX)),
+            (_, ms) => Limit::For(Duration::from_millis(ms)),
+        };
+        Ok(Wait { is_waitaof: true, limit })
+    }
+
+    /// Writes the reply, or says what it waits for and until when.
+    pub fn answer(
+        &mut self,
+        turn: &Turn,
+        writes: &mut Writes,
+        reply: &mut Writer,
+    ) -> Result<(), (Edge, Time)> {
+        if let Some(worldline) = writes.unreported.take() {
+            reached("gateway: a wait reports a lost plain write");
+            reply.error(Refusal::LostWrite(worldline));
+            return Ok(());
+        }
+        let until = match self.limit {
+            Limit::For(limit) => turn.now.time + limit,
+            Limit::Until(until) => until,
+        };
+        self.limit = Limit::Until(until);
+        let view = turn.view();
+        let committed = match writes.last_uncommitted(&view.frontier.cut) {
+            Some(edge) if turn.now.time < until => return Err((edge, until)),
+            uncommitted => usize::from(uncommitted.is_none()),
+        };
+        if self.is_waitaof {
+            reply.array(2).int(committed).int(committed * (view.settings.copies - 1));
+        } else {
+            reply.int(committed);
+        }
+        Ok(())
+    }
+}

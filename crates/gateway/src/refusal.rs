@@ -1,0 +1,199 @@
+//! The top-level errors of the contract, and which one a failure is to each kind of request.
+
+use tidemark_client_core::Failure;
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Rollback, WorldLine};
+use tidemark_proto::BadToken;
+use tidemark_store::{CommandError, CrossSlot};
+
+use super::Ports;
+
+/// Why a connection's own session runs no more data commands. This is what keeps a credit from
+/// running behind its unexecuted debit. Closing the connection would not, since stock clients then
+/// connect again and send the credit on a new session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Halt {
+    first_error: &'static str,
+    /// The connection seems to repeat what was sent on one that broke, where its writes may have run.
+    pub is_repeat: bool,
+    ports: Ports,
+}
+
+impl Halt {
+    pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
+        let first_error = match refusal {
+            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => "TRYAGAIN",
+            Refusal::InDoubt | Refusal::MayHaveRun | Refusal::HaltedButMayHaveRun => "INDOUBT",
+            Refusal::OutOfMemory => "OOM",
+            _ => "ERR",
+        };
+        Halt { first_error, is_repeat: false, ports }
+    }
+
+    pub fn in_repeat(ports: Ports) -> Halt {
+        Halt { is_repeat: true, ..Halt::after(&Refusal::InDoubt, ports) }
+    }
+}
+
+/// Why a command has no result. It is displayed as the error that the client gets.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "{0} means that this session's operations after number {kept} are lost; \
+         send SESSION ACK {worldline} to go on",
+        kept = .0.kept,
+        worldline = .0.worldline
+    )]
+    Rollback(#[from] Rollback),
+    #[error(
+        "HALTED not executed, because an earlier command got {}; send SESSION RESET on this same \
+         connection, or reconnect. A pool should use the durable port {} or the fast port {}",
+        .0.first_error,
+        .0.ports.durable,
+        .0.ports.fast
+    )]
+    Halted(Halt),
+    /// For a wait on the fast port.
+    #[error("ROLLBACK worldline={0}")]
+    LostWrite(WorldLine),
+    #[error(
+        "ERR a connection to this port has no session; give a token, or use the session port {}",
+        .0.session
+    )]
+    NoSession(Ports),
+    #[error(
+        "ERR this connection has sent no write, and a wait cannot speak for another's; \
+         send the writes and their wait as one pipeline"
+    )]
+    NothingToAwait,
+    #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
+    NotRun,
+    #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]
+    NoRoom,
+    #[error(
+        "TRYAGAIN an earlier command took so long that your client may have sent this write again; \
+         it was not executed"
+    )]
+    TooLate,
+    #[error(
+        "TRYAGAIN the commit has not come yet, and a longer wait could make your client \
+         send its writes again; wait again on this connection"
+    )]
+    WaitCutShort,
+    #[error("TRYAGAIN this gateway cannot learn the cluster's state just now")]
+    CannotKnow,
+    #[error("INDOUBT the command may or may not have been executed")]
+    InDoubt,
+    #[error(
+        "INDOUBT this attempt failed, but your client may have sent the write before, \
+         on a connection that broke"
+    )]
+    MayHaveRun,
+    #[error(
+        "INDOUBT this attempt was refused because the session is halted, but your client may have \
+         sent the write before; send SESSION RESET on this same connection, or reconnect"
+    )]
+    HaltedButMayHaveRun,
+    #[error("OOM command not allowed when used memory > 'maxmemory'.")]
+    OutOfMemory,
+    #[error("BADTOKEN {0}")]
+    BadToken(#[from] BadToken),
+    #[error(
+        "BADTOKEN the session has moved past this token, or it is too old; always use the newest"
+    )]
+    Superseded,
+    #[error("NOAUTH Authentication required.")]
+    NoAuth,
+    #[error("WRONGPASS invalid username-password pair or user is disabled.")]
+    WrongPassword,
+    #[error("NOPROTO unsupported protocol version")]
+    NoProtocol,
+    #[error("EXECABORT Transaction discarded because of previous errors.")]
+    ExecAbort,
+    #[error(transparent)]
+    Command(#[from] CommandError),
+    #[error(transparent)]
+    CrossSlot(#[from] CrossSlot),
+    #[error("ERR {0}")]
+    Other(String),
+}
+
+impl Refusal {
+    pub fn other(reason: impl Into<String>) -> Refusal {
+        Refusal::Other(reason.into())
+    }
+
+    pub fn arity(name: &'static str) -> Refusal {
+        CommandError::Arity(name).into()
+    }
+
+    pub fn syntax() -> Refusal {
+        Refusal::other("syntax error")
+    }
+
+    pub fn subcommand(command: &str, subcommand: &[u8]) -> Refusal {
+        let shown = subcommand[..subcommand.len().min(128)].escape_ascii();
+        Refusal::Other(format!(
+            "unknown subcommand or wrong number of arguments for '{shown}' of {command}"
+        ))
+    }
+
+    /// Withdraws the claim that a fault kept a command from running, if an earlier attempt may have.
+    /// `OOM` stays, since the first write of every connection would otherwise never get it (B44).
+    pub fn doubted_if(self, may_have_run: bool) -> Refusal {
+        match self {
+            _ if !may_have_run => self,
+            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => Refusal::MayHaveRun,
+            Refusal::Halted(Halt { first_error: "TRYAGAIN" | "INDOUBT", .. }) => {
+                Refusal::HaltedButMayHaveRun
+            }
+            _ => self,
+        }
+    }
+
+    /// For `SESSION DO`.
+    pub fn of_token(failure: Failure) -> Refusal {
+        match failure {
+            Failure::Lost(rollback) => rollback.into(),
+            Failure::Expired => BadToken::Expired.into(),
+            Failure::OtherHistory => BadToken::OtherHistory.into(),
+            Failure::Stale => Refusal::Superseded,
+            Failure::NotRun | Failure::Deferred => Refusal::NotRun,
+            Failure::TooLong(_) => Refusal::NoRoom,
+            Failure::InDoubt => Refusal::InDoubt,
+            Failure::OutOfMemory => Refusal::OutOfMemory,
+            Failure::Invalid(reason) => {
+                Refusal::other(reason.strip_prefix("ERR ").unwrap_or(&reason))
+            }
+        }
+    }
+
+    /// For `SESSION DO` of a write. A stock client may have sent it to another gateway before, and
+    /// only the shard could say whether that attempt ran.
+    pub fn of_token_write(failure: Failure) -> Refusal {
+        match failure {
+            Failure::NotRun if !planted("call a repeated DO not run") => Refusal::InDoubt,
+            Failure::TooLong(_) => Refusal::InDoubt,
+            failure => Refusal::of_token(failure),
+        }
+    }
+
+    /// For `SESSION RETRY`. That this attempt did not run says nothing about the others.
+    pub fn of_retry(failure: Failure) -> Refusal {
+        match failure {
+            Failure::NotRun | Failure::TooLong(_) | Failure::OutOfMemory => Refusal::InDoubt,
+            failure => Refusal::of_token(failure),
+        }
+    }
+
+    /// For a connection's own session, which has no token to blame.
+    pub fn of_connection(failure: Failure) -> Refusal {
+        match failure {
+            Failure::Expired => {
+                Refusal::other("this connection's session has expired; send SESSION RESET")
+            }
+            Failure::Stale => Refusal::InDoubt,
+            failure => Refusal::of_token(failure),
+        }
+    }
+}

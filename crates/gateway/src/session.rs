@@ -1,0 +1,483 @@
+//! The `SESSION` commands.
+//!
+//! `DO` and `RETRY` are *errands*: a token's session is unpacked, lent to the client for one
+//! request, and packed again. `INFO`, `WAIT` and `ACK` are *inquiries*, answered from the view.
+//!
+//! A view may lag another gateway's, and a token may have been there. So "all of it is committed"
+//! can be said from any view, but "only this much" needs one that was confirmed after the question
+//! came. A connection's own session has met no other gateway, and this one's view never goes back.
+
+use std::time::Duration;
+
+use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
+use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
+
+use super::catalog::Verb;
+use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
+use super::data::{encode, shard_for};
+use super::deadlines::with_grace;
+use super::plain::Wait;
+use super::port::Port;
+use super::refusal::Refusal;
+use super::resp::Writer;
+use super::withheld::Answering;
+
+/// How long past its limit a `WAIT` may spend on confirming its figure.
+const WAIT_GRACE: Duration = Duration::from_secs(1);
+
+pub struct Errand {
+    is_retry: bool,
+    pub basis: Basis,
+    shard: ShardId,
+    /// Where it leaves a receipt, if it is a write.
+    writes: Option<ShardId>,
+    /// The client keeps the command until it is answered.
+    command_bytes: usize,
+}
+
+impl Errand {
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.command_bytes
+    }
+}
+
+/// A confirmation of the view that was asked for because it lacked a token's era.
+#[derive(Clone, Copy)]
+pub struct Confirming {
+    era: EraId,
+    number: u64,
+    deadline: Time,
+}
+
+#[derive(Clone, Copy)]
+pub struct Inquiry {
+    question: Question,
+    holder: Holder,
+    stage: Stage,
+    last_moment: Time,
+}
+
+#[derive(Clone, Copy)]
+enum Question {
+    Info,
+    /// It waits `until` its limit, and is `due` to be answered a timeout later, counted from its arrival.
+    Wait {
+        until: Time,
+        due: Time,
+    },
+    Ack(WorldLine),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holder {
+    Connection,
+    Token { receipt: Option<(ShardId, u64)>, basis: Basis },
+}
+
+/// What has been tried so far. It only moves forward, so an inquiry always ends.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Asked,
+    Waited,
+    Confirmed,
+    Unconfirmable,
+}
+
+enum Verdict {
+    Answer,
+    Wait { until: Time },
+    Confirm,
+    Refuse(Failure),
+    NotRolledBack(WorldLine),
+}
+
+impl Inquiry {
+    fn judge(self, session: &mut Session, turn: &Turn) -> Verdict {
+        let frontier = &turn.view().frontier;
+        // The view included it when it came, but may have lagged, and joined a snapshot since.
+        if matches!(self.holder, Holder::Token { basis, .. } if turn.core.lacks(basis.point)) {
+            return Verdict::Refuse(Failure::OtherHistory);
+        }
+        let is_confirmed = self.stage == Stage::Confirmed;
+        if let Question::Ack(worldline) = self.question {
+            return match session.acknowledge(worldline, frontier) {
+                Ok(()) => Verdict::Answer,
+                Err(AckError::Expired) => Verdict::Refuse(Failure::Expired),
+                Err(AckError::Undecided) => Verdict::Confirm,
+                Err(_) if worldline > frontier.worldline && !is_confirmed => Verdict::Confirm,
+                Err(AckError::WrongWorldLine(_)) => Verdict::NotRolledBack(worldline),
+            };
+        }
+        let is_sure = is_confirmed
+            || self.holder == Holder::Connection
+            || planted("answer INFO from a stale view");
+        match (session.catch_up(frontier), self.question) {
+            (Standing::Lost(rollback), _) => Verdict::Refuse(Failure::Lost(rollback)),
+            (Standing::Expired, _) => Verdict::Refuse(Failure::Expired),
+            (Standing::Current, _) if session.committed() == session.issued() => Verdict::Answer,
+            (_, Question::Wait { until, .. })
+                if self.stage == Stage::Asked && turn.now.time < until =>
+            {
+                Verdict::Wait { until }
+            }
+            (Standing::Current, _) if is_sure => Verdict::Answer,
+            (Standing::Current | Standing::Undecided, _) => Verdict::Confirm,
+        }
+    }
+}
+
+impl Conversation {
+    pub fn session_command(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        let [subcommand, args @ ..] = args else { return Err(Refusal::arity("session")) };
+        if !self.withheld.is_empty() {
+            return Ok(Step::Later);
+        }
+        let (question, token) = match (Keyword::of(subcommand).bytes(), args) {
+            (b"DO", [token, _, ..]) => return self.start_errand(turn, false, token, &args[1..]),
+            (b"RETRY", [token, _, ..]) => return self.start_errand(turn, true, token, &args[1..]),
+            (b"NEW", []) => return self.new_token(turn),
+            (b"WAIT", [limit]) if self.port != Port::Session => {
+                let wait = Wait::of_session(Duration::from_millis(integer(limit)?));
+                return self.start_wait(turn, wait);
+            }
+            (b"BEGIN" | b"INFO" | b"RESET", []) | (b"ACK", [_]) if self.port != Port::Session => {
+                return Err(Refusal::NoSession(self.ports));
+            }
+            (b"BEGIN", []) => {
+                self.answering = Answering::AsRequested;
+                self.reply().ok();
+                return Ok(Step::Taken);
+            }
+            (b"RESET", []) => {
+                (self.session, self.halt) = (Some(turn.core.new_session()), None);
+                self.reply().ok();
+                return Ok(Step::Taken);
+            }
+            (b"INFO", [] | [_]) => (Question::Info, args.first()),
+            (b"WAIT", [limit] | [limit, _]) => {
+                let limit = Duration::from_millis(integer(limit)?);
+                let (until, due) = (turn.now.time + limit, turn.deadline + limit);
+                (Question::Wait { until, due }, args.get(1))
+            }
+            (b"ACK", [worldline] | [worldline, _]) => {
+                (Question::Ack(WorldLine(integer(worldline)?)), args.get(1))
+            }
+            (b"DO", _) => return Err(Refusal::arity("session|do")),
+            (b"RETRY", _) => return Err(Refusal::arity("session|retry")),
+            (b"NEW", _) => return Err(Refusal::arity("session|new")),
+            (b"BEGIN", _) => return Err(Refusal::arity("session|begin")),
+            (b"RESET", _) => return Err(Refusal::arity("session|reset")),
+            (b"INFO", _) => return Err(Refusal::arity("session|info")),
+            (b"WAIT", _) => return Err(Refusal::arity("session|wait")),
+            (b"ACK", _) => return Err(Refusal::arity("session|ack")),
+            _ => return Err(Refusal::subcommand("SESSION", subcommand)),
+        };
+        if !self.plain.is_empty() || (token.is_none() && !self.outbox.is_empty()) {
+            return Ok(Step::Later);
+        }
+        if let (Question::Wait { .. }, None) = (question, token)
+            && let Some(refusal) = self.refusal_if_halted(turn)
+        {
+            return Err(refusal);
+        }
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        let mut token = token.map(|&text| (text, decode(turn, text)));
+        if let Some((text, token)) = &mut token
+            && self.awaits_history(turn, text, token, Refusal::CannotKnow)
+        {
+            return Ok(Step::NeedsView);
+        }
+        let (session, holder) = match token.map(|(_, token)| token).transpose()? {
+            Some(Token { session, receipt, basis, .. }) => {
+                (session, Holder::Token { receipt, basis })
+            }
+            None => (self.take_session(), Holder::Connection),
+        };
+        if self.outbox.is_running(session.id()) {
+            return Ok(Step::Later);
+        }
+        if let (Question::Ack(_), Holder::Token { .. }) = (question, holder)
+            && let Some(outcome) = unfit_to_make_token(turn)
+        {
+            return outcome;
+        }
+        let last_moment = self.last_moment(turn, self.is_first());
+        self.pursue(turn, session, Inquiry { question, holder, stage: Stage::Asked, last_moment });
+        Ok(Step::Taken)
+    }
+
+    /// `SESSION DO token EXEC` ends a transaction, and runs it in the token's session.
+    pub fn session_in_transaction(
+        &mut self,
+        turn: &mut Turn,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        match args {
+            [subcommand, _, exec]
+                if matches!(Keyword::of(subcommand).bytes(), b"DO" | b"RETRY")
+                    && Verb::named(exec) == Some(Verb::Exec) =>
+            {
+                self.session_command(turn, args)
+            }
+            _ => Err(Refusal::other("Command not allowed inside a transaction")),
+        }
+    }
+
+    /// Turns a token from another history into a refusal. This view may only lack the newest era,
+    /// so it is confirmed first, and so is a clock that may have jumped or stood still. Returns whether
+    /// that is still under way.
+    #[inline]
+    fn awaits_history(
+        &mut self,
+        turn: &mut Turn,
+        text: &[u8],
+        token: &mut Result<Token, Refusal>,
+        too_late: Refusal,
+    ) -> bool {
+        let is_age_in_doubt = match token {
+            Ok(_) => turn.core.may_be_behind(turn.now),
+            Err(Refusal::BadToken(BadToken::Expired)) => {
+                !turn.core.has_surely_expired(turn.now, text, Duration::ZERO)
+            }
+            Err(_) => false,
+        };
+        if is_age_in_doubt {
+            *token = Err(too_late);
+            return !turn.is_overdue;
+        }
+        let point = token.as_ref().ok().map(|token| token.basis.point);
+        let Some(point) = point.filter(|&it| !turn.view().eras.include(it)) else { return false };
+        self.confirming.take_if(|it| it.era != point.era);
+        let Confirming { number, deadline, .. } =
+            *self.confirming.get_or_insert_with(|| Confirming {
+                era: point.era,
+                number: turn.core.ask_to_confirm(),
+                deadline: turn.deadline,
+            });
+        if turn.core.is_confirmed(number) {
+            *token = Err(BadToken::OtherHistory.into());
+        } else if turn.now.time >= deadline {
+            (*token, self.confirming) = (Err(too_late), None);
+        }
+        token.is_ok()
+    }
+
+    fn new_token(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        if let Some(outcome) = unfit_to_make_token(turn) {
+            return outcome;
+        }
+        let mut session = turn.core.new_session();
+        // The default point is of the first era, which a cluster that has been rewound lacks.
+        let mut basis = Basis::default();
+        basis.point = turn.core.point();
+        write_token(turn, &mut session, None, basis, &mut self.reply());
+        Ok(Step::Taken)
+    }
+
+    fn start_errand(
+        &mut self,
+        turn: &mut Turn,
+        is_retry: bool,
+        text: &[u8],
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        self.has_sent_data = true;
+        if let Some(outcome) = turn.without_view(Refusal::InDoubt) {
+            // A refusal ends the transaction too, or the connection's next user would be inside it.
+            self.transaction.take_if(|_| outcome.is_err());
+            return outcome;
+        }
+        let mut token = decode(turn, text);
+        if self.awaits_history(turn, text, &mut token, Refusal::InDoubt) {
+            return Ok(Step::NeedsView);
+        }
+        let is_busy = |token: &Token| self.outbox.is_running(token.session.id());
+        if !self.plain.is_empty() || token.as_ref().is_ok_and(is_busy) {
+            return Ok(Step::Later);
+        }
+        let transaction = self.transaction.take();
+        let token = token?;
+        turn.scratch.clear();
+        let command = match (transaction, Verb::named(args[0])) {
+            (Some(transaction), _) => transaction.encode(turn.scratch)?,
+            (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, args)?,
+            (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
+            // A stock client repeats only what was unanswered, so the whole may have run before.
+            (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),
+            (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
+        };
+        let (route, is_write) = (command.route()?, command.is_write());
+        let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
+        let shard = shard_for(route, turn.view()).ok_or_else(cluster_wide)?;
+        if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
+            return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
+        }
+        let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
+        let errand = Errand { is_retry, basis: token.basis, shard, writes, command_bytes };
+        self.submit_errand(turn, token, shard, errand);
+        Ok(Step::Taken)
+    }
+
+    /// The command is in the turn's scratch.
+    #[inline]
+    fn submit_errand(&mut self, turn: &mut Turn, token: Token, shard: ShardId, errand: Errand) {
+        let Token { mut session, stamp, receipt, .. } = token;
+        let made_in = session.worldline();
+        // A write to the same shard replaces the old receipt anyway.
+        if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != errand.writes)
+            && session.catch_up(&turn.view().frontier) == Standing::Current
+        {
+            let (worldline, session) = (session.worldline(), session.id());
+            turn.core.release(Release { worldline, shard, session, number });
+        }
+        let mode =
+            if errand.is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp, made_in } };
+        let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline };
+        self.submit(turn, session, to, Pending::Errand(errand));
+    }
+
+    pub fn finish_errand(
+        &mut self,
+        turn: &mut Turn,
+        mut session: Session,
+        errand: Errand,
+        result: Result<Answer, Failure>,
+    ) {
+        match result {
+            Ok(answer) => {
+                // A retry is answered only once it is committed, and the session port has no such wait.
+                let is_awaitable = self.port != Port::Session && !errand.is_retry;
+                if let Some(edge) = answer.at.filter(|_| is_awaitable && errand.writes.is_some()) {
+                    self.plain.note_token_write(turn, session.worldline(), edge);
+                }
+                let receipt = errand.writes.map(|shard| (shard, session.issued()));
+                write_token(turn, &mut session, receipt, errand.basis, self.reply().array(2));
+                self.relay(&answer.replies, 1);
+            }
+            Err(failure) => {
+                if matches!(failure, Failure::NotRun | Failure::InDoubt) {
+                    self.plain.timeouts.note(turn, Some(errand.shard));
+                }
+                let refusal = match (errand.is_retry, errand.writes) {
+                    (true, _) => Refusal::of_retry,
+                    (false, Some(_)) => Refusal::of_token_write,
+                    (false, None) => Refusal::of_token,
+                };
+                self.reply().error(refusal(failure));
+            }
+        }
+    }
+
+    /// However the wait or the confirmation ended, the view now shows why.
+    pub fn resume_inquiry(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        mut inquiry: Inquiry,
+        result: Result<Answer, Failure>,
+    ) {
+        if inquiry.stage == Stage::Confirmed && result == Err(Failure::NotRun) {
+            inquiry.stage = Stage::Unconfirmable;
+        }
+        self.pursue(turn, session, inquiry);
+    }
+
+    fn pursue(&mut self, turn: &mut Turn, mut session: Session, inquiry: Inquiry) {
+        let is_own = inquiry.holder == Holder::Connection;
+        let outcome = match inquiry.judge(&mut session, turn) {
+            Verdict::Wait { until } => {
+                let until = until.min(inquiry.last_moment);
+                let inquiry = Inquiry { stage: Stage::Waited, ..inquiry };
+                let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
+                return turn.core.wait_committed(turn.now, session, Some(until), tag);
+            }
+            Verdict::Confirm if turn.now.time >= inquiry.last_moment => Err(Refusal::CannotKnow),
+            Verdict::Confirm if inquiry.stage < Stage::Confirmed => {
+                let deadline = match inquiry.question {
+                    // Neither a pause nor a wait for the first view starts its timeout afresh.
+                    Question::Wait { due, .. } => {
+                        let now = turn.now.time;
+                        with_grace(due, now, turn.config.op_timeout).min(now + WAIT_GRACE)
+                    }
+                    _ => turn.deadline,
+                };
+                let deadline = deadline.min(inquiry.last_moment);
+                let inquiry = Inquiry { stage: Stage::Confirmed, ..inquiry };
+                let tag = self.suspend(turn, &session, Pending::Inquiry(inquiry));
+                return turn.core.confirm(turn.now, session, Some(deadline), tag);
+            }
+            Verdict::Answer => Ok(()),
+            Verdict::Confirm => Err(Refusal::CannotKnow),
+            Verdict::Refuse(failure) if is_own => Err(Refusal::of_connection(failure)),
+            Verdict::Refuse(failure) => Err(Refusal::of_token(failure)),
+            Verdict::NotRolledBack(worldline) => {
+                Err(Refusal::other(AckError::WrongWorldLine(worldline).to_string()))
+            }
+        };
+        match outcome {
+            Ok(()) => self.answer(turn, &session, inquiry),
+            Err(refusal) => _ = self.reply().error(refusal),
+        }
+        if is_own {
+            self.session = Some(session);
+        }
+    }
+
+    fn answer(&mut self, turn: &Turn, session: &Session, inquiry: Inquiry) {
+        let mut reply = self.reply();
+        match (inquiry.question, inquiry.holder) {
+            (Question::Info, _) => {
+                reply.map(3).bulk("worldline").int(session.worldline().0);
+                reply.bulk("issued").int(session.issued());
+                reply.bulk("committed").int(session.committed())
+            }
+            (Question::Wait { .. }, _) => reply.int(session.committed()),
+            (Question::Ack(_), Holder::Connection) => reply.ok(),
+            (Question::Ack(_), Holder::Token { receipt, basis }) => {
+                // A lost write's receipt was undone with it, and its number will be used again.
+                let receipt = receipt.filter(|&(_, number)| number <= session.issued());
+                write_token(turn, &mut session.clone(), receipt, basis, &mut reply);
+                &mut reply
+            }
+        };
+    }
+}
+
+#[inline]
+fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
+    let view = turn.view();
+    Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.core.clocks(turn.now))?)
+}
+
+/// `NEW` and `ACK` give a token without asking a shard, so they wait until it would be a sound one.
+fn unfit_to_make_token(turn: &Turn) -> Option<Result<Step, Refusal>> {
+    let outcome = || if turn.is_overdue { Err(Refusal::CannotKnow) } else { Ok(Step::NeedsView) };
+    (!turn.core.may_make_token(turn.now.time) || turn.core.may_be_behind(turn.now)).then(outcome)
+}
+
+/// Catching up first keeps the token short, and carries what this gateway knows to the next.
+fn write_token(
+    turn: &Turn,
+    session: &mut Session,
+    receipt: Option<(ShardId, u64)>,
+    mut basis: Basis,
+    out: &mut Writer,
+) {
+    let view = turn.view();
+    basis.point = turn.core.furthest(Some(basis.point));
+    if !turn.core.lacks(basis.point) {
+        session.catch_up(&view.frontier);
+    }
+    turn.core.age_for_token(turn.now, session);
+    let (stamp, key) = (turn.core.stamp(), &view.token_key);
+    let clocks = turn.core.clocks(turn.now);
+    Token::encode_for(session, receipt, stamp, basis, key, clocks, |text| _ = out.bulk(text));
+}

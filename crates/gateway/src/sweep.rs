@@ -1,0 +1,198 @@
+//! Commands about the whole keyspace. They see no single moment, and are not atomic.
+//!
+//! On the session port they visit shards one after another, and each visit is an operation of the
+//! connection's session. As plain commands they go to every shard at once.
+
+use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_dpr::{Session, ShardId, Time};
+use tidemark_store::encode_command;
+use tidemark_store::reply::{Item, Malformed, Reader};
+
+use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
+use super::deadlines::with_grace;
+use super::refusal::Refusal;
+
+/// A `SCAN` cursor is a shard's own cursor, in this many bits, with the shard above it. Some clients
+/// keep the whole in a double. The most shards leave 39 bits, enough for a billion keys in each.
+fn shard_cursor_bits(shards: usize) -> u32 {
+    (f64::MANTISSA_DIGITS - shards.next_power_of_two().ilog2()).min(48)
+}
+
+pub struct Sweep {
+    goal: Goal,
+    command: Vec<u8>,
+    first: usize,
+    visited: usize,
+    shards: usize,
+    /// For all of its visits together.
+    due: Time,
+    /// How many operations the session had issued before the first visit.
+    issued_before: u64,
+}
+
+enum Goal {
+    Size(i64),
+    Flush,
+    Keys { count: usize, encoded: Vec<u8> },
+    RandomKey,
+    Scan,
+}
+
+impl Sweep {
+    /// The command is already encoded in the turn's scratch.
+    pub fn plan(turn: &Turn, args: &[&[u8]]) -> Result<Sweep, Refusal> {
+        let shards = turn.view().settings.shards;
+        let mut command = turn.scratch.clone();
+        let (goal, first) = match Keyword::of(args[0]).bytes() {
+            b"DBSIZE" => (Goal::Size(0), 0),
+            b"FLUSHALL" | b"FLUSHDB" => (Goal::Flush, 0),
+            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, 0),
+            b"RANDOMKEY" => {
+                let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+                (Goal::RandomKey, scattered as usize % shards)
+            }
+            b"SCAN" => {
+                let bits = shard_cursor_bits(shards);
+                let split = |cursor: u64| (cursor >> bits, cursor % (1 << bits));
+                let cursor = integer(args[1]).ok().map(split);
+                let cursor = cursor.filter(|&(shard, _)| shard < shards as u64);
+                let (shard, within) = cursor.ok_or_else(|| Refusal::other("invalid cursor"))?;
+                let within = within.to_string();
+                command.clear();
+                encode_command(&mut command, &[&[args[0], within.as_bytes()], &args[2..]].concat());
+                (Goal::Scan, shard as usize)
+            }
+            _ => return Err(Refusal::other("this command is only for native clients")),
+        };
+        Ok(Sweep { goal, command, first, visited: 0, shards, due: turn.deadline, issued_before: 0 })
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        match &self.goal {
+            Goal::Keys { encoded, .. } => self.command.capacity() + encoded.capacity(),
+            _ => self.command.capacity(),
+        }
+    }
+
+    pub fn command(&self) -> &[u8] {
+        &self.command
+    }
+
+    /// Those that it has yet to visit, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        let visits = if let Goal::Scan = self.goal { 1 } else { self.shards };
+        (self.visited..visits).map(|visit| ShardId(((self.first + visit) % self.shards) as u16))
+    }
+
+    /// Takes one shard's reply, and gives the whole command's once that is known.
+    pub fn absorb(&mut self, reply: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
+        self.visited += 1;
+        let is_last = self.visited == self.shards;
+        let (mut reader, mut whole) = (Reader::new(reply), Vec::new());
+        match (&mut self.goal, reader.next()?) {
+            (_, Item::Error(_)) | (Goal::RandomKey, Item::Bulk(_)) => {
+                return Ok(Some(reply.to_vec()));
+            }
+            (Goal::Flush | Goal::RandomKey, item) => item.encode(&mut whole),
+            (Goal::Size(total), Item::Int(size)) => {
+                *total = total.saturating_add(size);
+                Item::Int(*total).encode(&mut whole);
+            }
+            (Goal::Keys { count, encoded }, Item::Array(more)) => {
+                *count += more;
+                encoded.extend_from_slice(reader.rest());
+                if is_last {
+                    Item::Array(*count).encode(&mut whole);
+                    whole.append(encoded);
+                }
+            }
+            (Goal::Scan, Item::Array(2)) => {
+                let Item::Bulk(cursor) = reader.next()? else { return Err(Malformed) };
+                let cursor = self.next_cursor(integer(cursor).map_err(|_| Malformed)?)?;
+                Item::Array(2).encode(&mut whole);
+                Item::Bulk(cursor.to_string().as_bytes()).encode(&mut whole);
+                whole.extend_from_slice(reader.rest());
+                return Ok(Some(whole));
+            }
+            _ => return Err(Malformed),
+        }
+        Ok(is_last.then_some(whole))
+    }
+
+    fn next_cursor(&self, within: u64) -> Result<u64, Malformed> {
+        let bits = shard_cursor_bits(self.shards);
+        if within >> bits != 0 {
+            return Err(Malformed);
+        }
+        let shard = if within == 0 { (self.first + 1) % self.shards } else { self.first };
+        Ok((shard as u64) << bits | within)
+    }
+}
+
+impl Conversation {
+    pub fn start_sweep(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        let mut sweep = Box::new(Sweep::plan(turn, args)?);
+        let session = self.take_session();
+        sweep.issued_before = session.issued();
+        self.visit(turn, session, sweep);
+        Ok(Step::Taken)
+    }
+
+    pub fn continue_sweep(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        mut sweep: Box<Sweep>,
+        result: Result<Answer, Failure>,
+    ) {
+        let (now, is_flush) = (turn.now.time, matches!(sweep.goal, Goal::Flush));
+        let outcome = match result.map(|answer| sweep.absorb(&answer.replies)) {
+            Ok(Ok(None)) if now < self.last_moment(turn, true) => {
+                return self.visit(turn, session, sweep);
+            }
+            Ok(Ok(Some(whole))) => Ok(whole),
+            Ok(Err(Malformed)) => Err(Failure::InDoubt),
+            Err(Failure::Lost(rollback)) if rollback.kept <= sweep.issued_before => {
+                Err(Failure::Lost(rollback))
+            }
+            // Any other error would say that nothing was done.
+            Ok(Ok(None)) | Err(_) if is_flush && sweep.visited > 0 => Err(Failure::InDoubt),
+            Ok(Ok(None)) => Err(Failure::NotRun),
+            Err(failure) => Err(failure),
+        };
+        // A flush limits the silence only of what follows it, and only if that leaves time for its own
+        // commit. Otherwise a long one would fail with no fault at all.
+        let commit_due = with_grace(Time(0), now, turn.config.op_timeout);
+        self.note_write_if(is_flush && commit_due <= self.silence_limit(turn));
+        self.session = Some(session);
+        self.withhold(turn, 1, sweep.due);
+        match outcome {
+            Ok(whole) => self.relay(&whole, 1),
+            Err(failure) => self.fail_data(failure, 1, is_flush),
+        }
+    }
+
+    fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
+        let shard = sweep.shards().next().expect("its reply is not yet known");
+        let deadline = with_grace(sweep.due, turn.now.time, turn.config.op_timeout);
+        let deadline = self.withheld.latest(turn).map_or(deadline, |latest| deadline.min(latest));
+        turn.scratch.clone_from(&sweep.command);
+        let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline };
+        self.submit(turn, session, to, Pending::Sweep(sweep));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_is_exact_as_a_double() {
+        for shards in [1, 32, 33, 128, 1000, 16_384] {
+            let (goal, command, first) = (Goal::Scan, Vec::new(), shards - 1);
+            let sweep =
+                Sweep { goal, command, first, visited: 0, shards, due: Time(0), issued_before: 0 };
+            assert!(sweep.next_cursor((1 << 39) - 1).unwrap() < 1 << 53, "{shards} shards");
+        }
+    }
+}

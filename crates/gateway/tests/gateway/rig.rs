@@ -1,0 +1,412 @@
+//! A gateway and its client, with the test playing the Redis clients, the worker and the clock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_client_core::Core;
+use tidemark_dpr::{
+    ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime,
+};
+use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
+use tidemark_proto::{
+    ClusterTime, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase,
+    Placement, Release, Revision, Settings, TokenKey, View,
+};
+use tidemark_store::{Command, Reply};
+
+pub const OP_TIMEOUT_MS: u64 = 3000;
+/// Keys tagged `{b}` are on the first, and `{a}` on the second.
+const SHARDS: usize = 2;
+
+pub struct Rig {
+    pub gateway: Gateway,
+    core: Core<Tag>,
+    now: Now,
+    connections: usize,
+    /// The cluster's. The gateway has it as of the last `publish` or `confirm`.
+    view: View,
+    feed: Option<Link>,
+    asked: u64,
+    /// Frames that the worker has not answered.
+    requests: VecDeque<(Link, Vec<u8>)>,
+    pub releases: Vec<Release>,
+    /// Whether the gateway has subscribed again on its feed's link.
+    pub has_asked_time: bool,
+    /// How many commands the worker has run.
+    pub ran: usize,
+}
+
+impl Rig {
+    pub fn new() -> Rig {
+        let mut rig = Rig::without_view(None);
+        rig.publish();
+        rig
+    }
+
+    pub fn with_shards(shards: usize) -> Rig {
+        let mut rig = Rig::without_view(None);
+        rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
+        (rig.view.settings.shards, rig.view.frontier.cut) = (shards, Frontier::new(shards).cut);
+        rig.publish();
+        rig
+    }
+
+    pub fn without_view(password: Option<&str>) -> Rig {
+        let (op_timeout, password) =
+            (Duration::from_millis(OP_TIMEOUT_MS), password.map(str::to_owned));
+        let mut rig = Rig {
+            gateway: Gateway::new(GatewayConfig {
+                op_timeout,
+                password,
+                ports: Ports::above(7000),
+                first_client_id: 1,
+            }),
+            core: Core::new(ClientId(7), vec![address()]),
+            now: Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) },
+            connections: 0,
+            view: first_view(),
+            feed: None,
+            asked: 0,
+            requests: VecDeque::new(),
+            releases: Vec::new(),
+            has_asked_time: false,
+            ran: 0,
+        };
+        rig.settle();
+        rig
+    }
+
+    pub fn connect(&mut self) -> ConnectionId {
+        self.connect_to(Port::Session)
+    }
+
+    pub fn connect_to(&mut self, port: Port) -> ConnectionId {
+        let id = ConnectionId(self.connections);
+        self.connections += 1;
+        self.gateway.handle_accept(self.now, &mut self.core, id, address(), port);
+        id
+    }
+
+    /// Sends typed commands, separated by semicolons, and returns what comes back at once.
+    pub fn say(&mut self, id: ConnectionId, commands: &str) -> String {
+        self.send(id, commands);
+        self.hear(id)
+    }
+
+    /// Whatever the connection has been sent, with a space for each line's end.
+    pub fn hear(&mut self, id: ConnectionId) -> String {
+        self.settle();
+        let heard = String::from_utf8_lossy(self.gateway.unsent(id)).into_owned();
+        self.gateway.handle_sent(id, heard.len());
+        heard.replace("\r\n", " ").trim_end().to_owned()
+    }
+
+    /// The first word of each line that the connection has been sent.
+    pub fn hear_codes(&mut self, id: ConnectionId) -> String {
+        self.settle();
+        let heard = String::from_utf8_lossy(self.gateway.unsent(id)).into_owned();
+        self.gateway.handle_sent(id, heard.len());
+        heard.lines().filter_map(|line| line.split(' ').next()).collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn send(&mut self, id: ConnectionId, commands: &str) {
+        self.gateway.handle_input(id, (commands.replace(';', "\n") + "\n").as_bytes());
+        self.settle();
+    }
+
+    pub fn say_codes(&mut self, id: ConnectionId, commands: &str) -> String {
+        self.send(id, commands);
+        self.hear_codes(id)
+    }
+
+    pub fn new_token(&mut self, id: ConnectionId) -> String {
+        self.say(id, "SESSION NEW").split(' ').nth(1).unwrap().to_owned()
+    }
+
+    /// Runs a command with a token, and returns the next token.
+    pub fn run(&mut self, id: ConnectionId, token: &str, command: &str) -> String {
+        self.say(id, &format!("SESSION DO {token} {command}"));
+        self.serve();
+        self.hear(id).split(' ').nth(2).unwrap().to_owned()
+    }
+
+    /// Has a read answered, so that nothing which follows can be a library's repeat.
+    pub fn end_first_pipeline(&mut self, id: ConnectionId) {
+        self.send(id, "DBSIZE");
+        (0..SHARDS).for_each(|_| self.serve());
+        self.commit();
+        self.publish();
+        assert_eq!(self.hear(id), ":2");
+        self.pass_ms(1000);
+    }
+
+    /// The names of the commands in each request that the worker holds.
+    pub fn requests(&self) -> Vec<Vec<&'static str>> {
+        let names = |(_, frame): &(Link, Vec<u8>)| match Frames(frame).next() {
+            Some(Ok(Frame::Request(request))) => names(request.commands),
+            _ => unreachable!("only requests are kept"),
+        };
+        self.requests.iter().map(names).collect()
+    }
+
+    /// Leaves the oldest request for last.
+    pub fn skip_request(&mut self) {
+        self.requests.rotate_left(1);
+    }
+
+    /// Runs the oldest request in the open version. Each of its commands gives 1.
+    pub fn serve(&mut self) {
+        self.respond(Outcome::Ran(self.view.frontier.cut.highest().next()), &Reply::Int(1));
+    }
+
+    pub fn respond(&mut self, outcome: Outcome, each: &Reply) {
+        self.deliver(outcome, each);
+        self.settle();
+    }
+
+    /// The same, but the gateway has no turn yet.
+    pub fn deliver(&mut self, outcome: Outcome, each: &Reply) {
+        let (link, frame) = self.requests.pop_front().expect("a request has been sent");
+        let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { unreachable!() };
+        let mut reply = Vec::new();
+        request.reply(&mut reply, |out| {
+            let start = out.len();
+            for _ in names(request.commands) {
+                each.encode(out);
+                let bytes = out.len() - start;
+                if bytes > request.reply_limit.bytes() {
+                    out.truncate(start);
+                    return Outcome::TooLong(bytes as u32);
+                }
+            }
+            self.ran += names(request.commands).len();
+            outcome
+        });
+        self.core.handle_event(self.now, Event::Received(link, reply.into()));
+    }
+
+    /// Runs requests in the open version until none is left but those that `reply` has no answer to.
+    /// It is given the name of a request's first command.
+    pub fn serve_all<'a>(&mut self, reply: impl Fn(&str) -> Option<&'a Reply>) {
+        self.settle();
+        let mut skipped = 0;
+        while let Some((_, frame)) = self.requests.get(skipped) {
+            let Some(Ok(Frame::Request(request))) = Frames(frame).next() else { unreachable!() };
+            let Some(each) = reply(Command::parse(request.commands).unwrap().0.spec().name) else {
+                skipped += 1;
+                continue;
+            };
+            let request = self.requests.remove(skipped).unwrap();
+            self.requests.push_front(request);
+            self.respond(Outcome::Ran(self.view.frontier.cut.highest().next()), each);
+        }
+    }
+
+    /// Takes all that the connection has been sent, and returns the start of each line but those of
+    /// values and tokens.
+    pub fn read(&mut self, id: ConnectionId) -> Vec<String> {
+        self.settle();
+        let (mut rest, mut starts) = (self.gateway.unsent(id), Vec::new());
+        let count = rest.len();
+        while let Some(end) = rest.iter().position(|&byte| byte == b'\r') {
+            let line = str::from_utf8(&rest[..end]).unwrap();
+            let length = line.strip_prefix('$').and_then(|it| it.parse::<usize>().ok());
+            starts.push(line.split(' ').next().unwrap().to_owned());
+            rest = &rest[end + 2 + length.map_or(0, |it| it + 2)..];
+        }
+        self.gateway.handle_sent(id, count);
+        starts
+    }
+
+    /// Commits all that has run. The gateway does not hear of it yet.
+    pub fn commit(&mut self) {
+        let open = self.view.frontier.cut.highest().next();
+        self.view.frontier.cut = std::iter::repeat_n(open, self.view.settings.shards).collect();
+    }
+
+    /// Loses all that is not committed. The gateway does not hear of it yet.
+    pub fn roll_back(&mut self) {
+        let frontier = &mut self.view.frontier;
+        let recovery = Recovery::new(frontier.cut.clone(), self.now.wall);
+        frontier.recoveries.insert(frontier.worldline, Arc::new(recovery));
+        frontier.worldline = frontier.worldline.next();
+        frontier.fenced = frontier.worldline;
+    }
+
+    /// A coordinator takes the lead. The gateway does not hear of it yet.
+    pub fn begin_era(&mut self, id: u32) {
+        self.view.eras.begin(tidemark_proto::EraId(id), &self.view.frontier);
+    }
+
+    pub fn stop_serving(&mut self) {
+        self.view
+            .layout
+            .shards
+            .iter_mut()
+            .for_each(|s| s.phase = Phase::Loading(Default::default()));
+        self.publish();
+    }
+
+    /// For the shard of keys tagged `{a}`.
+    pub fn set_second_shard_serving(&mut self, is_so: bool) {
+        let phase = if is_so { Phase::Serving } else { Phase::Loading(Default::default()) };
+        self.view.layout.shards[1].phase = phase;
+        self.publish();
+    }
+
+    pub fn publish(&mut self) {
+        self.view.revision = Revision(self.view.revision.0 + 1);
+        self.tell(&Message::Feed(Feed::Whole(Box::new(self.view.clone()))));
+    }
+
+    pub fn confirm(&mut self) {
+        self.publish();
+        self.tell(&Message::Confirmed(self.asked));
+    }
+
+    /// The worker says that the cluster's clock was started this many days from now, and has run for so many.
+    pub fn tell_time(&mut self, began_days: i64, elapsed_days: u64) {
+        const DAY_MS: u64 = 86_400_000;
+        let began = WallTime(self.now.wall.0.saturating_add_signed(began_days * DAY_MS as i64));
+        let elapsed_ms = elapsed_days * DAY_MS;
+        self.tell(&Message::Clock(ClusterTime {
+            began,
+            elapsed_ms,
+            ahead_ms: 0,
+            spread_ms: Some(0),
+        }));
+    }
+
+    /// The worker confirms this reading of a clock that began with the rig.
+    pub fn confirm_time(&mut self, elapsed_ms: u64) {
+        self.publish();
+        self.tell_elapsed(elapsed_ms);
+        self.confirm();
+    }
+
+    /// The same with no confirmation.
+    pub fn tell_elapsed(&mut self, elapsed_ms: u64) {
+        let began = WallTime(1_800_000_000_000);
+        self.tell(&Message::Clock(ClusterTime {
+            began,
+            elapsed_ms,
+            ahead_ms: 0,
+            spread_ms: Some(0),
+        }));
+    }
+
+    pub fn set_session_ttl(&mut self, ttl: Duration) {
+        self.view.settings.session_ttl = ttl;
+        self.publish();
+    }
+
+    /// Only the gateway's monotonic clock moves.
+    pub fn jump_ms(&mut self, ms: u64) {
+        self.now.time = self.now.time + Duration::from_millis(ms);
+        self.settle();
+    }
+
+    /// Only the gateway's wall clock moves.
+    pub fn step_wall_days(&mut self, days: i64) {
+        self.now.wall.0 = self.now.wall.0.saturating_add_signed(days * 86_400_000);
+        self.settle();
+    }
+
+    /// The gateway's machine is suspended, and has had no turn since.
+    pub fn suspend_ms(&mut self, ms: u64) {
+        self.now.wall.0 += ms;
+    }
+
+    pub fn pass_ms(&mut self, ms: u64) {
+        self.now.time = self.now.time + Duration::from_millis(ms);
+        self.now.wall.0 += ms;
+        self.settle();
+    }
+
+    /// The same, but the gateway's client does not notice, so none of its requests times out yet.
+    pub fn pass_ms_without_timeouts(&mut self, ms: u64) {
+        self.now.time = self.now.time + Duration::from_millis(ms);
+        self.now.wall.0 += ms;
+        self.gateway.advance(self.now, &mut self.core);
+    }
+
+    /// One turn of a driver's loop.
+    pub fn turn(&mut self) {
+        self.core.tick(self.now);
+        self.gateway.advance(self.now, &mut self.core);
+        while self.gateway.poll_changed().is_some() {}
+        while self.core.links().poll_action().is_some() {}
+        while let Some((link, out)) = self.core.links().poll_output() {
+            let out = std::mem::take(out);
+            Frames(&out).for_each(|frame| self.receive(link, frame.unwrap()));
+        }
+    }
+
+    pub fn settle(&mut self) {
+        self.turn();
+        while self.gateway.next_deadline().is_some_and(|at| at <= self.now.time) {
+            self.turn();
+        }
+    }
+
+    fn tell(&mut self, message: &Message) {
+        self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), message.to_frame()));
+        self.settle();
+    }
+
+    fn receive(&mut self, link: Link, frame: Frame) {
+        match frame {
+            Frame::Request(request) => {
+                let mut frame = Vec::new();
+                request.encode(&mut frame);
+                self.requests.push_back((link, frame));
+            }
+            Frame::Message(message) => match *message {
+                Message::Subscribe => self.has_asked_time = self.feed.replace(link) == Some(link),
+                Message::Confirm(number) => self.asked = number,
+                Message::Release(releases) => self.releases.extend(releases),
+                _ => {}
+            },
+            Frame::Reply(_) => unreachable!("a client sends no replies"),
+        }
+    }
+}
+
+fn names(mut commands: &[u8]) -> Vec<&'static str> {
+    let mut names = Vec::new();
+    while let Ok((command, rest)) = Command::parse(commands) {
+        names.push(command.spec().name);
+        commands = rest;
+    }
+    names
+}
+
+fn address() -> SocketAddr {
+    ([127, 0, 0, 1], 1).into()
+}
+
+fn first_view() -> View {
+    let (owner, member) = (NodeId(0), Member { address: address(), incarnation: Incarnation(1) });
+    let shards = vec![Placement::new([owner].into_iter().collect(), Phase::Serving); SHARDS];
+    let nodes = BTreeMap::from([(owner, Node { workers: vec![Some(member)], is_draining: false })]);
+    let minute = Duration::from_secs(60);
+    View {
+        revision: Revision(0),
+        cluster: ClusterId(1),
+        token_key: TokenKey([9; 32]),
+        settings: Settings {
+            shards: SHARDS,
+            copies: 1,
+            max_loss: minute,
+            session_ttl: 60 * minute,
+            lease: minute,
+        },
+        layout: Layout { founders: 1, nodes, shards },
+        frontier: Frontier::new(SHARDS),
+        restore: None,
+        restored: None,
+        eras: Default::default(),
+    }
+}

@@ -1,0 +1,14 @@
+//! How a node shows the coordinators that it lives, and how its workers reach them.
+//!
+//! These are state machines, with no sockets, threads or clock.
+
+mod lifeline;
+mod relay;
+mod routes;
+
+pub use lifeline::{BeingFreed, Lifeline};
+pub use relay::Relay;
+pub use routes::{choose_nodes, order_for};
+
+/// A cluster with more workers than this is *large*. The config can lower the threshold.
+pub const CROWD: usize = 128;

@@ -1,0 +1,191 @@
+//! A second way to tell the coordinators that a worker lives.
+//!
+//! A worker's own word needs its event loop and one connection, and either can be held up with
+//! nothing broken. The lifeline has a thread and connections of its own, and so falls silent only
+//! if the whole process is dead, stopped or cut off. It earns no lease, and safety never rests on
+//! it: it only persuades the leader to wait. Standbys hear it too, so that one which takes over
+//! already knows who is gone.
+//!
+//! Its own links can die with no word to this end, so it asks for echoes, and puts a spare beside a
+//! link that brings none. In a large cluster it speaks through two relays at once instead, so that
+//! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
+//!
+//! A supervisor's lifeline also speaks for any of its workers whose memory the kernel is still freeing,
+//! and says whether that has made progress lately. It keeps saying so, since a new leader must know it too.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+use tidemark_dpr::probe::reached;
+use tidemark_proto::{Event, Frame, Frames, Link, Links, Message, WorkerId};
+
+const SIGNS_PER_LEASE: u32 = 4;
+/// How long progress in freeing a dead worker is reported for. The leader waits 3 leases more.
+const LEASES_FOR_PROGRESS: u32 = 12;
+const RELAYS: usize = 2;
+/// Links that pass the relays over are kept this long, in case they are needed again.
+const KEEP_UNUSED_FOR: Duration = Duration::from_secs(10);
+
+/// The dead workers whose memory is being freed, each with a count that rises as that makes progress.
+pub type BeingFreed = BTreeMap<WorkerId, u64>;
+
+/// A coordinator or a relay.
+struct Hearer {
+    address: SocketAddr,
+    link: Option<Link>,
+    /// The first is kept too, until either answers: it may only be slow, and a new one slower.
+    spare: Option<Link>,
+    echoes_owed: u64,
+}
+
+impl Hearer {
+    fn new(&address: &SocketAddr) -> Hearer {
+        Hearer { address, link: None, spare: None, echoes_owed: 0 }
+    }
+
+    fn tell(&mut self, message: &Message, links: &mut Links) {
+        self.link.get_or_insert_with(|| links.connect(self.address));
+        links.broadcast(self.link.into_iter().chain(self.spare), message);
+    }
+
+    fn ask_for_echo(&mut self, now: Time, links: &mut Links) {
+        // Ever more seldom: a stalled coordinator will have to work through every attempt.
+        if self.echoes_owed.is_power_of_two() && self.link.is_some() {
+            self.spare.get_or_insert_with(|| {
+                reached("lifeline: doubts a silent link");
+                links.connect(self.address)
+            });
+        }
+        self.echoes_owed += 1;
+        self.tell(&Message::Echo(now), links);
+    }
+
+    /// Returns whether it has answered.
+    fn handle_event(&mut self, event: &Event, links: &mut Links) -> bool {
+        let (&Event::Received(link, _) | &Event::Closed(link)) = event else { return false };
+        let other = match Some(link) {
+            it if it == self.link => self.spare.take(),
+            it if it == self.spare => self.spare.take().and(self.link),
+            _ => return false,
+        };
+        let has_answered = matches!(event, Event::Received(..));
+        if has_answered {
+            other.into_iter().for_each(|other| links.close(other));
+            (self.link, self.echoes_owed) = (Some(link), 0);
+        } else {
+            self.link = other;
+        }
+        has_answered
+    }
+}
+
+pub struct Lifeline {
+    worker: WorkerId,
+    /// Those that it speaks for besides.
+    others: Arc<Mutex<BeingFreed>>,
+    /// The same, as of the last sign.
+    told: BeingFreed,
+    /// When each count last rose, if that was lately.
+    progress: BTreeMap<WorkerId, Time>,
+    links: Links,
+    coordinators: Vec<Hearer>,
+    relays: Vec<Hearer>,
+    /// Whether a relay has answered since the last sign.
+    is_relayed: bool,
+    unrelayed_at: Time,
+    interval: Duration,
+    sign_at: Time,
+}
+
+impl Lifeline {
+    pub fn new(
+        worker: WorkerId,
+        coordinators: &[SocketAddr],
+        relays: &[SocketAddr],
+        lease: Duration,
+    ) -> Lifeline {
+        Lifeline {
+            worker,
+            others: Arc::default(),
+            told: BeingFreed::new(),
+            progress: BTreeMap::new(),
+            links: Links::default(),
+            coordinators: coordinators.iter().map(Hearer::new).collect(),
+            relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
+            is_relayed: !relays.is_empty(),
+            unrelayed_at: Time::default(),
+            interval: lease / SIGNS_PER_LEASE,
+            sign_at: Time::default(),
+        }
+    }
+
+    /// Has each sign of life also name whoever is then in `others`.
+    pub fn speaking_for(self, others: Arc<Mutex<BeingFreed>>) -> Lifeline {
+        Lifeline { others, ..self }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        for coordinator in &mut self.coordinators {
+            coordinator.handle_event(event, &mut self.links);
+        }
+        for relay in &mut self.relays {
+            self.is_relayed |= relay.handle_event(event, &mut self.links);
+        }
+        let Event::Received(_, bytes) = event else { return };
+        for frame in Frames(bytes).map_while(Result::ok) {
+            let Frame::Message(message) = frame else { continue };
+            let Message::Coordinators(_, addresses) = *message else { continue };
+            for address in addresses {
+                if self.coordinators.iter().all(|known| known.address != address) {
+                    self.coordinators.push(Hearer::new(&address));
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        if now < self.sign_at {
+            return;
+        }
+        self.sign_at = now + self.interval;
+        let others = self.others.lock().expect("nobody panics with it").clone();
+        let alive = [&self.worker].into_iter().chain(others.keys()).map(|&it| Message::Alive(it));
+        // A death alone is no progress, or successors that keep dying would be waited for without end.
+        let advanced =
+            others.iter().filter(|&(it, count)| self.told.get(it).is_some_and(|told| told < count));
+        self.progress.extend(advanced.map(|(&it, _)| (it, now)));
+        let recent = self.interval * SIGNS_PER_LEASE * LEASES_FOR_PROGRESS;
+        self.progress.retain(|_, at| now - *at <= recent);
+        let signs: Vec<_> =
+            alive.chain(self.progress.keys().map(|&it| Message::Freeing(it))).collect();
+        self.told = others;
+        let sign = |hearer: &mut Hearer, links: &mut Links| {
+            signs.iter().for_each(|sign| hearer.tell(sign, links));
+        };
+        let links = &mut self.links;
+        self.relays.iter_mut().for_each(|relay| sign(relay, links));
+        if !std::mem::take(&mut self.is_relayed) {
+            if self.relays.is_empty() {
+                self.coordinators.iter_mut().for_each(|it| it.ask_for_echo(now, links));
+            } else {
+                reached("lifeline: passes over relays that do not answer");
+            }
+            self.unrelayed_at = now;
+            self.coordinators.iter_mut().for_each(|it| sign(it, links));
+        } else if now - self.unrelayed_at > KEEP_UNUSED_FOR {
+            let unused = self.coordinators.iter_mut().filter_map(|it| it.link.take());
+            unused.for_each(|link| links.close(link));
+        }
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.sign_at
+    }
+}

@@ -1,0 +1,164 @@
+//! A relay stands between a few dozen workers and the coordinators, to save those packets.
+//!
+//! It only multiplexes. What its workers say within a few milliseconds leaves as one
+//! [`Bundle`](tidemark_proto::Bundle), and what a coordinator says to all of them comes as one copy.
+//! Each link stays an ordered stream that may break at any time, which is all that leases and
+//! fencing ask of a network. So a relay holds nothing that matters, and a worker that loses one
+//! dials another.
+//!
+//! `routes` says who uses which relay.
+
+mod line;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+use tidemark_proto::{Event, Frame, Frames, Link, Links, Message, Strand, Trust};
+
+use self::line::Line;
+
+#[derive(Clone, Copy)]
+enum Visitor {
+    /// It has yet to say anything, or is a lifeline whose signs have all been answered.
+    Idle,
+    /// A lifeline, with when its oldest unanswered sign came.
+    Signed(Time),
+    /// A worker's link to the coordinator on this line.
+    Carried(usize, Strand),
+}
+
+pub struct Relay {
+    links: Links,
+    visitors: BTreeMap<Link, Visitor>,
+    /// One to each coordinator.
+    lines: Vec<Line>,
+    lease: Duration,
+    next_strand: Strand,
+}
+
+impl Relay {
+    pub fn new(coordinators: &[SocketAddr], lease: Duration) -> Relay {
+        Relay {
+            links: Links::default(),
+            visitors: BTreeMap::new(),
+            lines: coordinators.iter().map(|&address| Line::new(address, lease)).collect(),
+            lease,
+            next_strand: Strand(0),
+        }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    pub fn handle_event(&mut self, now: Time, event: Event) {
+        match event {
+            Event::Accepted(link, Trust::Peer) => drop(self.visitors.insert(link, Visitor::Idle)),
+            Event::Accepted(link, Trust::Client) | Event::Closed(link) => self.close(link),
+            Event::Received(link, bytes) => match self.lines.iter().position(|it| it.is_on(link)) {
+                Some(line) => self.hear_coordinator(line, link, &bytes),
+                None => self.hear_worker(now, link, &bytes),
+            },
+        }
+    }
+
+    /// Does whatever is due. Call it after each batch of events.
+    pub fn tick(&mut self, now: Time) {
+        for line in 0..self.lines.len() {
+            if let Some(link) = self.lines[line].silent_link(now) {
+                self.close(link);
+            }
+            self.lines[line].send(now, !self.visitors.is_empty(), &mut self.links);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.lines.iter().filter_map(|line| line.next_deadline(!self.visitors.is_empty())).min()
+    }
+
+    fn hear_worker(&mut self, now: Time, link: Link, bytes: &[u8]) {
+        let mut frames = Frames(bytes);
+        while let Some(visitor) = self.visitors.get_mut(&link).filter(|_| !frames.0.is_empty()) {
+            if let Visitor::Carried(line, strand) = *visitor {
+                if !self.lines[line].carry(strand, frames.0) {
+                    self.close(link);
+                }
+                return;
+            }
+            match next_message(&mut frames) {
+                Some(Message::Alive(worker)) => {
+                    if let Visitor::Idle = visitor {
+                        *visitor = Visitor::Signed(now);
+                    }
+                    self.lines.iter_mut().for_each(|line| line.note_sign(worker));
+                }
+                Some(Message::Freeing(worker)) => {
+                    self.lines.iter_mut().for_each(|line| line.note_freeing(worker));
+                }
+                Some(Message::Via(coordinator)) => self.open(link, coordinator),
+                _ => self.close(link),
+            }
+        }
+    }
+
+    fn open(&mut self, link: Link, coordinator: SocketAddr) {
+        let Some(line) = self.lines.iter().position(|line| line.address == coordinator) else {
+            return self.close(link);
+        };
+        let strand = self.next_strand;
+        self.next_strand.0 += 1;
+        self.lines[line].open(strand, link);
+        self.visitors.insert(link, Visitor::Carried(line, strand));
+        self.links.send(link, &Message::Relaying);
+    }
+
+    fn hear_coordinator(&mut self, line: usize, link: Link, bytes: &[u8]) {
+        let mut frames = Frames(bytes);
+        while !frames.0.is_empty() {
+            match next_message(&mut frames) {
+                Some(Message::Bundle(bundle)) => {
+                    let closed = self.lines[line].deliver(&bundle, &mut self.links);
+                    closed.into_iter().for_each(|link| self.close(link));
+                }
+                Some(Message::Coordinators(_, addresses)) => {
+                    for address in addresses {
+                        if self.lines.iter().all(|known| known.address != address) {
+                            self.lines.push(Line::new(address, self.lease));
+                        }
+                    }
+                }
+                Some(Message::Echo(sent)) => {
+                    self.lines[line].handle_echo(sent);
+                    self.answer_signs(sent);
+                }
+                _ => return self.close(link),
+            }
+        }
+    }
+
+    /// A coordinator has had the signs that came by `sent`.
+    fn answer_signs(&mut self, sent: Time) {
+        for (&link, visitor) in &mut self.visitors {
+            if matches!(*visitor, Visitor::Signed(at) if at <= sent) {
+                *visitor = Visitor::Idle;
+                self.links.send(link, &Message::Noted);
+            }
+        }
+    }
+
+    fn close(&mut self, link: Link) {
+        self.links.close(link);
+        if let Some(Visitor::Carried(line, strand)) = self.visitors.remove(&link) {
+            self.lines[line].close(strand);
+        } else if let Some(line) = self.lines.iter_mut().find(|line| line.is_on(link)) {
+            line.hang_up().into_iter().for_each(|link| self.close(link));
+        }
+    }
+}
+
+fn next_message(frames: &mut Frames<'_>) -> Option<Message> {
+    let Ok(Frame::Message(message)) = frames.next()? else { return None };
+    Some(*message)
+}

@@ -1,0 +1,184 @@
+//! What an operator asks of a running cluster: its status, and that a node be drained.
+
+pub mod holdup;
+mod report;
+pub mod rewind;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+pub use report::{Report, runs};
+use tidemark_dpr::NodeId;
+use tidemark_proto::problems::{still_a_witness, why_no_only_witness, why_no_taker};
+use tidemark_proto::{
+    ClusterStatus, Event, Frame, Frames, Links, Message, RestoreId, RestoreStep, ShardStatus, Trust,
+};
+use tidemark_runtime::{Hub, Security};
+
+use crate::Cluster;
+
+/// Long enough for a standby to take over.
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A coordinator that says no may be leading a moment later.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const DRAIN_POLL: Duration = Duration::from_millis(100);
+/// How long a drain waits while no coordinator answers, or for its order to be durable.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("no coordinator answers: {0}")]
+    NoAnswer(String),
+    #[error("the coordinator says: {0}")]
+    Refused(String),
+    #[error("node {0} is no longer draining; someone has undone it")]
+    Undone(NodeId),
+    #[error(
+        "the order for node {0} is not durable, and may or may not take effect later. Mend what \
+         `tidemark status` names, and give it again"
+    )]
+    NotDurable(NodeId),
+    #[error("node {0} holds no shard, but must keep running: {1}. Then run this command again")]
+    StillNeeded(NodeId, String),
+    #[error("node {0} must keep running, since its shards have nowhere to go: {1}")]
+    NoTaker(NodeId, String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Speaks to whichever coordinator leads.
+#[derive(Clone)]
+pub struct Admin {
+    coordinators: Vec<SocketAddr>,
+    security: Security,
+}
+
+impl Admin {
+    pub fn new(cluster: &Cluster) -> Admin {
+        Admin { coordinators: cluster.coordinators(), security: cluster.security() }
+    }
+
+    pub fn status(&self) -> Result<ClusterStatus, AdminError> {
+        self.ask(&Message::GetStatus, ASK_TIMEOUT)
+    }
+
+    /// A status with only `node`'s workers, and the shards that are worst off. Unlike the whole, it
+    /// is small enough for every node of a large cluster to ask for.
+    pub fn health(&self, node: NodeId) -> Result<ClusterStatus, AdminError> {
+        self.ask(&Message::GetHealth(node), ASK_TIMEOUT)
+    }
+
+    /// Repeats the order until the status shows it. An answer alone does not make it durable.
+    pub fn set_draining(&self, node: NodeId, drains: bool) -> Result<ClusterStatus, AdminError> {
+        let (order, deadline) =
+            (Message::SetDraining(node, drains), Instant::now() + DRAIN_PATIENCE);
+        let mut status = self.ask(&order, 3 * ASK_TIMEOUT)?;
+        while status.draining.contains(&node) != drains {
+            if Instant::now() > deadline {
+                return Err(AdminError::NotDurable(node));
+            }
+            thread::sleep(ASK_AGAIN_AFTER);
+            status = self.ask(&order, DRAIN_PATIENCE)?;
+        }
+        Ok(status)
+    }
+
+    /// The step has been taken once the view shows it. An answer alone does not make it durable.
+    pub(crate) fn restore(&self, id: RestoreId, step: RestoreStep) -> Result<(), AdminError> {
+        self.ask(&Message::Restore(id, step), 5 * ASK_TIMEOUT).map(drop)
+    }
+
+    /// Moves every shard and copy off `node`, and returns once it can be switched off.
+    /// `progress` hears how many shards still need it.
+    ///
+    /// A copy stays if no other node could take it, as in a cluster of three. Returns how many did.
+    pub fn drain(
+        &self,
+        node: NodeId,
+        mut progress: impl FnMut(usize, &ClusterStatus),
+    ) -> Result<usize, AdminError> {
+        let mut status = self.set_draining(node, true)?;
+        loop {
+            let held = status.shards.iter().filter(|shard| shard.placement.copies.contains(&node));
+            let left = held.clone().filter(|shard| !is_spare_copy(&status, shard, node)).count();
+            progress(left, &status);
+            if left == 0 && !is_needed_as_witness(&status, node) {
+                return Ok(held.count());
+            }
+            if let Some(cause) = why_no_only_witness(&status).filter(|_| left == 0) {
+                return Err(AdminError::StillNeeded(node, cause.to_owned()));
+            }
+            if let Some(cause) = why_no_taker(&status).filter(|_| left > 0) {
+                return Err(AdminError::NoTaker(node, cause.to_owned()));
+            }
+            thread::sleep(DRAIN_POLL);
+            status = self.ask(&Message::GetStatus, DRAIN_PATIENCE)?;
+            if !status.draining.contains(&node) {
+                return Err(AdminError::Undone(node));
+            }
+        }
+    }
+
+    /// Asks them all at once, so that one that hangs delays nothing.
+    fn ask(&self, question: &Message, timeout: Duration) -> Result<ClusterStatus, AdminError> {
+        let mut hub = Hub::new(None, &self.security, Trust::Peer)?;
+        let (mut links, mut events, mut refusal) = (Links::default(), Vec::new(), None);
+        let mut asked = vec![None; self.coordinators.len()];
+        let (mut next_round, deadline) = (Instant::now(), Instant::now() + timeout);
+        while Instant::now() < deadline {
+            if Instant::now() >= next_round {
+                next_round = Instant::now() + ASK_AGAIN_AFTER;
+                for (link, &address) in asked.iter_mut().zip(&self.coordinators) {
+                    if !link.is_some_and(|link| links.is_open(link)) {
+                        let fresh = links.connect(address);
+                        links.send(*link.insert(fresh), question);
+                    }
+                }
+            }
+            hub.flush(&mut links);
+            let wait = next_round.saturating_duration_since(Instant::now());
+            hub.poll(&mut links, Some(wait), &mut events)?;
+            for event in events.drain(..) {
+                let Event::Received(link, bytes) = event else { continue };
+                match first_message(&bytes) {
+                    Some(Message::Status(status)) => return Ok(*status),
+                    Some(Message::Refused(why)) => refusal = Some(why),
+                    _ => {}
+                }
+                links.close(link);
+            }
+        }
+        let silence = || AdminError::NoAnswer(hub.last_failure().unwrap_or("timed out").into());
+        Err(refusal.map_or_else(silence, AdminError::Refused))
+    }
+}
+
+fn first_message(bytes: &[u8]) -> Option<Message> {
+    match Frames(bytes).next()? {
+        Ok(Frame::Message(message)) => Some(*message),
+        _ => None,
+    }
+}
+
+/// Whether the cluster might commit nothing without `node`, though it holds no shard.
+pub fn is_needed_as_witness(status: &ClusterStatus, node: NodeId) -> bool {
+    let words = still_a_witness(node);
+    status.shards.iter().flat_map(|shard| &shard.problem).any(|problem| problem.contains(&words))
+}
+
+/// Whether the copy on `node` has nowhere to go, and the shard serves and commits without it.
+pub fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) -> bool {
+    let is_staying = |other: &NodeId| !status.draining.contains(other);
+    let staying = || status.workers.iter().filter(|it| is_staying(&it.worker.node));
+    let up: BTreeSet<_> = staying().filter(|it| it.is_up).map(|it| it.worker.node).collect();
+    // A replacement that is still being filled is among the copies too, so that alone says nothing.
+    let has_nowhere_to_go = up.len() < status.settings.full_copies()
+        && staying().all(|it| shard.placement.copies.contains(&it.worker.node));
+    let holders = shard.state.iter().flat_map(|state| &state.holders);
+    shard.placement.owner != node
+        && shard.serves()
+        && has_nowhere_to_go
+        && holders.filter(|holder| is_staying(holder)).count() >= status.settings.copies
+}

@@ -1,0 +1,208 @@
+//! The coordinator's word on the shards, joined with the supervisors' word on the processes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use hyper::{Request, header};
+use serde_json::{Value, json};
+use tidemark_dpr::{NodeId, ShardId};
+use tidemark_proto::{ClusterStatus, ShardStatus, WorkerId};
+
+use super::{ASK_TIMEOUT, Admin};
+use crate::http::{self, Endpoint};
+use crate::{Cluster, Machine, NodeError, Process, ProcessList, Role, State, up};
+
+pub struct Report {
+    /// Those that exist now.
+    pub processes: Vec<Process>,
+    /// `None` if no coordinator answered. An older answer never stands in, since someone may have
+    /// been told of a later commit.
+    pub status: Option<ClusterStatus>,
+    /// Empty if and only if the cluster is healthy.
+    pub problems: Vec<String>,
+}
+
+impl Report {
+    /// Of the cluster that `up` runs in `dir`.
+    pub fn of_dir(dir: &Path) -> Result<Report, NodeError> {
+        let listed = || ProcessList::read(dir, up::PROCESS_LIST_NAME);
+        if !ProcessList::is_any_alive(dir, up::PROCESS_LIST_NAME) {
+            up::open(dir)?;
+            let stopped = "the cluster is not running; start it with `tidemark up`";
+            return Ok(Report::new(Vec::new(), Err(stopped.into())));
+        }
+        let status = match up::open(dir) {
+            Ok(cluster) => Admin::new(&cluster).status().map_err(|error| error.to_string()),
+            Err(error) => Err(format!("cannot ask the coordinator: {error}")),
+        };
+        Ok(Report::new(listed(), status))
+    }
+
+    /// Of a cluster on many machines. Every node's supervisor is asked at once.
+    pub fn of_cluster(cluster: &Cluster) -> io::Result<Report> {
+        // The lists come second, or they could be from before the processes that it speaks for.
+        let mut status = Admin::new(cluster).status().map_err(|error| error.to_string());
+        if let Ok(ClusterStatus { draining, workers, .. }) = &mut status {
+            // A node that was drained, switched off and deleted from the config has been removed.
+            let is_member = |node: &NodeId| workers.iter().any(|it| it.worker.node == *node);
+            draining.retain(|node| cluster.machines.contains_key(node) || is_member(node));
+        }
+        let lists = http::runtime()?.block_on(ask_supervisors(cluster));
+        let (mut processes, mut silent) = (Vec::new(), Vec::new());
+        for (node, list) in lists {
+            match list {
+                Ok(list) => processes.extend(list),
+                // A node that has been drained may be switched off.
+                Err(_) if status.as_ref().is_ok_and(|s| s.draining.contains(&node)) => {}
+                Err(error) => silent.push(format!("node {node} does not answer: {error}")),
+            }
+        }
+        let mut report = Report::new(processes, status);
+        report.problems.splice(..0, silent);
+        Ok(report)
+    }
+
+    pub fn new(mut processes: Vec<Process>, status: Result<ClusterStatus, String>) -> Report {
+        let mut problems: Vec<String> =
+            processes.iter().filter_map(|p| process_problem(p, status.as_ref().ok())).collect();
+        match &status {
+            Ok(status) => problems.extend(shard_problems(status)),
+            Err(why) => problems.push(why.clone()),
+        }
+        if problems.is_empty() && !status.as_ref().is_ok_and(|status| status.healthy) {
+            problems.push("the coordinator is still settling the shards".into());
+        }
+        processes.retain(|process| process.state != State::Gone);
+        Report { processes, status: status.ok(), problems }
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.problems.is_empty()
+    }
+
+    pub fn shards(&self) -> &[ShardStatus] {
+        self.status.as_ref().map_or(&[], |status| &status.shards)
+    }
+
+    pub fn every_shard_serves(&self) -> bool {
+        self.status.is_some() && self.shards().iter().all(ShardStatus::serves)
+    }
+
+    pub fn shards_of(&self, process: &Process) -> Vec<ShardId> {
+        let owned = self.shards().iter().filter(|shard| Some(shard.worker) == worker_id(process));
+        owned.map(|shard| shard.shard).collect()
+    }
+
+    /// The shape that docs/contract.md fixes, and more.
+    pub fn to_json(&self) -> Value {
+        let status = self.status.as_ref();
+        let process = |process: &Process| {
+            json!({
+                "role": process.role.name(), "node": process.node, "pid": process.pid,
+                "address": process.address, "shards": self.shards_of(process),
+                "state": process.state, "restarts": process.restarts,
+                "last_exit": process.last_exit,
+            })
+        };
+        json!({
+            "healthy": self.is_healthy(),
+            "worldline": status.map_or(0, |status| status.worldline.0),
+            "leader": status.map(|status| status.leader),
+            "draining": status.map_or(&[][..], |status| &status.draining),
+            "problems": self.problems,
+            "processes": self.processes.iter().filter(|p| p.node.is_some()).map(process).collect::<Value>(),
+            // `up` itself belongs to no node, and nothing restarts it.
+            "supervisor": self.processes.iter().find(|p| p.node.is_none()).map(process),
+            "shards": self.shards().iter().map(shard_json).collect::<Value>(),
+        })
+    }
+}
+
+fn shard_json(shard: &ShardStatus) -> Value {
+    let state = shard.state.as_ref();
+    json!({
+        "id": shard.shard, "node": shard.placement.owner, "worker": shard.worker.index,
+        "version": shard.version, "persisted": shard.persisted, "committed": shard.committed,
+        "uncommitted_bytes": state.map_or(0, |state| state.uncommitted_bytes),
+        "serving": shard.serves(), "problem": shard.problem,
+        "copies": shard.placement.copies,
+        "holders": state.map_or(&[][..], |state| &state.holders),
+        "stalled_ms": state.map_or(0, |state| state.stalled_for.as_millis() as u64),
+        "keys": state.map_or(0, |state| state.keys),
+        "memory_bytes": state.map_or(0, |state| state.memory_bytes),
+        "receipt_bytes": state.map_or(0, |state| state.receipt_bytes),
+        "disk_bytes": state.map_or(0, |state| state.disk_bytes),
+        "operations": state.map_or(0, |state| state.operations),
+        "undone_operations": state.map_or(0, |state| state.undone_operations),
+    })
+}
+
+fn worker_id(process: &Process) -> Option<WorkerId> {
+    let Role::Worker(index) = process.role else { return None };
+    Some(WorkerId { node: process.node?, index })
+}
+
+fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<String> {
+    let name = process.name();
+    match (process.state, &process.last_exit) {
+        (State::Gone, Some(why)) => {
+            return Some(format!("{name} is not running; last time: {why}"));
+        }
+        (State::Gone, None) => return Some(format!("{name} is not running")),
+        (State::Paused, _) => return Some(format!("{name} (pid {}) is paused", process.pid)),
+        (State::Starting, _) => return Some(format!("{name} is not listening yet")),
+        (State::Running, _) => {}
+    }
+    // Until it has joined, the coordinator may still think well of the one that it replaces.
+    let id = worker_id(process)?;
+    let known = status?.workers.iter().find(|known| known.worker == id);
+    let has_joined = known.is_some_and(|k| k.is_up && k.member.incarnation == process.incarnation);
+    (!has_joined).then(|| format!("{name} is not in touch with the coordinator"))
+}
+
+/// One line for each problem, however many shards have it.
+fn shard_problems(status: &ClusterStatus) -> Vec<String> {
+    let mut afflicted: BTreeMap<&str, Vec<ShardId>> = BTreeMap::new();
+    for shard in status.shards.iter().filter(|shard| !status.healthy || !shard.serves()) {
+        if let Some(problem) =
+            shard.problem.as_deref().or((!shard.serves()).then_some("not serving"))
+        {
+            afflicted.entry(problem).or_default().push(shard.shard);
+        }
+    }
+    let line = |(problem, shards): (&str, Vec<ShardId>)| {
+        let noun = if shards.len() == 1 { "shard" } else { "shards" };
+        let subject = format!("{noun} {}: ", runs(&shards));
+        format!("{subject}{}", problem.strip_prefix(&subject).unwrap_or(problem))
+    };
+    afflicted.into_iter().map(line).collect()
+}
+
+/// Ascending shards, as in `0-3,7`.
+pub fn runs(shards: &[ShardId]) -> String {
+    let run = |run: &[ShardId]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    };
+    shards.chunk_by(|a, b| a.0 + 1 == b.0).map(run).collect::<Vec<_>>().join(",")
+}
+
+async fn ask_supervisors(cluster: &Cluster) -> Vec<(NodeId, io::Result<Vec<Process>>)> {
+    let ask = |(&node, machine): (&NodeId, &Machine)| {
+        let url = format!("http://{}", machine.address(Role::Supervisor));
+        let request = Request::get("/processes")
+            .header(header::AUTHORIZATION, format!("Bearer {}", cluster.metrics_token()));
+        let asking = async move {
+            let mut endpoint = Endpoint::new(url.parse().map_err(io::Error::other)?, None, None);
+            let sending = endpoint.send(request.body("".into()).map_err(io::Error::other)?);
+            Ok(serde_json::from_slice(&tokio::time::timeout(ASK_TIMEOUT, sending).await??)?)
+        };
+        (node, tokio::spawn(asking))
+    };
+    let mut lists = Vec::new();
+    for (node, asking) in cluster.machines.iter().map(ask).collect::<Vec<_>>() {
+        lists.push((node, asking.await.unwrap_or_else(|error| Err(error.into()))));
+    }
+    lists
+}

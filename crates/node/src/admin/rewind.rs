@@ -1,0 +1,207 @@
+//! The work of `tidemark rewind`: finding out what going back to an old store would lose, and whether
+//! the logs allow it. It reads the disks of whichever nodes are on this machine.
+
+use std::collections::BTreeMap;
+use std::net::{TcpStream, UdpSocket};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_coordinator::{CoordinatorStore, Rewind, StoreReply, StoreRequest};
+use tidemark_dpr::{Incarnation, NodeId, ShardId, WallTime, WorldLine};
+use tidemark_log::{LoadError, Volume};
+use tidemark_proto::{LogCheck, Mark};
+use tidemark_runtime::Clock;
+use tidemark_worker::{LogReader, MarkFile};
+
+use crate::data_dir::DataDirError;
+use crate::stores::embedded::EmbeddedStore;
+use crate::{Cluster, Machine, ProcessList, Role, State, up};
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+pub enum RewindError {
+    #[error("node {0} is running; stop every node first")]
+    Running(NodeId),
+    #[error("run this on a machine that has a coordinator")]
+    Elsewhere,
+    #[error("there is no store to go back to; put a copy of it in place first")]
+    NoStore,
+    #[error("cannot use the coordinator's store: {0}")]
+    Store(String),
+    #[error(
+        "the logs no longer reach back to this store, so nothing has been changed. Put a newer store \
+         in its place, or restore a backup to a new cluster. {0}"
+    )]
+    OutOfReach(String),
+}
+
+/// A rewind that has been found possible, as far as this machine can tell.
+pub struct Plan {
+    /// The last change that is kept, and its world-line.
+    pub kept: (Mark, WorldLine),
+    /// The newest change that a node on this machine has seen.
+    pub seen: Option<Mark>,
+    /// The latest time of any such change. With two histories, it need not be the newest one's.
+    seen_at: WallTime,
+    /// The shards whose logs could not be checked, since no disk here is known to be theirs.
+    pub unchecked: Vec<ShardId>,
+    /// The shards whose only disk is empty. No store would bring them back.
+    pub lost: Vec<ShardId>,
+    nodes: Vec<NodeId>,
+    rewind: Rewind,
+    store: Box<dyn CoordinatorStore>,
+}
+
+impl Plan {
+    /// Reads every log that it can find. It changes nothing that they or the store hold.
+    pub fn make(cluster: &Cluster) -> Result<Plan, RewindError> {
+        if let Some((&node, _)) = cluster.machines.iter().find(|it| is_running(cluster, it)) {
+            return Err(RewindError::Running(node));
+        }
+        let mut store = open_store(cluster)?;
+        let rewind = match store.call(StoreRequest::Read) {
+            StoreReply::Contents(found) if found.entries.is_empty() => Err(RewindError::NoStore),
+            StoreReply::Contents(found) => Rewind::of(found).map_err(RewindError::Store),
+            other => Err(failure(other)),
+        }?;
+        let mark = rewind.mark();
+        let open = |&node: &NodeId| (node, Arc::new(cluster.data_dir(node)) as Arc<dyn Volume>);
+        let candidates = possible_owners(cluster);
+        // A mark counts whoever's disk it is on. Each directory is unlocked before the next is opened.
+        let marks = candidates.values().flatten().map(open);
+        let marks = marks.flat_map(|(_, disk)| MarkFile::new(disk, 0, Incarnation(0)).traces());
+        let marks: Vec<_> = marks.filter(|it| it.cluster == mark.cluster).collect();
+        let seen = marks.iter().copied().max_by_key(Mark::age_order);
+        let seen_at = marks.iter().map(|it| it.at).max().unwrap_or(mark.at);
+        let owners = candidates.values().filter_map(|nodes| owner_among(cluster, nodes));
+        let disks: BTreeMap<_, _> = owners.map(|node| open(&node)).collect();
+        let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
+        let is_empty = |node: &NodeId| {
+            let has_no_mark = |disk| MarkFile::new(disk, 0, Incarnation(0)).newest().is_none();
+            disks.get(node).cloned().is_some_and(has_no_mark)
+                && cluster.data_dir(*node).survey().is_ok_and(|(_, shards)| shards.is_empty())
+        };
+        let lost =
+            lost_shards(&rewind, &nodes.iter().copied().filter(is_empty).collect::<Vec<_>>());
+        let unchecked = check_logs(&rewind, &disks, &nodes, &lost)?;
+        let kept = (mark, rewind.worldline());
+        Ok(Plan { kept, seen, seen_at, unchecked, lost, nodes, rewind, store })
+    }
+
+    pub fn carry_out(mut self) -> Result<(), RewindError> {
+        let now = Clock::new().now().wall;
+        // A lost shard's disk may be put back before the cluster starts.
+        let unchecked = [self.unchecked, self.lost].concat();
+        let seen = self.seen.map(|it| Mark { at: self.seen_at, ..it });
+        let swap = self.rewind.into_swap(seen, &self.nodes, &unchecked, now, rand::random());
+        match self.store.call(StoreRequest::Swap(swap)) {
+            StoreReply::Swapped => Ok(()),
+            other => Err(failure(other)),
+        }
+    }
+}
+
+fn is_running(cluster: &Cluster, (node, machine): &(&NodeId, &Machine)) -> bool {
+    // A copy of `up`'s directory names the original's ports. With etcd it names its store too.
+    if cluster.is_local && cluster.config.etcd.is_empty() {
+        let lists = [up::PROCESS_LIST_NAME.to_owned(), format!("node-{node}")];
+        let mut processes = lists.iter().flat_map(|name| ProcessList::read(&machine.dir, name));
+        return processes.any(|process| process.state != State::Gone);
+    }
+    TcpStream::connect_timeout(&machine.address(Role::Supervisor), CALL_TIMEOUT).is_ok()
+}
+
+fn is_here(machine: &Machine) -> bool {
+    // A node that listens on every address may be reached at a router's.
+    machine.listen_ip.is_unspecified() || UdpSocket::bind((machine.listen_ip, 0)).is_ok()
+}
+
+/// Each data directory on this machine, with the nodes whose disk it may be.
+/// Every machine may listen on all its addresses, and have its disk at the same path.
+fn possible_owners(cluster: &Cluster) -> BTreeMap<PathBuf, Vec<NodeId>> {
+    let mut owners = BTreeMap::<_, Vec<_>>::new();
+    for (&node, machine) in cluster.machines.iter().filter(|(_, it)| is_here(it)) {
+        if let Ok(path) = machine.data_dir.canonicalize()
+            && path.is_dir()
+            && !matches!(cluster.data_dir(node).root(), Err(DataDirError::OtherNode { .. }))
+        {
+            owners.entry(path).or_default().push(node);
+        }
+    }
+    owners
+}
+
+/// Whose disk a directory is, by what it holds or else by this machine's addresses. If neither tells,
+/// it is left unread, and the nodes check their own logs as they start.
+fn owner_among(cluster: &Cluster, nodes: &[NodeId]) -> Option<NodeId> {
+    if let &[node] = nodes
+        && !cluster.data_dir(node).survey().is_ok_and(|(_, shards)| shards.is_empty())
+    {
+        return Some(node);
+    }
+    let has_address_here = |node: &&NodeId| {
+        let machine = &cluster.machines[node];
+        UdpSocket::bind((machine.source_ip().unwrap_or(machine.ip), 0)).is_ok()
+    };
+    let mut here = nodes.iter().filter(has_address_here);
+    here.next().copied().filter(|_| here.next().is_none())
+}
+
+fn open_store(cluster: &Cluster) -> Result<Box<dyn CoordinatorStore>, RewindError> {
+    let mut machines = cluster.machines.values();
+    let machine =
+        machines.find(|it| it.runs_coordinator && is_here(it)).ok_or(RewindError::Elsewhere)?;
+    if cluster.config.etcd.is_empty() && !EmbeddedStore::exists_in(&machine.store_dir()) {
+        return Err(RewindError::NoStore);
+    }
+    crate::open_store(cluster, machine, EmbeddedStore::open_to_rewind)
+        .map_err(|error| RewindError::Store(error.to_string()))
+}
+
+fn failure(reply: StoreReply) -> RewindError {
+    RewindError::Store(match reply {
+        StoreReply::Failed(reason) => reason,
+        _ => "a coordinator has just written to it; stop every node first".to_owned(),
+    })
+}
+
+/// With one copy, the shards of the nodes whose disks are `empty`, if that leaves any others.
+fn lost_shards(rewind: &Rewind, empty: &[NodeId]) -> Vec<ShardId> {
+    let lost = rewind.shards().filter(|(.., copies)| copies.iter().all(|it| empty.contains(it)));
+    let lost: Vec<_> = lost.map(|(shard, ..)| shard).collect();
+    if rewind.has_one_copy() && lost.len() < rewind.shards().count() { lost } else { Vec::new() }
+}
+
+/// Fails if some shard falls short here. Returns those of which this machine has nothing to say.
+fn check_logs(
+    rewind: &Rewind,
+    disks: &BTreeMap<NodeId, Arc<dyn Volume>>,
+    nodes: &[NodeId],
+    lost: &[ShardId],
+) -> Result<Vec<ShardId>, RewindError> {
+    let cluster = rewind.mark().cluster;
+    let reader = |disk: &Arc<dyn Volume>| LogReader::new(disk.clone(), cluster);
+    let readers: BTreeMap<_, _> = disks.iter().map(|(node, disk)| (node, reader(disk))).collect();
+    let mut unchecked = Vec::new();
+    for (shard, position, copies) in rewind.shards().filter(|it| !lost.contains(&it.0)) {
+        let (check, mut errors) = (LogCheck { cluster, shard, position }, Vec::new());
+        let mut here = copies.iter().filter_map(|node| readers.get(node));
+        if here.any(|reader| reader.check(check).map_err(|error| errors.push(error)).is_ok()) {
+            continue;
+        }
+        // A log that ends too soon may only have lagged. But all of a shard's logs are cut together.
+        let is_cut = |error: &&LoadError| !matches!(error, LoadError::Behind { .. });
+        if !copies.iter().any(|node| nodes.contains(node) && !disks.contains_key(node)) {
+            let none = format!("shard {shard}: none of its nodes is in the config");
+            return Err(RewindError::OutOfReach(errors.last().map_or(none, LoadError::to_string)));
+        } else if let Some(error) = errors.iter().find(is_cut) {
+            return Err(RewindError::OutOfReach(format!(
+                "{error}. To try only the copies on other machines, move that directory aside"
+            )));
+        }
+        unchecked.push(shard);
+    }
+    Ok(unchecked)
+}

@@ -1,0 +1,48 @@
+//! Restoring: each shard is rebuilt in this process, and its keys are sent as effects
+//! by one session, which then waits for them to be committed.
+//!
+//! It is all or nothing because the coordinator's store records the restore before the first write,
+//! and drops it only after that commit. Meanwhile workers serve this restore alone. If it dies the
+//! record stays, and the next restore takes its place and deletes what it wrote.
+
+use std::path::Path;
+
+use tidemark_dpr::ShardId;
+use tidemark_proto::{RestoreId, RestoreStep};
+
+use super::target::{Stop, Target};
+use super::{BackupError, Manifest};
+use crate::Cluster;
+
+/// Loads the backup in `dir` into a cluster that has no keys. Returns how many keys it held, once
+/// all are committed. `progress` hears how many of the backup's shards are done, and of how many.
+pub fn restore(
+    cluster: &Cluster,
+    dir: &Path,
+    mut progress: impl FnMut(usize, usize),
+) -> Result<usize, BackupError> {
+    let manifest = Manifest::verify(dir)?;
+    // A cluster that is in use is refused without being closed for a moment.
+    let mut visitor = Target::connect(cluster, None)?;
+    let not_serving = |stop: Stop| BackupError::NotServing(stop.to_string());
+    if visitor.restore().is_none() && !visitor.is_empty().map_err(not_serving)? {
+        return Err(BackupError::ClusterInUse);
+    }
+    drop(visitor);
+    let (mut target, mut keys) = (Target::connect(cluster, Some(RestoreId(rand::random())))?, 0);
+    if !target.claim().map_err(BackupError::partial)? {
+        return Err(BackupError::ClusterInUse);
+    }
+    for shard in ShardId::all(manifest.shards.len()) {
+        let store = manifest.load(dir, shard).map_err(BackupError::partial)?;
+        keys += store.len();
+        store
+            .export()
+            .try_for_each(|key| target.write(key))
+            .and_then(|()| target.flush())
+            .map_err(BackupError::partial)?;
+        progress(shard.index() + 1, manifest.shards.len());
+    }
+    target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::partial)?;
+    Ok(keys)
+}

@@ -1,0 +1,185 @@
+//! The cluster that a restore fills: one session, which sends its writes in batches and waits for
+//! each, and the steps by which the coordinator closes the cluster and opens it again.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
+use tidemark_dpr::{NodeId, Session, SessionId, ShardId, Time};
+use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
+use tidemark_store::reply::{Item, Malformed, Reader};
+use tidemark_store::{ExportedKey, Reply, encode_command, shard_of, slot_of};
+use tidemark_worker::import::Piece;
+
+use super::BackupError;
+use crate::Cluster;
+use crate::admin::{Admin, AdminError};
+
+/// A shard is sent its effects once they come to this much. The last may be of any size.
+const BATCH_BYTES: usize = 128 << 10;
+/// The most that one request carries.
+const PIECE_BYTES: usize = 1 << 20;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(60);
+/// A coordinator may agree to a step and die before it has recorded it.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Why a restore cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Stop {
+    #[error("the workers do not hear from the coordinator")]
+    Unannounced,
+    #[error("another restore has begun")]
+    Replaced,
+    #[error("shard {0} answered {1}")]
+    Refused(ShardId, String),
+    #[error(transparent)]
+    Request(#[from] Failure),
+    #[error(transparent)]
+    Reply(#[from] Malformed),
+    #[error(transparent)]
+    Admin(#[from] AdminError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub(super) struct Target {
+    reactor: Reactor<()>,
+    admin: Admin,
+    /// Without one it is an ordinary client.
+    id: Option<RestoreId>,
+    session: Session,
+    shards: usize,
+    batches: BTreeMap<ShardId, Vec<u8>>,
+}
+
+impl Target {
+    pub fn connect(cluster: &Cluster, id: Option<RestoreId>) -> Result<Target, BackupError> {
+        let (seeds, security) = (cluster.seeds(NodeId(0)), cluster.security());
+        let options = Options { seeds, source_ip: None, security };
+        let mut reactor = Reactor::connecting_as(Trust::Peer, &options)?;
+        id.into_iter().for_each(|id| reactor.core().restore_as(id));
+        reactor.wait_for_view(CONNECT_PATIENCE)?;
+        let shards = reactor.core().view().expect("it has just come").settings.shards;
+        let (admin, session) = (Admin::new(cluster), Session::new(SessionId(rand::random())));
+        Ok(Target { reactor, admin, id, session, shards, batches: BTreeMap::new() })
+    }
+
+    pub fn restore(&mut self) -> Option<Restore> {
+        self.reactor.core().view().expect("it connected with one").restore
+    }
+
+    /// Closes the cluster, and leaves it empty. If a client has just written to it, opens it again
+    /// and returns false.
+    pub fn claim(&mut self) -> Result<bool, Stop> {
+        self.step(RestoreStep::Close)?;
+        if self.restore().is_some_and(|restore| restore.is_filling) {
+            return self.on_every_shard(b"FLUSHALL").map(|_| true);
+        }
+        let is_empty = self.is_empty()?;
+        // It may be empty only by a deletion that a rollback could still undo.
+        self.commit()?;
+        self.step(if is_empty { RestoreStep::Fill } else { RestoreStep::Open })?;
+        Ok(is_empty)
+    }
+
+    /// Returns once the view shows the step, so it is durable.
+    pub fn step(&mut self, step: RestoreStep) -> Result<(), Stop> {
+        let id = self.id.expect("only a restore takes steps");
+        let is_taken = |view: &View| match step {
+            RestoreStep::Close => view.restore.is_some_and(|it| it.id == id),
+            RestoreStep::Fill => view.restore == Some(Restore { id, is_filling: true }),
+            RestoreStep::Open => view.restored == Some(id),
+        };
+        let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + PATIENCE);
+        while !is_taken(self.reactor.core().view().expect("it connected with one")) {
+            let now = self.reactor.now().time;
+            if now >= give_up {
+                return Err(Stop::Unannounced);
+            } else if now >= ask_at {
+                self.admin.restore(id, step)?;
+                ask_at = now + ASK_AGAIN_AFTER;
+            }
+            self.reactor.turn(Some(ask_at - now))?;
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&mut self) -> Result<bool, Stop> {
+        let sizes = self.on_every_shard(b"DBSIZE")?;
+        Ok(sizes.iter().all(|size| Reader::new(&size.replies).next() == Ok(Item::Int(0))))
+    }
+
+    fn on_every_shard(&mut self, command: &[u8]) -> Result<Vec<Answer>, Stop> {
+        let mut commands = Vec::new();
+        encode_command(&mut commands, &[command]);
+        ShardId::all(self.shards).map(|shard| self.run(shard, &commands)).collect()
+    }
+
+    pub fn write(&mut self, mut key: ExportedKey) -> Result<(), Stop> {
+        let shard = shard_of(slot_of(key.name()), self.shards);
+        let mut is_written = false;
+        while !is_written {
+            let batch = self.batches.entry(shard).or_default();
+            is_written = key.write(batch, BATCH_BYTES);
+            if batch.len() >= BATCH_BYTES {
+                let batch = std::mem::take(batch);
+                self.send(shard, &batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self) -> Result<(), Stop> {
+        while let Some((shard, batch)) = self.batches.pop_first() {
+            self.send(shard, &batch)?;
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, shard: ShardId, effects: &[u8]) -> Result<(), Stop> {
+        let (batch, batch_bytes, mut offset) = (rand::random(), effects.len(), 0);
+        while offset < batch_bytes {
+            let bytes = &effects[offset..batch_bytes.min(offset + PIECE_BYTES)];
+            let answer = self.run(shard, &Piece { batch, offset, batch_bytes, bytes }.encode())?;
+            offset = match Reply::decode(&answer.replies)?.0 {
+                reply if reply == Piece::TAKEN => offset + bytes.len(),
+                reply if reply == Piece::START_AGAIN => 0,
+                reply => return Err(Stop::Refused(shard, format!("{reply:?}"))),
+            };
+        }
+        Ok(())
+    }
+
+    /// Runs one operation.
+    fn run(&mut self, shard: ShardId, commands: &[u8]) -> Result<Answer, Stop> {
+        let (now, deadline) = (self.reactor.now(), self.deadline());
+        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
+        self.reactor.core().submit(now, self.session.clone(), call, ());
+        self.complete()
+    }
+
+    pub fn commit(&mut self) -> Result<(), Stop> {
+        let (now, deadline) = (self.reactor.now(), self.deadline());
+        self.reactor.core().wait_committed(now, self.session.clone(), deadline, ());
+        self.complete().map(drop)
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        Some(self.reactor.now().time + PATIENCE)
+    }
+
+    fn complete(&mut self) -> Result<Answer, Stop> {
+        loop {
+            if let Some(completion) = self.reactor.core().poll_completion() {
+                self.session = completion.session;
+                return Ok(completion.result?);
+            }
+            self.reactor.turn(None)?;
+            if self.restore().map(|restore| restore.id) != self.id {
+                return Err(Stop::Replaced);
+            }
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! How a supervisor starts a process, and what that process then does.
+//!
+//! A child is the supervisor's own binary. It reads all that it needs from a file in memory on its
+//! standard input, so no secret is in its arguments, and starting it waits for no disk.
+
+use std::error::Error;
+use std::fs::File;
+use std::io::{self, Seek, Write};
+use std::os::fd::{AsRawFd, FromRawFd, RawFd};
+use std::os::unix::process::{CommandExt, parent_id};
+use std::panic::{set_hook, take_hook};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use rustix::fs::{MemfdFlags, Mode, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Signal, set_parent_process_death_signal, umask};
+use serde::{Deserialize, Serialize};
+use tidemark_coordinator::{CoordinatorConfig, CoordinatorStore, Site};
+use tidemark_dpr::{Incarnation, NodeId};
+use tidemark_membership::{CROWD, Relay};
+use tidemark_proto::WorkerId;
+use tidemark_worker::Tuning;
+
+use super::{Cluster, Machine, Role};
+use crate::drivers::coordinator::{self, CoordinatorOptions};
+use crate::drivers::gateway::{self, GatewayOptions};
+use crate::drivers::worker::{self, WorkerOptions};
+use crate::membership::spawn_relay;
+use crate::stores::embedded::{EmbeddedError, EmbeddedStore};
+use crate::stores::etcd::{EtcdOptions, EtcdStore};
+
+const MAX_DEFAULT_GATEWAY_THREADS: usize = 16;
+/// In cores.
+const LARGE_SHARE: usize = 16;
+
+type Failure = Box<dyn Error + Send + Sync>;
+type OpenEmbedded = fn(&Path) -> Result<EmbeddedStore, EmbeddedError>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Orders {
+    pub supervisor: u32,
+    pub node: NodeId,
+    pub role: Role,
+    pub incarnation: Incarnation,
+    pub dead: Vec<Incarnation>,
+    pub was_turned_away: bool,
+}
+
+pub(super) fn spawn(
+    cluster: &Cluster,
+    orders: &Orders,
+    tail: Option<&File>,
+    stdout: Stdio,
+    stderr: impl Into<Stdio>,
+) -> io::Result<Child> {
+    let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
+    stdin.write_all(&serde_json::to_vec(&(cluster, orders, tail.map(File::as_raw_fd)))?)?;
+    stdin.rewind()?;
+    // Only this thread starts processes, so no other child inherits the tail meanwhile.
+    tail.map(|tail| fcntl_setfd(tail, FdFlags::empty())).transpose()?;
+    // This names the running binary even after an upgrade has replaced its file.
+    let child = Command::new("/proc/self/exe")
+        .arg0(std::env::args_os().next().unwrap_or("tidemark".into()))
+        .args(["serve", &format!("node-{}/{}", orders.node, orders.role)])
+        .stdin(stdin)
+        .stdout(stdout)
+        .stderr(stderr)
+        // Ctrl-C must reach only the supervisor, which stops the others in order.
+        .process_group(0)
+        .spawn();
+    tail.inspect(|tail| fcntl_setfd(tail, FdFlags::CLOEXEC).expect("the file is open"));
+    child
+}
+
+/// Starts node 0's coordinator with no supervisor, to be measured. It dies with the calling thread.
+pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
+    let orders = Orders {
+        supervisor: std::process::id(),
+        node: NodeId(0),
+        role: Role::Coordinator,
+        incarnation: Incarnation(rand::random()),
+        dead: Vec::new(),
+        was_turned_away: false,
+    };
+    spawn(cluster, &orders, None, Stdio::null(), Stdio::inherit())
+}
+
+/// The whole life of a process that a supervisor started. Call it on the main thread.
+pub fn serve() -> Result<(), Failure> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    rustix::thread::set_name(c"tidemark")?;
+    // Whatever it writes is the cluster's data, or says something about it.
+    umask(Mode::RWXG | Mode::RWXO);
+    let (cluster, orders, tail): (Cluster, Orders, Option<RawFd>) =
+        serde_json::from_reader(io::stdin().lock())
+            .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
+    if parent_id() != orders.supervisor {
+        return Err("its supervisor has died".into());
+    }
+    // SAFETY: the supervisor left this descriptor open for this process, and nothing else here owns it.
+    let tail = tail.map(|fd| unsafe { File::from_raw_fd(fd) });
+    match orders.role {
+        Role::Worker(index) => serve_shards(&cluster, orders, index, tail),
+        Role::Coordinator => coordinate(&cluster, orders.node),
+        Role::Gateway => serve_redis(&cluster, orders.node),
+        Role::Supervisor => unreachable!("a supervisor starts no other"),
+    }
+}
+
+fn serve_shards(
+    cluster: &Cluster,
+    orders: Orders,
+    index: u16,
+    tail: Option<File>,
+) -> Result<(), Failure> {
+    let (machine, knobs) = (cluster.machine(orders.node)?, &cluster.config.tuning);
+    let mut tuning = Tuning {
+        checkpoint: Duration::from_millis(knobs.checkpoint_ms),
+        max_memory_bytes: knobs.max_memory.map(|all| (all.0 / u64::from(machine.workers)) as usize),
+        ..Tuning::default()
+    };
+    if let Some(bytes) = knobs.max_uncommitted_bytes {
+        tuning.max_uncommitted_bytes = bytes.0 as usize;
+    }
+    let (worker, relays) = (WorkerId { node: orders.node, index }, cluster.relays());
+    if let Some(listen) = cluster.relay_listener(orders.node, orders.role) {
+        let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
+        spawn_relay(relay, listen, machine.ip, machine.source_ip(), &cluster.security())?;
+    }
+    Ok(worker::run(WorkerOptions {
+        worker,
+        node_workers: machine.workers,
+        supervisor: machine.lock.into(),
+        incarnation: orders.incarnation,
+        dead: orders.dead,
+        was_turned_away: orders.was_turned_away,
+        listen: machine.listen(orders.role),
+        advertise: machine.address(orders.role),
+        source_ip: machine.source_ip(),
+        coordinators: cluster.coordinators(),
+        relays: tidemark_membership::order_for(worker, relays),
+        lease: cluster.config.settings().lease,
+        dir: cluster.data_dir(orders.node),
+        security: cluster.security(),
+        tuning,
+        tail,
+    })?)
+}
+
+fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
+    let (machine, config) = (cluster.machine(node)?, &cluster.config);
+    // With two copies, damage to any one disk must not need an operator.
+    let open = if config.copies() > 1 { open_or_set_aside } else { EmbeddedStore::open };
+    let store = open_store(cluster, machine, open)?;
+    let workers_on = |id: usize| {
+        let node = config.nodes.iter().find(|node| usize::from(node.id.0) == id);
+        node.and_then(|node| node.workers).unwrap_or(config.workers)
+    };
+    let evict_stalled_after = Duration::from_millis(config.tuning.evict_stalled_ms);
+    let config = CoordinatorConfig {
+        node,
+        rank: cluster.machines.range(..node).filter(|(_, other)| other.runs_coordinator).count(),
+        colleagues: cluster
+            .coordinators()
+            .into_iter()
+            .filter(|&at| at != machine.address(Role::Coordinator))
+            .collect(),
+        site: Site {
+            nodes: cluster
+                .machines
+                .iter()
+                .map(|(&id, it)| (id, it.address(Role::Worker(0))))
+                .collect(),
+            coordinators: (cluster.machines.iter())
+                .filter_map(|(&id, it)| it.runs_coordinator.then_some(id))
+                .collect(),
+            address: Some(machine.address(Role::Coordinator)),
+            is_copy: machine.is_copy,
+        },
+        settings: config.settings(),
+        founders: (0..config.founders()).map(workers_on).collect(),
+        latecomers: (config.nodes.iter().map(|node| node.id))
+            .filter(|id| usize::from(id.0) >= config.founders())
+            .collect(),
+        is_store_shared: !config.etcd.is_empty(),
+        // The witnesses of `up` share a disk, so only the store shows if that has gone back.
+        fall_back_after: (!cluster.is_local).then_some(tidemark_coordinator::FALL_BACK_AFTER),
+        // A node's memory limit is shared evenly by its workers, so its shards must be too.
+        balance_above: Some(config.tuning.balance_above)
+            .filter(|&effort| effort > 0 && config.tuning.max_memory.is_none()),
+        max_memory_bytes: config.tuning.max_memory.map(|limit| limit.0),
+        evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
+        min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),
+        crowd_above: config.tuning.relay_above.min(CROWD),
+        sealing_key: cluster.sealing_key(),
+        former_sealing_keys: machine.former_sealing_keys.clone(),
+        entropy: rand::random(),
+    };
+    let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());
+    Ok(coordinator::run(
+        CoordinatorOptions {
+            config,
+            listen,
+            advertised_ip: machine.ip,
+            source_ip: machine.source_ip(),
+            security,
+        },
+        store,
+    )?)
+}
+
+/// The store as a coordinator on `machine` uses it.
+pub(crate) fn open_store(
+    cluster: &Cluster,
+    machine: &Machine,
+    open: OpenEmbedded,
+) -> Result<Box<dyn CoordinatorStore>, Failure> {
+    let config = &cluster.config;
+    if config.etcd.is_empty() {
+        return Ok(Box::new(open_embedded(&machine.store_dir(), open)?));
+    }
+    Ok(Box::new(EtcdStore::new(&EtcdOptions {
+        urls: config.etcd.clone(),
+        cluster_name: config.name.clone(),
+        source_ip: machine.source_ip(),
+        tls: config.etcd_tls.as_ref().map(Into::into).or(cluster.security().tls),
+    })?))
+}
+
+/// redb panics on some damaged files, such as one cut short at the wrong page. A release build
+/// cannot catch a panic, so a hook says what it means.
+fn open_embedded(dir: &Path, open: OpenEmbedded) -> Result<EmbeddedStore, EmbeddedError> {
+    let (usual_hook, named) = (take_hook(), dir.to_owned());
+    set_hook(Box::new(move |panic| {
+        let why = format!("redb panicked on reading it ({})", panic.to_string().replace('\n', " "));
+        eprintln!("error: {}", EmbeddedError::Damaged { dir: named.clone(), why });
+        std::process::exit(1);
+    }));
+    let store = open(dir);
+    set_hook(usual_hook);
+    store
+}
+
+/// The witnesses keep the record too, so a damaged store can make way for an empty one.
+fn open_or_set_aside(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
+    let (refusing_hook, named) = (take_hook(), dir.to_owned());
+    set_hook(Box::new(move |panic| {
+        // The process cannot go on, so it starts again with the same orders.
+        let mut arguments = std::env::args_os();
+        if EmbeddedStore::set_aside(&named, &"redb panicked on reading it").is_ok()
+            && rustix::fs::seek(io::stdin(), rustix::fs::SeekFrom::Start(0)).is_ok()
+        {
+            let name = arguments.next().unwrap_or_default();
+            let _ = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
+        }
+        refusing_hook(panic);
+    }));
+    match EmbeddedStore::open(dir) {
+        // It is only old. It stays for `rewind`, since an earlier release's witnesses have no record.
+        Err(EmbeddedError::Behind { .. }) => EmbeddedStore::open_to_rewind(dir),
+        Err(error) if error.is_damage() => {
+            EmbeddedStore::set_aside(dir, &error).map_err(|_| error)?;
+            EmbeddedStore::open(dir)
+        }
+        opened => opened,
+    }
+}
+
+fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
+    let knobs = &cluster.config.tuning;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let share = cores / if cluster.is_local { cluster.machines.len() } else { 1 };
+    // On a large machine that also runs the clients, a thread too many costs more than it serves.
+    let usual = if cluster.is_local && share >= LARGE_SHARE { share * 7 / 16 } else { share / 2 };
+    Ok(gateway::run(GatewayOptions {
+        listen: cluster.gateway_ips(node),
+        ports: cluster.machine(node)?.gateway_ports,
+        seeds: cluster.seeds(node),
+        source_ip: cluster.machine(node)?.source_ip(),
+        threads: knobs.gateway_threads.unwrap_or(usual.clamp(1, MAX_DEFAULT_GATEWAY_THREADS)),
+        op_timeout: Duration::from_millis(knobs.op_timeout_ms),
+        security: cluster.security(),
+    })?)
+}

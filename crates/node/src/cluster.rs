@@ -1,0 +1,291 @@
+//! A [`Config`] made ready to use: checked, its names resolved and its secrets read.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidemark_coordinator::SealingKey;
+use tidemark_dpr::NodeId;
+use tidemark_gateway::{Port, Ports};
+use tidemark_runtime::Security;
+
+use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
+use super::{NodeError, Role};
+use crate::data_dir::{Claimant, DataDir, LockId, Mount};
+
+/// It holds secrets, so it has no `Debug`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cluster {
+    pub config: Config,
+    /// Lacks any node whose name did not resolve. At least one runs a coordinator.
+    pub machines: BTreeMap<NodeId, Machine>,
+    /// Every node is on this machine, under one supervisor.
+    pub is_local: bool,
+    peer_secret: Option<String>,
+    password: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Machine {
+    pub ip: IpAddr,
+    pub listen_ip: IpAddr,
+    pub port: u16,
+    pub gateway_ports: Ports,
+    pub workers: u16,
+    pub dir: PathBuf,
+    pub data_dir: PathBuf,
+    pub runs_coordinator: bool,
+    /// Names this run of the node, whose workers share the lock on `data_dir`.
+    pub(super) lock: LockId,
+    /// Whether `data_dir` is a copy of one that ran at another address. Known only to its own node.
+    pub(super) is_copy: bool,
+    /// Of `data_dir`. Likewise.
+    pub(super) mount: Mount,
+    /// From the peer secrets with which it ran before. Likewise.
+    pub(super) former_sealing_keys: Vec<SealingKey>,
+}
+
+impl Machine {
+    fn resolve(config: &Config, node: &NodeConfig) -> Result<Machine, NodeError> {
+        let ip = resolve(&node.address)?;
+        require(
+            !ip.is_unspecified(),
+            format!("others cannot reach node {} at {ip}; that belongs in `listen`", node.id),
+        )?;
+        let dir = node.dir.clone().unwrap_or(config.dir.clone());
+        Ok(Machine {
+            ip,
+            listen_ip: node.listen.as_deref().map_or(Ok(ip), resolve)?,
+            port: node.port.unwrap_or(config.port),
+            gateway_ports: config.gateway_ports(node),
+            workers: node.workers.unwrap_or(config.workers),
+            data_dir: node.data_dir.clone().unwrap_or(dir.join(format!("node-{}", node.id))),
+            dir,
+            runs_coordinator: config.runs_coordinator(node),
+            lock: LockId::random(),
+            is_copy: false,
+            mount: Mount::default(),
+            former_sealing_keys: Vec::new(),
+        })
+    }
+
+    /// What its supervisor runs.
+    pub fn roles(&self) -> impl Iterator<Item = Role> + use<> {
+        let coordinator = self.runs_coordinator.then_some(Role::Coordinator);
+        coordinator.into_iter().chain((0..self.workers).map(Role::Worker)).chain([Role::Gateway])
+    }
+
+    pub fn address(&self, role: Role) -> SocketAddr {
+        let offset = match role {
+            Role::Gateway => 0,
+            Role::Coordinator => 1,
+            Role::Supervisor => 2,
+            Role::Worker(index) => FIRST_WORKER_PORT_OFFSET + index,
+        };
+        SocketAddr::new(self.ip, self.port + offset)
+    }
+
+    /// Of the relay, a thread of its first worker.
+    fn relay_port(&self) -> u16 {
+        self.port + RELAY_PORT_OFFSET
+    }
+
+    pub fn listen(&self, role: Role) -> SocketAddr {
+        SocketAddr::new(self.listen_ip, self.address(role).port())
+    }
+
+    /// How the machine reaches itself. Its advertised address may be a router's.
+    pub fn own_address(&self, role: Role) -> SocketAddr {
+        let ip = self.source_ip().unwrap_or(Ipv4Addr::LOCALHOST.into());
+        SocketAddr::new(ip, self.address(role).port())
+    }
+
+    pub fn source_ip(&self) -> Option<IpAddr> {
+        Some(self.listen_ip).filter(|ip| !ip.is_unspecified())
+    }
+
+    pub fn store_dir(&self) -> PathBuf {
+        self.dir.join("coordinator")
+    }
+}
+
+impl Cluster {
+    pub fn load(config_file: &Path) -> Result<Cluster, NodeError> {
+        Cluster::new(Config::load(config_file)?)
+    }
+
+    pub fn new(config: Config) -> Result<Cluster, NodeError> {
+        config.validate()?;
+        let (mut machines, mut unresolved_coordinator) = (BTreeMap::new(), None);
+        for node in &config.nodes {
+            match Machine::resolve(&config, node) {
+                Ok(machine) => drop(machines.insert(node.id, machine)),
+                // A dead machine's name may be gone, and must not keep the others from starting.
+                // If it comes back, its coordinator introduces itself.
+                Err(error @ NodeError::Resolve { .. }) => {
+                    tracing::warn!("node {}: {error}", node.id);
+                    if config.runs_coordinator(node) {
+                        unresolved_coordinator = Some(error);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if !machines.values().any(|machine| machine.runs_coordinator) {
+            unresolved_coordinator.map_or(Ok(()), Err)?;
+        }
+        let peer_secret = config.peer_secret_file.as_deref().map(read_secret).transpose()?;
+        let password = config.password_file.as_deref().map(read_secret).transpose()?;
+        for (id, Machine { listen_ip, .. }) in &machines {
+            require(
+                listen_ip.is_loopback() || (peer_secret.is_some() && password.is_some()),
+                format!(
+                    "node {id} would listen on {listen_ip}, open to anyone who can reach it; \
+                     set both `peer_secret_file` and `password_file`"
+                ),
+            )?;
+        }
+        require(
+            password.is_none() || (peer_secret.is_some() && peer_secret != password),
+            "a client that knows the password could pose as a node; \
+             set `peer_secret_file`, to a secret other than the password",
+        )?;
+        Ok(Cluster { config, machines, is_local: false, peer_secret, password })
+    }
+
+    pub fn machine(&self, node: NodeId) -> Result<&Machine, NodeError> {
+        let missing = || format!("the config has no node {node}, or its address does not resolve");
+        self.machines.get(&node).ok_or_else(|| NodeError::Invalid(missing()))
+    }
+
+    /// Does no I/O.
+    pub(crate) fn data_dir(&self, node: NodeId) -> DataDir {
+        let machine = &self.machines[&node];
+        let (address, lock) = (machine.address(Role::Gateway), machine.lock);
+        DataDir::new(
+            machine.data_dir.clone(),
+            Claimant { node, address, lock },
+            machine.mount.clone(),
+        )
+    }
+
+    pub fn security(&self) -> Security {
+        Security {
+            peer_secret: self.peer_secret.clone(),
+            password: self.password.clone(),
+            tls: self.config.tls.as_ref().map(Into::into),
+        }
+    }
+
+    pub(super) fn sealing_key(&self) -> SealingKey {
+        SealingKey::of(self.peer_secret.as_deref().unwrap_or_default())
+    }
+
+    /// Lets its bearer read metrics and do nothing else, since it travels in the clear.
+    pub fn metrics_token(&self) -> String {
+        let secret = self.peer_secret.as_deref().unwrap_or_default();
+        let token = blake3::derive_key("tidemark metrics token", secret.as_bytes());
+        blake3::Hash::from(token).to_hex()[..32].into()
+    }
+
+    pub fn coordinators(&self) -> Vec<SocketAddr> {
+        let machines = self.machines.values().filter(|machine| machine.runs_coordinator);
+        machines.map(|machine| machine.address(Role::Coordinator)).collect()
+    }
+
+    /// The relays that workers use. A small cluster has none.
+    pub fn relays(&self) -> Vec<SocketAddr> {
+        let machines: Vec<&Machine> = self.machines.values().collect();
+        let workers = machines.iter().map(|machine| usize::from(machine.workers)).sum();
+        if workers <= self.config.tuning.relay_above {
+            return Vec::new();
+        }
+        let chosen = tidemark_membership::choose_nodes(
+            &machines,
+            |machine| machine.runs_coordinator,
+            workers,
+        );
+        chosen.iter().map(|machine| SocketAddr::new(machine.ip, machine.relay_port())).collect()
+    }
+
+    /// Every worker's address, starting with those of `near`. The config of a copied node may still
+    /// name the original's neighbours, so that one learns of others only from its own workers.
+    pub fn seeds(&self, near: NodeId) -> Vec<SocketAddr> {
+        let machines = self.machines.range(near..).chain(self.machines.range(..near));
+        let is_copy = self.machines.get(&near).is_some_and(|machine| machine.is_copy);
+        let workers =
+            machines.filter(|(id, _)| **id == near || !is_copy).flat_map(|(_, machine)| {
+                (0..machine.workers).map(|index| machine.address(Role::Worker(index)))
+            });
+        workers.collect()
+    }
+
+    /// Everything that one process listens on.
+    pub fn listeners(&self, node: NodeId, role: Role) -> Vec<SocketAddr> {
+        let machine = &self.machines[&node];
+        if role != Role::Gateway {
+            return [machine.listen(role)]
+                .into_iter()
+                .chain(self.relay_listener(node, role))
+                .collect();
+        }
+        let ports =
+            |ip| Port::ALL.map(|port| SocketAddr::new(ip, machine.gateway_ports.number(port)));
+        self.gateway_ips(node).into_iter().flat_map(ports).collect()
+    }
+
+    /// Where a node's gateway listens. The last is the one to tell people.
+    pub fn gateway_ips(&self, node: NodeId) -> Vec<IpAddr> {
+        let front = (self.is_local && node == NodeId(0)).then_some(Ipv4Addr::LOCALHOST.into());
+        [self.machines[&node].listen_ip].into_iter().chain(front).collect()
+    }
+
+    /// Where this process's relay listens, if it has one. If there are relays at all, every node's
+    /// first worker is ready to be one, since a node whose config lists more may choose differently.
+    pub(super) fn relay_listener(&self, node: NodeId, role: Role) -> Option<SocketAddr> {
+        let machine = &self.machines[&node];
+        (role == Role::Worker(0) && !self.relays().is_empty())
+            .then(|| SocketAddr::new(machine.listen_ip, machine.relay_port()))
+    }
+}
+
+/// Prefers IPv4, so that every node picks the same address for a name that has both kinds.
+fn resolve(host: &str) -> Result<IpAddr, NodeError> {
+    let failed = |error| NodeError::Resolve { host: host.into(), error };
+    let ips = (host, 0).to_socket_addrs().map_err(failed)?.map(|address| address.ip());
+    ips.min().ok_or_else(|| failed(std::io::ErrorKind::NotFound.into()))
+}
+
+fn read_secret(path: &Path) -> Result<String, NodeError> {
+    let text =
+        std::fs::read_to_string(path).map_err(NodeError::file("read the secret in", path))?;
+    let secret = text.trim_end_matches(['\r', '\n']);
+    require(!secret.is_empty(), format!("{} is empty; put a secret in it", path.display()))?;
+    Ok(secret.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A name with an empty label fails to resolve without a query.
+    fn with_names_gone(gone: &[u16]) -> Result<Cluster, NodeError> {
+        let mut text = "dir = 'data'\nshards = 3\netcd = ['http://127.0.0.1:2379']\n".to_owned();
+        for id in 0..4 {
+            let address = if gone.contains(&id) {
+                format!("gone..{id}")
+            } else {
+                format!("127.0.0.{}", id + 1)
+            };
+            text += &format!("[[node]]\nid = {id}\naddress = '{address}'\n");
+        }
+        Cluster::new(toml::from_str(&text).unwrap())
+    }
+
+    #[test]
+    fn a_config_can_be_used_while_the_name_of_any_coordinator_resolves() {
+        assert_eq!(with_names_gone(&[2]).unwrap().coordinators().len(), 2);
+        assert!(matches!(with_names_gone(&[0, 1, 2]), Err(NodeError::Resolve { .. })));
+    }
+}

@@ -1,0 +1,75 @@
+//! What a supervisor finds out about its nodes' disks before it starts anything.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use tidemark_dpr::NodeId;
+
+use super::up::{children, save};
+use super::{Cluster, Machine, NodeError};
+use crate::data_dir::{DataDirError, Mount};
+
+/// How long to wait for the workers of a supervisor that was just killed to let go of their disk.
+const DISK_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Each disk stays locked until all are checked, so two nodes that were given one are found too.
+pub(super) fn check(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
+    let (mut locked, start, copies) = (Vec::new(), Instant::now(), cluster.config.copies());
+    for &node in nodes {
+        let machine = cluster.machines.get_mut(&node).expect("its ports have been checked");
+        machine.mount = find_mount(machine, node, copies);
+        let dir = cluster.data_dir(node);
+        let root = loop {
+            match dir.create_root() {
+                Err(DataDirError::InUse(_)) if start.elapsed() < DISK_PATIENCE => {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                // It may be full, failing or away. Its workers will say so, and the other roles can run.
+                Err(DataDirError::Io { .. } | DataDirError::Unmounted { .. }) => break None,
+                result => break Some(result?),
+            }
+        };
+        let machine = cluster.machines.get_mut(&node).expect("its ports have been checked");
+        machine.is_copy = root.as_ref().is_some_and(|root| root.origin.is_copy);
+        locked.push(root);
+    }
+    Ok(())
+}
+
+/// Whether no cluster has used a data directory.
+pub(super) fn is_blank(dir: &Path) -> bool {
+    !dir.join("label").exists() && children(dir, "shard-").next().is_none()
+}
+
+/// Where the node's disk belongs. A note in `run/` remembers that from one run to the next.
+///
+/// With two copies a bare mount point is taken for an empty disk, since a disk that has died must be
+/// refilled with no operator. If the real one is mounted later, it is only an old disk.
+fn find_mount(machine: &Machine, node: NodeId, copies: usize) -> Mount {
+    let (dir, note) = (&machine.data_dir, machine.dir.join(format!("run/node-{node}.mount")));
+    let heading = format!("{} is on the disk that is mounted at\n", dir.display());
+    let text = fs::read_to_string(&note).unwrap_or_default();
+    let noted = text.strip_prefix(&heading).and_then(|point| point.strip_suffix('\n'));
+    if let Some(mount) =
+        noted.map(Path::new).map(Mount::at).filter(|it| it.is_bare() && is_blank(dir))
+    {
+        tracing::warn!("node {node}'s disk is not mounted at {}", mount.point.display());
+        if copies == 1 {
+            return mount;
+        }
+        // The note stays until the directory has been refilled.
+        let mut stand_in = Mount::of(dir);
+        stand_in.is_stand_in = true;
+        return stand_in;
+    }
+    let mount = Mount::of(dir);
+    if mount.point == Mount::of(&machine.dir).point {
+        // A note would be unmounted with it.
+        let _ = noted.map(|_| fs::remove_file(&note));
+    } else if let Err(error) = save(&note, &format!("{heading}{}\n", mount.point.display()), 0o644)
+    {
+        tracing::warn!("{error}");
+    }
+    mount
+}

@@ -1,0 +1,84 @@
+//! The coordinator as a process: one thread for the event loop, and one that waits on the store.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::mpsc::channel;
+use std::time::Duration;
+use std::{io, thread};
+
+use tidemark_coordinator::{Coordinator, CoordinatorConfig, CoordinatorStore};
+use tidemark_proto::Trust;
+use tidemark_runtime::signals::StopSignal;
+use tidemark_runtime::{Clock, Hub, Security};
+
+use crate::watchdog::{Condition, WatchdogFeeder};
+
+/// A whole view for each of a thousand workers is hundreds of megabytes, and is rarely sent.
+const SHRINK_EVERY: Duration = Duration::from_secs(1);
+const KEPT_BYTES_PER_LINK: usize = 8 << 10;
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorOptions {
+    pub config: CoordinatorConfig,
+    pub listen: SocketAddr,
+    pub advertised_ip: IpAddr,
+    pub source_ip: Option<IpAddr>,
+    pub security: Security,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CoordinatorError {
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("{0}")]
+    Refused(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Runs until SIGTERM or SIGINT, and then until what has been answered is committed.
+pub fn run(
+    CoordinatorOptions { config, listen, advertised_ip, source_ip, security }: CoordinatorOptions,
+    mut store: Box<dyn CoordinatorStore>,
+) -> Result<(), CoordinatorError> {
+    let mut hub = Hub::new(source_ip, &security, Trust::Peer)?;
+    hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
+    hub.advertise(advertised_ip);
+    let stop = StopSignal::watch(hub.waker())?;
+    let ((ask, requests), (answer, replies), waker) = (channel(), channel(), hub.waker());
+    thread::Builder::new().name("store".to_owned()).spawn(move || {
+        for request in requests {
+            // Neither fails unless the event loop has ended.
+            let _ = answer.send(store.call(request));
+            let _ = waker.wake();
+        }
+    })?;
+
+    let clock = Clock::new();
+    let mut coordinator = Coordinator::new(config, clock.now());
+    let (mut events, mut shrink_at) = (Vec::new(), clock.now().time);
+    let mut watchdog = WatchdogFeeder::default();
+    while !coordinator.has_stopped(clock.now()) {
+        let now = clock.now();
+        watchdog.tick(now.time, || Condition::Ordinary);
+        events.drain(..).for_each(|event| coordinator.handle_event(now, event));
+        replies.try_iter().for_each(|reply| coordinator.handle_store(clock.now(), reply));
+        if stop.take() {
+            coordinator.stop(now);
+        }
+        coordinator.tick(now);
+        if let Some(reason) = coordinator.refusal() {
+            return Err(CoordinatorError::Refused(reason.to_owned()));
+        }
+        if let Some(request) = coordinator.poll_store() {
+            ask.send(request).map_err(|_| io::Error::other("the store's thread has died"))?;
+        }
+        hub.flush(coordinator.links());
+        if now.time >= shrink_at {
+            coordinator.links().shrink_to(KEPT_BYTES_PER_LINK);
+            shrink_at = now.time + SHRINK_EVERY;
+        }
+        let timeout = coordinator.next_deadline().map(|deadline| deadline - now.time);
+        hub.poll(coordinator.links(), timeout, &mut events)?;
+    }
+    Ok(())
+}

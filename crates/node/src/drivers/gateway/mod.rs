@@ -1,0 +1,192 @@
+//! The gateway as a process: a thread for each listening socket, which deals new connections to
+//! the least busy of the threads that serve them.
+
+mod event_loop;
+mod tempo;
+
+use std::io::{self, ErrorKind, Write};
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::num::NonZero;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use mio::Waker;
+use rustix::process::{Resource, getrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tidemark_client::{Options, Reactor, Switchboard};
+use tidemark_gateway::{Gateway, GatewayConfig, Port, Ports};
+use tidemark_proto::Trust;
+use tidemark_runtime::cores::Pinning;
+use tidemark_runtime::{Security, Tls};
+
+use self::event_loop::{Arrival, Driver};
+use self::tempo::Tempo;
+
+/// With many threads, each has about one request for a worker at a time, so they share links. Fewer
+/// than this have only their own.
+const MIN_SHARING_THREADS: usize = 6;
+/// Few couriers make slow rounds with full batches, and so wake the workers less often.
+const THREADS_PER_COURIER: usize = 8;
+const MAX_CLIENTS: usize = 65_536;
+/// Clients may not use the last quarter of the process's descriptors, which links to workers need.
+const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);
+/// Connections accepted and not yet taken up by their thread. The rest wait in the kernel.
+const MAX_ARRIVALS: usize = 1024;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// How long a connection is silent before TCP asks whether its peer is still there.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct GatewayOptions {
+    /// Each of these addresses has all three ports.
+    pub listen: Vec<IpAddr>,
+    pub ports: Ports,
+    /// Some workers' addresses.
+    pub seeds: Vec<SocketAddr>,
+    pub source_ip: Option<IpAddr>,
+    pub threads: usize,
+    pub op_timeout: Duration,
+    /// With TLS files, clients must use TLS too.
+    pub security: Security,
+}
+
+impl GatewayOptions {
+    fn for_client(&self) -> Options {
+        let GatewayOptions { seeds, source_ip, security, .. } = self.clone();
+        Options { seeds, source_ip, security }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("the gateway cannot start: {0}")]
+    Start(#[from] io::Error),
+    #[error("the gateway cannot wait for its sockets: {0}")]
+    Poll(io::Error),
+}
+
+/// The way to one serving thread.
+struct Door {
+    arrivals: mpsc::SyncSender<Arrival>,
+    waker: Arc<Waker>,
+    clients: Arc<AtomicUsize>,
+}
+
+/// Serves until something fails. A gateway has nothing to save, so any signal may simply end it.
+pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
+    let ports = options.listen.iter().flat_map(|&ip| Port::ALL.map(|port| (ip, port)));
+    let listeners = ports.map(|(ip, port)| {
+        Ok((blocking_listener(SocketAddr::new(ip, options.ports.number(port)))?, port))
+    });
+    let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
+    let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
+    let (failed, failures) = mpsc::channel();
+    let couriers = NonZero::new(options.threads.div_ceil(THREADS_PER_COURIER));
+    let couriers = couriers.filter(|_| options.threads >= MIN_SHARING_THREADS);
+    let share = |couriers| Switchboard::start(Trust::Peer, &options.for_client(), couriers);
+    let switchboard = couriers.map(share).transpose()?;
+    let pinning = Pinning::start("courier")?;
+    // Only a gateway on a large machine has couriers.
+    let tempos = Tempo::for_threads(options.threads.max(1), couriers.is_some());
+    let doors = tempos.enumerate().map(|(index, tempo)| {
+        serve(index, &options, switchboard.as_ref(), &tls, (tempo, pinning.clone()), &failed)
+    });
+    let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
+    let max_clients = max_clients();
+    for (listener, port) in listeners {
+        let doors = doors.clone();
+        let accepting = move || accept(&listener, port, &doors, max_clients);
+        thread::Builder::new().name("accept".into()).spawn(accepting)?;
+    }
+    let GatewayOptions { listen, ports, .. } = options;
+    tracing::info!(?listen, ?ports, threads = doors.len(), max_clients, "gateway started");
+    drop(failed);
+    Err(GatewayError::Poll(failures.recv().expect("a serving thread ends only with an error")))
+}
+
+fn max_clients() -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let (share, of) = CLIENT_SHARE_OF_FILES;
+    (files / of * share).min(MAX_CLIENTS as u64) as usize
+}
+
+fn blocking_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::from(tidemark_runtime::listen(address)?);
+    listener.set_nonblocking(false)?;
+    Ok(listener)
+}
+
+fn serve(
+    index: usize,
+    options: &GatewayOptions,
+    switchboard: Option<&Switchboard>,
+    tls: &Option<Tls>,
+    scheduling: (Tempo, Option<Pinning>),
+    failed: &mpsc::Sender<io::Error>,
+) -> io::Result<Door> {
+    let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
+    let (ports, first_client_id) = (options.ports, first_client_id());
+    let gateway = Gateway::new(GatewayConfig { op_timeout, password, ports, first_client_id });
+    let reactor = match switchboard {
+        Some(switchboard) => Reactor::sharing(&options.for_client(), switchboard),
+        None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
+    };
+    let mut reactor = reactor.map_err(io::Error::other)?;
+    // Strangers get half of the places at most, and arrivals an eighth.
+    let places = max_clients() / options.threads.max(1);
+    let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS.min(places / 8).max(1));
+    let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
+    let (count, max_strangers) = (door.clients.clone(), (places / 2).max(1));
+    let driver =
+        Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers, scheduling);
+    let failed = failed.clone();
+    thread::Builder::new()
+        .name(format!("gateway-{index}"))
+        .spawn(move || failed.send(driver.run()))?;
+    Ok(door)
+}
+
+/// An application that sees `CLIENT ID` change knows that its client has reconnected, and so has a
+/// new session. Hence ids start at random, even after a restart. JavaScript's integers have 53 bits.
+fn first_client_id() -> u64 {
+    rand::random_range(1..1 << 52)
+}
+
+fn accept(listener: &TcpListener, port: Port, doors: &[Door], max_clients: usize) {
+    let mut is_failing = false;
+    loop {
+        match listener.accept() {
+            Ok((socket, peer)) => {
+                is_failing = false;
+                if let Err(error) = admit(Arrival { socket, peer, port }, doors, max_clients) {
+                    tracing::debug!(%peer, %error, "lost a client as it connected");
+                }
+            }
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::warn!(%error, "accepting no clients for now");
+                }
+                thread::sleep(ACCEPT_PAUSE);
+            }
+        }
+    }
+}
+
+fn admit(mut arrival: Arrival, doors: &[Door], max_clients: usize) -> io::Result<()> {
+    let socket = &mut arrival.socket;
+    socket.set_nonblocking(true)?;
+    let clients = |door: &Door| door.clients.load(Relaxed);
+    if doors.iter().map(clients).sum::<usize>() >= max_clients {
+        return socket.write_all(b"-ERR max number of clients reached\r\n");
+    }
+    socket.set_nodelay(true)?;
+    SockRef::from(&*socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    let door = doors.iter().min_by_key(|door| clients(door)).expect("there is a thread");
+    door.clients.fetch_add(1, Relaxed);
+    door.arrivals.send(arrival).map_err(io::Error::other)?;
+    door.waker.wake()
+}

@@ -1,0 +1,5 @@
+//! An event loop for each state machine, which gives it sockets, threads, files and the time.
+
+pub mod coordinator;
+pub mod gateway;
+pub mod worker;

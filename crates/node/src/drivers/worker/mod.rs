@@ -1,0 +1,251 @@
+//! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
+//! things, the lifeline, and two that answer coordinators while its node is a witness.
+
+mod disk_threads;
+mod log_checker;
+
+use std::fs::File;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+use std::time::Duration;
+use std::{io, thread};
+
+use mio::Waker;
+use tidemark_dpr::{Incarnation, Time};
+use tidemark_log::SharedMemory;
+use tidemark_membership::Lifeline;
+use tidemark_proto::trunk::Trunks;
+use tidemark_proto::{Link, Member, Trust, Verdict, WorkerId};
+use tidemark_runtime::cores::{Seating, Slice};
+use tidemark_runtime::signals::StopSignal;
+use tidemark_runtime::{Clock, Hub, Security};
+use tidemark_worker::{Disks, Exit, MarkFile, Question, Tuning, Worker, WorkerConfig};
+
+use self::disk_threads::DiskThreads;
+use self::log_checker::LogChecker;
+use crate::data_dir::{DataDir, DataDirError};
+use crate::membership::spawn_lifeline;
+use crate::watchdog::{Condition, WatchdogFeeder};
+
+pub struct WorkerOptions {
+    pub worker: WorkerId,
+    pub node_workers: u16,
+    /// Names this run of its node.
+    pub supervisor: Incarnation,
+    pub incarnation: Incarnation,
+    pub dead: Vec<Incarnation>,
+    /// Whether its predecessor was told that another machine has its node's id.
+    pub was_turned_away: bool,
+    pub listen: SocketAddr,
+    pub advertise: SocketAddr,
+    pub source_ip: Option<IpAddr>,
+    pub coordinators: Vec<SocketAddr>,
+    pub relays: Vec<SocketAddr>,
+    pub lease: Duration,
+    pub dir: DataDir,
+    pub security: Security,
+    pub tuning: Tuning,
+    /// Where it keeps its tail, and where its predecessor kept one.
+    pub tail: Option<File>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Directory(#[from] DataDirError),
+    #[error("the coordinator refused this worker: {0}")]
+    Refused(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Serves until SIGTERM or SIGINT, and then releases its shards.
+pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
+    let WorkerOptions { worker, node_workers, dead, coordinators, relays, dir, tuning, .. } =
+        options;
+    let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
+    hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
+    hub.advertise(options.advertise.ip());
+    let stop = StopSignal::watch(hub.waker())?;
+    let volume = Arc::new(dir.clone());
+    let (mut disk, on_disk) = dir.survey()?;
+    let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
+    disk.bare_marks = marks.bare();
+    disk.was_turned_away = options.was_turned_away;
+    let lifeline = Lifeline::new(worker, &coordinators, &relays, options.lease);
+    spawn_lifeline(lifeline, options.source_ip, &options.security)?;
+    let member = Member { address: options.advertise, incarnation: options.incarnation };
+    let config = WorkerConfig {
+        worker,
+        member,
+        node_workers,
+        supervisor: options.supervisor,
+        dead,
+        coordinators,
+        relays,
+        on_disk,
+        disk,
+        mark: marks.newest(),
+        tuning,
+    };
+
+    let clock = Clock::new();
+    let mut log_checker = LogChecker::new(volume.clone(), hub.waker());
+    let disks = Disks::new(volume, &config);
+    let (meter, progress) = (disks.meter(), disks.progress());
+    let disks = DiskThreads::start(disks, hub.waker())?;
+    let (answer, verdicts) = channel();
+    let start = |name| answer_coordinators(name, marks.clone(), answer.clone(), hub.waker());
+    let (reader, writer) = (start("witness-read")?, start("witness")?);
+    let mut worker = Worker::new(config, clock.now());
+    match options.tail.map(SharedMemory::map) {
+        Some(Ok(memory)) => {
+            keep_core_dumps_small();
+            worker = worker.with_tail(Box::new(memory), clock.now());
+        }
+        Some(Err(error)) => tracing::warn!(
+            "cannot map shared memory, so this worker's death would cost a rollback. Check the \
+             limits on file size and address space: {error}"
+        ),
+        None => {}
+    }
+    let (dustbin, garbage) = channel::<Box<dyn Send>>();
+    thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
+    let (mut events, mut pace) = (Vec::new(), Pace::default());
+    let mut trunks = Trunks::default();
+    let mut seating = Seating::new(clock.now().time, node_workers.into())?;
+    let mut slice = Slice::new(node_workers.into());
+    let mut watchdog = WatchdogFeeder::default();
+    loop {
+        let now = clock.now();
+        watchdog.tick(now.time, || condition(&worker));
+        for (shard, done) in disks.finished() {
+            worker.handle_disk(now, shard, done);
+        }
+        worker.handle_bytes_read(meter.bytes());
+        worker.handle_disk_progress(now, progress.count());
+        if stop.take() {
+            worker.stop(now);
+        }
+        worker.tick(now);
+        disks.submit(std::iter::from_fn(|| worker.poll_disk()).collect())?;
+        while let Some(thing) = worker.take_garbage() {
+            dustbin.send(thing).expect("the freeing thread lives as long as the process");
+        }
+        while worker.awaits_verdict()
+            && let Ok((link, verdict)) = verdicts.try_recv()
+        {
+            worker.handle_verdict(link, verdict);
+        }
+        while let Some(question) = worker.poll_question() {
+            let thread = if question.writes() { &writer } else { &reader };
+            thread.send(question).expect("the witness's threads live as long as the process");
+        }
+        log_checker.turn(&mut worker)?;
+        match worker.exit() {
+            None => {}
+            Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),
+            Some(Exit::Stopped) => {
+                trunks.send(worker.links());
+                hub.flush(worker.links());
+                if worker.has_given_up() {
+                    tracing::warn!(
+                        "stopping while nothing commits, so what was answered may be rolled back"
+                    );
+                }
+                // The process is about to end, which frees gigabytes faster than we could.
+                std::mem::forget(worker);
+                return Ok(());
+            }
+        }
+        trunks.send(worker.links());
+        hub.flush(worker.links());
+        let is_rushed = pace.is_rushed(now.time, worker.requests());
+        seating.review(now.time, is_rushed, || worker.backlog(now.time));
+        slice.review(is_rushed);
+        let timeout = match is_rushed || !disks.may_sleep() {
+            true => Some(Duration::ZERO),
+            false => worker.next_deadline().map(|deadline| deadline - now.time),
+        };
+        hub.poll(worker.links(), timeout, &mut events)?;
+        trunks.receive(worker.links(), &mut events);
+        worker.handle_events(clock.now_afresh(), &events);
+        // Replies leave before any checkpoint or snapshot step is made.
+        trunks.send(worker.links());
+        hub.flush(worker.links());
+        events.clear();
+    }
+}
+
+fn condition(worker: &Worker) -> Condition {
+    if worker.only_in_memory().is_some() {
+        Condition::OnlyCopy
+    } else if worker.is_adopting() {
+        Condition::Adopting
+    } else {
+        Condition::Ordinary
+    }
+}
+
+/// No successor can start until a core dump ends, and the leader waits only 3 s for one. So a dump
+/// gets the threads' registers and the binaries' headers, and none of the gigabytes of data.
+fn keep_core_dumps_small() {
+    const ELF_HEADERS_ONLY: &str = "0x10";
+    // A kernel that dumps no cores has no such file.
+    let _ = std::fs::write("/proc/self/coredump_filter", ELF_HEADERS_ONLY);
+}
+
+/// Starts a thread that waits on the witness's files. Every commit or lease waits for it, so it queues
+/// behind no other disk work.
+fn answer_coordinators(
+    name: &str,
+    marks: MarkFile,
+    answer: Sender<(Link, Verdict)>,
+    waker: Arc<Waker>,
+) -> io::Result<Sender<Question>> {
+    let (ask, questions) = channel();
+    thread::Builder::new().name(name.to_owned()).spawn(move || {
+        for question in questions {
+            // Neither fails unless the event loop has ended.
+            let _ = answer.send(marks.answer(question));
+            let _ = waker.wake();
+        }
+    })?;
+    Ok(ask)
+}
+
+/// Chooses between sleeping and spinning. When requests come microseconds apart, a sleep saves
+/// nothing, and costs the client a wake-up and the next request a delay. At any lower rate the core
+/// is better left to others, and an idle worker uses none of it.
+#[derive(Default)]
+struct Pace {
+    since: Time,
+    requests_then: u64,
+    /// How much longer to spin if requests stop coming. Their sender may only have been held up,
+    /// and would fall further behind if it then had to wake every worker.
+    patience: Duration,
+}
+
+impl Pace {
+    const WINDOW: Duration = Duration::from_millis(2);
+    const RUSHED_GAP: Duration = Duration::from_micros(6);
+    /// Patience is earned at one part in this many of the time spent rushed.
+    const EARNING: u32 = 4;
+    const MAX_PATIENCE: Duration = Duration::from_millis(30);
+
+    fn is_rushed(&mut self, now: Time, requests: u64) -> bool {
+        let window = now - self.since;
+        if window >= Self::WINDOW {
+            let count = u32::try_from(requests - self.requests_then).unwrap_or(u32::MAX);
+            let patience = match window < Self::RUSHED_GAP * count {
+                true => (self.patience + window / Self::EARNING).min(Self::MAX_PATIENCE),
+                false => self.patience.saturating_sub(window),
+            };
+            *self = Pace { since: now, requests_then: requests, patience };
+        }
+        !self.patience.is_zero()
+    }
+}

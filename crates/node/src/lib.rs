@@ -1,0 +1,243 @@
+//! A node: one machine's processes, and the supervisor that keeps them running.
+//!
+//! [`run`] supervises one node of a cluster that a [`Config`] describes. [`up::up`] writes such
+//! a config for several nodes on loopback addresses, and gives them all to the same supervisor.
+//!
+//! A node's data directory may be frozen, full or wiped at any moment. The supervisor checks whose
+//! it is before it starts anything, and from then on only workers touch it.
+
+pub mod admin;
+mod announce;
+pub mod backup;
+mod child;
+mod cluster;
+mod config;
+pub mod data_dir;
+mod disks;
+pub mod drivers;
+mod http;
+mod membership;
+mod monitor;
+mod mount_note;
+mod processes;
+mod scribe;
+mod sealing_keys;
+mod stand_in;
+pub mod stores;
+mod supervisor;
+pub mod up;
+mod watchdog;
+
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+pub(crate) use child::open_store;
+pub use child::{serve, spawn_coordinator};
+pub use cluster::{Cluster, Machine};
+pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths};
+pub use processes::{Process, ProcessList, State};
+use rustix::process::{Resource, getrlimit};
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
+use tidemark_dpr::NodeId;
+use tidemark_runtime::Tls;
+
+use self::mount_note::{Description, MountNote};
+use self::scribe::Scribe;
+use crate::admin::Admin;
+use crate::data_dir::DataDirError;
+use crate::stores::etcd::EtcdError;
+
+/// A process that was just killed lets go of its lock a moment before its sockets.
+const PORT_PATIENCE: Duration = Duration::from_millis(300);
+/// A worker keeps a copy's newest segment open, and its marker for the spool.
+const FILES_PER_COPY: u64 = 2;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot {action} {path}: {error}")]
+    File { action: &'static str, path: PathBuf, error: io::Error },
+    #[error("cannot resolve `{host}`: {error}")]
+    Resolve { host: String, error: io::Error },
+    #[error("{address} is already in use; stop what listens there, or choose another port")]
+    PortInUse { address: SocketAddr },
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error("{dir} is already in use by {by}; stop that first, or choose another directory")]
+    DirInUse { dir: PathBuf, by: String },
+    #[error(
+        "the coordinator's store in {store} is missing, but {data} holds data. No node has the \
+         record of what is committed, so put the store back, or delete the data too to start a new cluster"
+    )]
+    MissingStore { store: PathBuf, data: PathBuf },
+    #[error(
+        "each worker of node {node} would keep over {needed} files open for its shards, and the limit \
+         is {limit}; raise it with `ulimit -n` or `LimitNOFILE`, or give the node more workers"
+    )]
+    TooFewFiles { node: NodeId, needed: u64, limit: u64 },
+    #[error("the coordinator would not start: {0}")]
+    Refused(String),
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
+    #[error(transparent)]
+    Etcd(#[from] EtcdError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl NodeError {
+    fn file(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> NodeError {
+        move |error| NodeError::File { action, path: path.into(), error }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Supervisor,
+    Coordinator,
+    Worker(u16),
+    Gateway,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Supervisor => "supervisor",
+            Role::Coordinator => "coordinator",
+            Role::Worker(_) => "worker",
+            Role::Gateway => "gateway",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Role::Worker(index) => write!(f, "worker-{index}"),
+            _ => f.write_str(self.name()),
+        }
+    }
+}
+
+/// Runs one node's processes until SIGINT, SIGTERM or SIGHUP. They all log to standard error.
+pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
+    let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
+    let machine = cluster.machine(node)?;
+    let note = MountNote::new(&machine.dir, &machine.data_dir, &name, Some(config_file));
+    let (description, is_blank) =
+        (Description::of(&cluster.config), disks::is_blank(&machine.data_dir));
+    // With two copies, a disk that has died must be refilled with no operator. And a node whose data
+    // is on another disk has lost no more than a store.
+    let must_wait = match is_blank {
+        true => cluster.config.copies() == 1,
+        false => note.missing_disk(&description, is_blank).is_some_and(|disk| disk.lacks_shards),
+    };
+    if must_wait {
+        note.wait_for_disk(&description, is_blank);
+    }
+    let points = note.points();
+    let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
+    let list = ProcessList::claim(&machine.dir, &name)?;
+    // A disk is noted even if this start is refused. But the note's new id makes it count as having
+    // run, so one that may be out of date is checked first.
+    let may_be_old = missing_disk.is_none() && note.stand_in().is_replaced();
+    match &missing_disk {
+        Some(disk) => note.stand_in_for(disk),
+        None if !may_be_old => note.write(&description),
+        None => {}
+    }
+    preflight(&mut cluster, &[node])?;
+    note.stand_in().check_disk(&cluster.data_dir(node), note.list_of_last_start().as_deref())?;
+    if may_be_old {
+        note.write(&description);
+    }
+    note.follow_mounts(description, points, missing_disk.as_ref(), health_check(&cluster, node))?;
+    let machine = cluster.machines.get_mut(&node).expect("it has been checked");
+    machine.mount.is_stand_in |= missing_disk.is_some();
+    supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
+}
+
+fn health_check(cluster: &Cluster, node: NodeId) -> impl Fn() -> bool + use<> {
+    let admin = Admin::new(cluster);
+    move || admin.health(node).is_ok_and(|status| status.healthy)
+}
+
+/// Finds what would stop a process from starting, while there is still one place to say it.
+fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
+    let Config { tls, etcd_tls, peer_secret_file, password_file, .. } = &cluster.config;
+    let keys = tls.iter().map(|tls| &tls.key).chain(etcd_tls.iter().flat_map(|tls| &tls.key));
+    for path in keys.chain(peer_secret_file).chain(password_file) {
+        if path.metadata().is_ok_and(|file| file.mode() & 0o004 != 0) {
+            tracing::warn!("any user may read the secret in {}; `chmod o-r` it", path.display());
+        }
+    }
+    let own = tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
+    let etcds = etcd_tls.iter().flat_map(|tls| tls.cert.iter().chain(&tls.key).chain([&tls.ca]));
+    for path in own.chain(etcds) {
+        std::fs::File::open(path).map_err(NodeError::file("read", path))?;
+    }
+    if let Some(files) = &cluster.security().tls {
+        Tls::server(files).and(Tls::client(files))?;
+    }
+    for &node in nodes {
+        check_open_files(cluster, node)?;
+        let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
+        roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
+    }
+    disks::check(cluster, nodes)?;
+    nodes.iter().for_each(|&node| sealing_keys::remember(cluster, node));
+    Ok(())
+}
+
+/// Refuses only a limit that is too low however the copies are shared out, by nodes or by workers.
+fn check_open_files(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
+    let copies = (cluster.config.shards * cluster.config.copies()) as u64;
+    let all_workers = cluster.machines.values().map(|it| u64::from(it.workers)).sum();
+    let if_alike = u64::from(cluster.machine(node)?.workers) * cluster.machines.len() as u64;
+    let needed = FILES_PER_COPY * (copies / if_alike.max(all_workers));
+    match getrlimit(Resource::Nofile).current {
+        Some(limit) if limit <= needed => Err(NodeError::TooFewFiles { node, needed, limit }),
+        _ => Ok(()),
+    }
+}
+
+/// It does not listen, since a client that connected during a check would be accepted and reset.
+fn hold_port(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+fn check_port(address: SocketAddr) -> Result<(), NodeError> {
+    let start = Instant::now();
+    loop {
+        match hold_port(address) {
+            Ok(_) => return Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
+                return Err(NodeError::Listen { address, error });
+            }
+            Err(_) if start.elapsed() > PORT_PATIENCE => {
+                return Err(NodeError::PortInUse { address });
+            }
+            Err(_) => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_that_is_being_checked_accepts_no_client() {
+        let held = hold_port(([127, 0, 77, 1], 0).into()).unwrap();
+        let outcome = std::net::TcpStream::connect(held.local_addr().unwrap().as_socket().unwrap());
+        assert_eq!(outcome.err().map(|error| error.kind()), Some(io::ErrorKind::ConnectionRefused));
+    }
+}

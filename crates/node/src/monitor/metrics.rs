@@ -1,0 +1,142 @@
+//! The metrics' names and meanings. deploy/alerts.yml depends on them.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use tidemark_proto::{ClusterStatus, Latencies, Readings, ShardState, ShardStatus};
+
+use crate::{Process, State};
+
+type Labels = Vec<(&'static str, String)>;
+
+pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
+    let registry = &mut Registry::with_prefix("tidemark");
+    let labels = |process: &Process| vec![("process", process.role.to_string())];
+    let is_up = processes.iter().map(|p| (labels(p), f64::from(p.state == State::Running)));
+    gauges(registry, "process_up", "Whether the process runs", is_up);
+    let restarts = processes.iter().map(|process| (labels(process), process.restarts));
+    counters(registry, "process_restarts", "How often it has been started again", restarts);
+
+    let leads = ConstGauge::new(i64::from(status.is_some()));
+    registry.register("leader", "Whether this node's coordinator leads", leads);
+    if let Some(status) = status {
+        cluster(registry, status);
+        readings(registry, &status.readings);
+        shards(registry, &status.shards);
+        shard_states(registry, &status.shards);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, registry).expect("a string has room");
+    text
+}
+
+fn cluster(registry: &mut Registry, status: &ClusterStatus) {
+    let healthy = ConstGauge::new(i64::from(status.healthy));
+    registry.register("healthy", "Whether every shard serves with all its copies", healthy);
+    let rollbacks = ConstCounter::new(u64::from(status.worldline.0.saturating_sub(1)));
+    registry.register("rollbacks", "Rollbacks since the cluster was founded", rollbacks);
+    let lost = ConstCounter::new(status.lost_operations);
+    registry.register("lost_operations", "Answered, and then lost in a rollback", lost);
+    let down = status.workers.iter().filter(|worker| !worker.is_up);
+    let down = down.filter(|down| !status.draining.contains(&down.worker.node)).count();
+    registry.register(
+        "workers_down",
+        "Silent workers, unless drained",
+        ConstGauge::new(down as i64),
+    );
+}
+
+fn readings(registry: &mut Registry, Readings { reply, commit }: &Readings) {
+    let (reply, commit) = (Histogram(reply.clone()), Histogram(commit.clone()));
+    registry.register("reply_seconds", "From a client's request to its result", reply);
+    registry.register("commit_seconds", "From a reply until the client knows it committed", commit);
+}
+
+fn shards(registry: &mut Registry, shards: &[ShardStatus]) {
+    let mut gauge = |name, help, read: fn(&ShardStatus) -> u64| {
+        gauges(registry, name, help, shards.iter().map(|s| (shard_label(s), read(s) as f64)));
+    };
+    gauge("shard_serving", "Whether the shard serves", |shard| shard.serves().into());
+    gauge("shard_node", "The node that owns it", |shard| shard.placement.owner.0.into());
+    gauge("shard_open_version", "Its open version", |shard| shard.version.0);
+    gauge("shard_persisted_version", "Its last version on disk", |shard| shard.persisted.0);
+    gauge("shard_committed_version", "Its place in the cut", |shard| shard.committed.0);
+    gauge("shard_copies_wanted", "Nodes that should hold it", |s| s.placement.copies.len() as u64);
+}
+
+fn shard_states(registry: &mut Registry, shards: &[ShardStatus]) {
+    let states = || shards.iter().filter_map(|s| Some((shard_label(s), s.state.as_ref()?)));
+    let mut gauge = |name, help, read: fn(&ShardState) -> f64| {
+        gauges(registry, name, help, states().map(|(labels, state)| (labels, read(state))));
+    };
+    gauge("shard_uncommitted_bytes", "What a rollback would undo", |s| s.uncommitted_bytes as f64);
+    gauge("shard_stalled_seconds", "Its longest wait for a disk", |s| s.stalled_for.as_secs_f64());
+    gauge("shard_copies", "Nodes that could recover it now", |state| state.holders.len() as f64);
+    gauge("shard_read_only", "Whether its disks take no writes", |s| {
+        u8::from(s.is_read_only || s.is_disk_full).into()
+    });
+    gauge("shard_keys", "Its keys", |state| state.keys as f64);
+    gauge("shard_memory_bytes", "Its data in memory", |state| state.memory_bytes as f64);
+    gauge("shard_receipt_bytes", "The part of that which is receipts", |state| {
+        state.receipt_bytes as f64
+    });
+    gauge("shard_disk_bytes", "Its log and snapshots", |state| state.disk_bytes as f64);
+    let operations = states().map(|(labels, state)| (labels, state.operations));
+    counters(registry, "shard_operations", "Operations since its owner loaded it", operations);
+    let undone = states().map(|(labels, state)| (labels, state.undone_operations));
+    counters(registry, "shard_undone_operations", "Those of them that were rolled back", undone);
+    let lags = states().flat_map(|(labels, state)| {
+        state.copies.iter().map(move |copy| {
+            let labels = labels.iter().cloned().chain([("copy", copy.node.to_string())]);
+            (labels.collect(), copy.lag_bytes as f64)
+        })
+    });
+    gauges(registry, "copy_lag_bytes", "Log that a node's copy has yet to sync", lags);
+}
+
+fn shard_label(shard: &ShardStatus) -> Labels {
+    vec![("shard", shard.shard.to_string())]
+}
+
+fn gauges(into: &mut Registry, name: &str, help: &str, rows: impl Iterator<Item = (Labels, f64)>) {
+    let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+    for (labels, value) in rows {
+        family.get_or_create(&labels).set(value);
+    }
+    into.register(name, help, family);
+}
+
+fn counters(
+    into: &mut Registry,
+    name: &str,
+    help: &str,
+    rows: impl Iterator<Item = (Labels, u64)>,
+) {
+    let family = Family::<Labels, Counter>::default();
+    for (labels, value) in rows {
+        family.get_or_create(&labels).inc_by(value);
+    }
+    into.register(name, help, family);
+}
+
+#[derive(Debug)]
+struct Histogram(Latencies);
+
+impl EncodeMetric for Histogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let seconds = |us: u64| us as f64 / 1e6;
+        let bounds = Latencies::BOUNDS_US.map(seconds).into_iter().chain([f64::INFINITY]);
+        let buckets: Vec<_> = bounds.zip(self.0.counts).collect();
+        let (sum, count) = (seconds(self.0.sum_us), self.0.count());
+        encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}

@@ -1,0 +1,176 @@
+//! The supervisor's HTTP port. A scrape makes no work for workers or gateways.
+//!
+//! | Path | Answer |
+//! | --- | --- |
+//! | `/live` | 200 if this node's processes run. For a load balancer |
+//! | `/health` | 200 if the whole cluster is healthy too |
+//! | `/metrics` | OpenMetrics |
+//! | `/processes` | this node's processes, for `tidemark status` |
+//!
+//! The first two say only yes or no. Off loopback, the others need the metrics token.
+
+mod metrics;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::server::conn::http1;
+use hyper::{Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use tidemark_dpr::NodeId;
+use tidemark_proto::ClusterStatus;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+
+use super::{Cluster, NodeError, Process, ProcessList, Role, State};
+use crate::admin::{Admin, AdminError, Report};
+
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 8192;
+/// Each connection carries one request, and is cut after this long.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// However often anyone asks here, the coordinator is asked at most once in this long.
+const STATUS_GOOD_FOR: Duration = Duration::from_millis(250);
+
+const PLAIN: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+struct Monitor {
+    cluster: Arc<Cluster>,
+    node: NodeId,
+    list: ProcessList,
+    last_status: Remembered,
+    last_health: Remembered,
+}
+
+/// The coordinator's latest answer to one question.
+#[derive(Default)]
+struct Remembered(Mutex<Option<(Instant, Result<ClusterStatus, String>)>>);
+
+impl Remembered {
+    fn or_ask(
+        &self,
+        ask: impl FnOnce() -> Result<ClusterStatus, AdminError>,
+    ) -> Result<ClusterStatus, String> {
+        let mut last = self.0.lock().unwrap();
+        last.take_if(|(at, _)| at.elapsed() > STATUS_GOOD_FOR);
+        let ask = || {
+            let status = ask().map_err(|error| error.to_string());
+            (Instant::now(), status)
+        };
+        last.get_or_insert_with(ask).1.clone()
+    }
+}
+
+/// Serves each node's port, from one thread, for as long as the process lives.
+pub fn start(
+    cluster: &Arc<Cluster>,
+    nodes: &[NodeId],
+    list: &ProcessList,
+) -> Result<(), NodeError> {
+    let runtime = crate::http::runtime()?;
+    for &node in nodes {
+        let address = cluster.machines[&node].listen(Role::Supervisor);
+        let listener = runtime.block_on(TcpListener::bind(address));
+        let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
+        let (cluster, list) = (cluster.clone(), list.clone());
+        let (last_status, last_health) = Default::default();
+        let monitor = Monitor { cluster, node, list, last_status, last_health };
+        runtime.spawn(accept(listener, Arc::new(monitor)));
+    }
+    let serve = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("monitor".into()).spawn(serve)?;
+    Ok(())
+}
+
+async fn accept(listener: TcpListener, monitor: Arc<Monitor>) {
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let mut visits = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        // Strangers who connect and say nothing must not keep out a load balancer's check.
+        visits.retain(|visit| !visit.is_finished());
+        if room.available_permits() == 0
+            && let Some(oldest) = visits.pop_front()
+        {
+            oldest.abort();
+        }
+        let place = room.clone().acquire_owned().await.expect("it is never closed");
+        let (monitor, place) = (monitor.clone(), Arc::new(place));
+        let service = hyper::service::service_fn(move |request: Request<_>| {
+            // The place is held until the answer is made, even if the asker has left.
+            let (monitor, place, request) = (monitor.clone(), place.clone(), request.map(drop));
+            let answering = tokio::task::spawn_blocking(move || (monitor.answer(&request), place));
+            async { Ok::<_, Infallible>(answering.await.expect("answering does not panic").0) }
+        });
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(socket), service);
+        visits.push_back(tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection)));
+    }
+}
+
+impl Monitor {
+    fn answer(&self, request: &Request<()>) -> Response<Full<Bytes>> {
+        let verdict = |is_well| match is_well {
+            true => (StatusCode::OK, PLAIN, "ok\n".into()),
+            false => (StatusCode::SERVICE_UNAVAILABLE, PLAIN, "see `tidemark status`\n".into()),
+        };
+        let (code, kind, body): (_, _, String) = match request.uri().path() {
+            "/live" => verdict(self.processes().iter().all(|p| p.state == State::Running)),
+            "/health" => verdict(Report::new(self.processes(), self.health()).is_healthy()),
+            "/metrics" | "/processes" if !self.admits(request) => {
+                let how = "send the output of `tidemark metrics-token` as a bearer token\n";
+                (StatusCode::UNAUTHORIZED, PLAIN, how.into())
+            }
+            "/metrics" => (StatusCode::OK, OPEN_METRICS, self.metrics()),
+            "/processes" => {
+                let list = serde_json::to_string(&self.processes()).expect("plain data");
+                (StatusCode::OK, "application/json", list)
+            }
+            _ => (StatusCode::NOT_FOUND, PLAIN, "try /metrics, /health or /live\n".into()),
+        };
+        let response = Response::builder().status(code).header(header::CONTENT_TYPE, kind);
+        response.body(body.into()).expect("the headers are constants")
+    }
+
+    fn admits(&self, request: &Request<()>) -> bool {
+        let expected = format!("Bearer {}", self.cluster.metrics_token());
+        // Hashes compare in constant time.
+        let is_right = |given: &[u8]| blake3::hash(given) == blake3::hash(expected.as_bytes());
+        self.cluster.machines[&self.node].listen_ip.is_loopback()
+            || request.headers().get(header::AUTHORIZATION).is_some_and(|h| is_right(h.as_bytes()))
+    }
+
+    fn processes(&self) -> Vec<Process> {
+        let mut processes = self.list.processes();
+        processes.retain(|process| process.node == Some(self.node));
+        processes
+    }
+
+    fn status(&self) -> Result<ClusterStatus, String> {
+        self.last_status.or_ask(|| Admin::new(&self.cluster).status())
+    }
+
+    fn health(&self) -> Result<ClusterStatus, String> {
+        self.last_health.or_ask(|| Admin::new(&self.cluster).health(self.node))
+    }
+
+    /// Only the leader's node speaks for the shards, so each has one series however many nodes
+    /// there are.
+    fn metrics(&self) -> String {
+        let may_lead = self.cluster.machines[&self.node].runs_coordinator;
+        let status = may_lead.then(|| self.status().ok()).flatten();
+        let status = status.filter(|status| status.leader == self.node);
+        metrics::render(&self.processes(), status.as_ref())
+    }
+}

@@ -1,0 +1,269 @@
+//! A whole cluster in one directory, on one machine: `tidemark up`.
+//!
+//! ```text
+//! cluster.toml    how it was last started
+//! seeds           the workers' addresses, for native clients
+//! coordinator/    the embedded store, and the secret that the processes share
+//! node-N/         one node's shards, and nothing else
+//! run/            the lock, the list of processes, where each disk was mounted, and former sealing keys
+//! logs/
+//! ```
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use tidemark_dpr::NodeId;
+use tidemark_proto::even_share;
+use tidemark_worker::RECORD_PREFIX;
+
+use super::config::{DEFAULT_SHARDS, require};
+use super::{
+    Cluster, Config, Description, Knobs, MountNote, NodeConfig, NodeError, Process, ProcessList,
+    Scribe, State, TlsPaths, health_check, preflight, supervisor,
+};
+use crate::stores::embedded::EmbeddedStore;
+
+pub const DEFAULT_DIR: &str = "tidemark-data";
+pub(crate) const PROCESS_LIST_NAME: &str = "up";
+const CONFIG_FILE: &str = "cluster.toml";
+const SECRET_FILE: &str = "coordinator/peer-secret";
+/// Node 0 is at 127.0.0.10, and the last possible at 127.0.0.254.
+const FIRST_HOST: usize = 10;
+const MAX_NODES: usize = 255 - FIRST_HOST;
+
+/// What is `None` is taken from the cluster already in `dir`, or else is the default.
+#[derive(Clone, Debug)]
+pub struct UpOptions {
+    pub dir: PathBuf,
+    pub port: u16,
+    pub shards: Option<usize>,
+    pub nodes: Option<usize>,
+    /// In all.
+    pub workers: Option<usize>,
+    // A second copy, etcd, the password and TLS are off unless `up` is asked for them. The fields
+    // of `Config` in config.rs say what each gains, why it is off, when to turn it on and which
+    // journal entry covers it.
+    pub copies: Option<usize>,
+    pub etcd: Option<Vec<String>>,
+    pub password_file: Option<PathBuf>,
+    pub tls: Option<TlsPaths>,
+    pub tuning: Knobs,
+}
+
+/// Founds or recovers the cluster in `options.dir`, and runs it until SIGINT, SIGTERM or SIGHUP.
+pub fn up(options: &UpOptions) -> Result<(), NodeError> {
+    let dir = &std::path::absolute(&options.dir).map_err(NodeError::file("use", &options.dir))?;
+    let note = MountNote::new(dir, dir, PROCESS_LIST_NAME, None);
+    let shape = Description::of_shape(options.shards, options.copies);
+    note.wait_for_disk(&shape, !dir.join(CONFIG_FILE).exists());
+    // Bad flags should leave no directory behind, but only the lock makes the plan final.
+    plan(options, remembered(dir)?)?;
+    let list = ProcessList::claim(dir, PROCESS_LIST_NAME)?;
+    let config = plan(options, remembered(dir)?)?;
+    let points = note.points();
+    note.write(&Description::of(&config));
+    let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
+    if was_guarded && config.password_file.is_none() {
+        tracing::warn!("this cluster last ran with --password-file, and now asks for no password");
+    }
+    let is_first_run = !dir.join(CONFIG_FILE).exists();
+    check_store(dir, &config)?;
+    let left_out = dir.join(format!("node-{}", config.nodes.len()));
+    require(
+        !is_first_run || children(&left_out, "shard-").next().is_none(),
+        format!(
+            "{} holds data, and {CONFIG_FILE} is missing; give --nodes as it was when the cluster was made",
+            left_out.display()
+        ),
+    )?;
+    let nodes: Vec<NodeId> = config.nodes.iter().map(|node| node.id).collect();
+    let made = nodes.iter().map(|node| format!("node-{node}")).chain(["coordinator".into()]);
+    for path in made.map(|name| dir.join(name)).filter(|path| !path.is_dir()) {
+        DirBuilder::new().mode(0o700).create(&path).map_err(NodeError::file("create", &path))?;
+    }
+    if is_secret_lost(&dir.join(SECRET_FILE)) {
+        let secret = blake3::Hash::from(rand::random::<[u8; 32]>());
+        save(&dir.join(SECRET_FILE), &format!("{secret}\n"), 0o600)?;
+    }
+    let mut anchored = config.clone();
+    anchored.anchor_at(dir);
+    let mut cluster = local(Cluster::new(anchored)?);
+    note.follow_mounts(Description::of(&config), points, None, health_check(&cluster, nodes[0]))?;
+    preflight(&mut cluster, &nodes)?;
+
+    let text = toml::to_string(&config).map_err(io::Error::other)?;
+    save(&dir.join(CONFIG_FILE), &format!("# Rewritten by each `tidemark up`.\n{text}"), 0o644)?;
+    let seeds: String = cluster.seeds(NodeId(0)).iter().map(|seed| format!("{seed}\n")).collect();
+    let _seeds = publish_seeds(&dir.join("seeds"), &seeds)?;
+    let outcome = supervisor::supervise(cluster, &nodes, list, Scribe::to_dir(&dir.join("logs"))?);
+    if is_first_run && matches!(outcome, Err(NodeError::Refused(_))) {
+        // The store knows better, so these flags must not bind the next run.
+        let _ = fs::remove_file(dir.join(CONFIG_FILE));
+    }
+    outcome
+}
+
+/// Clients believe the file only while it is locked, which a copy of it is not.
+fn publish_seeds(path: &Path, seeds: &str) -> Result<File, NodeError> {
+    save(path, seeds, 0o644)?;
+    let file = File::open(path).map_err(NodeError::file("open", path))?;
+    file.lock().map_err(NodeError::file("lock", path))?;
+    Ok(file)
+}
+
+/// The cluster that `up` is running in `dir`. If none is, the addresses in its files may be those of
+/// some other cluster, such as the one that `dir` was copied from.
+pub fn open_running(dir: &Path) -> Result<Cluster, NodeError> {
+    let cluster = open(dir)?;
+    require(
+        !processes(dir).is_empty(),
+        format!("the cluster in {} is not running; start it with `tidemark up`", dir.display()),
+    )?;
+    Ok(cluster)
+}
+
+/// The cluster that `up` last ran in `dir`.
+pub fn open(dir: &Path) -> Result<Cluster, NodeError> {
+    let none = || format!("{} holds no cluster; start one with `tidemark up`", dir.display());
+    let config = remembered(dir)?.ok_or_else(|| NodeError::Invalid(none()))?;
+    Cluster::new(config).map(local)
+}
+
+/// The processes of the cluster in `dir` that exist now, its supervisor among them.
+pub fn processes(dir: &Path) -> Vec<Process> {
+    let mut processes = ProcessList::read(dir, PROCESS_LIST_NAME);
+    processes.retain(|process| process.state != State::Gone);
+    processes
+}
+
+fn local(mut cluster: Cluster) -> Cluster {
+    cluster.is_local = true;
+    cluster
+}
+
+fn remembered(dir: &Path) -> Result<Option<Config>, NodeError> {
+    let path = dir.join(CONFIG_FILE);
+    path.exists().then(|| Config::load(&path)).transpose()
+}
+
+fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
+    let fixed = |flag, asked, read: fn(&Config) -> usize| {
+        unchanged(&options.dir, flag, asked, old.as_ref().map(read))
+    };
+    let shards = fixed("shards", options.shards, |old| old.shards)?.unwrap_or(DEFAULT_SHARDS);
+    let copies = fixed("copies", options.copies, Config::copies)?.unwrap_or(1);
+    let nodes = fixed("nodes", options.nodes, |old| old.nodes.len())?;
+    let nodes = nodes.unwrap_or(if copies > 1 { 3 } else { 1 });
+    require((1..=MAX_NODES).contains(&nodes), format!("--nodes must be from 1 to {MAX_NODES}"))?;
+    require(
+        options.etcd.is_none() || old.as_ref().is_none_or(|old| !old.etcd.is_empty()),
+        "this cluster was made without --etcd, and its store cannot move; choose another --dir",
+    )?;
+    let allowed = nodes..=shards.max(nodes);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    // With the same workers the config need not be written again, which a full disk would refuse.
+    let workers_of = |old: &Config| old.nodes.iter().map(|it| it.workers.map(usize::from)).sum();
+    let workers = options.workers.or(old.as_ref().and_then(workers_of));
+    let workers = workers.unwrap_or((cores / 2).min(shards).max(nodes));
+    require(
+        allowed.contains(&workers),
+        format!("--workers must be at least one a node ({nodes}), at most one a shard ({shards})"),
+    )?;
+    let node = |index: usize| NodeConfig {
+        id: NodeId(index as u16),
+        address: format!("127.0.0.{}", FIRST_HOST + index),
+        workers: Some(even_share(workers, nodes, index).try_into().unwrap_or(u16::MAX)),
+        ..NodeConfig::default()
+    };
+    let (name, old_etcd) = old.map(|old| (old.name, old.etcd)).unzip();
+    let mut config = Config {
+        name: name.unwrap_or_else(|| format!("up-{:016x}", rand::random::<u64>())),
+        shards,
+        copies: Some(copies),
+        port: options.port,
+        etcd: options.etcd.clone().or(old_etcd).unwrap_or_default(),
+        password_file: options.password_file.clone(),
+        tls: options.tls.clone(),
+        tuning: options.tuning.clone(),
+        nodes: (0..nodes).map(node).collect(),
+        ..Config::default()
+    };
+    config.anchor_at(&std::env::current_dir()?);
+    // These two stay relative, so that the directory can be moved.
+    (config.dir, config.peer_secret_file) = (".".into(), Some(SECRET_FILE.into()));
+    config.validate()?;
+    Ok(config)
+}
+
+/// Whether it is missing or plainly damaged. Only this cluster's processes know it, so a new one will do.
+fn is_secret_lost(path: &Path) -> bool {
+    match fs::read_to_string(path) {
+        // Every release has written it in this form.
+        Ok(secret) => blake3::Hash::from_hex(secret.trim_end()).is_err(),
+        Err(error) => {
+            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData)
+                || tidemark_log::is_media_error(&error)
+        }
+    }
+}
+
+/// A setting that is fixed when a cluster is made: as it `was` then, or else as `asked` now.
+fn unchanged(
+    dir: &Path,
+    flag: &str,
+    asked: Option<usize>,
+    was: Option<usize>,
+) -> Result<Option<usize>, NodeError> {
+    match (asked, was) {
+        (Some(asked), Some(was)) if asked != was => Err(NodeError::Invalid(format!(
+            "{} was made with --{flag} {was}, and cannot run with --{flag} {asked}; \
+             leave the flag out, or choose another --dir",
+            dir.display()
+        ))),
+        _ => Ok(asked.or(was)),
+    }
+}
+
+/// Unless a witness has the record, the coordinator could only wait, beside an empty store where the
+/// real one goes.
+fn check_store(dir: &Path, config: &Config) -> Result<(), NodeError> {
+    let store = dir.join("coordinator");
+    let has_record = |node: fs::DirEntry| children(&node.path(), RECORD_PREFIX).next().is_some();
+    if !config.etcd.is_empty()
+        || EmbeddedStore::exists_in(&store)
+        || children(dir, "node-").any(has_record)
+    {
+        return Ok(());
+    }
+    match children(dir, "node-").find(|node| children(&node.path(), "shard-").next().is_some()) {
+        Some(node) => Err(NodeError::MissingStore { store, data: node.path() }),
+        None => Ok(()),
+    }
+}
+
+pub(super) fn children(
+    dir: &Path,
+    prefix: &'static str,
+) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.filter(move |entry| entry.file_name().to_string_lossy().starts_with(prefix))
+}
+
+/// Durably replaces a file. One that is already right is left alone, since the disk may be full.
+pub(super) fn save(path: &Path, text: &str, mode: u32) -> Result<(), NodeError> {
+    if fs::read_to_string(path).is_ok_and(|old| old == text) {
+        return Ok(());
+    }
+    let fresh = path.with_extension("new");
+    let write = || {
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(mode).open(&fresh)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&fresh, path)?;
+        File::open(path.parent().unwrap_or(path))?.sync_all()
+    };
+    write().map_err(NodeError::file("write", path))
+}

@@ -1,0 +1,43 @@
+//! What Tidemark's processes say to each other, and how it is framed.
+//!
+//! Requests and replies have a fixed layout that is read in place. Everything else is a
+//! [`Message`], encoded with postcard. State machines write to [`Links`] and are handed [`Event`]s,
+//! so the same code runs over real sockets and in the simulator.
+
+mod bundle;
+mod clock;
+pub mod copy;
+mod eras;
+mod frame;
+mod links;
+mod mark;
+mod message;
+pub mod problems;
+mod readings;
+mod ticket;
+mod token;
+pub mod trunk;
+mod view;
+
+pub use bundle::{Bundle, Strand, Strands};
+pub use clock::{Clocks, ClusterClock, ClusterTime, WallClocks, WallReading};
+pub use copy::{Ack, CopyState, CopyStatus, Job};
+pub use eras::{EraId, Eras, Point};
+pub use frame::{
+    Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, ReplyLimit,
+    Request, TokenClaim, whole_frames,
+};
+pub use links::{Action, Event, Link, Links, Trust};
+pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
+pub use message::{
+    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LastReports,
+    LogCheck, Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,
+    Survey, WorkerStatus,
+};
+pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};
+pub use ticket::seeds_ticket;
+pub use token::{BadToken, Basis, Token, TokenKey};
+pub use view::{
+    Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Restore,
+    RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
+};

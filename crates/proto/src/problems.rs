@@ -1,0 +1,43 @@
+//! Problems that the leader puts in the status, and that an operator's command looks for there.
+
+use tidemark_dpr::{NodeId, ShardId};
+
+use crate::ClusterStatus;
+
+/// The problem that the status shows while a node that has been drained must keep running.
+pub fn still_a_witness(node: NodeId) -> String {
+    format!(
+        "node {node} has been drained, but must run until another node can replace it as a witness \
+         of the store"
+    )
+}
+
+const MAY_NOT_BE_THE_ONLY_WITNESS: &str = "may not be the only witness";
+
+/// What the status adds to that if only an operator can end the wait.
+pub fn no_only_witness(node: NodeId, shard: ShardId) -> String {
+    format!(
+        "node {node} {MAY_NOT_BE_THE_ONLY_WITNESS}, since shard {shard} does not load from its disk, \
+         which may be the wrong one. Restore that shard's files, or add another node"
+    )
+}
+
+pub fn why_no_only_witness(status: &ClusterStatus) -> Option<&str> {
+    let problems = status.shards.iter().flat_map(|shard| &shard.problem);
+    problems.flat_map(|it| it.split("; ")).find(|it| it.contains(MAY_NOT_BE_THE_ONLY_WITNESS))
+}
+
+const TAKES_NO_SHARDS: &str = "takes no shards";
+
+/// The problem that the status shows while every node that a drain could use may have the wrong disk.
+pub fn no_taker(node: NodeId, shard: ShardId) -> String {
+    format!(
+        "node {node} {TAKES_NO_SHARDS}, since shard {shard} does not load from its disk, which may \
+         be the wrong one. Restore that shard's files, or add another node"
+    )
+}
+
+pub fn why_no_taker(status: &ClusterStatus) -> Option<&str> {
+    let problems = status.shards.iter().flat_map(|shard| &shard.problem);
+    problems.flat_map(|it| it.split("; ")).find(|it| it.contains(TAKES_NO_SHARDS))
+}

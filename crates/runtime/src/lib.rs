@@ -1,0 +1,20 @@
+//! The real network and the real clock, for the drivers of Tidemark's state machines.
+//!
+//! A [`Hub`] carries one thread's [`Links`](tidemark_proto::Links) over TCP. A busy turn of its loop costs
+//! one wait, one read for each link with news, and one write for each link with output.
+
+mod clock;
+mod connection;
+pub mod cores;
+mod handshake;
+mod hub;
+mod os;
+mod security;
+pub mod signals;
+mod stream;
+
+pub use clock::Clock;
+pub use hub::Hub;
+pub use os::{Readiness, listen, os_rng, resend_early};
+pub use security::{Security, TlsFiles};
+pub use stream::{Stream, Tls};

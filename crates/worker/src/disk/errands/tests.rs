@@ -1,0 +1,225 @@
+//! Errands on a disk in memory: what shares a sync, and what becomes of the spool.
+
+use tidemark_dpr::{ClusterId, Incarnation, NodeId, Position, Tenure, Time};
+use tidemark_log::{Footprint, MemDisk, Writer};
+use tidemark_proto::{Member, WorkerId};
+
+use super::*;
+use crate::Tuning;
+use crate::disk::Done;
+
+const NODE: NodeId = NodeId(0);
+
+/// A keeper, and the owners of its shards.
+struct Rig {
+    disk: MemDisk,
+    disks: Disks,
+    writers: Vec<Writer>,
+    most_errands: usize,
+    now: Time,
+}
+
+fn new_writer() -> Writer {
+    let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+    writer.set_copies(&[NODE], Time(0));
+    writer
+}
+
+impl Rig {
+    fn new(shards: usize, spool: SpoolLimits) -> Rig {
+        let config = WorkerConfig {
+            worker: WorkerId { node: NODE, index: 0 },
+            member: Member { address: ([127, 0, 0, 1], 1).into(), incarnation: Incarnation(1) },
+            node_workers: 1,
+            supervisor: Incarnation(0),
+            dead: Vec::new(),
+            coordinators: Vec::new(),
+            relays: Vec::new(),
+            on_disk: Vec::new(),
+            disk: Default::default(),
+            mark: None,
+            tuning: Tuning { spool, ..Tuning::default() },
+        };
+        let (disk, writers) = (MemDisk::new(), (0..shards).map(|_| new_writer()).collect());
+        let disks = Disks::new(Arc::new(disk.clone()), &config);
+        let mut rig = Rig { disk, disks, writers, most_errands: 0, now: Time(0) };
+        rig.checkpoint(shards);
+        rig
+    }
+
+    /// The first `busy` shards each persist a small block.
+    fn checkpoint(&mut self, busy: usize) {
+        self.writers[..busy].iter_mut().for_each(|writer| _ = writer.append(vec![7; 100].into()));
+        while self.turn() {}
+        for writer in &mut self.writers {
+            assert!(writer.is_persisted(writer.tip()));
+            writer.commit(writer.tip());
+        }
+    }
+
+    fn tidy(&mut self) {
+        let (shard, work) = (ShardId(0), Work::Tidy { collect: None });
+        self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
+        self.checkpoint(0);
+    }
+
+    fn turn(&mut self) -> bool {
+        for (shard, writer) in (0..).map(ShardId).zip(&mut self.writers) {
+            while let Some((_, job)) = writer.poll_job() {
+                let work = Work::Job { origin: None, job };
+                self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
+            }
+        }
+        let errands: Vec<_> = std::iter::from_fn(|| self.disks.poll_errand()).collect();
+        let count = errands.len();
+        self.most_errands = self.most_errands.max(count);
+        for errand in errands {
+            for (shard, done) in self.disks.handle_finished(errand.run()) {
+                let (Done::Acks { acks, .. }, writer) = (done.0, &mut self.writers[shard.index()])
+                else {
+                    panic!("only jobs were given");
+                };
+                acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, self.now));
+            }
+        }
+        count > 0
+    }
+
+    fn spool_bytes(&self) -> u64 {
+        self.disk.dir("spool").list().unwrap().iter().map(|(_, stat)| stat.size).sum()
+    }
+}
+
+#[test]
+fn neither_syncs_nor_threads_grow_with_the_shards() {
+    for shards in [2, 50, 500] {
+        let mut rig = Rig::new(shards, SpoolLimits::default());
+        let syncs = rig.disk.syncs();
+        (0..20).for_each(|_| rig.checkpoint(shards));
+        assert_eq!(rig.disk.syncs() - syncs, 20);
+        assert!(rig.most_errands <= 2 * MAX_ERRANDS + 2);
+    }
+}
+
+#[test]
+fn a_block_is_acknowledged_before_the_snapshot_that_follows_it_is_synced() {
+    let mut rig = Rig::new(1, SpoolLimits::default());
+    rig.writers[0].begin_snapshot(Time(0));
+    rig.checkpoint(1);
+    let (syncs, tip) = (rig.disk.syncs(), rig.writers[0].append(vec![7; 100].into()));
+    rig.writers[0].end_snapshot(Time(0));
+    rig.turn();
+    assert!(rig.writers[0].is_persisted(tip));
+    assert_eq!(rig.disk.syncs() - syncs, 1);
+    assert!(rig.turn() && rig.disk.syncs() - syncs > 1);
+}
+
+#[test]
+fn idle_shards_do_not_keep_the_spool_from_shrinking() {
+    let limits =
+        SpoolLimits { file_bytes: 16 << 10, share_bytes: 8 << 10, ..SpoolLimits::default() };
+    let mut rig = Rig::new(40, limits);
+    rig.checkpoint(40);
+    let syncs = rig.disk.syncs();
+    for _ in 0..1000 {
+        rig.checkpoint(10);
+        assert!(rig.spool_bytes() < 2 * rig.disks.spool_budget_bytes());
+    }
+    assert!(rig.disk.syncs() - syncs < 1300, "{} syncs", rig.disk.syncs() - syncs);
+}
+
+#[test]
+fn blocks_are_saved_from_memory_when_the_spool_is_deleted() {
+    let mut rig = Rig::new(5, SpoolLimits::default());
+    rig.checkpoint(5);
+    let mut spool = rig.disk.dir("spool");
+    spool.list().unwrap().iter().for_each(|(name, _)| spool.remove(name).unwrap());
+    rig.tidy();
+    rig.disk.power_loss(0);
+    let mut replica =
+        tidemark_log::Replica::new(rig.disk.shard(ShardId(4)), ClusterId(1), ShardId(4));
+    replica.load(rig.writers[4].tip(), &mut |_| Ok(())).unwrap();
+}
+
+#[test]
+fn a_block_does_not_wait_behind_other_shards_loads_because_its_open_was_repeated() {
+    let mut rig = Rig::new(0, SpoolLimits::default());
+    let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+    writer.set_copies(&[NODE], Time(0));
+    let task = |shard, work| DiskTask { cluster: ClusterId(1), shard: ShardId(shard), work };
+    let job = |job| task(0, Work::Job { origin: None, job });
+    let finish = |disks: &mut Disks, writer: &mut Writer, errand: Errand| {
+        for (_, done) in disks.handle_finished(errand.run()) {
+            let Done::Acks { acks, .. } = done.0 else { panic!("no load is run") };
+            acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, Time(0)));
+        }
+    };
+    let (tip, (_, open)) = (writer.append(vec![7; 100].into()), writer.poll_job().unwrap());
+    rig.disks.handle_task(job(open.clone()));
+    let opening = rig.disks.poll_errand().unwrap();
+    rig.disks.handle_task(job(open));
+    (1..=2 * MAX_ERRANDS as u16).for_each(|shard| rig.disks.handle_task(task(shard, Work::Read)));
+    while rig.disks.poll_errand().is_some() {}
+
+    finish(&mut rig.disks, &mut writer, opening);
+    rig.disks.handle_task(job(writer.poll_job().unwrap().1));
+    let errand = rig.disks.poll_errand().unwrap();
+    finish(&mut rig.disks, &mut writer, errand);
+    assert!(writer.is_persisted(tip));
+}
+
+/// A volume whose spool is on a disk of its own.
+struct SpoolApart {
+    spool: MemDisk,
+    rest: MemDisk,
+}
+
+impl Volume for SpoolApart {
+    fn dir(&self, name: &str) -> Box<dyn tidemark_log::Fs> {
+        if name == "spool" { self.spool.dir(name) } else { self.rest.dir(name) }
+    }
+
+    fn read_file(&self, name: &str) -> std::io::Result<Vec<u8>> {
+        self.rest.read_file(name)
+    }
+
+    fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) -> std::io::Result<()> {
+        self.rest.overwrite(name, offset, bytes)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> std::io::Result<()> {
+        Volume::rename(&self.rest, from, to)
+    }
+}
+
+#[test]
+fn an_unwritable_spool_does_not_fail_one_small_block_after_another() {
+    let (mut rig, spool) = (Rig::new(0, SpoolLimits::default()), MemDisk::new());
+    let volume = SpoolApart { spool: spool.clone(), rest: rig.disk.clone() };
+    rig.disks = Disks::new(Arc::new(volume), &rig.disks.config);
+    rig.writers.resize_with(2, new_writer);
+    (0..2).for_each(|_| rig.checkpoint(2));
+    spool.set_read_only(true);
+    let mut failures = 0;
+    for _ in 0..5 {
+        assert!(rig.writers[0].is_writable());
+        let tip = rig.writers[0].append(vec![7; 100].into());
+        while rig.turn() {}
+        failures += usize::from(!rig.writers[0].is_persisted(tip));
+        for _ in 0..100 {
+            rig.now = rig.now + std::time::Duration::from_millis(100);
+            rig.writers.iter_mut().for_each(|writer| writer.tick(rig.now));
+            while rig.turn() {}
+        }
+        assert!(rig.writers[0].is_persisted(tip));
+        rig.tidy();
+    }
+    assert!(failures <= 1, "{failures} blocks failed before they were persisted");
+
+    // Once it is mended, blocks share its syncs again.
+    spool.set_read_only(false);
+    rig.tidy();
+    let syncs = [rig.disk.syncs(), spool.syncs()];
+    rig.checkpoint(2);
+    assert_eq!([rig.disk.syncs(), spool.syncs()], [syncs[0], syncs[1] + 1]);
+}

@@ -1,0 +1,221 @@
+//! The part of a worker that may block.
+//!
+//! The worker asks for [`DiskTask`]s, and a [`ShardDisk`] does them on one shard's directory.
+//! [`errands`] decides which are done together, and [`threads`] runs them.
+
+mod errands;
+mod recovered;
+
+use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
+use tidemark_log::{Fs, ReadMeter, Replica, Shelf, Spool};
+use tidemark_proto::{Ack, Job, Link, Revision};
+
+pub use self::errands::{Disks, Errand, Finished};
+pub(super) use self::recovered::Recovered;
+use self::recovered::load;
+
+pub struct DiskTask {
+    pub(super) cluster: ClusterId,
+    pub shard: ShardId,
+    pub(super) work: Work,
+}
+
+pub(super) enum Work {
+    /// `origin` is the link that the job came on, unless this worker owns the shard.
+    Job {
+        origin: Option<Link>,
+        job: Job,
+    },
+    Load {
+        tenure: Tenure,
+        position: Position,
+        seed: u64,
+        /// How much of the end of the log to hand over as well.
+        recent_bytes: u64,
+        /// What a `Preload` gave, and its position.
+        preloaded: Option<(Position, Box<Recovered>)>,
+    },
+    /// Loads a committed position from files that another worker owns, ready for a `Load`.
+    Rehearse {
+        position: Position,
+        seed: u64,
+    },
+    /// Gets a copy's files ready for a `Preload` of this position.
+    Share(Position),
+    /// Undoes that. So does a `Load`.
+    EndSharing,
+    /// Like `Rehearse`, from a copy that this worker keeps. The copy's jobs go on beside it.
+    Preload {
+        position: Position,
+        seed: u64,
+    },
+    /// Reads a copy's files, so that a stream can open at once.
+    Read,
+    /// Drops what a rehearsal loaded.
+    Forget,
+    /// Leaves the files to another process.
+    LetGo(Revision),
+    Discard,
+    /// Like `LetGo`, for a worker that is stopping.
+    Close,
+    /// Not about its shard, but about the spools. `collect` is the number of shards, if those of dead
+    /// workers may go.
+    Tidy {
+        collect: Option<usize>,
+    },
+}
+
+impl DiskTask {
+    fn job(&self) -> Option<(Option<Link>, &Job)> {
+        if let Work::Job { origin, job } = &self.work { Some((*origin, job)) } else { None }
+    }
+
+    fn into_job(self) -> Option<Job> {
+        if let Work::Job { job, .. } = self.work { Some(job) } else { None }
+    }
+}
+
+pub struct DiskDone(pub(super) Done);
+
+pub(super) enum Done {
+    Acks { origin: Option<Link>, acks: Vec<Ack> },
+    Load { tenure: Tenure, result: Result<Box<Recovered>, String> },
+    Rehearsal { position: Position, has_worked: bool },
+    Share { has_position: bool },
+    Preload(Option<(Position, Box<Recovered>)>),
+    LetGo(Revision),
+    Close,
+}
+
+pub struct ShardDisk {
+    /// Until the first task says whose directory this is.
+    fs: Option<Box<dyn Fs>>,
+    shelf: Option<Shelf>,
+    meter: ReadMeter,
+    replica: Option<Replica>,
+    rehearsed: Option<(Position, Box<Recovered>)>,
+}
+
+impl ShardDisk {
+    pub fn new(fs: Box<dyn Fs>) -> ShardDisk {
+        let meter = ReadMeter::default();
+        ShardDisk { fs: Some(fs), shelf: None, meter, replica: None, rehearsed: None }
+    }
+
+    /// Gives it what all of a worker's shards share.
+    fn sharing(self, shelf: Shelf, meter: ReadMeter) -> ShardDisk {
+        ShardDisk { shelf: Some(shelf), meter, ..self }
+    }
+
+    /// Whether the task may have to read all of the shard's files.
+    fn may_read(&self, task: &DiskTask) -> bool {
+        let Some((_, job)) = task.job() else { return true };
+        self.replica.as_ref().map_or(job.is_open(), |replica| replica.may_read_for(job))
+    }
+
+    /// Whether the tasks are all jobs from one owner that may go through the spool.
+    fn can_spool(&self, tasks: &[DiskTask]) -> bool {
+        let origin = |task: &DiskTask| task.job().map(|(origin, _)| origin);
+        let jobs = tasks.iter().filter_map(|task| Some(task.job()?.1));
+        tasks.iter().all(|task| origin(task).is_some() && origin(task) == origin(&tasks[0]))
+            && self.rehearsed.is_none()
+            && self.replica.as_ref().is_some_and(|replica| replica.can_spool(jobs))
+    }
+
+    fn pin(&self) -> Option<u64> {
+        self.replica.as_ref()?.pin()
+    }
+
+    fn file_spooled(&mut self) {
+        // It stays pinned and is asked again. If the spool fills meanwhile, its owner hears why.
+        let _ = self.replica.as_mut().map(Replica::file_spooled);
+    }
+
+    /// Does the tasks in order. Neighbouring jobs share one sync.
+    pub fn run(&mut self, tasks: Vec<DiskTask>) -> Vec<DiskDone> {
+        let mut done = Vec::new();
+        let mut tasks = tasks.into_iter().peekable();
+        while let Some(DiskTask { cluster, shard, work }) = tasks.next() {
+            let replica = self.replica.get_or_insert_with(|| {
+                let replica = Replica::new(self.fs.take().expect("taken once"), cluster, shard)
+                    .with_meter(self.meter.clone());
+                self.shelf.take().into_iter().fold(replica, Replica::with_shelf)
+            });
+            let mut rehearsed = self.rehearsed.take();
+            if !matches!(work, Work::Load { .. }) && rehearsed.take().is_some() {
+                replica.let_go();
+            }
+            match work {
+                Work::Job { origin, job } => {
+                    let is_alike = |next: &DiskTask| next.job().is_some_and(|it| it.0 == origin);
+                    let mut jobs = vec![job];
+                    jobs.extend(std::iter::from_fn(|| tasks.next_if(is_alike)?.into_job()));
+                    done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
+                }
+                Work::Load { tenure, position, seed, recent_bytes, preloaded } => {
+                    let finished = match (rehearsed, preloaded) {
+                        (Some((base, it)), _) => {
+                            it.finish(|apply| replica.load_after(base, position, apply))
+                        }
+                        (None, Some((base, it))) => {
+                            it.finish(|apply| replica.load_after_sharing(base, position, apply))
+                        }
+                        (None, None) => None,
+                    };
+                    let result = load(replica, finished, position, seed, recent_bytes);
+                    replica.end_sharing();
+                    done.push(DiskDone(Done::Load { tenure, result }));
+                }
+                Work::Rehearse { position, seed } => {
+                    match Recovered::rehearse(replica, position, seed) {
+                        Some(recovered) => self.rehearsed = Some((position, recovered)),
+                        None => replica.let_go(),
+                    }
+                    let has_worked = self.rehearsed.is_some();
+                    done.push(DiskDone(Done::Rehearsal { position, has_worked }));
+                }
+                Work::Share(position) => {
+                    done.push(DiskDone(Done::Share { has_position: replica.share(position) }));
+                }
+                Work::Preload { position, seed } => {
+                    let loaded = Recovered::rehearse(replica, position, seed);
+                    done.push(DiskDone(Done::Preload(loaded.map(|it| (position, it)))));
+                }
+                Work::EndSharing => replica.end_sharing(),
+                Work::Read => replica.read_files(),
+                Work::Forget => {}
+                Work::LetGo(revision) => {
+                    replica.let_go();
+                    done.push(DiskDone(Done::LetGo(revision)));
+                }
+                Work::Close => {
+                    replica.let_go();
+                    done.push(DiskDone(Done::Close));
+                }
+                Work::Tidy { .. } => {}
+                Work::Discard => {
+                    if let Err(error) = replica.discard() {
+                        tracing::warn!(%shard, %error, "could not delete a copy that has moved away");
+                    }
+                }
+            }
+        }
+        done
+    }
+}
+
+/// Does the tasks of shards that [can spool](ShardDisk::can_spool) them. Each gets one result.
+fn run_spooled<'a>(
+    spool: &mut Spool,
+    work: impl Iterator<Item = (&'a mut ShardDisk, Vec<DiskTask>)>,
+) -> Vec<DiskDone> {
+    let (mut origins, mut batches) = (Vec::new(), Vec::new());
+    for (disk, tasks) in work {
+        origins.push(tasks[0].job().and_then(|(origin, _)| origin));
+
+        let replica = disk.replica.as_mut().expect("it has an open stream");
+        batches.push((replica, tasks.into_iter().filter_map(DiskTask::into_job).collect()));
+    }
+    let acks = origins.into_iter().zip(spool.run(batches));
+    acks.map(|(origin, acks)| DiskDone(Done::Acks { origin, acks })).collect()
+}

@@ -1,0 +1,84 @@
+//! Rebuilding a shard's keys and receipts from its files.
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{Position, Receipts};
+use tidemark_log::{Footprint, LoadError, Recent, Replica};
+use tidemark_store::{Corrupt, Loader, Store};
+
+use crate::payload::unpack;
+
+pub(crate) struct Recovered {
+    pub store: Store,
+    pub receipts: Receipts,
+    pub footprint: Footprint,
+    pub recent: Recent,
+    /// It comes from an earlier tenure's memory, and no disk is known to hold it.
+    pub is_only_in_memory: bool,
+}
+
+type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), String>;
+
+impl Recovered {
+    /// What the payloads amount to that `read` gives to its argument.
+    pub(super) fn build<E>(
+        seed: u64,
+        read: impl FnOnce(Apply) -> Result<Footprint, E>,
+    ) -> Result<Box<Recovered>, E> {
+        let (mut loader, mut receipts) = (Loader::new(seed), Receipts::default());
+        let footprint = read(&mut |payload| apply(payload, &mut receipts, |it| loader.apply(it)))?;
+        let (store, recent) = (loader.finish(), Recent::default());
+        Ok(Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory: false }))
+    }
+
+    /// Loads a committed position from files that another replica may be writing to.
+    pub(super) fn rehearse(
+        replica: &mut Replica,
+        position: Position,
+        seed: u64,
+    ) -> Option<Box<Self>> {
+        let read = |apply: Apply| replica.rehearse(position, apply).map(|()| Footprint::default());
+        Recovered::build(seed, read).ok()
+    }
+
+    /// Adds the payloads that `read` gives to what was rehearsed, unless it fails, as it does if the
+    /// log since then has been pruned.
+    pub(super) fn finish(
+        mut self: Box<Self>,
+        read: impl FnOnce(Apply) -> Result<Footprint, LoadError>,
+    ) -> Option<Box<Self>> {
+        let Recovered { store, receipts, footprint, .. } = &mut *self;
+        let mut apply = |payload: &[u8]| apply(payload, receipts, |it| store.apply(it));
+        *footprint = read(&mut apply).ok()?;
+        reached("worker: finishes a load that it has rehearsed");
+        Some(self)
+    }
+}
+
+fn apply(
+    payload: &[u8],
+    receipts: &mut Receipts,
+    apply_effects: impl FnOnce(&[u8]) -> Result<(), Corrupt>,
+) -> Result<(), String> {
+    let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
+    apply_effects(effects).map_err(|error| error.to_string())?;
+    receipts.apply(entries).map_err(|error| error.to_string())
+}
+
+/// Loads `position` from the start, unless a rehearsal has been `finished`.
+pub(super) fn load(
+    replica: &mut Replica,
+    finished: Option<Box<Recovered>>,
+    position: Position,
+    seed: u64,
+    recent_bytes: u64,
+) -> Result<Box<Recovered>, String> {
+    let mut recovered = finished.map_or_else(|| recover(replica, position, seed), Ok)?;
+    recovered.recent = replica.recent(position, recent_bytes);
+    Ok(recovered)
+}
+
+fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
+    Recovered::build(seed, |apply| replica.load_in_one_pass(position, apply).ok_or(()))
+        .or_else(|()| Recovered::build(seed, |apply| replica.load(position, apply)))
+        .map_err(|error| error.to_string())
+}

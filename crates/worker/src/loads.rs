@@ -1,0 +1,173 @@
+//! Shards that are out of service, and that this worker is reading from disk or still has in memory.
+//!
+//! Memory is the one copy that cannot have rotted, and a load may take minutes. So a shard that is
+//! taken from this worker is not dropped, and a load that is overtaken is not abandoned. Either is
+//! kept until the view shows the shard in service, which means that enough disks hold it. If the
+//! shard is given to this worker before that, it needs no load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{Position, ShardId, Tenure, Time};
+use tidemark_proto::{Layout, Phase, Placement, Revision, ShardState, Stage};
+
+use super::disk::Recovered;
+
+/// How long to wait before trying an unloadable shard again. Its disk may have been put right.
+const RELOAD_AFTER: Duration = Duration::from_secs(1);
+
+type Garbage = Vec<Box<dyn Send>>;
+
+#[derive(Default)]
+pub(super) struct Loads(BTreeMap<ShardId, Load>);
+
+struct Load {
+    /// The committed position. While the shard is out of service, it does not move.
+    position: Position,
+    /// The tenure under which this worker has the shard, unless another worker has it.
+    given: Option<Tenure>,
+    step: Step,
+    last_failure: Option<String>,
+}
+
+enum Step {
+    Due(Time),
+    /// The disk was asked under this tenure.
+    Reading(Tenure),
+    InMemory(Box<Recovered>),
+    /// It failed, and another worker of this node still has the shard in memory. The disk was asked
+    /// under this revision to close the files for that worker.
+    Vacating(Revision),
+    Vacated,
+}
+
+impl Loads {
+    /// Keeps a shard that has been taken from this worker.
+    pub fn keep(&mut self, shard: ShardId, position: Position, recovered: Box<Recovered>) {
+        let step = Step::InMemory(recovered);
+        self.0.insert(shard, Load { position, given: None, step, last_failure: None });
+    }
+
+    /// Drops whatever is of no more use. `given` has the tenure of each of this worker's shards.
+    pub fn follow(
+        &mut self,
+        layout: &Layout,
+        given: impl Fn(ShardId) -> Option<Tenure>,
+        garbage: &mut Garbage,
+    ) {
+        for (shard, mut load) in std::mem::take(&mut self.0) {
+            let has_changed_hands = std::mem::replace(&mut load.given, given(shard)) != load.given;
+            load.last_failure.take_if(|_| has_changed_hands);
+            let has_begun = matches!(load.step, Step::Reading(_) | Step::InMemory(_));
+            if layout.shards[shard.index()].phase == Phase::Loading(load.position)
+                && (has_begun || !has_changed_hands)
+            {
+                self.0.insert(shard, load);
+            } else {
+                garbage.push(Box::new(load));
+            }
+        }
+    }
+
+    /// Plans to load a shard that this worker has been given, unless it has begun to.
+    pub fn want(&mut self, shard: ShardId, tenure: Tenure, position: Position, now: Time) {
+        let (given, step) = (Some(tenure), Step::Due(now));
+        self.0.entry(shard).or_insert(Load { position, given, step, last_failure: None });
+    }
+
+    /// The loads that the disk should begin now.
+    pub fn poll_reads(&mut self, now: Time) -> Vec<(ShardId, Tenure, Position)> {
+        let begin = |(&shard, load): (&ShardId, &mut Load)| {
+            let tenure = load.given.filter(|_| matches!(load.step, Step::Due(at) if at <= now))?;
+            load.step = Step::Reading(tenure);
+            Some((shard, tenure, load.position))
+        };
+        self.0.iter_mut().filter_map(begin).collect()
+    }
+
+    pub fn handle_read(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        tenure: Tenure,
+        result: Result<Box<Recovered>, String>,
+        garbage: &mut Garbage,
+    ) {
+        let is_awaited =
+            |it: &&mut Load| matches!(it.step, Step::Reading(asked) if asked == tenure);
+        let Some(load) = self.0.get_mut(&shard).filter(is_awaited) else {
+            return garbage.push(Box::new(result));
+        };
+        match result {
+            Ok(recovered) => load.step = Step::InMemory(recovered),
+            Err(reason) => {
+                reached("worker: cannot load a shard");
+                if load.last_failure.as_ref() != Some(&reason) {
+                    tracing::error!(%shard, "cannot serve: {reason}");
+                }
+                (load.step, load.last_failure) = (Step::Due(now + RELOAD_AFTER), Some(reason));
+            }
+        }
+    }
+
+    /// Takes a shard that this worker has been given and has in memory, if one `is_wanted`.
+    pub fn poll_loaded(
+        &mut self,
+        is_wanted: impl Fn(&Recovered) -> bool,
+    ) -> Option<(ShardId, Position, Box<Recovered>)> {
+        let mut ready = self.in_memory().filter(|&(id, _, it)| self.is_given(id) && is_wanted(it));
+        let (shard, ..) = ready.next()?;
+        drop(ready);
+        let Load { position, step, .. } = self.0.remove(&shard)?;
+        let Step::InMemory(recovered) = step else { unreachable!("it is ready") };
+        Some((shard, position, recovered))
+    }
+
+    /// The shards whose files are to be closed now, for another worker of this node.
+    pub fn poll_vacates(&mut self, placements: &[Placement], revision: Revision) -> Vec<ShardId> {
+        let begin = |(&shard, load): (&ShardId, &mut Load)| {
+            let is_idle = load.given.is_some() && matches!(load.step, Step::Due(_));
+            placements[shard.index()].heir.filter(|_| is_idle)?;
+            load.step = Step::Vacating(revision);
+            Some(shard)
+        };
+        self.0.iter_mut().filter_map(begin).collect()
+    }
+
+    pub fn handle_vacated(&mut self, shard: ShardId, revision: Revision) {
+        let is_awaited = |it: &&mut Load| matches!(it.step, Step::Vacating(at) if at == revision);
+        self.0
+            .get_mut(&shard)
+            .filter(is_awaited)
+            .into_iter()
+            .for_each(|it| it.step = Step::Vacated);
+    }
+
+    pub fn is_given(&self, shard: ShardId) -> bool {
+        self.0.get(&shard).is_some_and(|load| load.given.is_some())
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.0.values().any(|load| matches!(load.step, Step::Reading(_)))
+    }
+
+    /// The shards that are in memory, each with its position.
+    pub fn in_memory(&self) -> impl Iterator<Item = (ShardId, Position, &Recovered)> {
+        self.0.iter().filter_map(|(&shard, load)| match &load.step {
+            Step::InMemory(recovered) => Some((shard, load.position, &**recovered)),
+            _ => None,
+        })
+    }
+
+    /// Of the shards that this worker has been given.
+    pub fn states(&self) -> impl Iterator<Item = ShardState> {
+        self.0.iter().filter_map(|(&shard, load)| {
+            let stage = match load.step {
+                Step::Vacated => Stage::Vacated,
+                _ => load.last_failure.clone().map_or(Stage::Loading, Stage::Unloadable),
+            };
+            Some(ShardState { shard, tenure: load.given?, stage, ..ShardState::default() })
+        })
+    }
+}

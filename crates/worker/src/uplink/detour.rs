@@ -1,0 +1,109 @@
+//! Getting reports to the leader when the path between the two machines has stalled.
+//!
+//! Every commit waits for every worker's reports, and a stalled path holds up all the connections
+//! on it, the lifeline's too. So a worker whose beats go unanswered repeats its reports to the
+//! standbys, which pass them on. A report is true whichever way it comes, and the leader ignores
+//! those that it has. No lease is earned this way.
+//!
+//! A worker that has to stop while no leader is at work leaves its last reports with every coordinator.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{ShardId, Time, Version};
+use tidemark_proto::{Detour, LastReports, Message, ShardReport};
+
+use crate::Worker;
+
+/// No leader is at work if none has renewed the lease for this long. A lease may outlast a whole stop.
+const LAST_REPORTS_WITHIN: Duration = Duration::from_secs(2);
+/// A little longer than a leader takes to answer, which grows with what it has to gather.
+const PATIENCE: Duration = Duration::from_millis(40);
+const PATIENCE_PER_WORKER: Duration = Duration::from_micros(80);
+const MAX_PATIENCE: Duration = Duration::from_millis(150);
+/// With nothing to report, it still shows this often that the worker lives.
+const SIGN_EVERY: Duration = Duration::from_millis(100);
+
+/// What has gone by the detour since the leader last answered, in this world-line.
+#[derive(Default)]
+pub(super) struct Detoured {
+    through: BTreeMap<ShardId, Version>,
+    sign_at: Time,
+    /// The highest version, and since when it has been that.
+    highest: (Version, Time),
+}
+
+impl Worker {
+    pub(crate) fn send_detour(&mut self, now: Time) {
+        let (Some(since), Some(view)) = (self.uplink.unanswered_since, &self.view) else {
+            return self.uplink.detoured = Detoured::default();
+        };
+        if self.uplink.routes.len() == 1 {
+            return;
+        }
+        let mut due = since + PATIENCE;
+        if now >= due {
+            let workers = view.layout.members().count() as u32;
+            due = since + (PATIENCE + PATIENCE_PER_WORKER * workers).min(MAX_PATIENCE);
+        }
+        if now < due {
+            return self.tend_at = self.tend_at.min(due);
+        }
+        let may_be_awaited = now - since < view.settings.max_loss * 2;
+        let (detoured, mut reports) = (&mut self.uplink.detoured, Vec::new());
+        for shard in self.shards.iter_mut().filter(|shard| shard.is_in_service()) {
+            let sent = detoured.through.entry(shard.id).or_default();
+            for report in shard.versions.all_reports(|at| shard.writer.may_commit(at)) {
+                if report.through > *sent {
+                    *sent = report.through;
+                    reports.push(ShardReport { shard: shard.id, tenure: shard.tenure, report });
+                }
+            }
+        }
+        if !reports.is_empty() || now >= detoured.sign_at {
+            reached("worker: sends its reports by a detour");
+            detoured.sign_at = now + SIGN_EVERY;
+            let (worker, incarnation) = (self.config.worker, self.config.member.incarnation);
+            let (worldline, highest) = (view.frontier.worldline, self.highest);
+            let detour = Detour { worker, incarnation, worldline, highest, reports };
+            self.links.broadcast(self.uplink.other_links(), &Message::Detour(detour));
+        }
+        if may_be_awaited {
+            self.keep_pace(now);
+        }
+    }
+
+    /// With these, whoever leads next can commit what this worker ran before it has been started again.
+    pub(crate) fn send_last_reports(&mut self, now: Time) {
+        let Some(view) = self.admitted_view() else { return };
+        let excess = view.settings.lease.saturating_sub(LAST_REPORTS_WITHIN);
+        let excess = if planted("wait out a long lease") { Duration::ZERO } else { excess };
+        if now + excess < self.uplink.lease.until || planted("leave no last reports") {
+            return;
+        }
+        let (worldline, highest) = (view.frontier.worldline, self.highest);
+        let (mut reports, mut ends) = (Vec::new(), Vec::new());
+        for shard in self.shards.iter_mut() {
+            let (id, tenure) = (shard.id, shard.tenure);
+            let all = shard.versions.all_reports(|at| shard.writer.may_commit(at));
+            reports.extend(all.into_iter().map(|report| ShardReport { shard: id, tenure, report }));
+            ends.push((id, tenure, shard.versions.newest_used()));
+        }
+        let (worker, incarnation) = (self.config.worker, self.config.member.incarnation);
+        let detour = Detour { worker, incarnation, worldline, highest, reports };
+        let links = self.uplink.routes.iter().filter_map(|route| route.link);
+        self.links.broadcast(links, &Message::LastReports(LastReports { detour, ends }));
+    }
+
+    /// A version that depends on this worker commits only once this worker has passed its number.
+    /// Word of the highest cannot get here, so without requests it moves on at the usual pace.
+    fn keep_pace(&mut self, now: Time) {
+        let (version, since) = &mut self.uplink.detoured.highest;
+        if *version != self.highest {
+            (*version, *since) = (self.highest, now);
+        } else if now - *since > self.config.tuning.checkpoint {
+            (self.highest, self.tend_at) = (self.highest.next(), now);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! A worker's lease, which holds only while both of its clocks are inside it.
+//!
+//! The monotonic clock stands still while a virtual machine is suspended, and the leader's runs on.
+//! Only the wall clock shows that gap. One that is set forward looks the same, so it only ends the
+//! lease early: the next beat is measured from the new reading, and its grant gives a whole lease.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidemark_dpr::{Now, Time, WallTime};
+use tidemark_proto::Beat;
+
+#[derive(Default)]
+pub(super) struct Lease {
+    /// By the monotonic clock.
+    pub until: Time,
+    /// The last millisecond, so that rounding never ends it early.
+    through: WallTime,
+    /// The number of each beat that a grant could still answer in time, and when it was sent.
+    asked: VecDeque<(u64, Now)>,
+}
+
+fn wall_after(wall: WallTime, length: Duration) -> WallTime {
+    WallTime(wall.0.saturating_add(length.as_millis() as u64))
+}
+
+impl Lease {
+    #[inline]
+    pub fn holds(&self, now: Now) -> bool {
+        now.time < self.until && now.wall <= self.through
+    }
+
+    /// Whether the wall clock alone has ended it, and no beat that is under way would renew it.
+    #[inline]
+    pub fn needs_a_beat(&self, now: Now, length: Duration) -> bool {
+        now.wall > self.through
+            && now.time < self.until
+            && self.asked.back().is_none_or(|(_, sent)| now.wall > wall_after(sent.wall, length))
+    }
+
+    pub fn note_beat(&mut self, now: Now, number: u64, length: Duration) {
+        self.asked.retain(|(_, sent)| now.time < sent.time + length);
+        self.asked.push_back((number, now));
+    }
+
+    pub fn handle_grant(&mut self, beat: Beat, length: Duration) {
+        self.until = self.until.max(beat.sent + length);
+        while let Some(&(number, sent)) = self.asked.front()
+            && number <= beat.number
+        {
+            // Even if it is earlier, or a clock that was set back would hide every later suspension.
+            self.through = wall_after(sent.wall, length);
+            self.asked.pop_front();
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! How one worker answers for its node.
+//!
+//! Workers take no lock, since a paused one would hold it. Each writes its own slots and files, and
+//! then reads the others'. So if one promises a term while another accepts a lower one, either the
+//! second sees the promise and refuses, or every later report shows the record.
+//!
+//! An accepted record is noted in `marks` too, with no sync. Damage to the newest record looks like
+//! a torn write, and that note is what tells them apart.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{ClusterId, Incarnation};
+use tidemark_log::Volume;
+use tidemark_proto::{Answer, Edition, Kept, Link, Mark, Run, Term, Verdict};
+
+use super::records::{Found, Records};
+use super::slots::{Slot, Slots};
+use super::{Job, Question};
+
+pub(super) const FOREIGN_DISK: &str = "its disk is another cluster's";
+
+/// One worker's handle to its node's files as a witness. Its methods block, and clones share its state.
+#[derive(Clone)]
+pub struct MarkFile {
+    volume: Arc<dyn Volume>,
+    index: u16,
+    /// Never held during I/O.
+    memory: Arc<Mutex<Memory>>,
+    /// Taken only to answer a question that writes.
+    records: Arc<Mutex<Records>>,
+}
+
+#[derive(Clone, Copy)]
+struct Memory {
+    run: Run,
+    is_suspect: bool,
+    /// What this run has written to its slots.
+    written: Slot,
+    /// What the process's earlier runs had.
+    lost: Slot,
+}
+
+impl MarkFile {
+    pub fn new(volume: Arc<dyn Volume>, index: u16, incarnation: Incarnation) -> MarkFile {
+        let (run, blank) = (Run { incarnation, losses: 0 }, Slot::default());
+        let is_suspect = !planted("a restart is not suspect");
+        let memory = Arc::new(Mutex::new(Memory { run, is_suspect, written: blank, lost: blank }));
+        MarkFile { volume, index, memory, records: Arc::new(Mutex::new(Records::new(index))) }
+    }
+
+    /// The newest edition that the node has any trace of.
+    pub fn newest(&self) -> Option<Edition> {
+        let noted = Slots::read(&*self.volume).ok()?.of_node().accepted;
+        noted.or_else(|| Some(Found::read(&*self.volume).ok()?.newest?.edition))
+    }
+
+    /// The marks of the newest note and of the newest record. An earlier release writes only notes,
+    /// so the record may be further on, in a history that was backed out.
+    pub fn traces(&self) -> Vec<Mark> {
+        let recorded = Found::read(&*self.volume).ok().and_then(|it| Some(it.newest?.edition));
+        self.newest().into_iter().chain(recorded).map(|edition| edition.mark).collect()
+    }
+
+    /// The marks from before there were terms. Another worker's slot may have one with a term.
+    pub fn bare(&self) -> Vec<Mark> {
+        Slots::read(&*self.volume).map_or(Vec::new(), |slots| slots.bare())
+    }
+
+    pub fn answer(&self, question: Question) -> (Link, Verdict) {
+        let (writes, Question { link, cluster, term, round, job }) = (question.writes(), question);
+        let run = self.memory().run;
+        let result = self.read().and_then(|slots| match job {
+            _ if is_foreign(slots.of_node().accepted, cluster) => {
+                Err(io::Error::other(FOREIGN_DISK))
+            }
+            Job::Confirm => Ok((slots.of_node().promised, Answer::Confirmed)),
+            Job::Report { known } => self.report(&slots, known),
+            Job::Promise => self.promise(&slots, term),
+            Job::Accept { record, cleared } => self.accept(&slots, record, cleared),
+        });
+        let Memory { run: current, is_suspect, .. } = *self.memory();
+        let (promised, answer) = match result {
+            Ok((promised, _)) if current != run => (promised, Answer::Refused),
+            Ok(result) => result,
+            Err(error) => (Term::default(), Answer::Failed(error.to_string())),
+        };
+        (link, Verdict { term, round, writes, run: current, is_suspect, promised, answer })
+    }
+
+    /// Reads the slots. If this run's own have gone, so may another worker's promise, and the run ends.
+    fn read(&self) -> io::Result<Slots> {
+        let before = *self.memory();
+        let slots = Slots::read(&*self.volume)?;
+        let (own, mut memory) = (slots.of_worker(self.index), self.memory());
+        if before.written.join(own) != own && memory.run == before.run {
+            reached("witness: loses its marks while it runs");
+            (memory.run.losses, memory.is_suspect) = (memory.run.losses + 1, true);
+            memory.lost = memory.lost.join(std::mem::take(&mut memory.written));
+        }
+        Ok(slots)
+    }
+
+    /// What the node has promised and accepted, and the records that it can give.
+    fn survey(&self, slots: &Slots) -> io::Result<(Slot, Found)> {
+        let (noted, records) = (slots.of_node(), Found::read(&*self.volume)?);
+        let found = records.newest.as_ref().map(|it| it.edition);
+        let promised = found.map(|it| it.term).unwrap_or_default();
+        // Without the note, nothing shows that a damaged file did not hold a newer one.
+        let accepted = found.filter(|_| noted.accepted.is_some() || records.are_intact);
+        Ok((noted.join(Slot { promised, accepted }), records))
+    }
+
+    fn report(&self, slots: &Slots, known: Option<Edition>) -> io::Result<(Term, Answer)> {
+        let (Slot { promised, accepted }, records) = self.survey(slots)?;
+        let is_wanted = |it: &Kept| {
+            known.is_none_or(|known| it.edition.term != known.term || it.edition.refutes(&known))
+        };
+        // If the files have lost a term's records, they have lost what followed those too.
+        let term = records.newest.as_ref().map(|it| it.edition.term).unwrap_or_default();
+        let is_known = accepted.is_none_or(|it| it.term == term);
+        let later_bare = records.later_bare(slots).filter(|_| is_known);
+        let record = records.newest.filter(is_wanted).map(Box::new);
+        Ok((promised, Answer::Report { held: accepted, record, later_bare }))
+    }
+
+    fn promise(&self, slots: &Slots, term: Term) -> io::Result<(Term, Answer)> {
+        let Memory { run, written, lost, .. } = *self.memory();
+        if written.promised == term {
+            return Ok((slots.of_node().promised, Answer::Promised));
+        }
+        // What is put back from memory is no worse than an old disk, which a suspect may have.
+        let mut records = self.records.lock().expect("no thread panics while it holds this");
+        records.bare_ids = slots.bare_ids();
+        if let Some(last) = records.last.clone().filter(|_| written.accepted.is_none()) {
+            records.keep(&*self.volume, last)?;
+        }
+        let node = self.survey(slots)?.0.join(lost);
+        let slot = Slot { promised: node.promised.max(term), ..node };
+        let is_kept = !planted("no promises");
+        slots.write(&*self.volume, self.index, if is_kept { slot } else { node }, true)?;
+        self.update(run, |memory| memory.written = if is_kept { slot } else { node });
+        Ok((slot.promised, Answer::Promised))
+    }
+
+    fn accept(
+        &self,
+        slots: &Slots,
+        record: Kept,
+        cleared: Option<Run>,
+    ) -> io::Result<(Term, Answer)> {
+        let (Memory { run, is_suspect, written, .. }, edition) = (*self.memory(), record.edition);
+        let promised = slots.of_node().promised;
+        if promised > edition.term || (is_suspect && cleared != Some(run)) {
+            return Ok((promised, Answer::Refused));
+        }
+        let mut records = self.records.lock().expect("no thread panics while it holds this");
+        // A record that came by an earlier link may have been overtaken.
+        let newer = records.last.clone().filter(|last| last.edition.refutes(&edition));
+        let record = newer.unwrap_or(record);
+        let slot = Slot { promised: edition.term, accepted: Some(record.edition) };
+        records.keep(&*self.volume, record)?;
+        if slot != written {
+            let must_sync = is_suspect || written.promised != slot.promised;
+            slots.write(&*self.volume, self.index, slot, must_sync)?;
+        }
+        self.update(run, |memory| memory.written = slot);
+        // Another worker may have promised a higher term meanwhile.
+        let promised = self.read()?.of_node().promised;
+        if promised > edition.term {
+            return Ok((promised, Answer::Refused));
+        }
+        self.update(run, |memory| memory.is_suspect = false);
+        Ok((promised, Answer::Accepted(edition.mark.count)))
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("no thread panics while it holds this")
+    }
+
+    /// Unless the other thread has ended the run.
+    fn update(&self, run: Run, change: impl FnOnce(&mut Memory)) {
+        Some(&mut *self.memory()).filter(|memory| memory.run == run).map(change);
+    }
+}
+
+fn is_foreign(held: Option<Edition>, cluster: Option<ClusterId>) -> bool {
+    held.zip(cluster).is_some_and(|(held, cluster)| held.mark.cluster != cluster)
+}

@@ -1,0 +1,160 @@
+//! A node as a witness: it keeps the newest record that a coordinator has shown it, and refuses any
+//! term below the one that it has promised. `coordinator/witnesses` says why.
+//!
+//! Any worker can answer for its node, so one that is paused or dead holds nothing up. This file is
+//! the event loop's part: it queues the questions for two threads, of which one never waits for a
+//! sync. They answer with a [`MarkFile`], which is made of `slots` and `records`.
+
+mod answers;
+mod records;
+mod slots;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidemark_dpr::{ClusterId, Time};
+use tidemark_proto::{Answer, Ask, Edition, Kept, Link, Message, Run, Show, Term, Verdict};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::answers::MarkFile;
+pub use self::records::{RECORD_PREFIX, has_later_bare_mark};
+pub use self::slots::FILE as MARKS_PREFIX;
+use super::Worker;
+
+/// A [`Show`] that is ready for [`MarkFile::answer`].
+pub struct Question {
+    link: Link,
+    cluster: Option<ClusterId>,
+    term: Term,
+    round: u64,
+    job: Job,
+}
+
+enum Job {
+    Confirm,
+    Report { known: Option<Edition> },
+    Promise,
+    Accept { record: Kept, cleared: Option<Run> },
+}
+
+impl Question {
+    /// Whether it may have to wait for a sync. At most one of each sort is out at a time.
+    pub fn writes(&self) -> bool {
+        matches!(self.job, Job::Promise | Job::Accept { .. })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Shows {
+    /// Only the latest of each kind from each coordinator.
+    waiting: VecDeque<Question>,
+    /// Whether one that only reads is being answered, and whether one that writes is.
+    is_out: [bool; 2],
+    /// The record that is being written.
+    offered: Option<Edition>,
+    /// The entries of the last record on each link.
+    entries: BTreeMap<Link, BTreeMap<String, Bytes>>,
+}
+
+impl Shows {
+    pub fn forget(&mut self, link: Link) {
+        self.waiting.retain(|question| question.link != link);
+        self.entries.remove(&link);
+    }
+
+    /// Fills in the values that have not changed. `None` if one was never sent.
+    fn complete(
+        &mut self,
+        link: Link,
+        entries: Vec<(String, Option<Bytes>)>,
+    ) -> Option<Vec<(String, Bytes)>> {
+        let last = self.entries.entry(link).or_default();
+        let fill = |(name, value): (String, Option<Bytes>)| {
+            let value = value.or_else(|| last.get(&name).cloned())?;
+            Some((name, value))
+        };
+        let whole: Vec<_> = entries.into_iter().map(fill).collect::<Option<_>>()?;
+        *last = whole.iter().cloned().collect();
+        Some(whole)
+    }
+}
+
+impl Worker {
+    pub(super) fn handle_show(&mut self, now: Time, link: Link, show: Show) {
+        let Show { cluster, term, round, ask } = show;
+        let job = match ask {
+            Ask::Confirm => Job::Confirm,
+            Ask::Report { known } => Job::Report { known },
+            Ask::Promise => Job::Promise,
+            Ask::Accept { entries, mark, revision, cleared } => {
+                let Some(entries) = self.shows.complete(link, entries) else {
+                    return self.close(now, link);
+                };
+                let record = Kept { entries, edition: Edition { term, mark }, revision };
+                Job::Accept { record, cleared }
+            }
+        };
+        let question = Question { link, cluster, term, round, job };
+        if self.config.disk.cluster.zip(cluster).is_some_and(|(own, theirs)| own != theirs) {
+            let run = Run { incarnation: self.config.member.incarnation, losses: 0 };
+            let answer = Answer::Failed(answers::FOREIGN_DISK.to_owned());
+            let (writes, promised) = (question.writes(), Term::default());
+            let verdict = Verdict { term, round, writes, run, is_suspect: true, promised, answer };
+            return self.links.send(link, &Message::Verdict(verdict));
+        }
+        let kind = (link, discriminant(&question.job));
+        match self.shows.waiting.iter_mut().find(|it| (it.link, discriminant(&it.job)) == kind) {
+            Some(earlier) => *earlier = question,
+            None => self.shows.waiting.push_back(question),
+        }
+    }
+
+    #[inline]
+    pub fn poll_question(&mut self) -> Option<Question> {
+        let Shows { waiting, is_out, offered, .. } = &mut self.shows;
+        let next = waiting.iter().position(|it| !is_out[usize::from(it.writes())])?;
+        let question = waiting.remove(next)?;
+        is_out[usize::from(question.writes())] = true;
+        if let Job::Accept { record, .. } = &question.job {
+            *offered = Some(record.edition);
+        }
+        Some(question)
+    }
+
+    #[inline]
+    pub fn awaits_verdict(&self) -> bool {
+        self.shows.is_out != [false; 2]
+    }
+
+    pub fn handle_verdict(&mut self, link: Link, verdict: Verdict) {
+        self.shows.is_out[usize::from(verdict.writes)] = false;
+        if let Answer::Accepted(_) = verdict.answer {
+            self.config.mark = self.shows.offered;
+        }
+        self.links.send(link, &Message::Verdict(verdict));
+    }
+}
+
+/// A value, followed by its checksum.
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(value).expect("a vector takes any write");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+/// A value, if it is followed by its checksum.
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    split(bytes).map(|(value, _)| value)
+}
+
+/// The same, and what comes after that.
+fn split<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    let checksum = xxh3_64(&bytes[..bytes.len() - rest.len()]).to_le_bytes();
+    Some((value, rest.strip_prefix(&checksum)?))
+}
