@@ -69,7 +69,7 @@ fn coordinator() -> Coordinator {
         balance_above: None,
         max_memory_bytes: None,
         min_checkpoint: Duration::ZERO,
-        crowd_above: usize::MAX,
+        large_above: usize::MAX,
         sealing_key: Default::default(),
         former_sealing_keys: Vec::new(),
         entropy: ENTROPY,

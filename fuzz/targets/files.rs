@@ -9,7 +9,7 @@ mod common;
 use common::{DIR, Rig, load, recover, replica};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use tidemark_dpr::Tenure;
+use tidemark_dpr::Epoch;
 use tidemark_log::{Limits, MemDisk, SECTOR_BYTES};
 
 #[derive(Arbitrary, Debug)]
@@ -97,7 +97,7 @@ fuzz_target!(|damages: Vec<(u8, Damage)>| {
         assert!(loaded == ["one", "two", "c", "d"] || loaded == ["a", "b", "c", "d"], "{loaded:?}");
     }
     rig.replicas[0] = replica(disk.fs(DIR));
-    rig.take_over(Tenure(2), end, Limits::default());
+    rig.take_over(Epoch(2), end, Limits::default());
     if rig.writer.needs_refill() {
         rig.snapshot(&["all"]);
     }

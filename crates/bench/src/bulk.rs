@@ -11,7 +11,7 @@ use tidemark_dpr::{Session, ShardId};
 use tidemark_store::encode_command;
 use tidemark_store::reply::Reader;
 
-use crate::target::{Completion, Link, PATIENCE};
+use crate::target::{Completion, Link, TIMEOUT};
 
 /// Runs in flight from one thread. With many shards runs are short, so there are more of them.
 const MIN_SESSIONS: usize = 32;
@@ -123,7 +123,7 @@ where
     fn wait_for_idle(&mut self, count: usize) -> Result<()> {
         let (began, mut timeout) = (Instant::now(), Duration::ZERO);
         while self.idle.len() < count {
-            ensure!(began.elapsed() < PATIENCE, "no answer in {PATIENCE:?}; is the cluster up?");
+            ensure!(began.elapsed() < TIMEOUT, "no answer in {TIMEOUT:?}; is the cluster up?");
             self.link.turn(std::mem::replace(&mut timeout, Duration::from_millis(1)))?;
             while let Some(completion) = self.link.poll_completion() {
                 self.complete(completion)?;

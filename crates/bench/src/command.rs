@@ -53,13 +53,13 @@ pub struct Args {
     /// Threads that generate load [default: a third of the cores, or a fifth with --client resp]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
-    // At 7M operations a second on a quiet host, couriers cut reply p99 from 1,615 and 1,471 µs to
+    // At 7M operations a second on a quiet host, I/O threads cut reply p99 from 1,615 and 1,471 µs to
     // 347 and 371 µs (journal/09-sharing-connections.md). They are off below eight threads because
     // each takes a core and slows a lone client. Ask for them if many threads talk to many workers.
     /// Threads that carry the others' requests on shared connections; with 0 each has its own
     /// [default: one for every six threads, if there are eight or more]
-    #[arg(long = "couriers", value_name = "N")]
-    couriers: Option<usize>,
+    #[arg(long = "ios", value_name = "N")]
+    io_threads: Option<usize>,
     /// Decides the data and the draws [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -175,7 +175,7 @@ impl Args {
             part: self.part.unwrap_or(Stripe::ALL),
             threads,
             in_flight: self.in_flight.get(),
-            cores: Cores::divided_for(threads as usize + self.couriers(threads)),
+            cores: Cores::divided_for(threads as usize + self.io_threads(threads)),
             may_overwrite: self.overwrite,
         })
     }
@@ -203,8 +203,8 @@ impl Args {
         Ok(())
     }
 
-    fn couriers(&self, threads: u32) -> usize {
-        self.couriers.unwrap_or(if threads >= 8 { threads.div_ceil(6) as usize } else { 0 })
+    fn io_threads(&self, threads: u32) -> usize {
+        self.io_threads.unwrap_or(if threads >= 8 { threads.div_ceil(6) as usize } else { 0 })
     }
 }
 
@@ -226,9 +226,9 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
         TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
     };
     let options = Options { seeds, source_ip: None, security };
-    let couriers =
-        if args.client == ClientKind::Reactor { args.couriers(settings.threads) } else { 0 };
-    let tidemark = Tidemark::new(options.clone(), couriers)?;
+    let io_threads =
+        if args.client == ClientKind::Reactor { args.io_threads(settings.threads) } else { 0 };
+    let tidemark = Tidemark::new(options.clone(), io_threads)?;
     let outcome = match args.client {
         ClientKind::Reactor => run::run(&tidemark, |_| tidemark.connect(), &settings, controls),
         ClientKind::Async => {

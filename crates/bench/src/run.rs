@@ -36,7 +36,7 @@ pub struct Settings {
     pub threads: u32,
     /// For each thread, with a rate of 0.
     pub in_flight: usize,
-    /// The cores that the threads take seats on while they measure, if there are enough.
+    /// The cores that the threads take actors on while they measure, if there are enough.
     pub cores: Option<Cores>,
     // This is `--overwrite`, which command.rs explains. No journal entry covers it, and no gain was
     // measured.
@@ -150,14 +150,14 @@ fn measure<L: Link<Job> + Send>(
     tracing::info!("loaded; warming up for {warmup:?}, then measuring for {window:?}");
     let pages = ready.iter_mut().zip(&*models).map(|(ready, model)| ready.page(model, times));
     let pages: Vec<_> = pages.collect();
-    let _seats = cores.map(|cores| cores.seat_threads("courier")).transpose()?;
+    let _actors = cores.map(|cores| cores.pin_threads("io")).transpose()?;
     let (lanes, total) = (ready.into_iter().zip(models).enumerate(), warmup + window);
     in_parallel(
         "measuring",
         Goal::Time { warmup, total },
         lanes,
         |(lane, (ready, model)), progress| {
-            let _seat = cores.map(|cores| cores.seat_this_thread());
+            let _actor = cores.map(|cores| cores.pin_this_thread());
             Lane::new(ready, model, (&pages, lane), times, (in_flight, max_loss)).run(progress)
         },
     )

@@ -25,14 +25,14 @@ pub struct Args {
     workers: Option<usize>,
     // A second copy outlives a lost or stalled disk: through a stall of 3 s, reply p99 was 16 ms
     // against 1.9 s (five machines, journal/38-a-stalled-disk.md). It is off because it needs three
-    // nodes, which here share one machine. Turn it on if each node has its own disk, or to rehearse
+    // nodes, which here share one machine. Turn it on if each node has its own disk, or to preload
     // a real cluster.
     /// How many nodes' disks hold a version before it counts as persisted: 1 or 2 [default: 1]
     #[arg(long, value_name = "K")]
     copies: Option<usize>,
     // With standbys, a killed leader held a write and its commit for 486 to 523 ms, with no
     // rollback (journal/25-coordinator-stores.md). It is off because you must run an etcd first.
-    // Turn it on to rehearse a real cluster's failover.
+    // Turn it on to preload a real cluster's failover.
     /// Keep the coordinator's store in this etcd, and run standby coordinators
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Option<Vec<String>>,
@@ -54,7 +54,7 @@ struct SecurityArgs {
     // These three turn on TLS, so that links cannot be read or taken over
     // (journal/18-links-over-tcp.md). That gain has no figure. It is off because it needs
     // certificates, and an early build peaked at 6.9M operations a second with it, against 9.8M
-    // (journal/39-the-first-measurements.md). Turn it on to rehearse a cluster on a network that
+    // (journal/39-the-first-measurements.md). Turn it on to preload a cluster on a network that
     // you do not trust.
     /// Use TLS everywhere, trusting this authority (PEM)
     #[arg(long, value_name = "FILE", requires_all = ["tls_cert", "tls_key"])]

@@ -346,7 +346,7 @@ fn only_a_native_client_with_the_peer_secret_can_make_a_token_that_gateways_acce
     let secret = fs::read_to_string(cluster.dir().join("coordinator/peer-secret")).unwrap();
     let export_with = |peer_secret: Option<&str>| {
         let security = Security { peer_secret: peer_secret.map(Into::into), ..Security::default() };
-        let config = Config { security, connect_timeout: common::PATIENCE, ..Config::default() };
+        let config = Config { security, connect_timeout: common::TIMEOUT, ..Config::default() };
         let client = pollster::block_on(Client::connect_with(&cluster.gateway(0), config)).unwrap();
         let token = pollster::block_on(client.session().token()).unwrap();
         pollster::block_on(client.resume(&token)).expect("its own kind accept it");

@@ -322,7 +322,7 @@ fn the_cluster_stays_healthy_while_shards_move_between_the_workers_of_a_node() {
         });
         let (start, mut problems) = (Instant::now(), Vec::new());
         let mut settled_polls = 0;
-        while settled_polls < 50 && start.elapsed() < PATIENCE {
+        while settled_polls < 50 && start.elapsed() < TIMEOUT {
             let status = cluster.status();
             problems.extend((!status.is_healthy()).then(|| status.0["problems"].clone()));
             settled_polls += usize::from(status.column("worker") != workers);
@@ -335,7 +335,7 @@ fn the_cluster_stays_healthy_while_shards_move_between_the_workers_of_a_node() {
 
 #[test]
 fn workers_go_through_relays_and_each_relay_can_be_restarted_with_no_rollback() {
-    // Each worker has a link for the coordinator, and two for its lifeline. A supervisor has two.
+    // Each worker has a link for the coordinator, and two for its heartbeat. A supervisor has two.
     restart_each_relay("rollback", 9);
     restart_each_relay("recover", 15);
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::{MAX_SLOTS, Tenure, Time};
+use tidemark_dpr::{Epoch, MAX_SLOTS, Time};
 
 use super::lists::{Chains, List};
 use super::peers::PeerId;
@@ -18,7 +18,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub peer: PeerId,
 }
 

@@ -563,7 +563,7 @@ impl<T> Core<T> {
             match frame.map_err(|error| error.to_string())? {
                 Frame::Reply(reply) => {
                     replies += 1;
-                    // A courier wrote these bytes on another core, and each frame leads to the next.
+                    // An I/O thread wrote these bytes on another core, and each frame leads to the next.
                     prefetch_bytes(reply.body.as_ptr().wrapping_add(512), 128);
                     self.handle_reply(now, link, &reply);
                 }
@@ -660,7 +660,7 @@ impl<T> Core<T> {
         self.max_exposure = view.settings.max_loss * 9 / 10;
         let mut route_of = |shard: ShardId| {
             let peer = self.peers.meet(view.layout.route(shard)?);
-            Some(Route { tenure: view.layout.shards[shard.index()].tenure, peer })
+            Some(Route { epoch: view.layout.shards[shard.index()].epoch, peer })
         };
         let shards = ShardId::all(view.layout.shards.len());
         let routes: Vec<_> = shards.map(|shard| (shard, route_of(shard))).collect();

@@ -16,7 +16,7 @@ use super::peers::reconnect_delay;
 use super::silences::{MAX_SILENCE, Silences};
 
 /// A new feed is given this many times as long at most, once every worker has been too slow.
-const MAX_PATIENCE: u32 = 3;
+const MAX_TIMEOUT: u32 = 3;
 /// After a longer gap, a confirmation that was not asked for may have waited through a pause.
 const MAX_CONFIRMATION_GAP: Duration = Duration::from_secs(5);
 /// How many confirmations in a row put right a clock that has stood still. The worker's may have too.
@@ -161,7 +161,7 @@ impl Subscription {
         }
         self.tried.insert(address);
         (self.source, self.latest) = (Some(Source { link, has_whole: false }), Some(address));
-        self.due = now + MAX_SILENCE * (self.failed_rounds + 1).min(MAX_PATIENCE);
+        self.due = now + MAX_SILENCE * (self.failed_rounds + 1).min(MAX_TIMEOUT);
     }
 
     /// Seeds first, then members. Silence is often a whole machine's, so after it another machine
@@ -172,7 +172,7 @@ impl Subscription {
             self.seeds.iter().copied().chain(members.map(|(_, member)| member.address)).collect();
         if all.iter().all(|address| self.tried.contains(address)) {
             self.tried.clear();
-            self.failed_rounds = (self.failed_rounds + 1).min(MAX_PATIENCE);
+            self.failed_rounds = (self.failed_rounds + 1).min(MAX_TIMEOUT);
         }
         let suspect = self.latest.filter(|_| was_silent).map(|address| address.ip());
         let untried = all.into_iter().filter(|address| !self.tried.contains(address));

@@ -49,16 +49,16 @@
 
 mod api;
 mod discover;
+mod multiplexer;
 mod reactor;
-mod switchboard;
 
 pub use api::{
     Arg, Args, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
     Rollback, Scores, Session, Typed,
 };
 pub use discover::{ConnectError, discover, seeds_in};
+pub use multiplexer::Switchboard;
 pub use reactor::{Options, Reactor};
-pub use switchboard::Switchboard;
 pub use tidemark_client_core::{
     Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Replies, Returned,
 };

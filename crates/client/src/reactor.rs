@@ -9,7 +9,7 @@ use tidemark_dpr::{ClientId, Now};
 use tidemark_proto::{Event, Trust};
 use tidemark_runtime::{Clock, Hub, Security, os_rng};
 
-use crate::switchboard::Line;
+use crate::multiplexer::Line;
 use crate::{ConnectError, Core, Switchboard};
 
 #[derive(Clone, Debug, Default)]
@@ -59,18 +59,18 @@ impl<T> Reactor<T> {
         })
     }
 
-    // At 7M operations a second on a quiet host, couriers cut reply p99 from 1,615 and 1,471 µs to
+    // At 7M operations a second on a quiet host, I/O threads cut reply p99 from 1,615 and 1,471 µs to
     // 347 and 371 µs (journal/09-sharing-connections.md). `new` does without them because each
     // takes a core and slows a lone client. Use this in a process with many busy threads; `bench`
     // does from eight.
     /// Like [`new`](Self::new), but its requests share the switchboard's connections.
     pub fn sharing(
         options: &Options,
-        switchboard: &Switchboard,
+        multiplexer: &Switchboard,
     ) -> Result<Reactor<T>, ConnectError> {
-        let mut reactor = Reactor::connecting_as(switchboard.trust(), options)?;
+        let mut reactor = Reactor::connecting_as(multiplexer.trust(), options)?;
         reactor.core.carry_requests(true);
-        reactor.line = Some(Line::new(switchboard, reactor.hub.waker()));
+        reactor.line = Some(Line::new(multiplexer, reactor.hub.waker()));
         Ok(reactor)
     }
 
@@ -78,10 +78,10 @@ impl<T> Reactor<T> {
         self.line.is_some()
     }
 
-    // This is off unless the reactor was made by `sharing`, which says what couriers gain and when
+    // This is off unless the reactor was made by `sharing`, which says what I/O threads gain and when
     // to use them (journal/09-sharing-connections.md).
     /// Whether requests from now on go by the switchboard, if it has one, or on its own links. A
-    /// courier saves packets when there are many requests, and only delays a few.
+    /// I/O thread saves packets when there are many requests, and only delays a few.
     #[inline]
     pub fn use_couriers(&mut self, is_so: bool) {
         self.core.carry_requests(is_so && self.has_couriers());
@@ -159,14 +159,14 @@ impl<T> Reactor<T> {
     }
 
     /// Turns until the core has a view.
-    pub fn wait_for_view(&mut self, patience: Duration) -> Result<(), ConnectError> {
-        let give_up = self.now().time + patience;
+    pub fn wait_for_view(&mut self, timeout: Duration) -> Result<(), ConnectError> {
+        let give_up = self.now().time + timeout;
         while self.core.view().is_none() {
             let left = give_up - self.now().time;
             if left.is_zero() {
                 let why = self.core.refusal().or(self.hub.last_failure());
                 let why = why.unwrap_or("the workers have not heard from a coordinator").into();
-                return Err(ConnectError::NoView { waited: patience, why });
+                return Err(ConnectError::NoView { waited: timeout, why });
             }
             self.turn_within(Some(left))?;
         }

@@ -261,7 +261,7 @@ fn after_a_final_doubt_no_other_call_is_said_to_be_in_doubt() {
     {
         let worker = &mut *cluster.worker.lock().unwrap();
         (worker.is_silent, worker.is_forgetful) = (false, true);
-        worker.view.layout.shards.iter_mut().for_each(|placement| placement.tenure.0 += 1);
+        worker.view.layout.shards.iter_mut().for_each(|placement| placement.epoch.0 += 1);
     }
     block_on(async {
         assert_eq!(session.resolve().await, Some(Err(Error::InDoubt)));
@@ -431,8 +431,10 @@ fn an_exported_session_lives_on_only_in_its_token() {
         assert_eq!(client.resume(&token[1..]).await.unwrap_err(), BadToken::Invalid.into());
 
         cluster.roll_back();
-        let mut heir = client.resume(&token).await.unwrap();
-        let Err(Error::Rollback(rollback)) = heir.wait_committed().await else { panic!() };
+        let mut migration_target = client.resume(&token).await.unwrap();
+        let Err(Error::Rollback(rollback)) = migration_target.wait_committed().await else {
+            panic!()
+        };
         assert_eq!(rollback.lost_numbers(), 1..=1);
     });
 }

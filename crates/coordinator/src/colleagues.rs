@@ -36,7 +36,7 @@ pub(super) struct Colleagues {
     introduce_at: Time,
     /// When each last introduced itself.
     introduced: BTreeMap<SocketAddr, Time>,
-    /// The links of workers, lifelines and relays, which are told of those.
+    /// The links of workers, heartbeats and relays, which are told of those.
     listeners: BTreeSet<Link>,
 }
 

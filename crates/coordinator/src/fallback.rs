@@ -35,7 +35,7 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Fallback {
     /// `None` if it never does without the store.
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
     /// When it last led, or had a sign that another does.
     led_at: Time,
     /// When each other coordinator last said that it knows no leader.
@@ -64,8 +64,8 @@ pub(super) struct Fallback {
 impl Fallback {
     pub fn new(now: Time, config: &CoordinatorConfig) -> Fallback {
         let may = config.settings.copies > 1 || planted("do without the store with one copy");
-        let patience = config.fall_back_after.filter(|_| may);
-        Fallback { patience, led_at: now, switched_at: now, ..Fallback::default() }
+        let timeout = config.fall_back_after.filter(|_| may);
+        Fallback { timeout, led_at: now, switched_at: now, ..Fallback::default() }
     }
 
     pub fn is_active(&self) -> bool {
@@ -104,7 +104,7 @@ impl Fallback {
     }
 
     fn is_long(&self, wait: Duration) -> bool {
-        self.patience.is_some_and(|patience| wait > patience)
+        self.timeout.is_some_and(|timeout| wait > timeout)
     }
 
     pub fn is_leaderless(&self, now: Time) -> bool {

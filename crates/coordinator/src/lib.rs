@@ -34,8 +34,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    Answer, Bundle, Event, Frame, Frames, Join, LastReports, Link, Links, Message, Settings,
-    Strands, Survey, Term, Trust, Verdict, WorkerId,
+    Answer, Bundle, Event, Frame, Frames, Join, LastReports, Link, Links, Message, RelayChannels,
+    Settings, Survey, Term, Trust, Verdict, WorkerId,
 };
 
 use self::abdications::{Abdications, Cause};
@@ -80,7 +80,7 @@ pub struct CoordinatorConfig {
     /// How long a shard's disks may stall before it is taken out of service, at the price of a
     /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
     pub evict_stalled_after: Option<Duration>,
-    /// The effort a second above which a worker's shards may be shifted to others on its node.
+    /// The load a second above which a worker's shards may be migrated to others on its node.
     pub balance_above: Option<u64>,
     // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
     // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).
@@ -89,7 +89,7 @@ pub struct CoordinatorConfig {
     /// A waiting session ends no version that has been open for less than this.
     pub min_checkpoint: Duration,
     /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
-    pub crowd_above: usize,
+    pub large_above: usize,
     /// Encrypts the record's key for tokens.
     pub sealing_key: SealingKey,
     /// From the peer secrets that this node had before.
@@ -113,7 +113,7 @@ pub struct Coordinator {
     /// Those that wait to see whether another run of their node is still going, and since when.
     held_back: BTreeMap<Link, Time>,
     /// Those of them that relays carry.
-    strands: Strands,
+    channels: RelayChannels,
     signs: SignsOfLife,
     /// When, as a standby, it may next tell stopping workers to wait for a dead one's successor.
     ask_to_stay_at: Time,
@@ -145,7 +145,7 @@ impl Coordinator {
             visitors: BTreeMap::new(),
             questioned: BTreeSet::new(),
             held_back: BTreeMap::new(),
-            strands: Strands::default(),
+            channels: RelayChannels::default(),
             signs: SignsOfLife::new(),
             ask_to_stay_at: Time::default(),
             last_reports: BTreeMap::new(),
@@ -305,7 +305,7 @@ impl Coordinator {
         if self.links.is_carried(relay) {
             return self.close(relay);
         }
-        for event in self.strands.receive(relay, bundle, &mut self.links) {
+        for event in self.channels.receive(relay, bundle, &mut self.links) {
             self.handle_event(now, event);
         }
     }
@@ -449,7 +449,7 @@ impl Coordinator {
         if request.is_some() {
             (self.request, self.is_store_busy) = (request, true);
         }
-        self.strands.send(&mut self.links);
+        self.channels.send(&mut self.links);
     }
 
     fn must_await_store(&self) -> bool {
@@ -499,7 +499,7 @@ impl Coordinator {
             return;
         }
         match (message, &mut self.role) {
-            (Message::Alive(_), _) if planted("ignore the lifeline") => {}
+            (Message::Alive(_), _) if planted("ignore the heartbeat") => {}
             (Message::Alive(worker), _) => {
                 self.signs.insert(worker, now);
                 self.colleagues.add_listener(link, cluster, &mut self.links);
@@ -531,10 +531,16 @@ impl Coordinator {
                     self.colleagues.add_listener(link, cluster, &mut self.links);
                 }
             }
-            (Message::Pulse(pulse), Role::Leader(leader)) => {
+            (Message::ProgressReport(progress_report), Role::Leader(leader)) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {
                     self.signs.insert(join.worker, now);
-                    leader.handle_pulse(now, link, join.worker, pulse, &mut self.links);
+                    leader.handle_progress_report(
+                        now,
+                        link,
+                        join.worker,
+                        progress_report,
+                        &mut self.links,
+                    );
                 }
             }
             (Message::AskToDelete(asked), Role::Leader(leader)) => {
@@ -714,7 +720,7 @@ impl Coordinator {
 
     fn step_down(&mut self, now: Time, reason: &str) {
         tracing::warn!("no longer leading: {reason}");
-        if matches!(&self.role, Role::Leader(leader) if leader.is_crowd()) {
+        if matches!(&self.role, Role::Leader(leader) if leader.is_large()) {
             self.setbacks.note(now);
         }
         let led = match &self.role {
@@ -742,7 +748,7 @@ impl Coordinator {
         {
             leader.handle_closed(link, join.worker);
         }
-        let carried: Vec<Link> = self.strands.of(link).collect();
+        let carried: Vec<Link> = self.channels.of(link).collect();
         carried.into_iter().for_each(|link| self.close(link));
     }
 }

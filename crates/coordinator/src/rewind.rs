@@ -1,7 +1,7 @@
 //! Making an old copy of the store the newest, when the one that came after it is lost.
 //!
 //! Nobody knows all that the lost history used, so the record leaps past it: its term, its mark, its
-//! revision, its world-line and every tenure. They leap together. So if no witness has a newer record,
+//! revision, its world-line and every epoch. They leap together. So if no witness has a newer record,
 //! they have seen no earlier rewind that could have used the same numbers. If one has, the store is
 //! refused, since it names a rewind that the witness's record lacks.
 //!
@@ -147,8 +147,8 @@ impl Rewind {
         record.sealed_key = Some(SealedKey::default());
         view.frontier.recoveries.clear();
         for (placement, &position) in view.layout.shards.iter_mut().zip(&record.positions) {
-            placement.tenure.0 += turns;
-            (placement.phase, placement.heir) = (Phase::Loading(position), None);
+            placement.epoch.0 += turns;
+            (placement.phase, placement.migration_target) = (Phase::Loading(position), None);
         }
 
         let is_draining =

@@ -58,7 +58,7 @@ id!(
 );
 id!(
     /// One owner's turn at a shard. It grows whenever the shard is given to a worker to load.
-    Tenure(u32),
+    Epoch(u32),
     counts
 );
 

@@ -23,7 +23,7 @@ pub use cut::{Cut, Frontier, Recovery};
 pub use deps::Deps;
 pub use finder::{CutFinder, Report};
 pub use ids::{
-    ClientId, ClusterId, Incarnation, NodeId, Position, ShardId, Tenure, Version, WorldLine,
+    ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, ShardId, Version, WorldLine,
 };
 pub use receipts::{
     Attempt, Caller, Claim, CorruptReceipts, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Losses,

@@ -22,7 +22,7 @@ use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
 use super::repeat::FirstPipeline;
 use super::resp::{Limits, Protocol, Writer};
-use super::session::{Confirming, Errand, Inquiry};
+use super::session::{Confirming, Inquiry, TokenCall};
 use super::silence::Silence;
 use super::sweep::Sweep;
 use super::withheld::{Answering, Withheld};
@@ -127,7 +127,7 @@ pub struct Dispatch {
 pub enum Pending {
     Run(SentRun),
     Sweep(Box<Sweep>),
-    Errand(Errand),
+    TokenCall(TokenCall),
     Inquiry(Inquiry),
     /// The commit that withheld replies wait for.
     Commit,
@@ -139,7 +139,7 @@ impl Pending {
         let (running, replies) = match self {
             Pending::Run(run) => (run.held_bytes(), 0),
             Pending::Sweep(sweep) => (0, sweep.held_bytes()),
-            Pending::Errand(errand) => (errand.held_bytes(), 0),
+            Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
         Holdings { running, replies, ..Holdings::default() }
@@ -401,7 +401,9 @@ impl Conversation {
         match pending {
             Pending::Run(run) => self.finish_run(turn, session, run, result),
             Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
-            Pending::Errand(errand) => self.finish_errand(turn, session, errand, result),
+            Pending::TokenCall(token_call) => {
+                self.finish_token_call(turn, session, token_call, result)
+            }
             Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
             Pending::Commit => self.finish_commit(turn, session, result),
         }
@@ -458,7 +460,7 @@ impl Conversation {
         let grant = turn.grant(demand).unwrap_or_else(|| turn.free_grant(is_first));
         turn.reserve(grant);
         let seen = match &pending {
-            Pending::Errand(errand) => Some(errand.basis.point),
+            Pending::TokenCall(token_call) => Some(token_call.basis.point),
             _ => None,
         };
         let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);

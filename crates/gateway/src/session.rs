@@ -1,6 +1,6 @@
 //! The `SESSION` commands.
 //!
-//! `DO` and `RETRY` are *errands*: a token's session is unpacked, lent to the client for one
+//! `DO` and `RETRY` are *token calls*: a token's session is unpacked, lent to the client for one
 //! request, and packed again. `INFO`, `WAIT` and `ACK` are *inquiries*, answered from the view.
 //!
 //! A view may lag another gateway's, and a token may have been there. So "all of it is committed"
@@ -27,7 +27,7 @@ use super::withheld::Answering;
 /// How long past its limit a `WAIT` may spend on confirming its figure.
 const WAIT_GRACE: Duration = Duration::from_secs(1);
 
-pub struct Errand {
+pub struct TokenCall {
     is_retry: bool,
     pub basis: Basis,
     shard: ShardId,
@@ -37,7 +37,7 @@ pub struct Errand {
     command_bytes: usize,
 }
 
-impl Errand {
+impl TokenCall {
     #[inline]
     pub fn held_bytes(&self) -> usize {
         self.command_bytes
@@ -136,8 +136,12 @@ impl Conversation {
             return Ok(Step::Later);
         }
         let (question, token) = match (Keyword::of(subcommand).bytes(), args) {
-            (b"DO", [token, _, ..]) => return self.start_errand(turn, false, token, &args[1..]),
-            (b"RETRY", [token, _, ..]) => return self.start_errand(turn, true, token, &args[1..]),
+            (b"DO", [token, _, ..]) => {
+                return self.start_token_call(turn, false, token, &args[1..]);
+            }
+            (b"RETRY", [token, _, ..]) => {
+                return self.start_token_call(turn, true, token, &args[1..]);
+            }
             (b"NEW", []) => return self.new_token(turn),
             (b"WAIT", [limit]) if self.port != Port::Session => {
                 let wait = Wait::of_session(Duration::from_millis(integer(limit)?));
@@ -282,7 +286,7 @@ impl Conversation {
         Ok(Step::Taken)
     }
 
-    fn start_errand(
+    fn start_token_call(
         &mut self,
         turn: &mut Turn,
         is_retry: bool,
@@ -321,52 +325,64 @@ impl Conversation {
             return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
         }
         let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
-        let errand = Errand { is_retry, basis: token.basis, shard, writes, command_bytes };
-        self.submit_errand(turn, token, shard, errand);
+        let token_call = TokenCall { is_retry, basis: token.basis, shard, writes, command_bytes };
+        self.submit_token_call(turn, token, shard, token_call);
         Ok(Step::Taken)
     }
 
     /// The command is in the turn's scratch.
     #[inline]
-    fn submit_errand(&mut self, turn: &mut Turn, token: Token, shard: ShardId, errand: Errand) {
+    fn submit_token_call(
+        &mut self,
+        turn: &mut Turn,
+        token: Token,
+        shard: ShardId,
+        token_call: TokenCall,
+    ) {
         let Token { mut session, stamp, receipt, .. } = token;
         let made_in = session.worldline();
         // A write to the same shard replaces the old receipt anyway.
-        if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != errand.writes)
+        if let Some((shard, number)) =
+            receipt.filter(|&(shard, _)| Some(shard) != token_call.writes)
             && session.catch_up(&turn.view().frontier) == Standing::Current
         {
             let (worldline, session) = (session.worldline(), session.id());
             turn.core.release(Release { worldline, shard, session, number });
         }
-        let mode =
-            if errand.is_retry { Mode::Retry { stamp } } else { Mode::Token { stamp, made_in } };
+        let mode = if token_call.is_retry {
+            Mode::Retry { stamp }
+        } else {
+            Mode::Token { stamp, made_in }
+        };
         let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline };
-        self.submit(turn, session, to, Pending::Errand(errand));
+        self.submit(turn, session, to, Pending::TokenCall(token_call));
     }
 
-    pub fn finish_errand(
+    pub fn finish_token_call(
         &mut self,
         turn: &mut Turn,
         mut session: Session,
-        errand: Errand,
+        token_call: TokenCall,
         result: Result<Answer, Failure>,
     ) {
         match result {
             Ok(answer) => {
                 // A retry is answered only once it is committed, and the session port has no such wait.
-                let is_awaitable = self.port != Port::Session && !errand.is_retry;
-                if let Some(edge) = answer.at.filter(|_| is_awaitable && errand.writes.is_some()) {
+                let is_awaitable = self.port != Port::Session && !token_call.is_retry;
+                if let Some(edge) =
+                    answer.at.filter(|_| is_awaitable && token_call.writes.is_some())
+                {
                     self.plain.note_token_write(turn, session.worldline(), edge);
                 }
-                let receipt = errand.writes.map(|shard| (shard, session.issued()));
-                write_token(turn, &mut session, receipt, errand.basis, self.reply().array(2));
+                let receipt = token_call.writes.map(|shard| (shard, session.issued()));
+                write_token(turn, &mut session, receipt, token_call.basis, self.reply().array(2));
                 self.relay(&answer.replies, 1);
             }
             Err(failure) => {
                 if matches!(failure, Failure::NotRun | Failure::InDoubt) {
-                    self.plain.timeouts.note(turn, Some(errand.shard));
+                    self.plain.timeouts.note(turn, Some(token_call.shard));
                 }
-                let refusal = match (errand.is_retry, errand.writes) {
+                let refusal = match (token_call.is_retry, token_call.writes) {
                     (true, _) => Refusal::of_retry,
                     (false, Some(_)) => Refusal::of_token_write,
                     (false, None) => Refusal::of_token,

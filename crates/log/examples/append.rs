@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Tenure, Time};
+use tidemark_dpr::{ClusterId, Epoch, NodeId, Position, ShardId, Time};
 use tidemark_log::{DiskFs, Replica, Writer};
 
 const PERIOD: Duration = Duration::from_millis(50);
@@ -73,7 +73,7 @@ fn write(
     size: usize,
 ) -> (Position, Vec<Duration>) {
     let footprint = replica.load(Position::default(), &mut |_| Ok(())).expect("a writable disk");
-    let mut writer = Writer::new(Tenure(1), Position::default(), footprint, 1);
+    let mut writer = Writer::new(Epoch(1), Position::default(), footprint, 1);
     writer.set_copies(&[NODE], Time(0));
     let mut latencies = Vec::new();
     for block in 0..blocks {

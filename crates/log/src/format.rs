@@ -3,7 +3,7 @@
 //! ```text
 //! file    = file header, then records; each write is padded with zeros to a whole sector
 //! header  = "TIDEMARK" | format u32 | shard u32 | cluster u128 | file number u64 | check u64
-//! record  = kind u32 | tenure u32 | length u64 | position 2×u64 | payload hash u64 | check u64
+//! record  = kind u32 | epoch u32 | length u64 | position 2×u64 | payload hash u64 | check u64
 //!           | payload
 //! ```
 //!
@@ -14,7 +14,7 @@ use std::{fmt, io};
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
+use tidemark_dpr::{ClusterId, Epoch, Position, ShardId};
 use tidemark_proto::copy::Payload;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -158,8 +158,8 @@ pub(crate) enum Kind {
     Chunk,
     /// The position is the snapshot's end, and the payload is the [`digest`] of its chunks.
     End,
-    /// A block of this shard, in a spool.
-    Spooled(ShardId),
+    /// A block of this shard, in a shared log.
+    StagedBlock(ShardId),
 }
 
 impl Kind {
@@ -169,7 +169,7 @@ impl Kind {
             Kind::Begin => 2,
             Kind::Chunk => 3,
             Kind::End => 4,
-            Kind::Spooled(shard) => u32::from(shard.0) << 16 | 5,
+            Kind::StagedBlock(shard) => u32::from(shard.0) << 16 | 5,
         }
     }
 }
@@ -182,15 +182,15 @@ pub(crate) fn digest(chunks: Position) -> Vec<u8> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Record {
     pub kind: Kind,
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub position: Position,
     pub len: u64,
     pub hash: u64,
 }
 
 impl Record {
-    pub fn new(kind: Kind, tenure: Tenure, position: Position, payload: &Payload) -> Self {
-        Self { kind, tenure, position, len: payload.len(), hash: payload.hash }
+    pub fn new(kind: Kind, epoch: Epoch, position: Position, payload: &Payload) -> Self {
+        Self { kind, epoch, position, len: payload.len(), hash: payload.hash }
     }
 
     /// Where a block ends.
@@ -202,7 +202,7 @@ impl Record {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
         out.put_u32_le(self.kind.code());
-        out.put_u32_le(self.tenure.0);
+        out.put_u32_le(self.epoch.0);
         out.put_u64_le(self.len);
         out.put_u64_le(self.position.offset);
         out.put_u64_le(self.position.checksum);
@@ -213,11 +213,11 @@ impl Record {
     fn decode(header: Header, salt: Salt, at: u64) -> Option<Self> {
         let mut fields = &header[..];
         let kind = fields.get_u32_le();
-        let spooled = Kind::Spooled(ShardId((kind >> 16) as u16));
-        let kinds = [Kind::Block, Kind::Begin, Kind::Chunk, Kind::End, spooled];
+        let staged = Kind::StagedBlock(ShardId((kind >> 16) as u16));
+        let kinds = [Kind::Block, Kind::Begin, Kind::Chunk, Kind::End, staged];
         let record = Self {
             kind: kinds.into_iter().find(|&known| known.code() == kind)?,
-            tenure: Tenure(fields.get_u32_le()),
+            epoch: Epoch(fields.get_u32_le()),
             len: fields.get_u64_le(),
             position: Position { offset: fields.get_u64_le(), checksum: fields.get_u64_le() },
             hash: fields.get_u64_le(),

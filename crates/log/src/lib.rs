@@ -12,7 +12,7 @@
 //! There are two halves. The [`Writer`] lives with the shard's owner and does no I/O. It streams
 //! [`Job`]s to a [`Replica`] on each node that keeps a copy, and learns from their [`Ack`]s which
 //! positions would survive. A replica blocks on an [`Fs`]: [`DiskFs`] in production, [`MemDisk`]
-//! in simulation. Small blocks of many shards share one sync by going through a [`Spool`] first.
+//! in simulation. Small blocks of many shards share one sync by going through a [`SharedLog`] first.
 //! Nothing here reads a clock or draws an unseeded random number.
 //!
 //! [`Job`]: tidemark_proto::Job
@@ -22,7 +22,7 @@ mod format;
 mod fs;
 mod hashed;
 mod replica;
-mod spool;
+mod shared_log;
 mod writer;
 
 pub use format::Footprint;
@@ -32,5 +32,5 @@ pub use fs::{
 };
 pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replica, room_for};
-pub use spool::{Shelf, Spool, SpoolId, SpoolLimits, Tidying};
+pub use shared_log::{SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying};
 pub use writer::{Limits, SnapshotPhase, Writer};

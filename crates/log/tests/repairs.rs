@@ -3,7 +3,7 @@
 mod common;
 
 use common::{DIR, Rig, load, recover, replica};
-use tidemark_dpr::{NodeId, Position, Tenure};
+use tidemark_dpr::{Epoch, NodeId, Position};
 use tidemark_log::{Limits, LoadError, MemDisk};
 use tidemark_proto::CopyState;
 
@@ -45,7 +45,7 @@ fn a_copy_that_never_had_the_log_commits_nothing_until_it_is_refilled() {
     let a = rig.commit("a");
     second.wipe();
     rig.restart(1, second.fs(DIR));
-    rig.take_over(Tenure(2), a, Limits::default());
+    rig.take_over(Epoch(2), a, Limits::default());
     first.set_full(true);
     rig.writer.begin_snapshot(rig.now);
     let b = rig.write("b");
@@ -61,7 +61,7 @@ fn a_new_copy_whose_refill_was_rolled_back_does_not_stand_in_for_a_sound_one() {
     let a = rig.commit("a");
     second.wipe();
     rig.restart(1, second.fs(DIR));
-    rig.take_over(Tenure(2), a, Limits::default());
+    rig.take_over(Epoch(2), a, Limits::default());
     rig.write("undone");
     rig.snapshot(&["a undone"]);
     rig.writer.roll_back(a);
@@ -167,7 +167,7 @@ fn an_owner_that_has_loaded_nothing_causes_no_misread_snapshot_to_be_deleted() {
     rig.snapshot(&["all of a"]);
     disk.misread(Some(".snap"));
     rig.replicas[0] = replica(disk.fs(DIR));
-    rig.take_over(Tenure(2), a, Limits::default());
+    rig.take_over(Epoch(2), a, Limits::default());
     rig.wait_ms(3000);
     disk.misread(None);
     assert_eq!(load(&mut replica(disk.fs(DIR)), a).unwrap(), ["all of a"]);

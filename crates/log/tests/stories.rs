@@ -3,7 +3,7 @@
 mod common;
 
 use common::{DIR, Rig, load, recover, replica};
-use tidemark_dpr::{NodeId, Position, Tenure};
+use tidemark_dpr::{Epoch, NodeId, Position};
 use tidemark_log::{Limits, MemDisk, SnapshotPhase, Writer};
 use tidemark_proto::{CopyState, Job};
 
@@ -180,7 +180,7 @@ fn a_copy_that_was_briefly_away_is_sent_only_what_it_missed() {
 #[test]
 fn a_stalled_copy_delays_nothing_queues_little_and_is_refilled_later() {
     let (mut rig, [_, _, disk]) = Rig::in_memory(2);
-    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
     rig.stalled = Some(2);
     for _ in 0..100 {
         rig.commit(&"x".repeat(4000));
@@ -199,7 +199,7 @@ fn a_stalled_copy_delays_nothing_queues_little_and_is_refilled_later() {
 #[test]
 fn a_copy_that_blocks_a_snapshot_for_a_second_is_left_out_of_it() {
     let (mut rig, [_, disk]) = Rig::in_memory(1);
-    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
     let a = rig.commit("a");
     rig.stalled = Some(1);
     rig.writer.begin_snapshot(rig.now);
@@ -271,7 +271,7 @@ fn a_full_disk_is_reported_gathers_no_files_and_recovers_by_itself() {
 fn a_deposed_owner_is_refused_even_after_the_copy_restarts() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     let a = rig.commit("a");
-    let deposed = rig.take_over(Tenure(2), a, Limits::default());
+    let deposed = rig.take_over(Epoch(2), a, Limits::default());
     let b = rig.commit("b");
 
     rig.writer = deposed;
@@ -279,7 +279,7 @@ fn a_deposed_owner_is_refused_even_after_the_copy_restarts() {
     assert!(!rig.writer.is_persisted(stale));
     rig.restart(0, disk.fs(DIR));
     rig.wait_ms(1000);
-    assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("tenure 2")));
+    assert!(matches!(rig.state(0), CopyState::Failed(why) if why.contains("epoch 2")));
     assert!(recover(&disk, stale).is_err());
     assert_eq!(recover(&disk, b).unwrap(), ["a", "b"]);
 }
@@ -290,7 +290,7 @@ fn a_prune_spares_whatever_could_follow_the_position_that_it_names() {
     let a = rig.commit("a");
     let b = rig.commit("b");
     // An owner that passes the fence and yet believes that only `a` is committed.
-    rig.take_over(Tenure(2), a, Limits::default());
+    rig.take_over(Epoch(2), a, Limits::default());
     rig.snapshot(&["just a"]);
     assert_eq!(load(&mut replica(disk.fs(DIR)), b).unwrap(), ["just a", "b"]);
 }
@@ -385,7 +385,7 @@ fn the_owners_footprint_is_the_size_of_the_files() {
 #[test]
 fn a_block_or_chunk_of_any_size_goes_in_bounded_jobs_and_counts_only_when_whole() {
     let (mut rig, [disk]) = Rig::in_memory(1);
-    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
     let text = |from: u32| (from..from + 40_000).map(|n| n.to_string()).collect::<String>();
     rig.writer.begin_snapshot(rig.now);
     rig.writer.snapshot_chunk(text(0).into(), rig.now);
@@ -405,7 +405,7 @@ fn a_block_or_chunk_of_any_size_goes_in_bounded_jobs_and_counts_only_when_whole(
 #[test]
 fn the_pieces_of_an_undone_block_are_not_joined_to_the_next() {
     let (mut rig, [disk]) = Rig::in_memory(1);
-    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
     let a = rig.commit("a");
     rig.stalled = Some(0);
     rig.write(&"b".repeat(100_000));
@@ -433,7 +433,7 @@ fn a_passing_error_in_a_scrub_destroys_nothing() {
 #[test]
 fn a_copy_that_is_left_behind_again_and_again_is_called_slow_until_a_refill_works() {
     let (mut rig, _) = Rig::in_memory::<3>(2);
-    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
     let fall_behind = |rig: &mut Rig| {
         rig.stalled = Some(2);
         (0..100).for_each(|_| _ = rig.commit("x"));
@@ -462,7 +462,7 @@ fn a_new_owner_sends_a_copy_the_recent_blocks_that_it_lacks_and_refills_one_furt
 
         let footprint = rig.replicas[0].load(c, &mut |_| Ok(())).unwrap();
         let recent = rig.replicas[0].recent(c, recent_blocks * 4096);
-        rig.writer = Writer::new(Tenure(2), c, footprint, 2).with_recent(recent);
+        rig.writer = Writer::new(Epoch(2), c, footprint, 2).with_recent(recent);
         rig.writer.set_copies(&[0, 1, 2].map(NodeId), rig.now);
         rig.pump();
         let d = rig.commit("d");
@@ -480,18 +480,18 @@ fn a_copy_that_is_taken_back_is_read_whole_though_a_sync_failed_in_it_before_it_
     let b = rig.write("b");
     disk.heal();
     rig.replicas[0].let_go();
-    let mut first_keeper = std::mem::replace(&mut rig.replicas[0], replica(disk.fs(DIR)));
+    let mut first_replica_host = std::mem::replace(&mut rig.replicas[0], replica(disk.fs(DIR)));
     rig.wait_ms(100);
     assert!(rig.writer.is_persisted(b));
     rig.replicas[0].let_go();
-    assert_eq!(load(&mut first_keeper, b).unwrap(), ["a", "b"]);
+    assert_eq!(load(&mut first_replica_host, b).unwrap(), ["a", "b"]);
 }
 
 /// Or they would fill the disk, and then no refill could ever end and let them be pruned.
 #[test]
 fn refills_that_never_end_leave_nothing_behind_and_take_nothing_older_with_them() {
     let (mut rig, [_, _, disk]) = Rig::in_memory(2);
-    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
     let a = rig.commit("a");
     let fall_behind = |rig: &mut Rig| {
         rig.stalled = Some(2);
@@ -514,7 +514,7 @@ fn refills_that_never_end_leave_nothing_behind_and_take_nothing_older_with_them(
 #[test]
 fn a_copy_that_stalls_in_every_snapshot_is_not_left_out_of_two_in_a_row() {
     let (mut rig, [_, disk]) = Rig::in_memory(1);
-    rig.take_over(Tenure(2), Position::default(), SMALL);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
     for _ in 0..6 {
         rig.commit(&"a".repeat(100_000));
         rig.stalled = Some(1);
@@ -533,7 +533,7 @@ fn a_copy_that_stalls_in_every_snapshot_is_not_left_out_of_two_in_a_row() {
 fn a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold_the_shard() {
     for (has_room, is_held) in [(false, true), (true, true), (false, false)] {
         let (mut rig, [first, _, stale]) = Rig::in_memory(2);
-        rig.take_over(Tenure(2), Position::default(), SMALL);
+        rig.take_over(Epoch(2), Position::default(), SMALL);
         let a = rig.commit("a");
         rig.stalled = Some(2);
         (0..100).for_each(|_| _ = rig.commit("x"));
@@ -553,7 +553,7 @@ fn a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold
 fn a_stale_copy_is_not_emptied_until_all_that_it_vouched_for_is_committed() {
     for is_committed in [false, true] {
         let (mut rig, [_, _, stale]) = Rig::in_memory(2);
-        rig.take_over(Tenure(2), Position::default(), SMALL);
+        rig.take_over(Epoch(2), Position::default(), SMALL);
         let (a, old_files) = (rig.commit("a"), stale.image());
         (0..100).for_each(|_| _ = rig.commit("x"));
         let b = rig.write("b");

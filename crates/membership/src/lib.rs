@@ -2,13 +2,13 @@
 //!
 //! These are state machines, with no sockets, threads or clock.
 
-mod lifeline;
+mod heartbeats;
 mod relay;
 mod routes;
 
-pub use lifeline::{BeingFreed, Lifeline};
+pub use heartbeats::{BeingFreed, Heartbeats};
 pub use relay::Relay;
 pub use routes::{choose_nodes, order_for};
 
 /// A cluster with more workers than this is *large*. The config can lower the threshold.
-pub const CROWD: usize = 128;
+pub const LARGE_CLUSTER_WORKERS: usize = 128;

@@ -22,7 +22,7 @@ const POLL_PER_NODE: Duration = Duration::from_millis(3);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
 const MAX_EXPLAINED_PROBLEMS: usize = 8;
 /// Once every shard serves, how long to wait for the cluster to be wholly healthy too.
-const SETTLE_PATIENCE: Duration = Duration::from_secs(3);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn when_ready(
     cluster: Arc<Cluster>,
@@ -58,7 +58,7 @@ fn wait(cluster: &Cluster, nodes: &[NodeId], list: &ProcessList) {
         let mut report = Report::new(list.processes(), status.map_err(|error| error.to_string()));
         serving_since =
             report.every_shard_serves().then(|| serving_since.unwrap_or(Instant::now()));
-        if serving_since.is_some_and(|at| report.is_healthy() || at.elapsed() > SETTLE_PATIENCE) {
+        if serving_since.is_some_and(|at| report.is_healthy() || at.elapsed() > SETTLE_TIMEOUT) {
             report.problems =
                 nodes.iter().filter_map(|&node| mute_gateway(cluster, node)).collect();
             if report.problems.is_empty() {

@@ -19,7 +19,7 @@ use rustix::process::{Signal, set_parent_process_death_signal, umask};
 use serde::{Deserialize, Serialize};
 use tidemark_coordinator::{CoordinatorConfig, CoordinatorStore, Site};
 use tidemark_dpr::{Incarnation, NodeId};
-use tidemark_membership::{CROWD, Relay};
+use tidemark_membership::{LARGE_CLUSTER_WORKERS, Relay};
 use tidemark_proto::WorkerId;
 use tidemark_worker::Tuning;
 
@@ -189,11 +189,11 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         fall_back_after: (!cluster.is_local).then_some(tidemark_coordinator::FALL_BACK_AFTER),
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
         balance_above: Some(config.tuning.balance_above)
-            .filter(|&effort| effort > 0 && config.tuning.max_memory.is_none()),
+            .filter(|&load| load > 0 && config.tuning.max_memory.is_none()),
         max_memory_bytes: config.tuning.max_memory.map(|limit| limit.0),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),
-        crowd_above: config.tuning.relay_above.min(CROWD),
+        large_above: config.tuning.relay_above.min(LARGE_CLUSTER_WORKERS),
         sealing_key: cluster.sealing_key(),
         former_sealing_keys: machine.former_sealing_keys.clone(),
         entropy: rand::random(),

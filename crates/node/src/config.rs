@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
 use tidemark_dpr::{Cut, NodeId};
 use tidemark_gateway::Ports;
-use tidemark_membership::CROWD;
+use tidemark_membership::LARGE_CLUSTER_WORKERS;
 use tidemark_proto::Settings;
 use tidemark_runtime::TlsFiles;
 
@@ -189,9 +189,9 @@ pub struct Knobs {
     /// What the death of a worker costs, while its machine lives on
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     pub on_crash: OnCrash,
-    /// The effort a second (about 4 for a plain request) above which a worker's shards may be
-    /// shifted to quieter workers of its node; 0 for never. Ignored with --max-memory
-    #[arg(long, value_name = "EFFORT", default_value_t = Knobs::default().balance_above)]
+    /// The load a second (about 4 for a plain request) above which a worker's shards may be
+    /// migrated to quieter workers of its node; 0 for never. Ignored with --max-memory
+    #[arg(long, value_name = "LOAD", default_value_t = Knobs::default().balance_above)]
     pub balance_above: u64,
     // At 1,024 workers, relays cut the leader's packets from 76,000 a second to about 6,000
     // (journal/54-relays.md, journal/55-relays-on-real-machines.md). They are off up to 128
@@ -203,7 +203,7 @@ pub struct Knobs {
     // A limit refuses writes before the kernel kills a worker for memory. That gain was not
     // measured, but a worker that was 80% full ran 616,000 operations a second, against 629,000
     // (journal/bug-E14a-uncommitted-work-is-not-counted.md). It is off because the right size
-    // depends on the machine, and it stops shards from shifting (journal/08-shifting-shards.md).
+    // depends on the machine, and it stops shards from migrating (journal/08-shifting-shards.md).
     // Set it wherever the data could outgrow the memory.
     /// The data that each node may hold before writes get OOM, such as 8GiB [default: no limit]
     #[arg(long, value_name = "SIZE")]
@@ -230,7 +230,7 @@ impl Default for Knobs {
             evict_stalled_ms: 4000,
             on_crash: OnCrash::default(),
             balance_above: 1_000_000,
-            relay_above: CROWD,
+            relay_above: LARGE_CLUSTER_WORKERS,
             max_memory: None,
             max_uncommitted_bytes: None,
             gateway_threads: None,

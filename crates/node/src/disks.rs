@@ -11,7 +11,7 @@ use super::{Cluster, Machine, NodeError};
 use crate::data_dir::{DataDirError, Mount};
 
 /// How long to wait for the workers of a supervisor that was just killed to let go of their disk.
-const DISK_PATIENCE: Duration = Duration::from_secs(3);
+const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each disk stays locked until all are checked, so two nodes that were given one are found too.
 pub(super) fn check(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
@@ -22,7 +22,7 @@ pub(super) fn check(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeE
         let dir = cluster.data_dir(node);
         let root = loop {
             match dir.create_root() {
-                Err(DataDirError::InUse(_)) if start.elapsed() < DISK_PATIENCE => {
+                Err(DataDirError::InUse(_)) if start.elapsed() < DISK_TIMEOUT => {
                     std::thread::sleep(Duration::from_millis(10));
                 }
                 // It may be full, failing or away. Its workers will say so, and the other roles can run.

@@ -16,11 +16,11 @@ pub mod data_dir;
 mod disks;
 pub mod drivers;
 mod http;
+mod log_forwarder;
 mod membership;
 mod monitor;
 mod mount_note;
 mod processes;
-mod scribe;
 mod sealing_keys;
 mod stand_in;
 pub mod stores;
@@ -45,15 +45,15 @@ use socket2::{Domain, Socket, Type};
 use tidemark_dpr::NodeId;
 use tidemark_runtime::Tls;
 
+use self::log_forwarder::LogForwarder;
 use self::mount_note::{Description, MountNote};
-use self::scribe::Scribe;
 use crate::admin::Admin;
 use crate::data_dir::DataDirError;
 use crate::stores::etcd::EtcdError;
 
 /// A process that was just killed lets go of its lock a moment before its sockets.
-const PORT_PATIENCE: Duration = Duration::from_millis(300);
-/// A worker keeps a copy's newest segment open, and its marker for the spool.
+const PORT_TIMEOUT: Duration = Duration::from_millis(300);
+/// A worker keeps a copy's newest segment open, and its marker for the shared log.
 const FILES_PER_COPY: u64 = 2;
 
 #[derive(Debug, thiserror::Error)]
@@ -159,7 +159,7 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     note.follow_mounts(description, points, missing_disk.as_ref(), health_check(&cluster, node))?;
     let machine = cluster.machines.get_mut(&node).expect("it has been checked");
     machine.mount.is_stand_in |= missing_disk.is_some();
-    supervisor::supervise(cluster, &[node], list, Scribe::to_stderr())
+    supervisor::supervise(cluster, &[node], list, LogForwarder::to_stderr())
 }
 
 fn health_check(cluster: &Cluster, node: NodeId) -> impl Fn() -> bool + use<> {
@@ -222,7 +222,7 @@ fn check_port(address: SocketAddr) -> Result<(), NodeError> {
             Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
                 return Err(NodeError::Listen { address, error });
             }
-            Err(_) if start.elapsed() > PORT_PATIENCE => {
+            Err(_) if start.elapsed() > PORT_TIMEOUT => {
                 return Err(NodeError::PortInUse { address });
             }
             Err(_) => std::thread::sleep(Duration::from_millis(10)),

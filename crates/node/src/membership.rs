@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tidemark_dpr::Time;
-use tidemark_membership::{Lifeline, Relay};
+use tidemark_membership::{Heartbeats, Relay};
 use tidemark_proto::Trust;
 use tidemark_runtime::{Clock, Hub, Security};
 
@@ -42,10 +42,10 @@ pub fn spawn_relay(
     thread::Builder::new().name("relay".to_owned()).spawn(run).map(|_| address)
 }
 
-/// Runs a lifeline on a thread of its own, for as long as the process lives. That thread mostly
+/// Runs a heartbeat on a thread of its own, for as long as the process lives. That thread mostly
 /// sleeps, so a crowded machine's scheduler serves it long before a busy event loop.
-pub(crate) fn spawn_lifeline(
-    mut lifeline: Lifeline,
+pub(crate) fn spawn_heartbeats(
+    mut heartbeats: Heartbeats,
     source_ip: Option<IpAddr>,
     security: &Security,
 ) -> io::Result<()> {
@@ -53,15 +53,15 @@ pub(crate) fn spawn_lifeline(
     let (clock, mut events) = (Clock::new(), Vec::new());
     let run = move || loop {
         let now = clock.now().time;
-        lifeline.tick(now);
-        hub.flush(lifeline.links());
-        let timeout = lifeline.next_deadline() - now;
-        if let Err(error) = hub.poll(lifeline.links(), Some(timeout), &mut events) {
+        heartbeats.tick(now);
+        hub.flush(heartbeats.links());
+        let timeout = heartbeats.next_deadline() - now;
+        if let Err(error) = hub.poll(heartbeats.links(), Some(timeout), &mut events) {
             return tracing::error!(
                 "only the event loop now shows that this worker lives: {error}"
             );
         }
-        events.drain(..).for_each(|event| lifeline.handle_event(&event));
+        events.drain(..).for_each(|event| heartbeats.handle_event(&event));
     };
-    thread::Builder::new().name("lifeline".to_owned()).spawn(run).map(drop)
+    thread::Builder::new().name("heartbeat".to_owned()).spawn(run).map(drop)
 }

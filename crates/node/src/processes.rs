@@ -21,11 +21,11 @@ use tidemark_dpr::{Incarnation, NodeId};
 use super::{NodeError, Role};
 
 /// How long to wait for the children of a dead supervisor. Freeing their memory takes a while.
-const ORPHAN_PATIENCE: Duration = Duration::from_secs(20);
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(20);
 /// A supervisor that holds the lock has listed itself within this long.
-const LISTING_PATIENCE: Duration = Duration::from_millis(200);
+const LISTING_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a reader waits for the holder of the lock to list anything.
-const FIRST_WRITE_PATIENCE: Duration = Duration::from_secs(5);
+const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A port on this machine that nobody listens on refuses at once.
 const CALL_TIMEOUT: Duration = Duration::from_millis(20);
 /// The file is written in place and padded to this for each process, so a full disk is harmless.
@@ -152,7 +152,7 @@ impl ProcessList {
             }
             let holder = ProcessList::read(dir, name).into_iter().find(|p| p.state != State::Gone);
             let is_supervised = holder.as_ref().is_some_and(|p| p.role == Role::Supervisor);
-            if start.elapsed() > if is_supervised { LISTING_PATIENCE } else { ORPHAN_PATIENCE } {
+            if start.elapsed() > if is_supervised { LISTING_TIMEOUT } else { ORPHAN_TIMEOUT } {
                 let by = holder
                     .map_or("processes of an earlier run that have yet to exit".into(), |p| {
                         format!("Tidemark's {}, pid {}", p.name(), p.pid)
@@ -203,7 +203,7 @@ impl ProcessList {
         while ProcessList::read(dir, name).iter().all(|process| process.state == State::Gone) {
             let is_locked = File::open(path_of(dir, name))
                 .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)));
-            if !is_locked || start.elapsed() > FIRST_WRITE_PATIENCE {
+            if !is_locked || start.elapsed() > FIRST_WRITE_TIMEOUT {
                 return false;
             }
             thread::sleep(Duration::from_millis(10));

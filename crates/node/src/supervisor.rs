@@ -26,14 +26,14 @@ use signal_hook::iterator::Signals;
 use tidemark_coordinator::ALREADY_RUNNING;
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_log::SharedMemory;
-use tidemark_membership::{BeingFreed, Lifeline};
+use tidemark_membership::{BeingFreed, Heartbeats};
 use tidemark_proto::WorkerId;
 
 use super::{
-    Cluster, NodeError, OnCrash, Process, ProcessList, Role, Scribe, State, announce, child,
+    Cluster, LogForwarder, NodeError, OnCrash, Process, ProcessList, Role, State, announce, child,
     monitor,
 };
-use crate::membership::spawn_lifeline;
+use crate::membership::spawn_heartbeats;
 use crate::watchdog::{Watchdog, is_held_after_its_end};
 
 const MAX_QUEUED_SIGNALS: usize = 16;
@@ -68,7 +68,7 @@ const STOP_ORDER: [(&str, Duration); 3] = [
     ("coordinator", Duration::from_secs(4)),
 ];
 /// A process that is inside a frozen filesystem outlives even SIGKILL.
-const KILL_PATIENCE: Duration = Duration::from_secs(2);
+const KILL_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Running {
     child: Child,
@@ -113,10 +113,10 @@ struct Supervisor {
     me: Process,
     posts: Vec<Post>,
     list: ProcessList,
-    scribe: Scribe,
+    log_forwarder: LogForwarder,
     signals: Receiver<i32>,
     is_told_to_stop: bool,
-    /// The workers that each node's lifeline speaks for, since their memory is still being freed. No
+    /// The workers that each node's heartbeat speaks for, since their memory is still being freed. No
     /// successor can have the port until then, and that takes seconds for tens of gigabytes.
     being_freed: BTreeMap<NodeId, Workers>,
 }
@@ -128,7 +128,7 @@ pub fn supervise(
     cluster: Cluster,
     nodes: &[NodeId],
     list: ProcessList,
-    scribe: Scribe,
+    log_forwarder: LogForwarder,
 ) -> Result<(), NodeError> {
     let (cluster, signals) = (Arc::new(cluster), listen_for_signals()?);
     let address = cluster.machines[&nodes[0]].address(Role::Supervisor);
@@ -149,7 +149,7 @@ pub fn supervise(
         me,
         posts,
         list,
-        scribe,
+        log_forwarder,
         signals,
         is_told_to_stop: false,
         being_freed,
@@ -163,14 +163,14 @@ pub fn supervise(
 fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<Workers> {
     let others = Workers::default();
     let (me, lease) = (WorkerId::supervisor(node), cluster.config.settings().lease);
-    let lifeline = Lifeline::new(
+    let heartbeats = Heartbeats::new(
         me,
         &cluster.coordinators(),
         &tidemark_membership::order_for(me, cluster.relays()),
         lease,
     )
     .speaking_for(others.clone());
-    spawn_lifeline(lifeline, cluster.machines[&node].source_ip(), &cluster.security())?;
+    spawn_heartbeats(heartbeats, cluster.machines[&node].source_ip(), &cluster.security())?;
     Ok(others)
 }
 
@@ -215,7 +215,7 @@ impl Supervisor {
             post.reap();
             post.stop_last_successor();
             if post.due().is_some_and(|due| due <= Instant::now()) {
-                post.start(&self.cluster, &self.scribe);
+                post.start(&self.cluster, &self.log_forwarder);
             }
         }
         for (&node, workers) in &self.being_freed {
@@ -241,28 +241,28 @@ impl Supervisor {
         if is_orderly {
             tracing::info!("stopping: committing what has been answered");
             self.posts.iter().for_each(|post| post.signal(Signal::CONT));
-            for (kind, patience) in STOP_ORDER {
+            for (kind, timeout) in STOP_ORDER {
                 let is_of_kind = |post: &Post| post.process.role.name() == kind;
-                if !self.end(is_of_kind, Signal::TERM, patience) {
-                    tracing::warn!("a {kind} did not stop within {patience:?}, and is killed");
+                if !self.end(is_of_kind, Signal::TERM, timeout) {
+                    tracing::warn!("a {kind} did not stop within {timeout:?}, and is killed");
                     self.end(is_of_kind, Signal::KILL, Duration::ZERO);
                 }
             }
         }
-        if !self.end(|_| true, Signal::KILL, KILL_PATIENCE) {
+        if !self.end(|_| true, Signal::KILL, KILL_TIMEOUT) {
             tracing::warn!("a process is stuck in a disk; it will die when that disk responds");
         }
     }
 
     /// Returns whether they all ended in time. The others are looked after meanwhile.
-    fn end(&mut self, which: impl Fn(&Post) -> bool, signal: Signal, patience: Duration) -> bool {
+    fn end(&mut self, which: impl Fn(&Post) -> bool, signal: Signal, timeout: Duration) -> bool {
         for post in self.posts.iter_mut().filter(|post| which(post)) {
             post.stop(signal);
             if signal == Signal::TERM && post.tail.is_some() {
                 post.last_successor = LastSuccessor::Allowed;
             }
         }
-        let (mut deadline, mut has_warned) = (Instant::now() + patience, false);
+        let (mut deadline, mut has_warned) = (Instant::now() + timeout, false);
         loop {
             self.tend();
             let left = || self.posts.iter().filter(|post| which(post) && post.running.is_some());
@@ -272,7 +272,7 @@ impl Supervisor {
             if Instant::now() >= deadline {
                 let lease = self.cluster.config.settings().lease;
                 let is_forced = signal == Signal::KILL || (has_warned && self.is_told_to_stop);
-                if is_forced || !left().any(|post| post.is_at_work(patience, lease)) {
+                if is_forced || !left().any(|post| post.is_at_work(timeout, lease)) {
                     return false;
                 }
                 if !std::mem::replace(&mut has_warned, true) {
@@ -318,12 +318,12 @@ impl Post {
         Some((WorkerId { node: self.node, index }, self.watchdog()?.freeing_progress()?))
     }
 
-    /// Whether a stop that has run out of `patience` should still wait for it.
-    fn is_at_work(&self, patience: Duration, lease: Duration) -> bool {
+    /// Whether a stop that has run out of `timeout` should still wait for it.
+    fn is_at_work(&self, timeout: Duration, lease: Duration) -> bool {
         let Some(watchdog) = self.watchdog() else { return false };
         let awaits_successor = self.last_successor == LastSuccessor::Allowed
             && watchdog.has_freeing_advanced_within(lease * LEASES_FOR_FREEING);
-        watchdog.silent_for() < patience / 2 || watchdog.has_only_copy() || awaits_successor
+        watchdog.silent_for() < timeout / 2 || watchdog.has_only_copy() || awaits_successor
     }
 
     fn kill_if_hung(&mut self, hung_after: Duration) {
@@ -373,7 +373,7 @@ impl Post {
         }
     }
 
-    fn start(&mut self, cluster: &Cluster, scribe: &Scribe) {
+    fn start(&mut self, cluster: &Cluster, log_forwarder: &LogForwarder) {
         self.process.incarnation = Incarnation(rand::random());
         let last_exit = self.process.last_exit.as_deref().unwrap_or_default();
         let orders = child::Orders {
@@ -395,7 +395,7 @@ impl Post {
             self.tail_failures = 0;
         }
         let started = std::io::pipe().and_then(|(output, stderr)| {
-            let last_words = scribe.follow(self.process.name(), output)?;
+            let last_words = log_forwarder.follow(self.process.name(), output)?;
             let is_watched = orders.role != Role::Gateway;
             let (watchdog, stdout) = is_watched.then(Watchdog::new).transpose()?.unzip();
             let child = child::spawn(
@@ -560,7 +560,7 @@ mod tests {
     }
 
     #[test]
-    fn a_stop_outlasts_its_patience_for_a_worker_that_is_being_freed_until_a_second_signal() {
+    fn a_stop_outlasts_its_timeout_for_a_worker_that_is_being_freed_until_a_second_signal() {
         let is_waited_for = |is_being_freed, signal: Option<i32>| {
             let (dir, (sender, signals)) = (tempfile::tempdir().unwrap(), sync_channel(0));
             let config = "dir = 'data'\nshards = 1\n[[node]]\nid = 0\naddress = '127.0.0.1'";
@@ -573,12 +573,12 @@ mod tests {
                 me: post.process.clone(),
                 posts: vec![post],
                 list: ProcessList::claim(dir.path(), "test").unwrap(),
-                scribe: Scribe::to_stderr(),
+                log_forwarder: LogForwarder::to_stderr(),
                 signals,
                 is_told_to_stop: true,
                 being_freed: BTreeMap::new(),
             };
-            // A signal is taken only while the supervisor waits, so the worker outlives its patience.
+            // A signal is taken only while the supervisor waits, so the worker outlives its timeout.
             thread::spawn(move || {
                 while sender.send(signal.unwrap_or(SIGCHLD)).is_ok() && signal.is_some() {}
                 drop(input);

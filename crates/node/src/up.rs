@@ -20,8 +20,8 @@ use tidemark_worker::RECORD_PREFIX;
 
 use super::config::{DEFAULT_SHARDS, require};
 use super::{
-    Cluster, Config, Description, Knobs, MountNote, NodeConfig, NodeError, Process, ProcessList,
-    Scribe, State, TlsPaths, health_check, preflight, supervisor,
+    Cluster, Config, Description, Knobs, LogForwarder, MountNote, NodeConfig, NodeError, Process,
+    ProcessList, State, TlsPaths, health_check, preflight, supervisor,
 };
 use crate::stores::embedded::EmbeddedStore;
 
@@ -97,7 +97,8 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     save(&dir.join(CONFIG_FILE), &format!("# Rewritten by each `tidemark up`.\n{text}"), 0o644)?;
     let seeds: String = cluster.seeds(NodeId(0)).iter().map(|seed| format!("{seed}\n")).collect();
     let _seeds = publish_seeds(&dir.join("seeds"), &seeds)?;
-    let outcome = supervisor::supervise(cluster, &nodes, list, Scribe::to_dir(&dir.join("logs"))?);
+    let outcome =
+        supervisor::supervise(cluster, &nodes, list, LogForwarder::to_dir(&dir.join("logs"))?);
     if is_first_run && matches!(outcome, Err(NodeError::Refused(_))) {
         // The store knows better, so these flags must not bind the next run.
         let _ = fs::remove_file(dir.join(CONFIG_FILE));

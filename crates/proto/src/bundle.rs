@@ -1,7 +1,7 @@
 //! What a relay and a coordinator send each other: many workers' links, on one connection.
 //!
-//! Each link is a *strand*, with a number that its relay never uses again. Unlike the channels of
-//! a [trunk](crate::trunk), strands close one at a time, and what is
+//! Each link is a *channel*, with a number that its relay never uses again. Unlike the channels of
+//! a [trunk](crate::trunk), channels close one at a time, and what is
 //! [shared](Links::share) by many of them travels once.
 
 use std::collections::BTreeMap;
@@ -11,31 +11,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Event, Link, Links, Message, Trust};
 
-/// The most strands that one relay may have open at a coordinator.
-const MAX_STRANDS: usize = 1 << 14;
+/// The most channels that one relay may have open at a coordinator.
+const MAX_CHANNELS: usize = 1 << 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Strand(pub u64);
+pub struct RelayChannel(pub u64);
 
 /// Its parts take effect in this order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
-    pub opened: Vec<Strand>,
+    pub opened: Vec<RelayChannel>,
     /// Each is one or more whole frames.
     texts: Vec<Bytes>,
     /// Who is sent which of them.
-    deliveries: Vec<(Strand, usize)>,
-    pub closed: Vec<Strand>,
+    deliveries: Vec<(RelayChannel, usize)>,
+    pub closed: Vec<RelayChannel>,
 }
 
 impl Bundle {
-    pub fn add(&mut self, strand: Strand, frames: Bytes) {
-        self.deliveries.push((strand, self.texts.len()));
+    pub fn add(&mut self, channel: RelayChannel, frames: Bytes) {
+        self.deliveries.push((channel, self.texts.len()));
         self.texts.push(frames);
     }
 
-    pub fn deliveries(&self) -> impl Iterator<Item = (Strand, &Bytes)> {
-        self.deliveries.iter().filter_map(|&(strand, text)| Some((strand, self.texts.get(text)?)))
+    pub fn deliveries(&self) -> impl Iterator<Item = (RelayChannel, &Bytes)> {
+        self.deliveries.iter().filter_map(|&(channel, text)| Some((channel, self.texts.get(text)?)))
     }
 }
 
@@ -48,38 +48,39 @@ struct Packing {
 }
 
 impl Packing {
-    fn add(&mut self, strand: Strand, frames: Bytes) {
+    fn add(&mut self, channel: RelayChannel, frames: Bytes) {
         let Bundle { texts, deliveries, .. } = &mut self.bundle;
         let place = *self.places.entry(&raw const *frames).or_insert(texts.len());
         texts.extend((place == texts.len()).then_some(frames));
-        deliveries.push((strand, place));
+        deliveries.push((channel, place));
     }
 }
 
-/// The coordinator's end. It makes each strand a link like any other.
+/// The coordinator's end. It makes each channel a link like any other.
 #[derive(Default)]
-pub struct Strands {
+pub struct RelayChannels {
     /// By the relay's link.
-    links: BTreeMap<(Link, Strand), Link>,
-    strands: BTreeMap<Link, (Link, Strand)>,
+    links: BTreeMap<(Link, RelayChannel), Link>,
+    channels: BTreeMap<Link, (Link, RelayChannel)>,
 }
 
-impl Strands {
+impl RelayChannels {
     /// The events that a bundle stands for. The state machine must close a link that has `Closed`.
     pub fn receive(&mut self, relay: Link, bundle: &Bundle, links: &mut Links) -> Vec<Event> {
         let mut events = Vec::new();
-        for &strand in &bundle.opened {
-            if self.links.contains_key(&(relay, strand)) || self.of(relay).count() >= MAX_STRANDS {
+        for &channel in &bundle.opened {
+            if self.links.contains_key(&(relay, channel)) || self.of(relay).count() >= MAX_CHANNELS
+            {
                 return vec![Event::Closed(relay)];
             }
             let link = links.carry_by(relay);
-            self.links.insert((relay, strand), link);
-            self.strands.insert(link, (relay, strand));
+            self.links.insert((relay, channel), link);
+            self.channels.insert(link, (relay, channel));
             events.push(Event::Accepted(link, Trust::Peer));
         }
-        let link_of = |strand| self.links.get(&(relay, strand)).copied();
-        for (strand, frames) in bundle.deliveries() {
-            events.extend(link_of(strand).map(|link| Event::Received(link, frames.clone())));
+        let link_of = |channel| self.links.get(&(relay, channel)).copied();
+        for (channel, frames) in bundle.deliveries() {
+            events.extend(link_of(channel).map(|link| Event::Received(link, frames.clone())));
         }
         events.extend(bundle.closed.iter().filter_map(|&it| link_of(it)).map(Event::Closed));
         events
@@ -87,24 +88,27 @@ impl Strands {
 
     /// The links that a relay carries, which must be closed when its own is.
     pub fn of(&self, relay: Link) -> impl Iterator<Item = Link> + '_ {
-        self.links.range((relay, Strand(0))..=(relay, Strand(u64::MAX))).map(|(_, &link)| link)
+        self.links
+            .range((relay, RelayChannel(0))..=(relay, RelayChannel(u64::MAX)))
+            .map(|(_, &link)| link)
     }
 
     /// Moves whatever was done to the links into one bundle for each relay.
     pub fn send(&mut self, links: &mut Links) {
         let mut packings = BTreeMap::<Link, Packing>::new();
         while let Some(link) = links.poll_carried_close() {
-            let (relay, strand) = self.strands.remove(&link).expect("it is a strand");
-            self.links.remove(&(relay, strand));
-            packings.entry(relay).or_default().bundle.closed.push(strand);
+            let (relay, channel) = self.channels.remove(&link).expect("it is a channel");
+            self.links.remove(&(relay, channel));
+            packings.entry(relay).or_default().bundle.closed.push(channel);
             links.recycle(link);
         }
         let mut pack = |link, frames: Bytes| {
-            if let Some(&(relay, strand)) = self.strands.get(&link).filter(|_| !frames.is_empty()) {
-                packings.entry(relay).or_default().add(strand, frames);
+            if let Some(&(relay, channel)) = self.channels.get(&link).filter(|_| !frames.is_empty())
+            {
+                packings.entry(relay).or_default().add(channel, frames);
             }
         };
-        while let Some((link, frames)) = links.poll_strand_text() {
+        while let Some((link, frames)) = links.poll_channel_text() {
             pack(link, frames);
         }
         while let Some((link, out, _)) = links.poll_carried() {
@@ -121,18 +125,18 @@ mod tests {
     use super::*;
     use crate::{Frame, Frames};
 
-    /// A relay's link, and the links of its first `count` strands.
-    fn open(count: u64) -> (Strands, Links, Link, Vec<Link>) {
-        let (mut strands, mut links) = (Strands::default(), Links::default());
+    /// A relay's link, and the links of its first `count` channels.
+    fn open(count: u64) -> (RelayChannels, Links, Link, Vec<Link>) {
+        let (mut channels, mut links) = (RelayChannels::default(), Links::default());
         let relay = links.accept();
-        let bundle = Bundle { opened: (0..count).map(Strand).collect(), ..Bundle::default() };
-        strands.receive(relay, &bundle, &mut links);
-        let carried = strands.of(relay).collect();
-        (strands, links, relay, carried)
+        let bundle = Bundle { opened: (0..count).map(RelayChannel).collect(), ..Bundle::default() };
+        channels.receive(relay, &bundle, &mut links);
+        let carried = channels.of(relay).collect();
+        (channels, links, relay, carried)
     }
 
-    fn sent(strands: &mut Strands, links: &mut Links) -> Bundle {
-        strands.send(links);
+    fn sent(channels: &mut RelayChannels, links: &mut Links) -> Bundle {
+        channels.send(links);
         let out = std::mem::take(links.poll_output().unwrap().1);
         assert!(links.poll_output().is_none());
         let Some(Ok(Frame::Message(message))) = Frames(&out).next() else { panic!() };
@@ -141,28 +145,28 @@ mod tests {
     }
 
     #[test]
-    fn a_broadcast_travels_once_and_keeps_its_place_on_every_strand() {
-        let (mut strands, mut links, _, carried) = open(30);
+    fn a_broadcast_travels_once_and_keeps_its_place_on_every_channel() {
+        let (mut channels, mut links, _, carried) = open(30);
         links.send(carried[1], &Message::Confirm(1));
         links.broadcast(carried.iter().copied(), &Message::Confirm(2));
         links.send(carried[1], &Message::Confirm(3));
-        let bundle = sent(&mut strands, &mut links);
+        let bundle = sent(&mut channels, &mut links);
         assert_eq!(bundle.texts.len(), 3);
-        let numbers = |strand| {
-            let own = bundle.deliveries().filter(|&(to, _)| to == Strand(strand));
+        let numbers = |channel| {
+            let own = bundle.deliveries().filter(|&(to, _)| to == RelayChannel(channel));
             own.map(|(_, frame)| *frame.last().unwrap()).collect::<Vec<_>>()
         };
         assert_eq!((numbers(1), numbers(29)), (vec![1, 2, 3], vec![2]));
     }
 
     #[test]
-    fn a_strand_closes_alone_and_what_was_on_its_way_does_not_open_it_again() {
-        let (mut strands, mut links, relay, carried) = open(2);
+    fn a_channel_closes_alone_and_what_was_on_its_way_does_not_open_it_again() {
+        let (mut channels, mut links, relay, carried) = open(2);
         links.close(carried[0]);
-        assert_eq!(sent(&mut strands, &mut links).closed, [Strand(0)]);
+        assert_eq!(sent(&mut channels, &mut links).closed, [RelayChannel(0)]);
         let mut late = Bundle::default();
-        (0..2).for_each(|strand| late.add(Strand(strand), Bytes::from_static(b"frames")));
-        let events = strands.receive(relay, &late, &mut links);
+        (0..2).for_each(|channel| late.add(RelayChannel(channel), Bytes::from_static(b"frames")));
+        let events = channels.receive(relay, &late, &mut links);
         assert!(matches!(events[..], [Event::Received(link, _)] if link == carried[1]));
     }
 }

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{NodeId, Position, Tenure};
+use tidemark_dpr::{Epoch, NodeId, Position};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Names a stream. Later streams compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StreamId {
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub number: u64,
 }
 
@@ -58,7 +58,7 @@ impl Job {
             Work::Check => (9, &[][..], 0),
             Work::Clear => (10, &[][..], 0),
         };
-        let words = [self.stream.tenure.0.into(), self.stream.number, self.sequence, kind, hash];
+        let words = [self.stream.epoch.0.into(), self.stream.number, self.sequence, kind, hash];
         let positions = positions.iter().flat_map(|position| [position.offset, position.checksum]);
         let words = words.into_iter().chain(positions);
         words.fold(0, |check, word| xxh3_64_with_seed(&word.to_le_bytes(), check))
@@ -80,7 +80,7 @@ impl Job {
         self.is_open().then_some(Ack { stream: self.stream, reply: Reply::Reading { bytes_read } })
     }
 
-    /// An interim answer from a keeper whose disk last made progress so long
+    /// An interim answer from a replica host whose disk last made progress so long
     /// `ago`. It is given to the jobs that an owner repeats, however much else is unanswered.
     pub fn progress_ack(&self, ago: Duration) -> Option<Ack> {
         matches!(self.work, Work::Open { .. } | Work::Probe)

@@ -19,7 +19,7 @@ mod token;
 pub mod trunk;
 mod view;
 
-pub use bundle::{Bundle, Strand, Strands};
+pub use bundle::{Bundle, RelayChannel, RelayChannels};
 pub use clock::{Clocks, ClusterClock, ClusterTime, WallClocks, WallReading};
 pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use eras::{EraId, Eras, Point};
@@ -30,14 +30,14 @@ pub use frame::{
 pub use links::{Action, Event, Link, Links, Trust};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
-    BackupAsk, BackupPart, Beat, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LastReports,
-    LogCheck, Message, Pulse, Release, RestoreStep, ShardReport, ShardState, ShardStatus, Stage,
-    Survey, WorkerStatus,
+    BackupAsk, BackupPart, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LastReports,
+    LogCheck, Message, ProgressReport, Release, RenewalRequest, RestoreStep, ShardReport,
+    ShardState, ShardStatus, Stage, Survey, WorkerStatus,
 };
 pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
 pub use view::{
-    Change, Copies, Feed, Heir, Layout, Member, Node, Outline, Phase, Placement, Restore,
-    RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
+    Change, Copies, Feed, Layout, Member, MigrationTarget, Node, Outline, Phase, Placement,
+    Restore, RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
 };

@@ -59,9 +59,9 @@ struct Slot {
     generation: u32,
     is_open: bool,
     is_dirty: bool,
-    /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's strand.
+    /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's channel.
     is_carried: bool,
-    is_strand: bool,
+    is_channel: bool,
     /// That trunk's index, at the accepting end, or that of the relay's link.
     trunk: Option<u32>,
     out: Vec<u8>,
@@ -90,7 +90,7 @@ struct Carried {
     connects: VecDeque<(Link, SocketAddr)>,
     closes: VecDeque<Link>,
     dirty: VecDeque<Link>,
-    /// What strands were sent before that which is now in their buffers. Much of it is shared.
+    /// What channels were sent before that which is now in their buffers. Much of it is shared.
     texts: VecDeque<(Link, Bytes)>,
 }
 
@@ -135,9 +135,9 @@ impl Links {
         }
     }
 
-    /// Sends frames that other links are sent too. A relay gets one copy for all its strands.
+    /// Sends frames that other links are sent too. A relay gets one copy for all its channels.
     pub fn share(&mut self, link: Link, frames: &Bytes) {
-        if !(self.is_open(link) && self.slots[link.index()].is_strand) {
+        if !(self.is_open(link) && self.slots[link.index()].is_channel) {
             return self.out(link).extend_from_slice(frames);
         }
         let earlier = std::mem::take(&mut self.slots[link.index()].out);
@@ -286,15 +286,15 @@ impl Links {
         link
     }
 
-    /// Names a strand of a relay's link.
+    /// Names a channel of a relay's link.
     pub(crate) fn carry_by(&mut self, relay: Link) -> Link {
         let link = self.carry_on(relay);
-        self.slots[link.index()].is_strand = true;
+        self.slots[link.index()].is_channel = true;
         link
     }
 
     /// Take these before the output. The link may have been closed since.
-    pub(crate) fn poll_strand_text(&mut self) -> Option<(Link, Bytes)> {
+    pub(crate) fn poll_channel_text(&mut self) -> Option<(Link, Bytes)> {
         self.carried.texts.pop_front()
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    ClientId, ClusterId, Incarnation, NodeId, Position, Report, SessionId, ShardId, Tenure, Time,
+    ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, Report, SessionId, ShardId, Time,
     Version, WorldLine,
 };
 
@@ -51,20 +51,20 @@ pub enum Message {
     // A worker to a coordinator.
     /// First on every link. A standby keeps it until it leads.
     Join(Join),
-    Pulse(Pulse),
+    ProgressReport(ProgressReport),
 
     // A coordinator to a worker.
     /// The sender has led since this revision. An `Outline` follows.
     Lead(Revision),
-    /// The coordinator still led after this beat arrived, and has sent everything that it knew.
-    Grant(Beat),
+    /// The coordinator still led after this renewal arrived, and has sent everything that it knew.
+    Grant(RenewalRequest),
     /// Some shard has opened this version, or a session waits for the one before. All should open it.
     Highest(WorldLine, Version),
     /// This world-line is about to end. Stop, and persist everything, so that it can be spared.
     Flush(WorldLine),
 
-    // A shard's owner to the keeper of a copy, and back.
-    /// The revision is that of the view in which the owner saw that the keeper has a copy.
+    // A shard's owner to the replica host of a copy, and back.
+    /// The revision is that of the view in which the owner saw that the replica host has a copy.
     Job(ShardId, Revision, Job),
     Ack(ShardId, Ack),
 
@@ -94,11 +94,11 @@ pub enum Message {
     /// A restore to a worker, after `Hello`: run its requests only while the view names it.
     Restoring(RestoreId),
 
-    /// A worker's lifeline to every coordinator: its process runs, though its event loop may not.
+    /// A worker's heartbeat to every coordinator: its process runs, though its event loop may not.
     /// Or a [supervisor's](WorkerId::supervisor): its machine runs, and it will replace what dies.
     Alive(WorkerId),
-    /// The leader to a worker: a beat has arrived, but its grant will be late or will not come.
-    /// A relay to a lifeline: a coordinator has had its sign.
+    /// The leader to a worker: a renewal has arrived, but its grant will be late or will not come.
+    /// A relay to a heartbeat: a coordinator has had its sign.
     Noted,
 
     /// A worker whose leader does not answer, to the other coordinators.
@@ -119,10 +119,10 @@ pub enum Message {
     Resigned(Revision),
     /// The leader to their owner: clean stops are about to leave these shards unable to commit.
     /// Take no more requests for them, and release each once it is committed.
-    ReleaseShards(Vec<(ShardId, Tenure)>),
-    /// The leader, over and over, to the keeper to which a shard is about to move: load your copy
+    ReleaseShards(Vec<(ShardId, Epoch)>),
+    /// The leader, over and over, to the replica host to which a shard is about to move: load your copy
     /// ahead of time. This position is committed.
-    Preload(ShardId, Position),
+    RemotePreload(ShardId, Position),
 
     /// A coordinator to a worker of a witness, and back.
     Show(Show),
@@ -140,7 +140,7 @@ pub enum Message {
     /// a hint, and may be lost.
     Awaited(WorldLine, Version),
 
-    /// An owner to the keeper of a copy, first on the link: the jobs that follow are for this
+    /// An owner to the replica host of a copy, first on the link: the jobs that follow are for this
     /// process of this cluster. Another may have its address by now.
     JobsFor(ClusterId, Incarnation),
 
@@ -159,7 +159,7 @@ pub enum Message {
     Foreign(String),
     /// A coordinator to the others that it knows, each second: it listens at this address.
     Colleague(ClusterId, SocketAddr),
-    /// A coordinator to a worker, a lifeline or a relay, whose config may lack some of these.
+    /// A coordinator to a worker, a heartbeat or a relay, whose config may lack some of these.
     Coordinators(ClusterId, Vec<SocketAddr>),
 
     /// A client to the worker that feeds it: its links to this process keep breaking, with nothing
@@ -192,7 +192,7 @@ pub enum Message {
     /// disks, and it hears this many nodes.
     Claiming(ClusterId, Term, usize),
 
-    /// A supervisor's lifeline to every coordinator: this worker has died, and the kernel has made
+    /// A supervisor's heartbeat to every coordinator: this worker has died, and the kernel has made
     /// progress in freeing its memory lately. A successor will start once that is done.
     Freeing(WorkerId),
 
@@ -253,8 +253,8 @@ pub struct LogCheck {
 pub struct Deletions {
     /// Copies that may go once their shard has its full number elsewhere.
     pub copies: Vec<(ShardId, Revision)>,
-    /// Dead workers' spools, which may go once every shard has been loaded.
-    pub spools: Option<Revision>,
+    /// Dead workers' shared logs, which may go once every shard has been loaded.
+    pub shared_logs: Option<Revision>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -269,9 +269,9 @@ pub enum RestoreStep {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupAsk {
-    /// Asks for a `Block` for each version sealed from now on, while the tenure lasts. If the worker
+    /// Asks for a `Block` for each version sealed from now on, while the epoch lasts. If the worker
     /// is in another world-line, it says `RolledBack` first.
-    Begin(ShardId, WorldLine, Tenure),
+    Begin(ShardId, WorldLine, Epoch),
     /// Asks for the next `Chunk`, of this many steps of the snapshot.
     Next(ShardId, u8),
     /// Asks for a `Finished`. The blocks go on until the link is closed.
@@ -337,8 +337,8 @@ pub struct Join {
     /// The newest record that it knows its node to have accepted.
     /// Unlike `seen`, this outlives the process.
     pub mark: Option<Edition>,
-    /// The tenures of its dead predecessor whose uncommitted versions it has, every one.
-    pub tails: Vec<(ClusterId, ShardId, Tenure)>,
+    /// The epochs of its dead predecessor whose uncommitted versions it has, every one.
+    pub tails: Vec<(ClusterId, ShardId, Epoch)>,
 }
 
 /// Where a node's disk comes from.
@@ -360,7 +360,7 @@ pub struct DiskOrigin {
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beat {
+pub struct RenewalRequest {
     pub number: u64,
     pub sent: Time,
     /// A client is waiting for the grant, to have its view confirmed.
@@ -368,12 +368,12 @@ pub struct Beat {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct ProgressReport {
     /// The worker has left every earlier world-line. The versions below belong to this one.
     pub worldline: WorldLine,
     /// The revision of its view.
     pub revision: Revision,
-    pub beat: Option<Beat>,
+    pub renewal: Option<RenewalRequest>,
     /// The highest version that any of its shards has open.
     pub highest: Version,
     pub reports: Vec<ShardReport>,
@@ -383,10 +383,10 @@ pub struct Pulse {
     pub is_stopping: bool,
     /// Sent now and then, and whenever a shard's stage changes.
     pub states: Vec<ShardState>,
-    /// Sent with `states`: the rehearsals that are over, with what each loaded unless it failed.
-    /// A shard that is out of service and still in this worker's memory counts as rehearsed.
-    pub rehearsed: Option<Vec<(ShardId, Option<Position>)>>,
-    /// Sent with `states`: a number that changes while its loads and rehearsals make progress.
+    /// Sent with `states`: the preloads that are over, with what each loaded unless it failed.
+    /// A shard that is out of service and still in this worker's memory counts as preloaded.
+    pub preloaded: Option<Vec<(ShardId, Option<Position>)>>,
+    /// Sent with `states`: a number that changes while its loads and preloads make progress.
     pub work_done: Option<u64>,
     /// The sum of what its clients have sent since it last gave one.
     pub readings: Option<Box<Readings>>,
@@ -405,11 +405,11 @@ pub struct Pulse {
     pub unreachable: Vec<(NodeId, Incarnation)>,
     /// Its link is slow, but that may be a relay's fault, and it has others left to try.
     pub is_rerouting: bool,
-    /// Sent with `beat`.
+    /// Sent with `renewal`.
     pub wall: Option<WallReading>,
 }
 
-/// The part of a [`Pulse`] that commits wait for. It may come late, twice or out of order.
+/// The part of a [`ProgressReport`] that commits wait for. It may come late, twice or out of order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Detour {
     pub worker: WorkerId,
@@ -424,14 +424,14 @@ pub struct Detour {
 pub struct LastReports {
     /// With every report above the cut.
     pub detour: Detour,
-    /// The tenures that will run nothing more, each with its last version that holds an operation.
-    pub ends: Vec<(ShardId, Tenure, Version)>,
+    /// The epochs that will run nothing more, each with its last version that holds an operation.
+    pub ends: Vec<(ShardId, Epoch, Version)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardReport {
     pub shard: ShardId,
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub report: Report,
 }
 
@@ -439,7 +439,7 @@ pub struct ShardReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardState {
     pub shard: ShardId,
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub stage: Stage,
     pub version: Version,
     pub uncommitted_bytes: u64,
@@ -464,7 +464,7 @@ pub struct ShardState {
     /// How many of those a rollback has undone.
     pub undone_operations: u64,
     /// How much work it is, in units of about a cache miss, once it has served long enough to say.
-    pub effort_per_s: Option<u64>,
+    pub load_per_s: Option<u64>,
     /// A backup is reading it, and would have to start again if any shard changed hands.
     pub is_tapped: bool,
     /// A sealed version is waiting for the disks.
@@ -522,7 +522,7 @@ pub struct ShardStatus {
     pub version: Version,
     pub persisted: Version,
     pub committed: Version,
-    /// The owner's last word, if it has spoken in this tenure.
+    /// The owner's last word, if it has spoken in this epoch.
     pub state: Option<ShardState>,
     /// What is wrong, in words, if anything is.
     pub problem: Option<String>,

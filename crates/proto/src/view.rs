@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_dpr::{
-    ClusterId, Cut, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, Tenure, WorldLine,
+    ClusterId, Cut, Epoch, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, WorldLine,
 };
 
 use crate::{EraId, Eras, Point, TokenKey};
@@ -99,28 +99,28 @@ pub type Copies = SmallVec<[NodeId; 4]>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub owner: NodeId,
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub phase: Phase,
     /// The nodes that keep the shard's log. The owner is one of them.
     pub copies: Copies,
     /// One of `copies` that no longer counts. It keeps its files until the rest hold everything.
     pub retiring: Option<NodeId>,
-    /// The nodes on which it has been shifted, each with the worker that has it now.
+    /// The nodes on which it has been migrated, each with the worker that has it now.
     pub shifted: Vec<WorkerId>,
-    pub heir: Option<Heir>,
+    pub migration_target: Option<MigrationTarget>,
 }
 
 impl Placement {
     /// A shard's first placement, on the first of `copies`.
     pub fn new(copies: Copies, phase: Phase) -> Placement {
-        let (owner, tenure, shifted) = (copies[0], Tenure(1), Vec::new());
-        Placement { owner, tenure, phase, copies, retiring: None, shifted, heir: None }
+        let (owner, epoch, shifted) = (copies[0], Epoch(1), Vec::new());
+        Placement { owner, epoch, phase, copies, retiring: None, shifted, migration_target: None }
     }
 }
 
-/// Another worker of the owner's node, to which the shard is about to be shifted.
+/// Another worker of the owner's node, to which the shard is about to be migrated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heir {
+pub struct MigrationTarget {
     pub index: u16,
     /// A committed position, for it to load ahead of time.
     pub position: Position,
@@ -151,10 +151,10 @@ pub fn even_share(items: usize, parts: usize, index: usize) -> usize {
 }
 
 impl Layout {
-    /// The one worker of `node` that may write the shard's files, as owner or as keeper of a copy.
+    /// The one worker of `node` that may write the shard's files, as owner or as replica host of a copy.
     ///
     /// Founders get runs of consecutive shards and split them into runs among their workers, so
-    /// that shards which share a realm share a fate. A shard stays there until it is shifted.
+    /// that shards which share a realm share a fate. A shard stays there until it is migrated.
     pub fn worker_on(&self, node: NodeId, shard: ShardId) -> WorkerId {
         let (shards, founders) = (self.shards.len(), self.founders.min(self.shards.len()));
         let run = even_share(shards, founders, shard.index() * founders / shards);

@@ -1,8 +1,8 @@
 //! Carrying on a dead worker's shards from its [tail](super::tail), until all that it ran is committed.
 //!
-//! An adopted shard has its predecessor's tenure, versions and blocks, and no data. So it reports,
+//! An adopted shard has its predecessor's epoch, versions and blocks, and no data. So it reports,
 //! flushes and rolls back like any other, but nothing may read its store: no request, snapshot,
-//! backup or later tenure.
+//! backup or later epoch.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use super::shard::Shard;
 use super::tail::Inheritance;
 
 /// How long copies may neither make progress nor take a block. Every commit waits meanwhile.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub(super) struct Adoption {
@@ -36,7 +36,7 @@ impl Adoption {
         let writer = &shard.writer;
         let is_persisted = writer.tip() == writer.committed() || writer.is_persisted(writer.tip());
         let is_hopeless = writer.copies().filter(|copy| !is_out(copy)).count() < self.copies;
-        let is_late = now - shard.reported.1 > PATIENCE;
+        let is_late = now - shard.reported.1 > TIMEOUT;
         if !is_persisted && (is_hopeless || is_late) { Stage::Abandoned } else { Stage::Adopted }
     }
 
@@ -44,12 +44,12 @@ impl Adoption {
     pub fn awaits_own_disk(&self, shard: &Shard, node: NodeId, now: Time) -> bool {
         shard.writer.copies().any(|copy| copy.node == node && !is_out(&copy))
             && !shard.writer.holds(node, shard.writer.committed())
-            && now - shard.reported.1.max(shard.writer.copy_worked_at(node)) <= PATIENCE
+            && now - shard.reported.1.max(shard.writer.copy_worked_at(node)) <= TIMEOUT
     }
 }
 
 impl Worker {
-    /// Once this process is admitted, takes on the tenures in its tail that have not ended.
+    /// Once this process is admitted, takes on the epochs in its tail that have not ended.
     pub(super) fn adopt(&mut self, now: Time) {
         let is_admitted = self.admitted_view().is_some();
         let Some((tail, view)) = self.tail.as_mut().zip(self.view.as_ref()).filter(|_| is_admitted)
@@ -62,7 +62,7 @@ impl Worker {
         for mut shard in shards.into_iter().filter(|_| cluster == view.cluster) {
             let (placement, cut) =
                 (&view.layout.shards[shard.id.index()], view.frontier.cut[shard.id]);
-            if placement.tenure != shard.tenure || matches!(placement.phase, Phase::Loading(_)) {
+            if placement.epoch != shard.epoch || matches!(placement.phase, Phase::Loading(_)) {
                 continue;
             }
             reached("tail: a shard is adopted");

@@ -13,14 +13,14 @@ mod backlog;
 mod budget;
 mod copies;
 mod disk;
-mod effort;
 pub mod import;
+mod load_meter;
 mod loads;
 mod log_checks;
 mod ownership;
 mod payload;
 mod preloads;
-mod rehearsals;
+mod remote_preloads;
 mod requests;
 mod reserve;
 mod shard;
@@ -41,7 +41,7 @@ use tidemark_dpr::{
     Caller, ClientId, ClusterId, Incarnation, Now, ShardId, Time, TombstoneLimits, Version,
     WorldLine,
 };
-use tidemark_log::{Limits, SpoolLimits, TailMemory};
+use tidemark_log::{Limits, SharedLogLimits, TailMemory};
 use tidemark_proto::{
     DiskBacklog, DiskOrigin, Edition, Event, Link, Links, LogCheck, LostCounts, Member, Message,
     Phase, RestoreId, Trust, View, WorkerId,
@@ -49,11 +49,11 @@ use tidemark_proto::{
 
 use self::budget::Budget;
 use self::copies::{Compactor, Copies, Scrubber, Space};
-pub use self::disk::{DiskDone, DiskTask, Disks, Errand, Finished, ShardDisk};
+pub use self::disk::{DiskDone, DiskJob, DiskTask, Disks, Finished, ShardDisk};
 use self::loads::Loads;
 pub use self::log_checks::LogReader;
 use self::preloads::Preloads;
-use self::rehearsals::Rehearsals;
+use self::remote_preloads::RemotePreloads;
 use self::shard::{Shard, Shards};
 use self::subscribers::Subscribers;
 use self::tail::Tail;
@@ -71,7 +71,7 @@ const EXPIRY_PAUSE: Duration = Duration::from_micros(100);
 const DISK_AT_EASE: Duration = Duration::from_millis(60);
 /// How long a stopping worker waits for its shards to be released and for the leader to let it go,
 /// once nothing more is being persisted.
-const STOP_PATIENCE: Duration = Duration::from_secs(4);
+const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long it then stays, so that the witnesses can be changed and its last messages leave.
 const STOP_LINGER: Duration = Duration::from_millis(150);
 /// Those that it sends as it exits may be lost, along with a relay that is stopping too.
@@ -101,7 +101,7 @@ pub struct Tuning {
     pub scrub_every: Duration,
     pub scrub_step_bytes: u64,
     pub log: Limits,
-    pub spool: SpoolLimits,
+    pub shared_log: SharedLogLimits,
 }
 
 impl Default for Tuning {
@@ -120,7 +120,7 @@ impl Default for Tuning {
             scrub_every: Duration::from_secs(2),
             scrub_step_bytes: 1 << 20,
             log: Limits::default(),
-            spool: SpoolLimits::default(),
+            shared_log: SharedLogLimits::default(),
         }
     }
 }
@@ -161,7 +161,7 @@ struct Visitor {
     /// The id from its `Hello`, if it is a client.
     client: Option<ClientId>,
     restore: Option<RestoreId>,
-    /// Its cluster, if it is an owner that has named this very process as the keeper of its copies.
+    /// Its cluster, if it is an owner that has named this very process as the replica host of its copies.
     owner_in: Option<ClusterId>,
     /// Its view names another process at this address, and so may be of another history.
     is_misdirected: bool,
@@ -189,8 +189,8 @@ pub struct Worker {
     bytes_read: u64,
     /// The count of its disk's progress, and when that last grew.
     disk_progress: (u64, Option<Time>),
-    rehearsals: Rehearsals,
     preloads: Preloads,
+    remote_preloads: RemotePreloads,
     copies: Copies,
     compactor: Compactor,
     space: Space,
@@ -239,8 +239,8 @@ impl Worker {
             loads: Loads::default(),
             bytes_read: 0,
             disk_progress: (0, None),
-            rehearsals: Rehearsals::default(),
             preloads: Preloads::default(),
+            remote_preloads: RemotePreloads::default(),
             copies: Copies::new(&config.on_disk),
             compactor: Compactor::default(),
             space: Space::default(),
@@ -298,21 +298,19 @@ impl Worker {
     pub fn handle_disk(&mut self, now: Now, shard: ShardId, done: DiskDone) {
         match done.0 {
             disk::Done::Acks { origin, acks } => self.forward_acks(now.time, shard, origin, acks),
-            disk::Done::Load { tenure, result } => {
-                self.finish_load(now.time, shard, tenure, result)
-            }
-            disk::Done::Rehearsal { position, has_worked } => {
-                self.finish_rehearsal(shard, position, has_worked);
+            disk::Done::Load { epoch, result } => self.finish_load(now.time, shard, epoch, result),
+            disk::Done::Preload { position, has_worked } => {
+                self.finish_preload(shard, position, has_worked);
             }
             disk::Done::Share { has_position } => self.finish_sharing(shard, has_position),
-            disk::Done::Preload(loaded) => self.finish_preload(shard, loaded),
+            disk::Done::RemotePreload(loaded) => self.finish_remote_preload(shard, loaded),
             disk::Done::LetGo(revision) => self.finish_vacating(shard, revision),
             disk::Done::Close => self.finish_close(now.time),
         }
         self.tend_at = now.time;
     }
 
-    /// Takes the count of [`Disks::meter`], which grows while errands are still running.
+    /// Takes the count of [`Disks::meter`], which grows while disk jobs are still running.
     pub fn handle_bytes_read(&mut self, bytes: u64) {
         self.bytes_read = bytes;
     }
@@ -358,7 +356,10 @@ impl Worker {
 
     pub fn backlog(&self, now: Time) -> DiskBacklog {
         let mut sealed = self.shards.iter().filter_map(|shard| shard.versions.oldest_unpersisted());
-        if self.loads.is_reading() || self.rehearsals.is_loading() || self.preloads.is_loading() {
+        if self.loads.is_reading()
+            || self.preloads.is_loading()
+            || self.remote_preloads.is_loading()
+        {
             DiskBacklog::Loads
         } else if sealed.any(|at| now - at >= DISK_AT_EASE) {
             DiskBacklog::Writes
@@ -395,7 +396,7 @@ impl Worker {
             return;
         }
         self.is_stop_put_off = false;
-        self.stop_at.get_or_insert(now.time + STOP_PATIENCE);
+        self.stop_at.get_or_insert(now.time + STOP_TIMEOUT);
         self.last_reports_at = now.time + LAST_REPORTS_EVERY;
         self.shards.iter_mut().for_each(|shard| shard.writer.probe(now.time));
         self.uplink.send_states_soon();
@@ -407,7 +408,7 @@ impl Worker {
         self.exit.clone().filter(is_safe)
     }
 
-    /// Whether it has stopped because its patience ran out, and not because nothing needed it.
+    /// Whether it has stopped because its timeout ran out, and not because nothing needed it.
     pub fn has_given_up(&self) -> bool {
         self.exit == Some(Exit::Stopped) && self.is_needed()
     }
@@ -430,7 +431,7 @@ impl Worker {
         let Some(stop_at) = &mut self.stop_at else { return };
         self.unneeded_since = (!is_needed).then(|| self.unneeded_since.unwrap_or(now.time));
         if is_needed && is_wanted {
-            let deadlines = self.shards.iter().map(|shard| shard.reported.1 + STOP_PATIENCE);
+            let deadlines = self.shards.iter().map(|shard| shard.reported.1 + STOP_TIMEOUT);
             *stop_at = deadlines.fold(*stop_at, Time::max);
         }
         let is_due = self.copies.is_closing()
@@ -461,7 +462,7 @@ impl Worker {
     }
 
     fn handle_still_needed(&mut self, now: Time) {
-        self.stop_at = self.stop_at.map(|at| at.max(now + STOP_PATIENCE));
+        self.stop_at = self.stop_at.map(|at| at.max(now + STOP_TIMEOUT));
     }
 
     fn handle_accepted(&mut self, link: Link, trust: Trust) {
@@ -486,7 +487,7 @@ impl Worker {
         self.shows.forget(link);
         self.remove_taps(link);
         self.uplink.handle_closed(now, link);
-        self.handle_keeper_closed(now, link);
+        self.handle_replica_host_closed(now, link);
         self.chores_at = self.chores_at.min(now + CHORES_EVERY);
     }
 
@@ -534,7 +535,7 @@ impl Worker {
             }
             Message::Unreachable(..) => {}
             Message::Confirm(number) => {
-                self.subscribers.await_grant(link, number, self.uplink.request_beat());
+                self.subscribers.await_grant(link, number, self.uplink.request_renewal());
                 self.tend_at = now.time;
             }
             Message::Release(releases) if visitor.trust == Trust::Peer => {
@@ -552,9 +553,9 @@ impl Worker {
             Message::Restoring(id) if visitor.trust == Trust::Peer => {
                 self.visitors[link.index()] = Some(Visitor { restore: Some(id), ..visitor });
             }
-            Message::JobsFor(cluster, keeper)
+            Message::JobsFor(cluster, replica_host)
                 if visitor.trust == Trust::Peer
-                    && (keeper == self.config.member.incarnation
+                    && (replica_host == self.config.member.incarnation
                         || planted("take another node's jobs")) =>
             {
                 self.visitors[link.index()] = Some(Visitor { owner_in: Some(cluster), ..visitor });
@@ -619,7 +620,7 @@ impl Worker {
         }
         self.send_jobs(now);
         self.update_stages(now);
-        self.send_pulse(Now { time: now, wall });
+        self.send_progress_report(Now { time: now, wall });
         self.send_detour(now);
         self.drain_taps(now);
     }
@@ -627,9 +628,9 @@ impl Worker {
     fn do_chores(&mut self, now: Now) {
         self.connect_to_coordinators(now.time);
         self.start_loads(now.time);
-        self.drop_unasked_preloads(now.time);
+        self.drop_unasked_remote_preloads(now.time);
         self.read_copies();
-        self.tidy_spools(now.time);
+        self.tidy_shared_logs(now.time);
         let has_more_to_expire = self.expire(now);
         for shard in self.shards.iter_mut() {
             shard.writer.tick(now.time);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{Position, ShardId, Tenure, Time};
+use tidemark_dpr::{Epoch, Position, ShardId, Time};
 use tidemark_proto::{Layout, Phase, Placement, Revision, ShardState, Stage};
 
 use super::disk::Recovered;
@@ -25,16 +25,16 @@ pub(super) struct Loads(BTreeMap<ShardId, Load>);
 struct Load {
     /// The committed position. While the shard is out of service, it does not move.
     position: Position,
-    /// The tenure under which this worker has the shard, unless another worker has it.
-    given: Option<Tenure>,
+    /// The epoch under which this worker has the shard, unless another worker has it.
+    given: Option<Epoch>,
     step: Step,
     last_failure: Option<String>,
 }
 
 enum Step {
     Due(Time),
-    /// The disk was asked under this tenure.
-    Reading(Tenure),
+    /// The disk was asked under this epoch.
+    Reading(Epoch),
     InMemory(Box<Recovered>),
     /// It failed, and another worker of this node still has the shard in memory. The disk was asked
     /// under this revision to close the files for that worker.
@@ -49,11 +49,11 @@ impl Loads {
         self.0.insert(shard, Load { position, given: None, step, last_failure: None });
     }
 
-    /// Drops whatever is of no more use. `given` has the tenure of each of this worker's shards.
+    /// Drops whatever is of no more use. `given` has the epoch of each of this worker's shards.
     pub fn follow(
         &mut self,
         layout: &Layout,
-        given: impl Fn(ShardId) -> Option<Tenure>,
+        given: impl Fn(ShardId) -> Option<Epoch>,
         garbage: &mut Garbage,
     ) {
         for (shard, mut load) in std::mem::take(&mut self.0) {
@@ -71,17 +71,17 @@ impl Loads {
     }
 
     /// Plans to load a shard that this worker has been given, unless it has begun to.
-    pub fn want(&mut self, shard: ShardId, tenure: Tenure, position: Position, now: Time) {
-        let (given, step) = (Some(tenure), Step::Due(now));
+    pub fn want(&mut self, shard: ShardId, epoch: Epoch, position: Position, now: Time) {
+        let (given, step) = (Some(epoch), Step::Due(now));
         self.0.entry(shard).or_insert(Load { position, given, step, last_failure: None });
     }
 
     /// The loads that the disk should begin now.
-    pub fn poll_reads(&mut self, now: Time) -> Vec<(ShardId, Tenure, Position)> {
+    pub fn poll_reads(&mut self, now: Time) -> Vec<(ShardId, Epoch, Position)> {
         let begin = |(&shard, load): (&ShardId, &mut Load)| {
-            let tenure = load.given.filter(|_| matches!(load.step, Step::Due(at) if at <= now))?;
-            load.step = Step::Reading(tenure);
-            Some((shard, tenure, load.position))
+            let epoch = load.given.filter(|_| matches!(load.step, Step::Due(at) if at <= now))?;
+            load.step = Step::Reading(epoch);
+            Some((shard, epoch, load.position))
         };
         self.0.iter_mut().filter_map(begin).collect()
     }
@@ -90,12 +90,11 @@ impl Loads {
         &mut self,
         now: Time,
         shard: ShardId,
-        tenure: Tenure,
+        epoch: Epoch,
         result: Result<Box<Recovered>, String>,
         garbage: &mut Garbage,
     ) {
-        let is_awaited =
-            |it: &&mut Load| matches!(it.step, Step::Reading(asked) if asked == tenure);
+        let is_awaited = |it: &&mut Load| matches!(it.step, Step::Reading(asked) if asked == epoch);
         let Some(load) = self.0.get_mut(&shard).filter(is_awaited) else {
             return garbage.push(Box::new(result));
         };
@@ -128,7 +127,7 @@ impl Loads {
     pub fn poll_vacates(&mut self, placements: &[Placement], revision: Revision) -> Vec<ShardId> {
         let begin = |(&shard, load): (&ShardId, &mut Load)| {
             let is_idle = load.given.is_some() && matches!(load.step, Step::Due(_));
-            placements[shard.index()].heir.filter(|_| is_idle)?;
+            placements[shard.index()].migration_target.filter(|_| is_idle)?;
             load.step = Step::Vacating(revision);
             Some(shard)
         };
@@ -167,7 +166,7 @@ impl Loads {
                 Step::Vacated => Stage::Vacated,
                 _ => load.last_failure.clone().map_or(Stage::Loading, Stage::Unloadable),
             };
-            Some(ShardState { shard, tenure: load.given?, stage, ..ShardState::default() })
+            Some(ShardState { shard, epoch: load.given?, stage, ..ShardState::default() })
         })
     }
 }

@@ -4,23 +4,26 @@
 use std::sync::Arc;
 
 use tidemark_dpr::{ClusterId, Incarnation};
-use tidemark_log::{LoadError, Replica, Shelf, SpoolId, SpoolLimits, Volume};
+use tidemark_log::{LoadError, Replica, SharedLogDir, SharedLogId, SharedLogLimits, Volume};
 use tidemark_proto::LogCheck;
 
 pub struct LogReader {
     volume: Arc<dyn Volume>,
-    shelf: Shelf,
+    shared_log_dir: SharedLogDir,
 }
 
 impl LogReader {
     pub fn new(volume: Arc<dyn Volume>, cluster: ClusterId) -> LogReader {
-        let reader = SpoolId { cluster, worker: 0, incarnation: Incarnation(0) };
-        LogReader { shelf: Shelf::new(volume.clone(), reader, SpoolLimits::default()), volume }
+        let reader = SharedLogId { cluster, worker: 0, incarnation: Incarnation(0) };
+        LogReader {
+            shared_log_dir: SharedLogDir::new(volume.clone(), reader, SharedLogLimits::default()),
+            volume,
+        }
     }
 
     /// Blocks.
     pub fn check(&self, LogCheck { cluster, shard, position }: LogCheck) -> Result<(), LoadError> {
         let replica = Replica::new(self.volume.shard(shard), cluster, shard);
-        replica.with_shelf(self.shelf.clone()).rehearse(position, &mut |_| Ok(()))
+        replica.with_shared_log_dir(self.shared_log_dir.clone()).preload(position, &mut |_| Ok(()))
     }
 }

@@ -1,7 +1,7 @@
 //! Following the view: loading, serving, committing, rolling back and letting go.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Losses, Position, ShardId, Tenure, Time, Versions, WorldLine, long_turn};
+use tidemark_dpr::{Epoch, Losses, Position, ShardId, Time, Versions, WorldLine, long_turn};
 use tidemark_log::Writer;
 use tidemark_proto::{Feed, Lost, LostCounts, Phase, Placement, Revision, View};
 
@@ -102,16 +102,16 @@ impl Worker {
             let mine = placements.filter(|(id, at)| at.owner == me.node && layout.owner(*id) == me);
             given.extend(mine.map(|(id, placement)| (id, placement.clone())));
         }
-        let tenure_of = |id: ShardId| {
-            given.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| given[at].1.tenure)
+        let epoch_of = |id: ShardId| {
+            given.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| given[at].1.epoch)
         };
-        let taken = self.shards.iter().filter(|shard| tenure_of(shard.id) != Some(shard.tenure));
+        let taken = self.shards.iter().filter(|shard| epoch_of(shard.id) != Some(shard.epoch));
         for id in taken.map(|shard| shard.id).collect::<Vec<_>>() {
             self.give_up(now, id);
         }
         let view = self.view.as_ref().expect("there is a layout to follow");
         let (layout, worldline) = (&view.layout, view.frontier.worldline);
-        self.loads.follow(layout, tenure_of, &mut self.garbage);
+        self.loads.follow(layout, epoch_of, &mut self.garbage);
         for (id, placement) in given {
             if let Some(shard) = self.shards.get_mut(id) {
                 if shard.is_loaded_only() {
@@ -119,16 +119,16 @@ impl Worker {
                 }
                 place(shard, &placement, now);
             } else if let (Phase::Loading(position), None) = (placement.phase, self.stop_at) {
-                self.loads.want(id, placement.tenure, position, now);
+                self.loads.want(id, placement.epoch, position, now);
             }
         }
         self.take_loaded(now);
-        self.follow_heirs();
-        self.follow_keepers(now);
+        self.follow_migration_targets();
+        self.follow_replica_hosts(now);
         self.uplink.send_states_soon();
     }
 
-    /// Ends a shard's tenure here. If no other owner has put it in service yet, what is committed
+    /// Ends a shard's epoch here. If no other owner has put it in service yet, what is committed
     /// stays in memory.
     fn give_up(&mut self, now: Time, id: ShardId) {
         let view = self.view.as_ref().expect("a shard is loaded only under a view");
@@ -157,12 +157,12 @@ impl Worker {
         for shard in self.loads.poll_vacates(placements, view.revision) {
             self.disk.push_back(DiskTask { cluster, shard, work: Work::LetGo(view.revision) });
         }
-        for (shard, tenure, position) in self.loads.poll_reads(now) {
+        for (shard, epoch, position) in self.loads.poll_reads(now) {
             let seed = view.token_key.hash_seed(shard);
             let has_peers = placements[shard.index()].copies.len() > 1;
             let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
-            let preloaded = self.preloads.take(shard);
-            let work = Work::Load { tenure, position, seed, recent_bytes, preloaded };
+            let remote_preloaded = self.remote_preloads.take(shard);
+            let work = Work::Load { epoch, position, seed, recent_bytes, remote_preloaded };
             self.disk.push_back(DiskTask { cluster, shard, work });
             self.copies.note_files(shard, view.revision);
         }
@@ -172,30 +172,30 @@ impl Worker {
         &mut self,
         now: Time,
         id: ShardId,
-        tenure: Tenure,
+        epoch: Epoch,
         result: Result<Box<Recovered>, String>,
     ) {
-        self.loads.handle_read(now, id, tenure, result, &mut self.garbage);
+        self.loads.handle_read(now, id, epoch, result, &mut self.garbage);
         self.take_loaded(now);
         self.uplink.send_states_soon();
         self.chores_at = now;
     }
 
-    /// Begins the tenure of each shard that is given and in memory. A worker that is stopping takes
+    /// Begins the epoch of each shard that is given and in memory. A worker that is stopping takes
     /// one only in order to save it.
     fn take_loaded(&mut self, now: Time) {
         let is_stopping = self.stop_at.is_some();
         let is_wanted = |it: &Recovered| !is_stopping || it.is_only_in_memory;
         while let Some((id, position, recovered)) = self.loads.poll_loaded(is_wanted) {
-            self.begin_tenure(now, id, position, *recovered);
+            self.begin_epoch(now, id, position, *recovered);
         }
     }
 
-    fn begin_tenure(&mut self, now: Time, id: ShardId, position: Position, mut loaded: Recovered) {
+    fn begin_epoch(&mut self, now: Time, id: ShardId, position: Position, mut loaded: Recovered) {
         let view = self.view.as_ref().expect("a shard is given by a view");
         let (placement, settings) = (&view.layout.shards[id.index()], &view.settings);
         let versions = Versions::new(id, settings.shards, view.frontier.cut[id], position);
-        let mut writer = Writer::new(placement.tenure, position, loaded.footprint, settings.copies)
+        let mut writer = Writer::new(placement.epoch, position, loaded.footprint, settings.copies)
             .with_limits(self.config.tuning.log)
             .with_recent(std::mem::take(&mut loaded.recent));
         if loaded.is_only_in_memory {
@@ -203,7 +203,7 @@ impl Worker {
         }
         loaded.store.seed_draws(view.token_key.draw_seed(id, self.config.member.incarnation, now));
         let data = (loaded.store, loaded.receipts);
-        let mut shard = Shard::new(id, placement.tenure, data, versions, writer);
+        let mut shard = Shard::new(id, placement.epoch, data, versions, writer);
         shard.losses = Losses::since(view.frontier.worldline);
         shard.tail = self.tail.is_some().then(Default::default);
         place(&mut shard, placement, now);
@@ -230,9 +230,9 @@ impl Worker {
         self.bytes_read + shards.map(|shard| shard.writer.work_done()).sum::<u64>()
     }
 
-    pub(super) fn pause_for_release(&mut self, shards: &[(ShardId, Tenure)]) {
-        for &(id, tenure) in shards {
-            if let Some(shard) = self.shards.get_mut(id).filter(|shard| shard.tenure == tenure) {
+    pub(super) fn pause_for_release(&mut self, shards: &[(ShardId, Epoch)]) {
+        for &(id, epoch) in shards {
+            if let Some(shard) = self.shards.get_mut(id).filter(|shard| shard.epoch == epoch) {
                 shard.is_paused = true;
             }
         }
@@ -307,7 +307,7 @@ impl Worker {
     }
 }
 
-/// Brings a loaded shard in line with its placement, which is of the same tenure.
+/// Brings a loaded shard in line with its placement, which is of the same epoch.
 pub(super) fn place(shard: &mut Shard, placement: &Placement, now: Time) {
     shard.duty = match (shard.duty, placement.phase) {
         (duty @ (Duty::Adopted | Duty::Released | Duty::Vacated), _)

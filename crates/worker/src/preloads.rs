@@ -1,130 +1,73 @@
-//! Loading a shard that is about to move here from another node, while its owner still serves it.
-//!
-//! It is a [rehearsal](super::rehearsals) from the copy that this worker keeps, and which goes on taking
-//! blocks meanwhile. The leader asks again and again, so a preload that it no longer asks for is dropped.
-//! Nothing depends on one: a load that cannot continue from it starts from the beginning.
+//! Loading a shard ahead of time. The migration target to a shard that is being migrated reads its files while
+//! the owner still serves it, so that only the end of the log is left to read at the handover.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{Position, ShardId, Time};
+use tidemark_dpr::{Position, ShardId};
+use tidemark_proto::Phase;
 
 use super::Worker;
-use super::disk::{DiskTask, Recovered, Work};
+use super::disk::{DiskTask, Work};
 
-/// Longer than a handover, or a change of leader, takes.
-const KEEP_UNASKED_FOR: Duration = Duration::from_secs(5);
-/// An attempt fails if the copy is refilled, or has never held the position.
-const MAX_ATTEMPTS: u32 = 3;
-
-type Loaded = (Position, Box<Recovered>);
-
+/// The shards that this worker is migration target to. What a preload loads stays with the shard's disk.
 #[derive(Default)]
 pub(super) struct Preloads(BTreeMap<ShardId, Preload>);
 
 struct Preload {
-    asked_at: Time,
-    failures: u32,
-    step: Step,
-}
-
-enum Step {
-    /// It begins when it is next asked for, with this position if the copy has yet to reach one.
-    Due(Option<Position>),
-    Sharing(Position),
-    Reading,
-    Loaded(Loaded),
-    Failed,
+    position: Position,
+    /// Whether it worked, once it is over.
+    outcome: Option<bool>,
 }
 
 impl Preloads {
     pub fn is_loading(&self) -> bool {
-        self.0.values().any(|preload| matches!(preload.step, Step::Reading))
+        self.0.values().any(|preload| preload.outcome.is_none())
     }
 
     /// Those that are over, each with the position that it loaded unless it failed.
-    pub fn outcomes(&self) -> impl Iterator<Item = (ShardId, Option<Position>)> {
-        self.0.iter().filter_map(|(&shard, preload)| match preload.step {
-            Step::Loaded((position, _)) => Some((shard, Some(position))),
-            Step::Failed => Some((shard, None)),
-            _ => None,
-        })
-    }
-
-    /// For the load that follows the handover.
-    pub fn take(&mut self, shard: ShardId) -> Option<Loaded> {
-        self.0.get(&shard).filter(|preload| !preload.is_on_disk())?;
-        if let Step::Loaded(loaded) = self.0.remove(&shard)?.step { Some(loaded) } else { None }
-    }
-}
-
-impl Preload {
-    /// Whether a disk task is out for it. It is kept until that returns, so a shard has one at a time.
-    fn is_on_disk(&self) -> bool {
-        matches!(self.step, Step::Sharing(_) | Step::Reading)
+    pub fn outcomes(&self) -> Vec<(ShardId, Option<Position>)> {
+        let over = self.0.iter().filter_map(|(&shard, it)| Some((shard, it.outcome?, it.position)));
+        over.map(|(shard, has_worked, position)| (shard, has_worked.then_some(position))).collect()
     }
 }
 
 impl Worker {
-    pub(super) fn handle_preload(&mut self, now: Time, shard: ShardId, committed: Position) {
-        let me = self.config.worker;
-        let Some(view) = self.admitted_view() else { return };
-        let is_keeper = view.layout.shards.get(shard.index()).is_some_and(|placement| {
-            placement.owner != me.node
-                && placement.copies.contains(&me.node)
-                && view.layout.worker_on(me.node, shard) == me
+    /// After a change of layout, and of the loads that follow from it.
+    pub(super) fn follow_migration_targets(&mut self) {
+        let (Some(view), me) = (self.admitted_view(), self.config.worker) else { return };
+        let placements = ShardId::all(view.settings.shards).zip(&view.layout.shards);
+        // The migration target to a shard that is out of service already has it in memory.
+        let placements = placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_)));
+        let migration_targets =
+            placements.filter_map(|(shard, at)| Some((shard, at.owner, at.migration_target?)));
+        let mine = migration_targets.filter(|(_, node, migration_target)| {
+            (*node, migration_target.index) == (me.node, me.index)
         });
-        if !is_keeper || self.stop_at.is_some() {
-            return;
-        }
-        let (cluster, new) =
-            (view.cluster, Preload { asked_at: now, failures: 0, step: Step::Due(None) });
-        let preload = self.preloads.0.entry(shard).or_insert(new);
-        preload.asked_at = now;
-        if let Step::Due(position) = preload.step {
-            let position = position.unwrap_or(committed);
-            preload.step = Step::Sharing(position);
-            self.disk.push_back(DiskTask { cluster, shard, work: Work::Share(position) });
-        }
-    }
-
-    pub(super) fn drop_unasked_preloads(&mut self, now: Time) {
-        let Some(cluster) = self.view.as_ref().map(|view| view.cluster) else { return };
-        for (shard, preload) in std::mem::take(&mut self.preloads.0) {
-            if now - preload.asked_at <= KEEP_UNASKED_FOR || preload.is_on_disk() {
-                self.preloads.0.insert(shard, preload);
-            } else {
+        let wanted: BTreeMap<_, _> =
+            mine.map(|(shard, _, migration_target)| (shard, migration_target.position)).collect();
+        let (cluster, key) = (view.cluster, view.token_key.clone());
+        self.preloads.0.retain(|&shard, preload| {
+            let is_wanted = wanted.get(&shard) == Some(&preload.position);
+            if !is_wanted && !self.loads.is_given(shard) {
                 reached("worker: drops a preload");
-                self.garbage.push(Box::new(preload));
-                self.disk.push_back(DiskTask { cluster, shard, work: Work::EndSharing });
+                self.disk.push_back(DiskTask { cluster, shard, work: Work::Forget });
             }
+            is_wanted
+        });
+        for (shard, position) in wanted {
+            self.preloads.0.entry(shard).or_insert_with(|| {
+                let work = Work::Preload { position, seed: key.hash_seed(shard) };
+                self.disk.push_back(DiskTask { cluster, shard, work });
+                Preload { position, outcome: None }
+            });
         }
     }
 
-    pub(super) fn finish_sharing(&mut self, shard: ShardId, has_position: bool) {
-        let Some((view, preload)) = self.view.as_ref().zip(self.preloads.0.get_mut(&shard)) else {
-            return;
-        };
-        let Step::Sharing(position) = preload.step else { return };
-        preload.step = if has_position { Step::Reading } else { Step::Due(Some(position)) };
-        if has_position {
-            let work = Work::Preload { position, seed: view.token_key.hash_seed(shard) };
-            self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
+    pub(super) fn finish_preload(&mut self, shard: ShardId, position: Position, has_worked: bool) {
+        if let Some(it) = self.preloads.0.get_mut(&shard).filter(|it| it.position == position) {
+            it.outcome = Some(has_worked);
+            self.uplink.send_states_soon();
         }
-    }
-
-    pub(super) fn finish_preload(&mut self, shard: ShardId, loaded: Option<Loaded>) {
-        let Some(preload) = self.preloads.0.get_mut(&shard) else { return };
-        preload.failures += u32::from(loaded.is_none());
-        preload.step = match loaded {
-            Some(loaded) => {
-                reached("worker: preloads a shard that is moving here");
-                Step::Loaded(loaded)
-            }
-            None if preload.failures < MAX_ATTEMPTS => Step::Due(None),
-            None => Step::Failed,
-        };
-        self.uplink.send_states_soon();
     }
 }

@@ -414,7 +414,7 @@ impl Worker {
                     && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
                 outcome = Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });
             }
-            shard.effort.add(*prefetches, request.commands.len() + out.len() - start);
+            shard.load_meter.add(*prefetches, request.commands.len() + out.len() - start);
             if shard.versions.open() > self.highest {
                 (self.highest, self.tend_at) = (shard.versions.open(), now.time);
             } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {

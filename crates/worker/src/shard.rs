@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
-    Attempt, Caller, Checkpoint, Claim, ClientId, Edge, Losses, NodeId, Now, Position, Receipts,
-    ReceiptsUndo, ShardId, Stamp, Sweep, Tenure, Time, Verdict, Version, Versions, WallTime,
+    Attempt, Caller, Checkpoint, Claim, ClientId, Edge, Epoch, Losses, NodeId, Now, Position,
+    Receipts, ReceiptsUndo, ShardId, Stamp, Sweep, Time, Verdict, Version, Versions, WallTime,
     WorldLine, long_turn,
 };
 use tidemark_log::{Footprint, RunningHash, Writer};
@@ -18,8 +18,8 @@ use super::adoption::Adoption;
 use super::budget::{Budget, MAX_REPLY_BYTES};
 use super::copies::Allowance;
 use super::disk::Recovered;
-use super::effort::Effort;
 use super::import::{Import, Piece};
+use super::load_meter::LoadMeter;
 use super::payload::pack;
 use super::requests::Run;
 use super::reserve::Reserve;
@@ -59,9 +59,9 @@ pub(super) enum Duty {
     Vacating(Revision),
     /// Its owner has died, and it has only the versions that were not committed, until they are.
     Adopted,
-    /// It will never run another operation in this tenure.
+    /// It will never run another operation in this epoch.
     Released,
-    /// Released, and this process will not touch its files again in this tenure.
+    /// Released, and this process will not touch its files again in this epoch.
     Vacated,
 }
 
@@ -85,7 +85,7 @@ pub(super) type OpenVersion<'a> = (Version, &'a [u8]);
 
 pub(super) struct Shard {
     pub id: ShardId,
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub duty: Duty,
     /// Whether the leader has asked for its release. It then takes no requests.
     pub is_paused: bool,
@@ -113,7 +113,7 @@ pub(super) struct Shard {
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,
     pub import: Option<Import>,
-    pub effort: Effort,
+    pub load_meter: LoadMeter,
     reserve: Reserve,
     /// Set if the worker keeps a tail.
     pub tail: Option<ShardTail>,
@@ -132,7 +132,7 @@ pub(super) struct Shard {
     overdue_until: Version,
     /// The replies that the open version has put in receipts, which are logged too.
     receipt_bytes: usize,
-    /// All that has been logged in this tenure.
+    /// All that has been logged in this epoch.
     logged_effects: u64,
     pub logged_bytes: u64,
     operations: u64,
@@ -145,7 +145,7 @@ pub(super) struct Shard {
 impl Shard {
     pub fn new(
         id: ShardId,
-        tenure: Tenure,
+        epoch: Epoch,
         (store, receipts): (Store, Receipts),
         versions: Versions<VersionUndo>,
         writer: Writer,
@@ -153,7 +153,7 @@ impl Shard {
         let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
         Shard {
             id,
-            tenure,
+            epoch,
             duty,
             is_paused: false,
             store,
@@ -172,7 +172,7 @@ impl Shard {
             retiring: None,
             tap: None,
             import: None,
-            effort: Effort::default(),
+            load_meter: LoadMeter::default(),
             reserve: Reserve::default(),
             tail: None,
             adoption: None,
@@ -205,7 +205,7 @@ impl Shard {
         now: Time,
     ) -> Option<Shard> {
         let mut versions = Versions::new(base.shard, shards, base.version, base.position);
-        let mut writer = Writer::new(base.tenure, base.position, Footprint::default(), copies)
+        let mut writer = Writer::new(base.epoch, base.position, Footprint::default(), copies)
             .with_generation(generation);
         for SavedVersion { version, block, end } in saved {
             let (bytes, position) = (block.len(), writer.append(block.into()));
@@ -220,7 +220,7 @@ impl Shard {
         }
         let adoption = Some(Adoption { has_blocks: writer.tip() != base.position, copies });
         let empty = (Store::new(0), Receipts::default());
-        let shard = Shard::new(base.shard, base.tenure, empty, versions, writer);
+        let shard = Shard::new(base.shard, base.epoch, empty, versions, writer);
         Some(Shard { duty: Duty::Adopted, tail: Some(tail), adoption, ..shard })
     }
 
@@ -529,7 +529,7 @@ impl Shard {
         }
         self.versions.record(request.after, now.time);
         self.operations += u64::from(run.count);
-        self.effort.add_unprefetched(run.count - 1);
+        self.load_meter.add_unprefetched(run.count - 1);
         let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
         if let Some(claim) =
             claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
@@ -813,7 +813,7 @@ impl Shard {
         now: Time,
         garbage: &mut Vec<Box<dyn Send>>,
     ) -> Box<Recovered> {
-        // Its losses end with this tenure, so the world-line is of no account.
+        // Its losses end with this epoch, so the world-line is of no account.
         self.roll_back(version, WorldLine::default(), now, garbage);
         let Shard { store, receipts, writer, .. } = self;
         let (footprint, is_only_in_memory) = (writer.footprint(), writer.is_only_in_memory());
@@ -833,7 +833,7 @@ impl Shard {
         let footprint = self.writer.footprint();
         ShardState {
             shard: self.id,
-            tenure: self.tenure,
+            epoch: self.epoch,
             stage: match self.duty {
                 Duty::AwaitingCopies => Stage::Loading,
                 Duty::Loaded => Stage::Loaded,
@@ -857,7 +857,7 @@ impl Shard {
             disk_bytes: footprint.snapshot_bytes + footprint.log_bytes,
             operations: self.operations,
             undone_operations: self.undone_operations,
-            effort_per_s: self.effort.per_s(),
+            load_per_s: self.load_meter.per_s(),
             is_tapped: self.tap.is_some(),
             is_persisting: self.versions.oldest_unpersisted().is_some(),
         }

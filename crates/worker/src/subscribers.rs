@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, long_turn};
 use tidemark_proto::{
-    Beat, ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, Trust, View, WallReading,
+    ClusterClock, ClusterTime, Feed, Link, Links, Message, Readings, RenewalRequest, Trust, View,
+    WallReading,
 };
 
-/// A question that has waited this many beats is dropped. Its client has gone elsewhere by then.
-const MAX_BEATS_WAITED: u64 = 100;
+/// A question that has waited this many renewals is dropped. Its client has gone elsewhere by then.
+const MAX_RENEWALS_WAITED: u64 = 100;
 /// The work of passing one in a search.
 const CONFIRM_WORK: usize = 10;
 const MAX_FORMER_CLOCKS: usize = 16;
@@ -28,7 +29,7 @@ pub(super) struct Subscribers {
     asking_time: BTreeSet<Link>,
     /// The clocks that it has followed before, newest first. A worker that was away may bring one back.
     former_clocks: VecDeque<ClusterClock>,
-    /// The newest `Confirm` of each link, by the beat whose grant will answer it.
+    /// The newest `Confirm` of each link, by the renewal whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
 }
 
@@ -111,13 +112,13 @@ impl Subscribers {
         }
     }
 
-    /// `beat` must not have been sent yet.
-    pub fn await_grant(&mut self, link: Link, number: u64, beat: u64) {
+    /// `renewal` must not have been sent yet.
+    pub fn await_grant(&mut self, link: Link, number: u64, renewal: u64) {
         if self.links.contains_key(&link) {
-            self.confirms.insert((beat, link), number);
+            self.confirms.insert((renewal, link), number);
         }
         while let Some(oldest) = self.confirms.first_entry()
-            && oldest.key().0 + MAX_BEATS_WAITED < beat
+            && oldest.key().0 + MAX_RENEWALS_WAITED < renewal
         {
             oldest.remove();
         }
@@ -126,7 +127,7 @@ impl Subscribers {
     pub fn handle_grant(
         &mut self,
         now: Time,
-        beat: Beat,
+        renewal: RenewalRequest,
         is_keepalive_due: bool,
         links: &mut Links,
     ) {
@@ -135,7 +136,7 @@ impl Subscribers {
             self.tell_time(now, asking, links);
         }
         while let Some(oldest) = self.confirms.first_entry()
-            && oldest.key().0 <= beat.number
+            && oldest.key().0 <= renewal.number
         {
             let ((_, link), number) = oldest.remove_entry();
             links.send(link, &Message::Confirmed(number));
@@ -210,11 +211,12 @@ mod tests {
     #[test]
     fn one_that_subscribes_again_is_told_the_time_once_at_the_next_grant() {
         let (mut subscribers, mut links) = (Subscribers::default(), Links::default());
-        let (link, beat) = (links.accept(), Beat { number: 0, sent: Time(0), is_urgent: false });
+        let (link, renewal) =
+            (links.accept(), RenewalRequest { number: 0, sent: Time(0), is_urgent: false });
         let told = ClusterClock::start(Now::default()).read(Time(0));
         subscribers.set_clock(Now::default(), told, &mut links);
         (0..3).for_each(|_| subscribers.add(Time(0), link, Trust::Client, None, &mut links));
-        (0..2).for_each(|_| subscribers.handle_grant(Time(0), beat, false, &mut links));
+        (0..2).for_each(|_| subscribers.handle_grant(Time(0), renewal, false, &mut links));
         assert_eq!(links.out(link)[..], Message::Clock(told).to_frame()[..]);
     }
 

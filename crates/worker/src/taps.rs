@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidemark_dpr::{ShardId, Tenure, Time, Version, WorldLine};
+use tidemark_dpr::{Epoch, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{BackupAsk, BackupPart, Link, Message};
 use tidemark_store::SnapshotCursor;
 
@@ -109,8 +109,8 @@ impl Worker {
             BackupAsk::Received(bytes) => {
                 outbox.unacknowledged_bytes = outbox.unacknowledged_bytes.saturating_sub(bytes);
             }
-            BackupAsk::Begin(shard, worldline, tenure) => {
-                if let Err(reason) = self.tap(link, shard, worldline, tenure) {
+            BackupAsk::Begin(shard, worldline, epoch) => {
+                if let Err(reason) = self.tap(link, shard, worldline, epoch) {
                     self.links.send(link, &Message::Refused(reason.to_owned()));
                 }
             }
@@ -125,11 +125,10 @@ impl Worker {
         link: Link,
         shard: ShardId,
         worldline: WorldLine,
-        tenure: Tenure,
+        epoch: Epoch,
     ) -> Result<(), &'static str> {
         let current = self.view.as_ref().ok_or(INTERRUPTED)?.frontier.worldline;
-        let shard =
-            self.shards.get_mut(shard).filter(|s| s.tenure == tenure && s.adoption.is_none());
+        let shard = self.shards.get_mut(shard).filter(|s| s.epoch == epoch && s.adoption.is_none());
         let shard = shard.ok_or(INTERRUPTED)?;
         if shard.tap.is_some() {
             return Err("another backup is running");

@@ -1,14 +1,15 @@
 //! One worker with one shard, at edges that the simulator's small keys and honest gateways miss.
 
 use tidemark_dpr::{
-    Attempt, ClientId, ClusterId, Frontier, NodeId, Position, Recovery, SessionId, Stamp, Tenure,
+    Attempt, ClientId, ClusterId, Epoch, Frontier, NodeId, Position, Recovery, SessionId, Stamp,
     WorldLine,
 };
 use tidemark_log::{MemDisk, Writer};
 use tidemark_proto::trunk::{Channel, Trunks, split};
 use tidemark_proto::{
-    Action, BackupAsk, BackupPart, Beat, Feed, Frame, Frames, Layout, Node, Outcome, Phase,
-    Placement, Release, ReplyLimit, Request, Restore, Revision, Settings, TokenClaim, TokenKey,
+    Action, BackupAsk, BackupPart, Feed, Frame, Frames, Layout, Node, Outcome, Phase, Placement,
+    Release, RenewalRequest, ReplyLimit, Request, Restore, Revision, Settings, TokenClaim,
+    TokenKey,
 };
 use tidemark_store::{Reply, encode_command};
 
@@ -106,7 +107,10 @@ impl Rig {
         }
         rig.view.layout.shards[0].phase = Phase::Serving;
         rig.announce();
-        rig.tell(coordinator, Message::Grant(Beat { number: 0, sent: Time(0), is_urgent: false }));
+        rig.tell(
+            coordinator,
+            Message::Grant(RenewalRequest { number: 0, sent: Time(0), is_urgent: false }),
+        );
     }
 
     fn tell(&mut self, link: Link, message: Message) {
@@ -318,7 +322,7 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
     for key in 1..=4 {
         rig.ask(key, &format!("setrange {key} {} x", 24 << 20));
     }
-    rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1))));
+    rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1))));
     (0..5).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1))));
     // It reads none of them for longer than a backup may leave its blocks unread.
     let (mut ask, later) = (Vec::new(), Time(0) + Duration::from_secs(10));
@@ -335,7 +339,7 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
 fn a_backup_outlasts_a_rollback_and_reads_again_only_what_may_show_an_undone_write() {
     let parts_after_a_rollback = |writes: bool| {
         let mut rig = Rig::serving(usize::MAX);
-        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1))));
+        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1))));
         if writes {
             rig.ask(1, "SET undone 1").unwrap();
         }
@@ -415,7 +419,7 @@ fn a_shard_that_can_only_read_defers_writes_so_that_they_hold_up_no_read() {
 
 #[test]
 fn a_password_cannot_send_what_only_peers_may() {
-    let backup = BackupAsk::Begin(SHARD, WorldLine(1), Tenure(1));
+    let backup = BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1));
     let messages = [
         Message::Release(Vec::new()),
         Message::Restoring(RestoreId(1)),
@@ -435,12 +439,12 @@ fn a_password_cannot_send_what_only_peers_may() {
 fn a_job_is_taken_only_on_a_link_that_names_this_cluster_and_this_process() {
     let is_taken = |opening: Option<(u128, u64)>| {
         let mut rig = Rig::serving(usize::MAX);
-        let mut writer = Writer::new(Tenure(9), Position::default(), Default::default(), 1);
+        let mut writer = Writer::new(Epoch(9), Position::default(), Default::default(), 1);
         writer.set_copies(&[NodeId(0)], Time(0));
         let (_, job) = writer.poll_job().expect("it opens the copy");
         while rig.worker.poll_disk().is_some() {}
-        if let Some((cluster, keeper)) = opening {
-            rig.tell(rig.visitor, Message::JobsFor(ClusterId(cluster), Incarnation(keeper)));
+        if let Some((cluster, replica_host)) = opening {
+            rig.tell(rig.visitor, Message::JobsFor(ClusterId(cluster), Incarnation(replica_host)));
         }
         rig.tell(rig.visitor, Message::Job(SHARD, Revision(99), job));
         rig.worker.poll_disk().is_some()
@@ -577,14 +581,16 @@ fn a_disk_gets_time_for_a_burst_of_writes_before_it_counts_as_stalled() {
         let mut sent = Vec::new();
         for number in 1..=60 {
             let now = Now { time: Time(0) + Duration::from_millis(100 * number), ..Now::default() };
-            let grant = Message::Grant(Beat { number, sent: now.time, is_urgent: false });
+            let grant = Message::Grant(RenewalRequest { number, sent: now.time, is_urgent: false });
             rig.worker.handle_event(now, Event::Received(rig.coordinator, grant.to_frame()));
             rig.worker.tick(now);
             sent.append(rig.worker.links().out(rig.coordinator));
         }
         let stall = |frame| match frame {
             Frame::Message(message) => match *message {
-                Message::Pulse(pulse) => Some(pulse.states.first()?.stalled_for.as_secs()),
+                Message::ProgressReport(progress_report) => {
+                    Some(progress_report.states.first()?.stalled_for.as_secs())
+                }
                 _ => None,
             },
             _ => None,

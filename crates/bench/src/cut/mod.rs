@@ -1,10 +1,10 @@
 //! `tidemark bench-cut`: can one coordinator keep up with this many shards?
 //!
-//! The `subject` is the real coordinator process. A few threads each run a `crowd` of `stand_in`
+//! The `subject` is the real coordinator process. A few threads each run a `group` of `stand_in`
 //! workers, whose versions depend on each other by a `pattern`. They note when each report leaves
 //! and when each cut arrives, and the `lag` between the two is worked out afterwards.
 
-mod crowd;
+mod group;
 mod lag;
 mod pattern;
 mod stand_in;
@@ -29,7 +29,7 @@ use self::subject::Subject;
 const SHARDS_PER_WORKER: usize = 8;
 const WORKERS_PER_THREAD: usize = 16;
 const MAX_THREADS: usize = 8;
-const START_PATIENCE: Duration = Duration::from_secs(120);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// Before the measurement, and after it so that the last versions can be announced.
 const SETTLE: Duration = Duration::from_secs(1);
 /// By then every shard that waits for the stalled one has reached its bound on loss.
@@ -152,12 +152,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let start = |index: usize| {
             let nodes = index * plan.workers / threads..(index + 1) * plan.workers / threads;
             let give_up = |_: &anyhow::Error| plan.is_over.store(true, Relaxed);
-            scope.spawn(move || crowd::run(plan, address, nodes).inspect_err(give_up))
+            scope.spawn(move || group::run(plan, address, nodes).inspect_err(give_up))
         };
-        let crowds: Vec<_> = (0..threads).map(start).collect();
+        let groups: Vec<_> = (0..threads).map(start).collect();
         let watched = Watch { plan, subject: &subject, clock: Clock::new() }.run(&args);
         plan.is_over.store(true, Relaxed);
-        let accounts = crowds.into_iter().map(|crowd| crowd.join().expect("a crowd never panics"));
+        let accounts = groups.into_iter().map(|group| group.join().expect("a group never panics"));
         (watched, accounts.collect::<anyhow::Result<Vec<_>>>())
     });
     drop(subject);
@@ -189,7 +189,7 @@ impl Watch<'_> {
     fn run(&self, args: &Args) -> anyhow::Result<(Outcome, Range<Micros>)> {
         let Plan { shards, workers, pattern, began, .. } = *self.plan;
         while !self.plan.is_all_serving() {
-            ensure!(self.now() - began < START_PATIENCE, "the shards were never put in service");
+            ensure!(self.now() - began < START_TIMEOUT, "the shards were never put in service");
             self.wait(LOOK_EVERY)?;
         }
         let start_up_ms = (self.now() - began).as_millis();

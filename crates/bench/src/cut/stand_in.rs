@@ -9,8 +9,8 @@ use tidemark_dpr::{
     Checkpoint, Cut, Incarnation, NodeId, Position, ShardId, Time, Version, Versions, WorldLine,
 };
 use tidemark_proto::{
-    Beat, Change, CopyState, CopyStatus, Feed, Join, Member, Message, Phase, Placement, Pulse,
-    Revision, ShardReport, ShardState, Stage, Verdict, WorkerId,
+    Change, CopyState, CopyStatus, Feed, Join, Member, Message, Phase, Placement, ProgressReport,
+    RenewalRequest, Revision, ShardReport, ShardState, Stage, Verdict, WorkerId,
 };
 
 use super::Plan;
@@ -20,12 +20,12 @@ use crate::random::{below, nth};
 const CHECKPOINT: Duration = Duration::from_millis(50);
 const MAX_LOSS: Duration = Duration::from_secs(1);
 const LEASE: Duration = Duration::from_millis(600);
-const BEAT_EVERY: Duration = Duration::from_millis(100);
+const RENEWAL_EVERY: Duration = Duration::from_millis(100);
 const STATES_EVERY: Duration = Duration::from_millis(200);
-const EARLY_BEAT: Duration = Duration::from_millis(60);
-const HIGHEST_PATIENCE_PER_NODE: Duration = Duration::from_micros(20);
-const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
-const REPORT_PATIENCE: Duration = Duration::from_millis(3);
+const EARLY_RENEWAL: Duration = Duration::from_millis(60);
+const HIGHEST_TIMEOUT_PER_NODE: Duration = Duration::from_micros(20);
+const MAX_HIGHEST_TIMEOUT: Duration = Duration::from_millis(15);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(3);
 /// A version takes this long to persist, and up to `DISK_SPREAD_US` more.
 const DISK_US: u32 = 1_000;
 const DISK_SPREAD_US: u32 = 4_000;
@@ -51,8 +51,8 @@ pub struct StandIn {
     highest: Version,
     said_highest: Version,
     highest_by: Option<Time>,
-    next_beat: u64,
-    beat_at: Time,
+    next_renewal: u64,
+    renewal_at: Time,
     states_at: Time,
     reports: Vec<ShardReport>,
     reports_by: Option<Time>,
@@ -109,8 +109,8 @@ impl StandIn {
                 self.said_highest = self.said_highest.max(*version);
             }
             Message::Noted | Message::Clock(_) | Message::Survey(_) | Message::OthersMayLog(_) => {}
-            Message::Grant(beat) => {
-                let last = self.lease_until.replace(beat.sent + LEASE);
+            Message::Grant(renewal) => {
+                let last = self.lease_until.replace(renewal.sent + LEASE);
                 self.lapses += u64::from(last.is_some_and(|until| until < now));
             }
             Message::Feed(Feed::Whole(view)) => {
@@ -157,8 +157,8 @@ impl StandIn {
     }
 
     /// Seals what is due, takes more operations, and returns whatever there is to say.
-    pub fn tend(&mut self, now: Time, plan: &Plan) -> Option<Pulse> {
-        self.tend_at = now + BEAT_EVERY;
+    pub fn tend(&mut self, now: Time, plan: &Plan) -> Option<ProgressReport> {
+        self.tend_at = now + RENEWAL_EVERY;
         let revision = self.revision?;
         let is_due = |shard: &Shard| {
             shard.versions.open() == self.highest
@@ -177,43 +177,47 @@ impl StandIn {
             self.tend_at = due.into_iter().fold(self.tend_at, Time::min);
         }
         if !self.reports.is_empty() {
-            self.reports_by.get_or_insert(now + REPORT_PATIENCE);
+            self.reports_by.get_or_insert(now + REPORT_TIMEOUT);
         }
-        let patience = (HIGHEST_PATIENCE_PER_NODE * plan.workers as u32).min(MAX_HIGHEST_PATIENCE);
+        let timeout = (HIGHEST_TIMEOUT_PER_NODE * plan.workers as u32).min(MAX_HIGHEST_TIMEOUT);
         self.highest_by =
-            (self.highest > self.said_highest).then(|| self.highest_by.unwrap_or(now + patience));
-        let pulse = self.poll_pulse(now, revision);
-        for ShardReport { shard, report, .. } in pulse.iter().flat_map(|pulse| &pulse.reports) {
+            (self.highest > self.said_highest).then(|| self.highest_by.unwrap_or(now + timeout));
+        let progress_report = self.poll_progress_report(now, revision);
+        for ShardReport { shard, report, .. } in
+            progress_report.iter().flat_map(|progress_report| &progress_report.reports)
+        {
             let first = self.shards[0].id.index();
             let sent = &mut self.shards[shard.index() - first].sent;
             sent.times.reach(report.through, plan.micros(now));
             sent.used.extend((report.needs > report.after).then_some(report.needs));
         }
         let deadlines = self.reports_by.into_iter().chain(self.highest_by);
-        self.tend_at = deadlines.fold(self.tend_at.min(self.beat_at), Time::min);
-        pulse
+        self.tend_at = deadlines.fold(self.tend_at.min(self.renewal_at), Time::min);
+        progress_report
     }
 
-    fn poll_pulse(&mut self, now: Time, revision: Revision) -> Option<Pulse> {
+    fn poll_progress_report(&mut self, now: Time, revision: Revision) -> Option<ProgressReport> {
         let is_all_reported = self.shards.iter().all(|shard| shard.writing.is_empty());
         let has_news = self.highest_by.is_some_and(|by| now >= by)
             || self.reports_by.is_some_and(|by| is_all_reported || now >= by)
             || (self.is_admitted && self.states_at == Time::default());
-        if !has_news && now < self.beat_at {
+        if !has_news && now < self.renewal_at {
             return None;
         }
         let (worldline, highest) = (WorldLine(1), self.highest);
-        let mut pulse = Pulse { worldline, revision, highest, ..Pulse::default() };
-        if now + EARLY_BEAT >= self.beat_at {
-            pulse.beat = Some(Beat { number: self.next_beat, sent: now, is_urgent: false });
-            (self.next_beat, self.beat_at) = (self.next_beat + 1, now + BEAT_EVERY);
+        let mut progress_report =
+            ProgressReport { worldline, revision, highest, ..ProgressReport::default() };
+        if now + EARLY_RENEWAL >= self.renewal_at {
+            progress_report.renewal =
+                Some(RenewalRequest { number: self.next_renewal, sent: now, is_urgent: false });
+            (self.next_renewal, self.renewal_at) = (self.next_renewal + 1, now + RENEWAL_EVERY);
         }
         if now >= self.states_at && self.is_admitted {
-            pulse.states = self.shards.iter().map(|shard| shard.state(now)).collect();
+            progress_report.states = self.shards.iter().map(|shard| shard.state(now)).collect();
             self.states_at = now + STATES_EVERY;
         }
         (self.said_highest, self.reports_by, self.highest_by) = (highest, None, None);
-        Some(Pulse { reports: std::mem::take(&mut self.reports), ..pulse })
+        Some(ProgressReport { reports: std::mem::take(&mut self.reports), ..progress_report })
     }
 }
 
@@ -263,7 +267,7 @@ impl Shard {
             if report.needs > report.after {
                 report.deps = plan.pattern.deps(plan.shards, self.id, report.needs);
             }
-            reports.push(ShardReport { shard: self.id, tenure: self.placement.tenure, report });
+            reports.push(ShardReport { shard: self.id, epoch: self.placement.epoch, report });
         }
         let written_at = self.writing.front().filter(|_| !is_stalled).map(|&(_, at)| at);
         written_at.into_iter().chain(self.versions.seal_due(CHECKPOINT)).min()
@@ -275,7 +279,7 @@ impl Shard {
         let copy = |node| CopyStatus { node, state: CopyState::Current, lag_bytes: BLOCK_BYTES };
         ShardState {
             shard: self.id,
-            tenure: self.placement.tenure,
+            epoch: self.placement.epoch,
             stage: if self.is_serving() { Stage::Serving } else { Stage::Loaded },
             version: self.versions.open(),
             uncommitted_bytes: self.versions.sealed_bytes() as u64,

@@ -11,8 +11,8 @@ use tempfile::TempDir;
 use tidemark_dpr::NodeId;
 use tidemark_node::{Cluster, Config, Knobs, NodeConfig};
 
-const START_PATIENCE: Duration = Duration::from_secs(30);
-/// Stand-ins share a few threads, so they can be late in ways that real workers are not. They beat
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// Stand-ins share a few threads, so they can be late in ways that real workers are not. They renewal
 /// at the real pace and count the real lease's lapses, but the coordinator is told to wait longer.
 const LEASE_MS: u64 = 30_000;
 
@@ -48,7 +48,7 @@ impl Subject {
         let began = Instant::now();
         while TcpStream::connect(address).is_err() {
             let is_alive = subject.child.try_wait()?.is_none();
-            ensure!(is_alive && began.elapsed() < START_PATIENCE, "the coordinator did not start");
+            ensure!(is_alive && began.elapsed() < START_TIMEOUT, "the coordinator did not start");
             thread::sleep(Duration::from_millis(10));
         }
         Ok(subject)

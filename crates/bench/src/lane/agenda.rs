@@ -4,21 +4,21 @@ use std::collections::VecDeque;
 
 use tidemark_dpr::Time;
 
-use super::seats::Seats;
+use super::actors::Actors;
 use crate::model::Model;
 use crate::operation::Operation;
 use crate::random::{Rng, Weighted};
 use crate::target::PlayerSession;
 use crate::workload::Action;
 
-/// A seat is fetched this many actions ahead, and its player's records half as many.
+/// An actor is fetched this many actions ahead, and its player's records half as many.
 const LOOKAHEAD: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Plan {
     pub action: Action,
-    pub seat: u32,
-    /// The seat's player and first operation, if it was free when last looked at.
+    pub actor: u32,
+    /// The actor's player and first operation, if it was free when last looked at.
     pub prepared: Option<(u32, Operation)>,
 }
 
@@ -28,18 +28,18 @@ pub struct Agenda {
 }
 
 impl Agenda {
-    pub fn new(model: &Model, seats: &Seats<impl PlayerSession>, rng: &mut Rng) -> Agenda {
+    pub fn new(model: &Model, actors: &Actors<impl PlayerSession>, rng: &mut Rng) -> Agenda {
         let mix = model.world.workload.mix.iter().map(|(&action, &weight)| (action, weight));
         let mix = Weighted::new(&mix.collect::<Vec<_>>());
         let mut agenda = Agenda { mix, plans: VecDeque::with_capacity(LOOKAHEAD) };
-        (0..LOOKAHEAD).for_each(|_| agenda.draw(seats, rng));
+        (0..LOOKAHEAD).for_each(|_| agenda.draw(actors, rng));
         agenda
     }
 
     #[inline]
-    fn draw(&mut self, seats: &Seats<impl PlayerSession>, rng: &mut Rng) {
+    fn draw(&mut self, actors: &Actors<impl PlayerSession>, rng: &mut Rng) {
         let action = self.mix.pick(rng.bits());
-        self.plans.push_back(Plan { action, seat: seats.draw(rng), prepared: None });
+        self.plans.push_back(Plan { action, actor: actors.draw(rng), prepared: None });
     }
 
     #[inline]
@@ -47,18 +47,18 @@ impl Agenda {
         &mut self,
         due: Time,
         model: &Model,
-        seats: &Seats<impl PlayerSession>,
+        actors: &Actors<impl PlayerSession>,
         rng: &mut Rng,
     ) -> Plan {
         let soon = &mut self.plans[LOOKAHEAD / 2];
-        if let Some(player) = seats.player_if_free(soon.seat) {
+        if let Some(player) = actors.player_if_free(soon.actor) {
             let operation = Operation::first(soon.action, player, due, model.world, rng);
             model.prefetch(player, operation);
-            seats.prefetch_session(soon.seat);
+            actors.prefetch_session(soon.actor);
             soon.prepared = Some((player, operation));
         }
         let plan = self.plans.pop_front().expect("one is drawn for each that is taken");
-        self.draw(seats, rng);
+        self.draw(actors, rng);
         plan
     }
 }

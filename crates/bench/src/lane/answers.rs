@@ -18,7 +18,7 @@ const ANSWERS_PER_CLOCK_READ: u32 = 32;
 const LOOKAHEAD: usize = 6;
 /// Without the cut, commits are timed by having a session wait this often, while few are waiting.
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
-const SEATS_PER_SAMPLE: usize = 16;
+const ACTORS_PER_SAMPLE: usize = 16;
 
 impl<L: Link<Job>> Lane<'_, '_, L> {
     /// Handles every completion, and says if there was any.
@@ -40,7 +40,7 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
                     self.answered(&mut session, &job, operation, &answer, now)?
                 }
                 (Ok(_), Step::AwaitCommit { is_purchase }) => {
-                    if job.seat.is_some() && self.model.has_debit {
+                    if job.actor.is_some() && self.model.has_debit {
                         self.time_wait(&job, is_purchase, now);
                     }
                     None
@@ -50,15 +50,15 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
                 }
                 (Err(failure), _) => self.refuse(&job, failure).map(|()| None)?,
             };
-            match (next, job.seat) {
+            match (next, job.actor) {
                 (Some(step), _) => self.send(session, Job { due: now, step, ..job }),
-                (None, Some(seat)) => self.seats.put(seat, job.player, session),
+                (None, Some(actor)) => self.actors.put(actor, job.player, session),
                 (None, None) if !session.is_committed() => {
                     let step = Step::AwaitCommit { is_purchase: false };
                     self.send(session, Job { due: now, step, ..job });
                 }
                 (None, None) => {
-                    self.seats.log_out(job.player);
+                    self.actors.log_out(job.player);
                     self.log_in(now);
                 }
             }
@@ -77,10 +77,10 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
 
     #[inline]
     fn prefetch(&mut self, ahead: usize) {
-        if let Some(&Job { player, seat: Some(seat), step: Step::Send(operation, _), .. }) =
+        if let Some(&Job { player, actor: Some(actor), step: Step::Send(operation, _), .. }) =
             self.link.peek_tag(ahead)
         {
-            self.seats.prefetch(seat);
+            self.actors.prefetch(actor);
             self.model.prefetch(player, operation);
         }
     }
@@ -125,7 +125,7 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             history.record(verdict.effect, now, safe_before);
             is_sampled = now >= self.sample_at
                 && verdict.next.is_none()
-                && self.awaiting_commit <= self.seats.len() as usize / SEATS_PER_SAMPLE;
+                && self.awaiting_commit <= self.actors.len() as usize / ACTORS_PER_SAMPLE;
         }
         Ok(match operation {
             Operation::Loot { is_purchase: true, .. } => {

@@ -1,14 +1,14 @@
 //! One thread of the generator: its share of the sessions, on its own connections.
 //!
-//! Independent Poisson streams add up to one, so each lane keeps its own schedule, at its seats'
+//! Independent Poisson streams add up to one, so each lane keeps its own schedule, at its actors'
 //! share of the rate. The loop sends what is due, waits for the next due time or the next answer,
 //! and checks what came back. This file sends; `answers` receives.
 
+mod actors;
 mod agenda;
 mod answers;
 mod fate;
 mod meter;
-mod seats;
 mod timetable;
 
 use std::collections::VecDeque;
@@ -17,11 +17,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tidemark_dpr::Time;
 
+use self::actors::Actors;
 use self::agenda::{Agenda, Plan};
 use self::fate::Fates;
 use self::meter::Meter;
 pub use self::meter::Window;
-use self::seats::Seats;
 pub use self::timetable::Page;
 use self::timetable::Timetable;
 use crate::memory::touch_heap;
@@ -31,7 +31,7 @@ use crate::progress::Counter;
 use crate::random::{Rng, Zipf};
 use crate::report::Tally;
 use crate::schedule::{NEVER, Schedule};
-use crate::target::{Link, PATIENCE};
+use crate::target::{Link, TIMEOUT};
 use crate::workload::{Action, Burst};
 use crate::world::Stream;
 
@@ -46,15 +46,15 @@ const SPIN: Duration = Duration::from_micros(10);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// What buffers would take, beyond the link's reserve, if every session were waiting for the cluster.
-const BACKLOG_BYTES_A_SEAT: usize = 256;
+const BACKLOG_BYTES_PER_ACTOR: usize = 256;
 
-/// Travels with a session while it is away from its seat.
+/// Travels with a session while it is away from its actor.
 #[derive(Clone, Copy, Debug)]
 pub struct Job {
     due: Time,
     player: u32,
     /// `None` once the session is ending: it finishes any trade, learns its fate, and is dropped.
-    seat: Option<u32>,
+    actor: Option<u32>,
     step: Step,
 }
 
@@ -72,16 +72,16 @@ pub struct Lane<'a, 'm, L: Link<Job>> {
     model: &'m mut Model<'a>,
     encoder: Encoder<'a>,
     rng: Rng,
-    seats: Seats<L::Session>,
+    actors: Actors<L::Session>,
     timetable: Timetable<'m>,
     agenda: Agenda,
     fates: Fates,
     meter: Meter,
-    /// Actions that a rollback refused, to go again with their due times. At most one a seat.
+    /// Actions that a rollback refused, to go again with their due times. At most one an actor.
     refused: VecDeque<(Time, Action)>,
     churn: Schedule,
     next_logout: Time,
-    /// Seats that wait for a player, when none was offline. At most an eighth of all.
+    /// Actors that wait for a player, when none was offline. At most an eighth of all.
     vacant: Vec<u32>,
     /// This lane's share of the rate. With a rate of 0, `max_in_flight` sets the pace instead.
     ops_per_s: f64,
@@ -99,7 +99,7 @@ pub struct Lane<'a, 'm, L: Link<Job>> {
 pub struct Ready<L: Link<Job>> {
     link: L,
     rng: Rng,
-    seats: Seats<L::Session>,
+    actors: Actors<L::Session>,
 }
 
 impl<L: Link<Job>> Ready<L> {
@@ -108,10 +108,10 @@ impl<L: Link<Job>> Ready<L> {
         let mut rng = Rng(model.world.draw(Stream::Lane, stripe.first.into()));
         let law = Zipf::over(stripe, workload.sessions, workload.skew.actor);
         let (count, players) = (stripe.len(workload.sessions), (stripe, workload.players));
-        let seats = Seats::new(law, count, players, &mut rng, || link.new_session());
+        let actors = Actors::new(law, count, players, &mut rng, || link.new_session());
         link.reserve(count as usize);
-        touch_heap(count as usize * BACKLOG_BYTES_A_SEAT);
-        Ready { link, rng, seats }
+        touch_heap(count as usize * BACKLOG_BYTES_PER_ACTOR);
+        Ready { link, rng, actors }
     }
 
     pub fn page(&mut self, model: &Model, window: Window) -> Page {
@@ -129,10 +129,10 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         window: Window,
         (in_flight, max_loss): (usize, Duration),
     ) -> Self {
-        let Ready { mut link, mut rng, seats } = ready;
+        let Ready { mut link, mut rng, actors } = ready;
         let workload = &model.world.workload;
         let logouts_per_s =
-            workload.churn_per_s * f64::from(seats.len()) / f64::from(workload.sessions);
+            workload.churn_per_s * f64::from(actors.len()) / f64::from(workload.sessions);
         let mut churn = Schedule::new(
             Rng(rng.bits()),
             logouts_per_s,
@@ -143,7 +143,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         Lane {
             encoder: Encoder::new(model.world, model.has_debit),
             timetable: Timetable::new(pages, lane),
-            agenda: Agenda::new(model, &seats, &mut rng),
+            agenda: Agenda::new(model, &actors, &mut rng),
             fates: Fates::new(link.frontier()),
             meter: Meter::new(window, workload.world.realms as usize),
             refused: VecDeque::new(),
@@ -161,7 +161,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
             link,
             model,
             rng,
-            seats,
+            actors,
         }
     }
 
@@ -195,7 +195,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 let checked = self.meter.tally.answers_checked;
                 progress.add(checked - std::mem::replace(&mut reported, checked));
             }
-            if self.seats.any_free() {
+            if self.actors.any_free() {
                 let count = self.timetable.lend_a_hand(now) as u64;
                 self.meter.tally.actions_taken_over +=
                     if self.meter.window.holds(now) { count } else { 0 };
@@ -227,7 +227,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
     #[inline]
     fn next_start(&self, now: Time) -> Time {
         match (self.refused.front(), self.max_in_flight) {
-            _ if !self.seats.any_free() => NEVER,
+            _ if !self.actors.any_free() => NEVER,
             (Some(&(due, _)), _) => due,
             (None, None) => self.timetable.next_due(),
             (None, Some(most)) if self.in_flight < most && now < self.meter.window.end => now,
@@ -242,11 +242,11 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 return;
             }
             let plan = match self.refused.pop_front() {
-                Some((_, action)) => Plan { action, seat: 0, prepared: None },
+                Some((_, action)) => Plan { action, actor: 0, prepared: None },
                 None => {
                     self.meter.offer(due, self.ops_per_action);
                     self.timetable.advance();
-                    self.agenda.pop(due, self.model, &self.seats, &mut self.rng)
+                    self.agenda.pop(due, self.model, &self.actors, &mut self.rng)
                 }
             };
             self.start(plan, due, now);
@@ -254,16 +254,16 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
     }
 
     #[inline]
-    fn start(&mut self, Plan { action, seat, prepared }: Plan, due: Time, now: Time) {
-        let (seat, player, operation) = match prepared {
-            Some((player, operation)) if self.seats.player_if_free(seat) == Some(player) => {
-                (seat, player, operation)
+    fn start(&mut self, Plan { action, actor, prepared }: Plan, due: Time, now: Time) {
+        let (actor, player, operation) = match prepared {
+            Some((player, operation)) if self.actors.player_if_free(actor) == Some(player) => {
+                (actor, player, operation)
             }
             _ => {
-                let seat = self.seats.draw_free(&mut self.rng);
-                let player = self.seats.player_if_free(seat).expect("drawn for being free");
+                let actor = self.actors.draw_free(&mut self.rng);
+                let player = self.actors.player_if_free(actor).expect("drawn for being free");
                 (
-                    seat,
+                    actor,
                     player,
                     Operation::first(action, player, due, self.model.world, &mut self.rng),
                 )
@@ -272,10 +272,10 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         if self.in_flight == 0 {
             self.meter.start_waiting(now);
         }
-        let session = self.seats.take(seat);
+        let session = self.actors.take(actor);
         self.send(
             session,
-            Job { due, player, seat: Some(seat), step: Step::Send(operation, Some(action)) },
+            Job { due, player, actor: Some(actor), step: Step::Send(operation, Some(action)) },
         );
     }
 
@@ -292,39 +292,39 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         self.link.submit(session, shard, command, 1, job);
     }
 
-    /// Churn. The seat goes to a new session at once, while the old one waits to learn its fate.
+    /// Churn. The actor goes to a new session at once, while the old one waits to learn its fate.
     fn log_out(&mut self, now: Time) {
         for _ in 0..MAX_BURST {
-            let is_crowded = self.vacant.len() > self.seats.len() as usize / 8;
-            if self.next_logout > now || is_crowded || !self.seats.any_free() {
+            let is_crowded = self.vacant.len() > self.actors.len() as usize / 8;
+            if self.next_logout > now || is_crowded || !self.actors.any_free() {
                 return;
             }
-            let seat = self.rng.below(self.seats.len());
-            if self.end_session(seat, now) {
+            let actor = self.rng.below(self.actors.len());
+            if self.end_session(actor, now) {
                 self.next_logout = self.churn.next();
-                self.vacant.push(seat);
+                self.vacant.push(actor);
                 self.log_in(now);
             }
         }
     }
 
     fn log_in(&mut self, now: Time) {
-        if let Some(&seat) = self.vacant.last()
-            && let Some(player) = self.seats.log_in(&mut self.rng)
+        if let Some(&actor) = self.vacant.last()
+            && let Some(player) = self.actors.log_in(&mut self.rng)
         {
             self.vacant.pop();
-            self.seats.put(seat, player, self.link.new_session());
+            self.actors.put(actor, player, self.link.new_session());
             self.meter.tally.logins += u64::from(self.meter.window.holds(now));
         }
     }
 
-    /// Ends the seat's session, unless it is busy.
-    fn end_session(&mut self, seat: u32, now: Time) -> bool {
-        let Some(player) = self.seats.player_if_free(seat) else { return false };
-        let session = self.seats.take(seat);
+    /// Ends the actor's session, unless it is busy.
+    fn end_session(&mut self, actor: u32, now: Time) -> bool {
+        let Some(player) = self.actors.player_if_free(actor) else { return false };
+        let session = self.actors.take(actor);
         self.send(
             session,
-            Job { due: now, player, seat: None, step: Step::AwaitCommit { is_purchase: false } },
+            Job { due: now, player, actor: None, step: Step::AwaitCommit { is_purchase: false } },
         );
         true
     }
@@ -334,9 +334,9 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         self.drain()?;
         let now = self.meter.now();
         self.refused.drain(..).for_each(|(due, _)| self.meter.unsent(due, now, 1));
-        for seat in 0..self.seats.len() {
-            self.end_session(seat, now);
-            if (seat as usize).is_multiple_of(MAX_BURST) {
+        for actor in 0..self.actors.len() {
+            self.end_session(actor, now);
+            if (actor as usize).is_multiple_of(MAX_BURST) {
                 self.turn(now)?;
             }
         }
@@ -364,8 +364,8 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
             self.last_completion = now;
         }
         ensure!(
-            now - self.last_completion < PATIENCE,
-            "the cluster has owed answers for {PATIENCE:?}; see `tidemark status`"
+            now - self.last_completion < TIMEOUT,
+            "the cluster has owed answers for {TIMEOUT:?}; see `tidemark status`"
         );
         Ok(())
     }

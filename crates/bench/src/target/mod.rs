@@ -21,7 +21,7 @@ pub use self::session::{PlayerSession, Tracked};
 use crate::keys::Topology;
 
 /// A cluster that answers nothing for this long has failed the run.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub trait Target: Sync {
     const HAS_DEBIT: bool;

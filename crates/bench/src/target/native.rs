@@ -16,19 +16,19 @@ const NO_ANSWER: &str = "no worker answers; is the cluster up?";
 
 pub struct Tidemark {
     options: Options,
-    switchboard: Option<Switchboard>,
+    multiplexer: Option<Switchboard>,
     settings: Settings,
 }
 
 impl Tidemark {
-    /// With no `couriers`, each thread has connections of its own.
-    pub fn new(options: Options, couriers: usize) -> Result<Tidemark> {
-        let start = |couriers| Switchboard::start(Trust::Client, &options, couriers);
-        let switchboard = NonZero::new(couriers).map(start).transpose()?;
+    /// With no `io_threads`, each thread has connections of its own.
+    pub fn new(options: Options, io_threads: usize) -> Result<Tidemark> {
+        let start = |io_threads| Switchboard::start(Trust::Client, &options, io_threads);
+        let multiplexer = NonZero::new(io_threads).map(start).transpose()?;
         let mut reactor = Reactor::<()>::new(&options)?;
         reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
         let settings = reactor.core().view().expect("it was waited for").settings.clone();
-        Ok(Tidemark { options, switchboard, settings })
+        Ok(Tidemark { options, multiplexer, settings })
     }
 }
 
@@ -45,8 +45,8 @@ impl Target for Tidemark {
     }
 
     fn connect<T: Send>(&self) -> Result<NativeLink<T>> {
-        let mut reactor = match &self.switchboard {
-            Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
+        let mut reactor = match &self.multiplexer {
+            Some(multiplexer) => Reactor::sharing(&self.options, multiplexer)?,
             None => Reactor::new(&self.options)?,
         };
         reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;

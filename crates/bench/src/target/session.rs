@@ -8,7 +8,7 @@ use crate::memory::prefetch;
 use crate::model::Effect;
 
 pub trait PlayerSession: Send {
-    /// What a seat holds while its session is away.
+    /// What an actor holds while its session is away.
     fn vacant() -> Self;
     fn issued(&self) -> u64;
     /// The world-line in which its last operation ran.
@@ -101,12 +101,12 @@ impl<S> Tracked<S> {
 
     #[inline]
     pub fn parts(&mut self) -> &mut (History, S) {
-        self.0.as_mut().expect("a vacant seat is not used")
+        self.0.as_mut().expect("a vacant actor is not used")
     }
 
     #[inline]
     fn known(&self) -> &History {
-        &self.0.as_ref().expect("a vacant seat is not used").0
+        &self.0.as_ref().expect("a vacant actor is not used").0
     }
 }
 

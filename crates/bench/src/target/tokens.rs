@@ -19,7 +19,7 @@ use tidemark_store::reply::{Item, Reader};
 use tidemark_store::{Command, Reply};
 
 use super::resp::{self, Blocking};
-use super::{Completion, Link, PATIENCE, PlayerSession, Tracked};
+use super::{Completion, Link, PlayerSession, TIMEOUT, Tracked};
 
 const READ_BYTES: usize = 256 << 10;
 /// New tokens are fetched this many at a time.
@@ -52,7 +52,7 @@ impl Gateway {
         let began = Instant::now();
         loop {
             match Blocking::dial(self.address, self.password.as_deref()) {
-                Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(RECONNECT_PAUSE),
+                Err(_) if began.elapsed() < TIMEOUT => std::thread::sleep(RECONNECT_PAUSE),
                 outcome => return outcome,
             }
         }
@@ -203,7 +203,7 @@ impl<T> TokenLink<T> {
         let began = Instant::now();
         loop {
             match self.control.ask_many(words, count) {
-                Err(_) if began.elapsed() < PATIENCE => {
+                Err(_) if began.elapsed() < TIMEOUT => {
                     std::thread::sleep(RECONNECT_PAUSE);
                     self.control = self.gateway.dial()?;
                 }

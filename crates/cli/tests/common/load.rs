@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use redis::{FromRedisValue, RedisResult};
 use tidemark_store::{shard_of, slot_of};
 
-use super::{PATIENCE, eventually};
+use super::{TIMEOUT, eventually};
 
 /// A key that lives on `shard`.
 pub fn key_on(shard: usize, shards: usize) -> String {
@@ -41,7 +41,7 @@ impl Client {
     pub fn connect(gateway: &str) -> Client {
         let client = redis::Client::open(format!("redis://{gateway}")).unwrap();
         let mut connection = client.get_connection().unwrap();
-        connection.set_read_timeout(Some(PATIENCE)).unwrap();
+        connection.set_read_timeout(Some(TIMEOUT)).unwrap();
         // The library names itself, and would be answered only after each commit. The other two
         // ports refuse this.
         let _ = uninterrupted(|| redis::cmd("SESSION").arg("BEGIN").exec(&mut connection));

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 
 use tidemark_gateway::{Port, Ports};
 
-use crate::common::{Cluster, PATIENCE};
+use crate::common::{Cluster, TIMEOUT};
 
 pub struct Raw<S = TcpStream>(pub BufReader<S>);
 
@@ -17,7 +17,7 @@ fn socket_on(cluster: &Cluster, node: u16, port: Port) -> TcpStream {
     let session: SocketAddr = cluster.gateway(node).parse().unwrap();
     let socket =
         TcpStream::connect((session.ip(), Ports::above(session.port()).number(port))).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket
 }
 

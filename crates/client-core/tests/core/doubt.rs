@@ -106,13 +106,13 @@ fn reconnecting_backs_off_to_a_tenth_of_a_second() {
 }
 
 #[test]
-fn a_new_tenure_or_a_new_process_puts_requests_in_doubt() {
+fn a_new_epoch_or_a_new_process_puts_requests_in_doubt() {
     let mut script = Script::new();
     script.start(1, Mode::Native, None);
     let first = script.one_sent();
-    script.place(0, |placement| placement.tenure.0 += 1);
+    script.place(0, |placement| placement.epoch.0 += 1);
     script.assert_quiet();
-    script.place(1, |placement| placement.tenure.0 += 1);
+    script.place(1, |placement| placement.epoch.0 += 1);
     assert_eq!(script.one_sent().request.attempt, Attempt::Again);
 
     let mut node = script.view.layout.nodes[&NodeId(1)].clone();

@@ -74,7 +74,7 @@ fn a_shard_that_moved_after_a_rollback_is_not_counted_among_those_that_failed_in
     let recovery = Recovery::new([Version(3); 3].into_iter().collect(), WallTime(0));
     script.view.apply(&Change::RolledBack(WorldLine(1), recovery.into()));
     let moved = &mut script.view.layout.shards[0];
-    moved.tenure = moved.tenure.next();
+    moved.epoch = moved.epoch.next();
     script.view.revision.0 += 2;
     script.feed_whole();
     let [(WorldLine(1), lost)] = lost(&mut script)[..] else { panic!("it reports once") };
@@ -89,7 +89,7 @@ fn an_answer_counts_as_on_a_failed_shard_if_the_rollback_names_that_shard() {
     let recovery = Recovery::new([Version(3); 3].into_iter().collect(), WallTime(0))
         .with_failed(&[ShardId(0), ShardId(2)].into());
     script.view.apply(&Change::RolledBack(WorldLine(1), recovery.into()));
-    script.view.layout.shards.iter_mut().for_each(|it| it.tenure = it.tenure.next());
+    script.view.layout.shards.iter_mut().for_each(|it| it.epoch = it.epoch.next());
     script.view.revision.0 += 2;
     script.feed_whole();
     assert_eq!(lost(&mut script), [(WorldLine(1), Lost { on_sound: 2, on_failed: 5 })]);

@@ -176,7 +176,7 @@ impl Driver {
         key: Key,
         state: &mut Lent,
         waker: &Waker,
-        uses_couriers: bool,
+        uses_multiplexer: bool,
     ) -> (Poll<Outcome>, Help) {
         let mut calls = lock(&self.calls);
         if let Some(outcome) = calls.take_outcome(key, state) {
@@ -195,7 +195,7 @@ impl Driver {
         if !is_leader {
             return (Poll::Pending, Help::None);
         }
-        self.lead(key, state, waker, uses_couriers)
+        self.lead(key, state, waker, uses_multiplexer)
     }
 
     #[inline(never)]
@@ -204,18 +204,18 @@ impl Driver {
         key: Key,
         state: &mut Lent,
         waker: &Waker,
-        uses_couriers: bool,
+        uses_multiplexer: bool,
     ) -> (Poll<Outcome>, Help) {
         let is_worth_spinning = match self.io.try_lock() {
             Ok(mut io) => {
                 let mut now = io.reactor.now();
                 let poll_ends_at = now.time + self.spin / POLLS_PER_SPIN;
                 self.led_at_ns.store(now.time.0, Relaxed);
-                self.turn(&mut io, now, Some(key), uses_couriers);
+                self.turn(&mut io, now, Some(key), uses_multiplexer);
                 while io.commands_running > 0 && io.active_at < now.time && now.time < poll_ends_at
                 {
                     now = io.reactor.now();
-                    self.turn(&mut io, now, Some(key), uses_couriers);
+                    self.turn(&mut io, now, Some(key), uses_multiplexer);
                 }
                 let is_active = io.commands_running > 0 && now.time - io.active_at < self.spin;
                 unlock_and_wake(io);
@@ -259,13 +259,13 @@ impl Driver {
 
     /// For the pool's thread. Returns how long it may wait for [`readiness`](Self::readiness), or
     /// `None` if tasks are looking after the driver.
-    pub fn turn_unless_led(&self, now: Now, uses_couriers: bool) -> Option<Duration> {
+    pub fn turn_unless_led(&self, now: Now, uses_multiplexer: bool) -> Option<Duration> {
         if now.time - Time(self.led_at_ns.load(Relaxed)) < UNLED_AFTER {
             return None;
         }
         let mut io = lock(&self.io);
         lock(&self.calls).leader = None;
-        self.turn(&mut io, now, None, uses_couriers);
+        self.turn(&mut io, now, None, uses_multiplexer);
         let timeout = io.reactor.prepare_to_wait().unwrap_or(Duration::MAX);
         unlock_and_wake(io);
         Some(timeout)
@@ -300,7 +300,7 @@ impl Driver {
     }
 
     /// Starts the jobs that have come, and hands out results. The `leader` looks for its own.
-    fn turn(&self, io: &mut Io, now: Now, leader: Option<Key>, uses_couriers: bool) {
+    fn turn(&self, io: &mut Io, now: Now, leader: Option<Key>, uses_multiplexer: bool) {
         let Io { reactor, inbox, woken, commands_running, active_at } = io;
         let has_many_abandoned = {
             let mut calls = lock(&self.calls);
@@ -313,7 +313,7 @@ impl Driver {
         if !inbox.jobs.is_empty() {
             *active_at = now.time;
             self.jobs_started.store(self.jobs_started() + inbox.jobs.len() as u64, Relaxed);
-            reactor.use_couriers(uses_couriers);
+            reactor.use_couriers(uses_multiplexer);
             // Only the wall clock shows that a session has aged through a suspension.
             let now = reactor.now_afresh();
             *commands_running += inbox.start(reactor.core(), now);

@@ -34,7 +34,7 @@ const CALLS_PER_S_PER_DRIVER: f64 = 150_000.0;
 const RESIZE_EVERY: Duration = Duration::from_millis(20);
 /// From this many drivers up, they share their connections through a switchboard.
 const MIN_SHARING_DRIVERS: usize = 6;
-const DRIVERS_PER_COURIER: usize = 8;
+const DRIVERS_PER_IO_THREAD: usize = 8;
 
 /// Dropping it ends the thread.
 pub struct Pool {
@@ -51,7 +51,7 @@ struct Shared {
     fewest: usize,
     options: Options,
     trust: Trust,
-    switchboard: Option<Switchboard>,
+    multiplexer: Option<Switchboard>,
     spin: Duration,
     /// An eventfd that wakes the thread.
     alarm: OwnedFd,
@@ -87,13 +87,15 @@ impl Pool {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let most = fewest.max((cores / CORES_PER_DRIVER).min(MAX_DEFAULT_DRIVERS));
         let trust = options.security.peer_secret.as_ref().map_or(Trust::Client, |_| Trust::Peer);
-        let couriers = NonZero::new(most.div_ceil(DRIVERS_PER_COURIER));
-        let couriers = couriers.filter(|_| most >= MIN_SHARING_DRIVERS);
+        let io_threads = NonZero::new(most.div_ceil(DRIVERS_PER_IO_THREAD));
+        let io_threads = io_threads.filter(|_| most >= MIN_SHARING_DRIVERS);
         let shared = Arc::new(Shared {
             drivers: (0..most).map(|_| OnceLock::new()).collect(),
             in_use: fewest.into(),
             fewest,
-            switchboard: couriers.map(|it| Switchboard::start(trust, &options, it)).transpose()?,
+            multiplexer: io_threads
+                .map(|it| Switchboard::start(trust, &options, it))
+                .transpose()?,
             options,
             trust,
             spin: if cores >= MIN_CORES_TO_SPIN { SPIN } else { Duration::ZERO },
@@ -243,8 +245,8 @@ impl Shared {
     }
 
     fn make_driver(&self, index: usize, timeout: Option<Duration>) -> Result<(), ConnectError> {
-        let mut reactor = match &self.switchboard {
-            Some(switchboard) => Reactor::sharing(&self.options, switchboard)?,
+        let mut reactor = match &self.multiplexer {
+            Some(multiplexer) => Reactor::sharing(&self.options, multiplexer)?,
             None => Reactor::connecting_as(self.trust, &self.options)?,
         };
         // Sessions move between drivers, and keys are routed by the first one's number of shards.
@@ -293,12 +295,12 @@ impl Shared {
             }
             // Said before the drivers are looked at, so a new call is either seen or wakes it.
             self.is_asleep.store(is_quiet, SeqCst);
-            let uses_couriers = self.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;
+            let uses_multiplexer = self.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;
             let mut timeout = Duration::from_secs(1);
             ready.clear();
             ready.push(PollFd::new(&self.alarm, PollFlags::IN));
             for driver in self.made() {
-                let wait = driver.turn_unless_led(clock.now(), uses_couriers);
+                let wait = driver.turn_unless_led(clock.now(), uses_multiplexer);
                 ready.extend(wait.map(|_| PollFd::new(&driver.readiness, PollFlags::IN)));
                 timeout = timeout.min(wait.unwrap_or(UNLED_AFTER));
             }

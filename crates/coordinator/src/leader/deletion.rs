@@ -23,7 +23,7 @@ impl Leader {
         });
         let is_all_served =
             |&since: &_| ShardId::all(shards).all(|it| self.served_since(it, since).is_some());
-        Deletions { copies: asked.copies, spools: asked.spools.filter(is_all_served) }
+        Deletions { copies: asked.copies, shared_logs: asked.shared_logs.filter(is_all_served) }
     }
 
     fn served_since(&self, shard: ShardId, since: Revision) -> Option<&ShardState> {

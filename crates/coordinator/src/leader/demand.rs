@@ -29,7 +29,7 @@ const ROUNDS_AVERAGED: u32 = 8;
 const MAX_GAP: Duration = Duration::from_millis(100);
 /// How long the cut waits for the end of a round that was begun for a waiter. An earlier cut would
 /// seldom help that waiter, and would keep the store and the witnesses from the one that does.
-const ROUND_PATIENCE: Duration = Duration::from_millis(10);
+const ROUND_TIMEOUT: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Demand {
@@ -109,6 +109,6 @@ impl Demand {
     }
 
     pub fn holds_cut(&self, now: Time) -> bool {
-        self.is_on_demand && !self.is_round_over && now < self.opened_at + ROUND_PATIENCE
+        self.is_on_demand && !self.is_round_over && now < self.opened_at + ROUND_TIMEOUT
     }
 }

@@ -5,20 +5,20 @@
 //! came before it began. A round of the witnesses begins with it, and proves that this coordinator still
 //! led after they were made. While a change waits for them (`marks`), swaps carry only such requests.
 //!
-//! This file is that loop. What comes in is handled in `admission`, `pulses`, `deletion` and
+//! This file is that loop. What comes in is handled in `admission`, `progress_reports`, `deletion` and
 //! `operator`. Each *review* then asks the `roster` who is alive, and decides on a `rollback` or
 //! on the shards' `placement`, and on what `stops` need.
 
 mod admission;
-mod crowd;
 mod delays;
 mod deletion;
 mod demand;
 mod histories;
+mod large_cluster;
 mod marks;
 mod operator;
 mod placement;
-mod pulses;
+mod progress_reports;
 mod reach;
 mod resignation;
 mod retention;
@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{
-    ClusterId, CutFinder, Deps, NodeId, Now, Position, ShardId, Tenure, Time, Version, WorldLine,
+    ClusterId, CutFinder, Deps, Epoch, NodeId, Now, Position, ShardId, Time, Version, WorldLine,
 };
 use tidemark_proto::{
     Change, ClusterClock, Edition, Feed, Link, Links, Message, Phase, Readings, Revision,
@@ -45,12 +45,12 @@ use tidemark_proto::{
 
 pub use self::admission::ALREADY_RUNNING;
 pub(super) use self::admission::Admission;
-use self::crowd::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::delays::Delays;
 use self::demand::Demand;
+use self::large_cluster::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::marks::Marks;
 use self::placement::{Ailments, Balance, Plans};
-use self::pulses::LeaseRequest;
+use self::progress_reports::LeaseRequest;
 use self::reach::Complaints;
 use self::resignation::Resignation;
 use self::retention::Retention;
@@ -68,13 +68,13 @@ const REVIEW_EVERY: Duration = Duration::from_millis(25);
 /// However much is happening, decisions are batched this long.
 const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
 const MIN_SEARCH_GAP: Duration = Duration::from_millis(1);
-const CROWD_SEARCH_GAP: Duration = Duration::from_millis(2);
+const LARGE_CLUSTER_SEARCH_GAP: Duration = Duration::from_millis(2);
 /// About twice what it costs to send one worker one message. Whatever all must hear is gathered
 /// for this long a worker, so that broadcasts leave time for reports and leases at any size.
 const GATHER_PER_WORKER: Duration = Duration::from_micros(20);
 const MAX_GATHER: Duration = Duration::from_millis(25);
 /// A lease request that nobody is waiting for can wait this long to share a write with others.
-const BEAT_PATIENCE: Duration = Duration::from_millis(20);
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(20);
 /// How often a leader writes to a shared store just to show the standbys that it lives.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
 /// Every worker tells of lost operations after a rollback, each at its own moment.
@@ -117,9 +117,9 @@ struct Heard {
     deps: Deps,
     /// The end of its log as last reported, and when that last moved.
     persisted: (Position, Time),
-    /// If the owner has stopped with all its versions persisted: its tenure, the world-line, and the
+    /// If the owner has stopped with all its versions persisted: its epoch, the world-line, and the
     /// last version that holds an operation.
-    end: Option<(Tenure, WorldLine, Version)>,
+    end: Option<(Epoch, WorldLine, Version)>,
     /// Since when that owner's successor has been kept out, because the end is not committed.
     end_awaited_since: Option<Time>,
 }
@@ -186,7 +186,7 @@ pub(super) struct Leader {
     review_at: Time,
     review_space_at: Time,
     search_at: Time,
-    /// When a crowd may next be sent a ragged cut.
+    /// When a large cluster may next be sent a ragged cut.
     ragged_at: Time,
     write_by: Option<Time>,
     /// What is wrong with the store, if it leads without that.
@@ -309,8 +309,8 @@ impl Leader {
         self.view.cluster
     }
 
-    pub fn is_crowd(&self) -> bool {
-        self.roster.workers.len() > self.config.crowd_above
+    pub fn is_large(&self) -> bool {
+        self.roster.workers.len() > self.config.large_above
     }
 
     /// Makes a change, to be announced once it is durable.
@@ -331,8 +331,8 @@ impl Leader {
         }
     }
 
-    /// A crowd's reports are too spread out ever to be level, so its cut follows the slowest shard.
-    fn find_cut_for_crowd(&mut self, now: Time) {
+    /// A large cluster's reports are too spread out ever to be level, so its cut follows the slowest shard.
+    fn find_cut_for_large_cluster(&mut self, now: Time) {
         let (sealed, level) = (Version(self.highest.0 - 1), self.finder.level());
         let is_stalled = self.level_watch.is_stalled(now, level, sealed);
         let has_advanced = if now < self.ragged_at {
@@ -344,11 +344,14 @@ impl Leader {
         } else {
             self.finder.advance_to_level()
         };
-        self.search_at = now + CROWD_SEARCH_GAP;
+        self.search_at = now + LARGE_CLUSTER_SEARCH_GAP;
         if has_advanced {
             self.decide_cut();
-            let gaps =
-                crowd::gaps_after(self.finder.cut(), self.roster.workers.len(), self.connections);
+            let gaps = large_cluster::gaps_after(
+                self.finder.cut(),
+                self.roster.workers.len(),
+                self.connections,
+            );
             [self.search_at, self.ragged_at] = gaps.map(|gap| now + gap);
         }
     }
@@ -384,7 +387,7 @@ impl Leader {
             self.review_resignation(now.time, links);
             if self.failure.is_none() {
                 self.review_placement(now.time);
-                self.ask_for_preloads(links);
+                self.ask_for_remote_preloads(links);
                 self.review_balance(now.time);
             }
             self.review_space(now.time, links);
@@ -409,7 +412,7 @@ impl Leader {
 
     /// Ends the open version early if a session waits for it. A large cluster keeps to its timers.
     fn review_demand(&mut self, now: Time, links: &mut Links) {
-        if self.is_crowd() {
+        if self.is_large() {
             return;
         }
         self.demand.note_highest(now, self.highest);
@@ -425,7 +428,7 @@ impl Leader {
     }
 
     fn demand_due(&self) -> Option<Time> {
-        let is_steady = !self.is_crowd() && self.failure.is_none() && self.resignation.is_none();
+        let is_steady = !self.is_large() && self.failure.is_none() && self.resignation.is_none();
         self.demand.due(self.roster.workers.len(), self.config.min_checkpoint).filter(|_| is_steady)
     }
 
@@ -444,8 +447,8 @@ impl Leader {
         if let Some(since) = self.unsearched_since.filter(|_| may_change && now >= self.search_at) {
             self.search_at = now + MIN_SEARCH_GAP;
             // A level cut travels as one number. A ragged one is long, and soon overtaken.
-            if self.is_crowd() {
-                self.find_cut_for_crowd(now);
+            if self.is_large() {
+                self.find_cut_for_large_cluster(now);
             } else if (now - since >= self.gathering_time() && !self.demand.holds_cut(now))
                 || self.finder.is_level()
             {
@@ -535,7 +538,7 @@ impl Leader {
         }
         reached("coordinator: grants a lease");
         // A leader's cost is in packets, so grants wait a moment for a change, but never for a disk.
-        let may_wait = self.marks.is_holding() && requests.iter().all(|it| !it.beat.is_urgent);
+        let may_wait = self.marks.is_holding() && requests.iter().all(|it| !it.renewal.is_urgent);
         let by = now + self.gathering_time();
         self.grants.get_or_insert((by, Vec::new())).1.extend(requests);
         if !may_wait {
@@ -546,9 +549,9 @@ impl Leader {
     fn send_grants(&mut self, now: Time, links: &mut Links) {
         let Some((_, requests)) = self.grants.take() else { return };
         self.review_wall_clocks(now);
-        for LeaseRequest { link, holder, beat, arrived } in requests {
+        for LeaseRequest { link, holder, renewal, arrived } in requests {
             self.roster.grant(holder, arrived, self.announced.frontier.worldline);
-            links.send(link, &Message::Grant(beat));
+            links.send(link, &Message::Grant(renewal));
             if self.untold_time.remove(&link) {
                 links.send(link, &Message::Clock(self.clock.read(now)));
             }
@@ -613,7 +616,7 @@ impl Leader {
         (GATHER_PER_WORKER * self.roster.workers.len() as u32).min(MAX_GATHER)
     }
 
-    fn write_within(&mut self, now: Time, patience: Duration) {
-        self.write_by = Some(self.write_by.map_or(now + patience, |by| by.min(now + patience)));
+    fn write_within(&mut self, now: Time, timeout: Duration) {
+        self.write_by = Some(self.write_by.map_or(now + timeout, |by| by.min(now + timeout)));
     }
 }

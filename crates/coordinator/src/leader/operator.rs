@@ -3,7 +3,7 @@
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Change, Link, Links, Message, Node, Restore, RestoreId, RestoreStep};
 
-use super::{BEAT_PATIENCE, Leader};
+use super::{Leader, RENEWAL_TIMEOUT};
 
 /// Why an order is not carried out. The operator is sent these words.
 #[derive(Debug, thiserror::Error)]
@@ -24,7 +24,7 @@ impl Leader {
     pub fn handle_get_status(&mut self, now: Time, link: Link, links: &mut Links) {
         if self.config.is_store_shared {
             self.next.requests.askers.insert(link);
-            self.write_within(now, BEAT_PATIENCE);
+            self.write_within(now, RENEWAL_TIMEOUT);
         } else {
             links.send(link, &Message::Status(Box::new(self.status(now))));
         }

@@ -16,7 +16,7 @@ use tidemark_proto::{Change, Links, Message, Phase, Placement, ShardState, Stage
 use super::Leader;
 
 /// The longest that a rollback waits for disks, to spare more.
-const FLUSH_PATIENCE: Duration = Duration::from_millis(250);
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_LOGGED_CAUSES: usize = 8;
 
 /// A rollback that has been decided on, and waits for a flush.
@@ -88,7 +88,7 @@ impl Leader {
             }
             let state = self.heard[shard.index()].state.as_ref();
             let is_abandoned = state.is_some_and(|state| state.stage == Stage::Abandoned)
-                && !self.awaits_dead_keeper(now, shard);
+                && !self.awaits_dead_replica_host(now, shard);
             if is_abandoned {
                 reached("coordinator: rolls back for a tail that cannot be persisted");
             }
@@ -132,7 +132,7 @@ impl Leader {
         let disks = |state: &ShardState| -> BTreeSet<_> {
             state.copies.iter().map(|copy| copy.node).collect()
         };
-        let is_at_fault = |state: &&ShardState| !self.awaits_dead_keeper(now, state.shard);
+        let is_at_fault = |state: &&ShardState| !self.awaits_dead_replica_host(now, state.shard);
         let overdue = states().filter(|state| state.stalled_for > limit);
         let stalled_disks: BTreeSet<_> = overdue.filter(is_at_fault).map(disks).collect();
         if stalled_disks.is_empty() {
@@ -149,7 +149,7 @@ impl Leader {
 
     /// Whether a copy on another node takes no blocks because its worker is still being freed.
     /// A new leader takes a lease to hear of that, whereas a shard's owner has timed the whole stall.
-    fn awaits_dead_keeper(&self, now: Time, shard: ShardId) -> bool {
+    fn awaits_dead_replica_host(&self, now: Time, shard: ShardId) -> bool {
         let Placement { owner, copies, .. } = self.placement(shard);
         let mut others = copies.iter().filter(|&node| node != owner);
         let is_new = now - self.since < self.view.settings.lease;
@@ -198,7 +198,7 @@ impl Leader {
             links.broadcast(self.roster.links(), &Message::Flush(self.view.frontier.worldline));
         }
         let (causes, flushed) = (BTreeMap::new(), BTreeSet::new());
-        Failure { shards, causes, awaited, flushed, deadline: now + FLUSH_PATIENCE }
+        Failure { shards, causes, awaited, flushed, deadline: now + FLUSH_TIMEOUT }
     }
 
     /// The recovery cut, the new world-line and the failed shards' fate all go in one swap.
@@ -251,11 +251,11 @@ impl Leader {
             matches!(stage, Stage::Released | Stage::Vacated).then(|| (shard, stage.clone()))
         };
         for (shard, stage) in self.in_service().filter_map(released).collect::<Vec<_>>() {
-            let &Placement { owner, phase, heir, .. } = self.placement(shard);
-            if let Some(heir) = heir.filter(|_| stage == Stage::Vacated) {
-                reached("coordinator: shifts a shard to another worker");
-                tracing::info!(%shard, node = %owner, worker = heir.index, "shifting to a quieter worker");
-                self.shift(shard, heir);
+            let &Placement { owner, phase, migration_target, .. } = self.placement(shard);
+            if let Some(migration_target) = migration_target.filter(|_| stage == Stage::Vacated) {
+                reached("coordinator: migrations a shard to another worker");
+                tracing::info!(%shard, node = %owner, worker = migration_target.index, "migrating to a quieter worker");
+                self.shift(shard, migration_target);
             }
             self.assign(now, shard, if let Phase::Leaving { to } = phase { to } else { owner });
         }

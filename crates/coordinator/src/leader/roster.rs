@@ -13,14 +13,14 @@ use tidemark_proto::{Join, Layout, Link, Revision, View, WorkerId};
 /// A leader that goes this long between two looks at its workers was itself held up.
 const OWN_PAUSE: Duration = Duration::from_millis(150);
 /// How long a leader that hears from under half the nodes assumes that the fault is its own.
-const ISOLATION_PATIENCE: Duration = Duration::from_secs(10);
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long workers get to reconnect once that ends.
 const RECONNECT_GRACE: Duration = Duration::from_secs(1);
 /// How many leases a worker may be silent while its machine is known to be up.
 const LEASES_FOR_A_LIVE_NODE: u32 = 3;
 /// The least that it gets while its supervisor is heard, which takes half a second to kill a paused
 /// worker, and may take longer to reap a large one.
-const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(3);
+const SUPERVISOR_TIMEOUT: Duration = Duration::from_secs(3);
 /// And while its process is known to run. A long command ends by then; a wedged loop does not.
 /// A dead process that is being freed gets as long after the last progress in that.
 const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
@@ -65,8 +65,8 @@ pub(super) struct Presence {
     pub has_answered: bool,
     /// When its event loop last spoke.
     pub heard: Time,
-    /// When its last beat was sent, by its own clock, and when that arrived.
-    pub last_beat: (Time, Time),
+    /// When its last renewal was sent, by its own clock, and when that arrived.
+    pub last_renewal: (Time, Time),
     /// Its latest sign of life, as of the last look.
     alive: Time,
     /// When it was last heard of by way of a standby.
@@ -258,7 +258,7 @@ impl Roster {
         self.are_most_linked = linked.len() * 2 > nodes;
         if heard.len() * 2 > nodes || (heard.len() * 2 == nodes && is_half_enough(&heard)) {
             self.isolated_since = None;
-        } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_PATIENCE {
+        } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_TIMEOUT {
             self.amnesty = now + RECONNECT_GRACE;
         }
         if !self.hears_enough() {
@@ -317,7 +317,7 @@ impl Roster {
 
     /// Whether it has been silent for so long that it is not worth waiting for.
     ///
-    /// While its lifeline is heard, only a connection or its event loop is held up. Failing that,
+    /// While its heartbeat is heard, only a connection or its event loop is held up. Failing that,
     /// if its node's supervisor or other workers are heard, it is paused or being
     /// replaced. With no sign from the whole machine, there is nothing to wait for but the lease.
     pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
@@ -331,7 +331,7 @@ impl Roster {
             self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
                 && !self.is_being_freed(now, worker)
         } else {
-            let least = self.is_supervised(now, worker.node).then_some(SUPERVISOR_PATIENCE);
+            let least = self.is_supervised(now, worker.node).then_some(SUPERVISOR_TIMEOUT);
             lifeless > (self.lease * LEASES_FOR_A_LIVE_NODE).max(least.unwrap_or_default())
                 || self.is_fading(now, worker)
         }

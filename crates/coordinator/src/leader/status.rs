@@ -185,7 +185,7 @@ impl Leader {
                 return Some(format!("{worker} has restarted, and is saving what it had answered"));
             }
             (_, Phase::Leaving { to }) if to == placement.owner => {
-                return Some("shifting to a quieter worker".to_owned());
+                return Some("migrating to a quieter worker".to_owned());
             }
             (_, Phase::Leaving { to }) => return Some(format!("moving to node {to}")),
             (Some((state, Stage::Serving)), Phase::Serving) => state,

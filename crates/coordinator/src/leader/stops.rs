@@ -81,8 +81,8 @@ impl Leader {
             }
             is_any_in_service = true;
             let owner = layout.owner(shard);
-            let keepers = placement.copies.iter().map(|&node| layout.worker_on(node, shard));
-            let leaving = keepers.filter(|keeper| stopping.contains_key(keeper));
+            let replica_hosts = placement.copies.iter().map(|&node| layout.worker_on(node, shard));
+            let leaving = replica_hosts.filter(|replica_host| stopping.contains_key(replica_host));
             let is_left = leaving.clone().next().is_some();
             let state = self.heard[shard.index()].state.as_ref();
             let state = state.filter(|it| it.stage == Stage::Serving && is_in_service(placement));
@@ -91,7 +91,7 @@ impl Leader {
                 needed.extend(leaving);
             }
             if is_in_service(placement) && (lacks_copies || lacks_witnesses || is_last) {
-                releases.entry(owner).or_default().push((shard, placement.tenure));
+                releases.entry(owner).or_default().push((shard, placement.epoch));
             }
         }
         for (owner, shards) in releases {
@@ -131,21 +131,21 @@ impl Leader {
             return;
         }
         self.handle_reports(now, detour.worker, detour.highest, detour.reports.clone());
-        for &(shard, tenure, last) in ends {
-            let is_current = |at: &Placement| at.tenure == tenure && is_in_service(at);
+        for &(shard, epoch, last) in ends {
+            let is_current = |at: &Placement| at.epoch == epoch && is_in_service(at);
             if self.view.layout.shards.get(shard.index()).is_some_and(is_current)
                 && self.finder.persisted(shard) >= last
             {
                 let heard = &mut self.heard[shard.index()];
-                (heard.end, heard.end_awaited_since) = (Some((tenure, worldline, last)), None);
+                (heard.end, heard.end_awaited_since) = (Some((epoch, worldline, last)), None);
             }
         }
     }
 
     /// The last version that holds an operation, if the shard's owner has stopped and reported them all.
     pub(super) fn last_version(&self, shard: ShardId) -> Option<Version> {
-        let (tenure, worldline, last) = self.heard[shard.index()].end?;
-        let is_current = tenure == self.placement(shard).tenure;
+        let (epoch, worldline, last) = self.heard[shard.index()].end?;
+        let is_current = epoch == self.placement(shard).epoch;
         (is_current && worldline == self.view.frontier.worldline).then_some(last)
     }
 
@@ -224,7 +224,7 @@ impl Leader {
             && self.marks.groups().all(may_claim)
     }
 
-    /// A join does not say whether the worker is stopping, so it counts only from its first pulse.
+    /// A join does not say whether the worker is stopping, so it counts only from its first progress report.
     pub(super) fn stays(&self, now: Time, worker: WorkerId) -> bool {
         self.roster.is_up(now, &self.view.layout, worker)
             && self.roster.workers[&worker].has_answered
@@ -299,8 +299,8 @@ impl Leader {
     /// Clean stops may leave under half of the nodes, and perhaps no standby. So that is no reason to
     /// give up the lead while a stop is under way, or while the nodes that are left can commit.
     pub(super) fn must_lead_through_stops(&self, now: Time) -> bool {
-        // A crowd's last leader may have stopped together with its relays.
-        let seen_at = self.stop_seen_at.or(self.is_crowd().then_some(self.since));
+        // A large cluster's last leader may have stopped together with its relays.
+        let seen_at = self.stop_seen_at.or(self.is_large().then_some(self.since));
         self.resignation.is_some()
             || seen_at.is_some_and(|at| now - at < REROUTED_WITHIN)
             || self.can_commit(now)

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
 use tidemark_proto::{
-    Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, Pulse, Settings,
-    ShardReport, ShardState, Stage, Strand, Strands, Term, Verdict, View, WorkerId,
+    Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, ProgressReport,
+    RelayChannel, RelayChannels, Settings, ShardReport, ShardState, Stage, Term, Verdict, View,
+    WorkerId,
 };
 
 use super::{Admission, Leader, Vigil};
@@ -24,7 +25,7 @@ const TURN: Duration = Duration::from_millis(100);
 struct Rig {
     leader: Leader,
     links: Links,
-    strands: Strands,
+    strands: RelayChannels,
     workers: Vec<(Link, WorkerId)>,
     /// Nodes that do not answer as witnesses.
     frozen: Vec<NodeId>,
@@ -63,7 +64,7 @@ impl Rig {
             balance_above: None,
             max_memory_bytes: None,
             min_checkpoint: Duration::ZERO,
-            crowd_above: tidemark_membership::CROWD,
+            large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,
             sealing_key: Default::default(),
             former_sealing_keys: Vec::new(),
             entropy: [1; 32],
@@ -110,7 +111,7 @@ impl Rig {
         let relays: Vec<Link> = (0..32).map(|_| self.links.accept()).collect();
         for (nth, (link, worker)) in self.workers.iter_mut().enumerate() {
             let mut bundle = Bundle::default();
-            bundle.opened.push(Strand(nth as u64));
+            bundle.opened.push(RelayChannel(nth as u64));
             let events = self.strands.receive(relays[nth % 32], &bundle, &mut self.links);
             let [Event::Accepted(strand, _)] = events[..] else { panic!("it did not open") };
             let join = self.leader.roster.workers[worker].join.clone().unwrap();
@@ -122,15 +123,21 @@ impl Rig {
     /// Every worker says that it has whatever it was given. Returns all that is then sent.
     fn turn(&mut self) -> BTreeMap<Link, Vec<u8>> {
         self.now.time = self.now.time + TURN;
-        let mut pulses = vec![Pulse::default(); self.workers.len()];
+        let mut progress_reports = vec![ProgressReport::default(); self.workers.len()];
         for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
             let stage = if at.phase == Phase::Serving { Stage::Serving } else { Stage::Loaded };
             let stage = self.stuck.clone().filter(|it| it.0 == shard).map_or(stage, |it| it.1);
-            let state = ShardState { shard, tenure: at.tenure, stage, ..ShardState::default() };
-            pulses[usize::from(at.owner.0)].states.push(state);
+            let state = ShardState { shard, epoch: at.epoch, stage, ..ShardState::default() };
+            progress_reports[usize::from(at.owner.0)].states.push(state);
         }
-        for (&(link, worker), pulse) in self.workers.iter().zip(pulses) {
-            self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+        for (&(link, worker), progress_report) in self.workers.iter().zip(progress_reports) {
+            self.leader.handle_progress_report(
+                self.now.time,
+                link,
+                worker,
+                progress_report,
+                &mut self.links,
+            );
         }
         let signs = self.workers.iter().map(|&(_, worker)| (worker, self.now.time)).collect();
         self.leader.tick(self.now, &signs, &mut self.links);
@@ -143,7 +150,7 @@ impl Rig {
     fn report_for(&mut self, ms: u64, lag: impl Fn(WorkerId) -> u64) -> (Vec<Cut>, usize) {
         let mut owned = vec![Vec::new(); self.workers.len()];
         for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
-            owned[usize::from(at.owner.0)].push((shard, at.tenure));
+            owned[usize::from(at.owner.0)].push((shard, at.epoch));
         }
         let (mut cuts, mut bytes) = (vec![self.leader.announced.frontier.cut.clone()], 0);
         self.witness_bytes = 0;
@@ -156,13 +163,19 @@ impl Rig {
                     let (deps, position) =
                         (Deps::default(), Position { offset: through.0, checksum: 0 });
                     let report = Report { after, through, needs: through, deps, position };
-                    let of =
-                        |&(shard, tenure)| ShardReport { shard, tenure, report: report.clone() };
+                    let of = |&(shard, epoch)| ShardReport { shard, epoch, report: report.clone() };
                     let (worldline, highest) =
                         (self.leader.view.frontier.worldline, through.next());
                     let reports = shards.iter().map(of).collect();
-                    let pulse = Pulse { worldline, highest, reports, ..Pulse::default() };
-                    self.leader.handle_pulse(self.now.time, link, worker, pulse, &mut self.links);
+                    let progress_report =
+                        ProgressReport { worldline, highest, reports, ..ProgressReport::default() };
+                    self.leader.handle_progress_report(
+                        self.now.time,
+                        link,
+                        worker,
+                        progress_report,
+                        &mut self.links,
+                    );
                 }
             }
             self.swap();
@@ -394,8 +407,14 @@ fn only_workers_that_have_not_reached_the_highest_version_are_told_of_it() {
     (0..150).for_each(|_| drop(rig.turn()));
     let (worldline, highest) = (rig.leader.view.frontier.worldline, rig.leader.highest.next());
     for &(link, worker) in &rig.workers[2..] {
-        let pulse = Pulse { worldline, highest, ..Pulse::default() };
-        rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+        let progress_report = ProgressReport { worldline, highest, ..ProgressReport::default() };
+        rig.leader.handle_progress_report(
+            rig.now.time,
+            link,
+            worker,
+            progress_report,
+            &mut rig.links,
+        );
     }
     let is_news = |message| matches!(message, Message::Highest(_, version) if version == highest);
     let told = rig.turn().into_iter().filter(|(_, bytes)| messages(bytes).any(is_news));
@@ -417,7 +436,7 @@ fn reports_that_are_spread_over_several_versions_still_make_level_cuts() {
 }
 
 #[test]
-fn a_crowd_commits_around_a_stalled_worker_within_twenty_megabytes_a_second() {
+fn a_large_cluster_commits_around_a_stalled_worker_within_twenty_megabytes_a_second() {
     let mut rig = Rig::founded();
     (0..150).for_each(|_| drop(rig.turn()));
     let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
@@ -445,17 +464,20 @@ fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
     while rig.serving() < SHARDS {
         rig.turn();
     }
-    rig.leader.config.crowd_above = usize::MAX;
+    rig.leader.config.large_above = usize::MAX;
     let (waiting, idle) = (ShardId(0), ShardId(1));
-    let (after, tenure) = (Version(0), rig.leader.placement(waiting).tenure);
+    let (after, epoch) = (Version(0), rig.leader.placement(waiting).epoch);
     let (through, position) = (after.next(), Position { offset: 1, checksum: 0 });
     let report =
         Report { after, through, needs: through, deps: [idle].into_iter().collect(), position };
-    let reports = vec![ShardReport { shard: waiting, tenure, report }];
-    let pulse =
-        Pulse { worldline: rig.leader.view.frontier.worldline, reports, ..Pulse::default() };
+    let reports = vec![ShardReport { shard: waiting, epoch, report }];
+    let progress_report = ProgressReport {
+        worldline: rig.leader.view.frontier.worldline,
+        reports,
+        ..ProgressReport::default()
+    };
     let (link, worker) = rig.workers[0];
-    rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    rig.leader.handle_progress_report(rig.now.time, link, worker, progress_report, &mut rig.links);
     rig.turn();
     assert_eq!(rig.leader.announced.frontier.cut[waiting], after);
 
@@ -469,14 +491,15 @@ fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
 #[test]
 fn a_worker_that_is_stopping_is_still_so_when_it_joins_by_another_relay() {
     let mut rig = Rig::founded();
-    let ((link, worker), pulse) = (rig.workers[5], Pulse { is_stopping: true, ..Pulse::default() });
-    rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+    let ((link, worker), progress_report) =
+        (rig.workers[5], ProgressReport { is_stopping: true, ..ProgressReport::default() });
+    rig.leader.handle_progress_report(rig.now.time, link, worker, progress_report, &mut rig.links);
     rig.take_relays();
     assert!(rig.leader.roster.is_stopping(worker.node));
 }
 
 #[test]
-fn a_crowd_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
+fn a_large_cluster_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
     let mut rig = Rig::founded();
     (0..150).for_each(|_| drop(rig.turn()));
     let shown_for = |rig: &mut Rig, turns: usize| -> BTreeSet<NodeId> {
@@ -606,9 +629,9 @@ fn a_stopped_owners_last_version_that_cannot_commit_does_not_keep_its_successor_
     let shards: Vec<_> = ShardId::all(SHARDS).filter(is_its).collect();
     let (shard, worldline) = (shards[0], rig.leader.view.frontier.worldline);
     for shard in shards {
-        let tenure = rig.leader.placement(shard).tenure;
+        let epoch = rig.leader.placement(shard).epoch;
         rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
-        rig.leader.heard[shard.index()].end = Some((tenure, worldline, Version(1000)));
+        rig.leader.heard[shard.index()].end = Some((epoch, worldline, Version(1000)));
     }
     let start = rig.now.time;
     let is_kept_after = |leader: &mut Leader, seconds| {
@@ -625,10 +648,10 @@ fn nor_does_it_keep_out_another_worker_of_a_node_that_comes_back_with_a_new_size
     let (mut rig, mut other) = with_a_second_run();
     let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == other.worker;
     let shard = ShardId::all(SHARDS).find(is_its).unwrap();
-    let (tenure, worldline) =
-        (rig.leader.placement(shard).tenure, rig.leader.view.frontier.worldline);
+    let (epoch, worldline) =
+        (rig.leader.placement(shard).epoch, rig.leader.view.frontier.worldline);
     rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
-    rig.leader.heard[shard.index()].end = Some((tenure, worldline, Version(1000)));
+    rig.leader.heard[shard.index()].end = Some((epoch, worldline, Version(1000)));
     (other.worker.index, other.node_workers) = (other.node_workers, other.node_workers + 1);
     let start = rig.now.time;
     rig.leader.roster.join(start, rig.workers[0].0, other.clone());
@@ -660,7 +683,7 @@ fn a_node_that_has_lost_power_is_admitted_before_its_old_lease_ends_and_a_succes
 }
 
 #[test]
-fn a_leader_gives_way_if_only_lifelines_reach_it() {
+fn a_leader_gives_way_if_only_heartbeats_reach_it() {
     let mut rig = Rig::founded();
     (0..40).for_each(|_| drop(rig.turn()));
     rig.workers.iter().for_each(|&(link, worker)| rig.leader.handle_closed(link, worker));

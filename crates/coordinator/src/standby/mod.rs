@@ -31,12 +31,12 @@ use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const FOUND_EVERY: Duration = Duration::from_millis(10);
 /// How long an empty store waits for half the nodes to show which cluster they are of.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(5);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A claim that has waited this long for its witnesses is worth an operator's attention.
 const NOTABLE_WAIT: Duration = Duration::from_secs(2);
 /// How long a leader may go without writing. Each rank waits a little longer than the one before.
-const PATIENCE: Duration = Duration::from_millis(450);
-const PATIENCE_PER_RANK: Duration = Duration::from_millis(60);
+const TIMEOUT: Duration = Duration::from_millis(450);
+const TIMEOUT_PER_RANK: Duration = Duration::from_millis(60);
 /// For this long after it has heard more nodes than the leader, a standby takes over ahead of the rest.
 const PRECEDENCE_LASTS: Duration = Duration::from_secs(1);
 /// A claim that takes longer than this tells the other coordinators, and again as often.
@@ -52,7 +52,7 @@ const MAX_SETBACKS: u32 = 3;
 const OLD_COPY: &str = "it is an old copy, so put the newest back. If that is lost, \
                         `tidemark rewind` gives up what came after this one";
 
-/// The times that this coordinator has lately lost the lead of a crowd, though it lived.
+/// The times that this coordinator has lately lost the lead of a large cluster, though it lived.
 ///
 /// That is the mark of an overload, which a takeover only adds to: every worker joins again and
 /// repeats its reports. So each one doubles how long it gives the next leader. A crash leaves no mark.
@@ -256,14 +256,14 @@ impl Standby {
 
     /// A leader says that its swaps succeed. That is news only if this store has stopped showing them.
     pub fn handle_heartbeat(&mut self, now: Time) {
-        if self.shown.is_none_or(|(_, since)| now - since > PATIENCE / 2) {
-            self.defers_until = now + 2 * PATIENCE;
+        if self.shown.is_none_or(|(_, since)| now - since > TIMEOUT / 2) {
+            self.defers_until = now + 2 * TIMEOUT;
         }
     }
 
     /// Whether its store works, and shows another coordinator at work.
     pub fn sees_leader(&self, now: Time) -> bool {
-        self.has_seen_leader && self.shown.is_some_and(|(_, since)| now - since < PATIENCE)
+        self.has_seen_leader && self.shown.is_some_and(|(_, since)| now - since < TIMEOUT)
     }
 
     /// Gives it once, and only if the store is in use. A copy of a cluster must not call the original.
@@ -298,7 +298,7 @@ impl Standby {
     /// It has just been deposed. If the store has split, it may never show by whom.
     pub fn await_successor(&mut self, now: Time, config: &CoordinatorConfig) {
         if config.is_store_shared {
-            self.defers_until = self.defers_until.max(now + PATIENCE);
+            self.defers_until = self.defers_until.max(now + TIMEOUT);
         }
     }
 
@@ -405,8 +405,8 @@ impl Standby {
         let stored = claim.draft.as_ref().map_or(Term::default(), |it| it.record.marking.term);
         if config.is_store_shared && (is_outranked || rivals.promised > rivals.settled.max(stored))
         {
-            let patience = PATIENCE + PATIENCE_PER_RANK * config.rank as u32;
-            rivals.until = now + patience * (1 << rivals.count.min(MAX_SETBACKS));
+            let timeout = TIMEOUT + TIMEOUT_PER_RANK * config.rank as u32;
+            rivals.until = now + timeout * (1 << rivals.count.min(MAX_SETBACKS));
             (rivals.count, rivals.settled) = (rivals.count + 1, rivals.promised);
         }
         if is_outranked {
@@ -442,8 +442,8 @@ impl Standby {
         let rivals = &mut self.rivals;
         if term >= rivals.promised {
             (rivals.promised, rivals.settled) = (term, term);
-            let patience = PATIENCE + PATIENCE_PER_RANK * config.rank as u32;
-            rivals.until = rivals.until.max(now + patience);
+            let timeout = TIMEOUT + TIMEOUT_PER_RANK * config.rank as u32;
+            rivals.until = rivals.until.max(now + timeout);
         }
     }
 
@@ -541,15 +541,15 @@ impl Standby {
                 self.explain_claim(now);
             }
             (_, StoreReply::Revision(revision)) => {
-                let for_rank = PATIENCE_PER_RANK * config.rank as u32;
-                let patience = if self.resigned_at == Some(revision) {
+                let for_rank = TIMEOUT_PER_RANK * config.rank as u32;
+                let timeout = if self.resigned_at == Some(revision) {
                     Duration::ZERO
                 } else if now < self.precedes_until {
-                    (PATIENCE + for_rank) / 2
+                    (TIMEOUT + for_rank) / 2
                 } else {
-                    PATIENCE * (1 << setbacks.at(now)) + for_rank
+                    TIMEOUT * (1 << setbacks.at(now)) + for_rank
                 };
-                let due = self.note_revision(now, revision) + patience;
+                let due = self.note_revision(now, revision) + timeout;
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };
                 self.ask_at = self.ask_at.min(due);
                 if self.is_elsewhere && self.has_seen_leader {
@@ -617,7 +617,7 @@ impl Standby {
     }
 
     fn explain_search(&mut self, now: Time, excuse: String) {
-        if self.excuse != excuse && now - self.began > PATIENCE {
+        if self.excuse != excuse && now - self.began > TIMEOUT {
             tracing::warn!("{excuse}");
             self.excuse = excuse;
         }
@@ -745,7 +745,7 @@ impl Standby {
         // The first node to join may have another cluster's disk.
         let are_many =
             2 * self.evidence.joined.len() > config.founders.len() + config.latecomers.len();
-        let may_choose = are_many || now - self.began > SEARCH_PATIENCE;
+        let may_choose = are_many || now - self.began > SEARCH_TIMEOUT;
         let cluster = self.cluster.or(self.evidence.likeliest_cluster().filter(|_| may_choose))?;
         let is_newer =
             |it: &&Kept| found.is_none_or(|own| it.edition.refutes(&own.marking.edition()));
@@ -825,7 +825,7 @@ impl Standby {
              node. If the store's history is the one to keep, give node {node} its own disk or an \
              empty one. If not, delete the store, and empty any disk that came with it"
         );
-        if now - self.began > SEARCH_PATIENCE { Err(self.excuse.clone()) } else { Ok(()) }
+        if now - self.began > SEARCH_TIMEOUT { Err(self.excuse.clone()) } else { Ok(()) }
     }
 
     fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<Plan, String> {
@@ -847,7 +847,7 @@ impl Standby {
         }
         // The joins that a standby keeps may be from before the cluster was founded.
         if self.cluster.is_some() {
-            let is_over = now - self.note_revision(now, Revision::default()) > SEARCH_PATIENCE;
+            let is_over = now - self.note_revision(now, Revision::default()) > SEARCH_TIMEOUT;
             let refusal = "the coordinator's store has been emptied; restore it".to_owned();
             return if is_over { Err(refusal) } else { Ok(Plan::Search) };
         }

@@ -22,7 +22,7 @@ pub(crate) fn config() -> CoordinatorConfig {
         balance_above: None,
         max_memory_bytes: None,
         min_checkpoint: Duration::ZERO,
-        crowd_above: tidemark_membership::CROWD,
+        large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,
         sealing_key: Default::default(),
         former_sealing_keys: Vec::new(),
         entropy: [1; 32],
@@ -319,7 +319,7 @@ fn is_held_back(mut record: Contents, mut store: Contents, rounds: &[&[Disk]]) -
     let (config, mut time) = (config(), Time::default());
     let mut standby = Standby::new(time, Some(decoded.view.cluster));
     let mut read = |standby: &mut Standby| {
-        time = time + PATIENCE;
+        time = time + TIMEOUT;
         let reply = store.call(standby.poll_store(time, &config, [].into_iter()).unwrap());
         let now = Now { time, ..Now::default() };
         standby.handle_store(now, &config, Setbacks::default(), reply).unwrap();

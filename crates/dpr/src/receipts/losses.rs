@@ -25,7 +25,7 @@ pub struct Losses {
 }
 
 impl Losses {
-    /// For a tenure that begins to serve in `worldline`.
+    /// For an epoch that begins to serve in `worldline`.
     pub fn since(worldline: WorldLine) -> Losses {
         Losses { since: worldline, undone: BTreeMap::new(), latest: worldline }
     }

@@ -1,7 +1,7 @@
 //! Exactly once: one session writes to one shard, while any attempt may be delayed for ever.
 //!
-//! An *errand* is a command in the hands of a gateway or a native client, which may send it twice.
-//! The application gives up on an errand by starting another with `RETRY`; the first goes on.
+//! An *disk job* is a command in the hands of a gateway or a native client, which may send it twice.
+//! The application gives up on a disk job by starting another with `RETRY`; the first goes on.
 //! A stock client does the same unseen, with another `DO`: a *repeat*.
 
 use std::time::Duration;
@@ -48,7 +48,7 @@ struct Retries {
 type Write = u8;
 
 #[derive(Clone, Debug, PartialEq, Hash)]
-struct Errand {
+struct DiskJob {
     write: Write,
     session: Session,
     made_in: WorldLine,
@@ -61,7 +61,7 @@ struct Errand {
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct Request {
-    errand: usize,
+    disk_job: usize,
     worldline: WorldLine,
     made_in: WorldLine,
     write: Write,
@@ -85,7 +85,7 @@ struct State {
     told_lost: Vec<Write>,
     writes: Write,
     /// Only the last can answer the application, and only while it waits.
-    errands: Vec<Errand>,
+    disk_jobs: Vec<DiskJob>,
     is_waiting: bool,
     requests: Vec<Request>,
     hints: Vec<(WorldLine, u64)>,
@@ -120,16 +120,23 @@ impl State {
     fn start(&mut self, attempt: Attempt) {
         let (write, session) = (self.writes, self.token.clone());
         let made_in = session.worldline();
-        self.errands.push(Errand { write, session, made_in, attempt, sent_in: None, held: None });
+        self.disk_jobs.push(DiskJob {
+            write,
+            session,
+            made_in,
+            attempt,
+            sent_in: None,
+            held: None,
+        });
         self.is_waiting = true;
     }
 
     fn answer(&mut self, version: Version, reply: u8, is_native: bool) {
-        // An errand that has answered sends nothing more.
-        let errand = self.errands.pop().expect("one is awaited");
-        self.token = errand.session;
+        // A disk job that has answered sends nothing more.
+        let disk_job = self.disk_jobs.pop().expect("one is awaited");
+        self.token = disk_job.session;
         self.token.record(Edge { shard: SHARD, version }, 1, NOW);
-        self.answered.push((errand.write, reply));
+        self.answered.push((disk_job.write, reply));
         self.hints.extend((!is_native).then_some((self.token.worldline(), self.token.issued())));
         self.stop_waiting();
     }
@@ -162,29 +169,29 @@ impl Retries {
 
     /// Sending again is free after a rollback; otherwise it takes a broken link.
     fn send(&self, state: &mut State, index: usize) -> Option<()> {
-        let errand = &mut state.errands[index];
-        (errand.session.catch_up(&state.frontier) == Standing::Current).then_some(())?;
-        let worldline = errand.session.worldline();
-        if errand.sent_in == Some(worldline) {
+        let disk_job = &mut state.disk_jobs[index];
+        (disk_job.session.catch_up(&state.frontier) == Standing::Current).then_some(())?;
+        let worldline = disk_job.session.worldline();
+        if disk_job.sent_in == Some(worldline) {
             state.resends = Some(state.resends + 1).filter(|&n| n <= self.resends)?;
         }
-        if errand.sent_in.replace(worldline).is_some() && errand.attempt == Attempt::First {
-            errand.attempt = Attempt::Again;
+        if disk_job.sent_in.replace(worldline).is_some() && disk_job.attempt == Attempt::First {
+            disk_job.attempt = Attempt::Again;
         }
-        errand.held = None;
-        let serial = errand.write + if self.has(Rule::KeepTheSerial) { 0 } else { state.resends };
+        disk_job.held = None;
+        let serial = disk_job.write + if self.has(Rule::KeepTheSerial) { 0 } else { state.resends };
         let (caller, number) = match self.is_native {
             true => (Caller::Slot(ClientId(7), 0), u64::from(serial)),
-            false => (Caller::Session(SESSION), errand.session.issued() + 1),
+            false => (Caller::Session(SESSION), disk_job.session.issued() + 1),
         };
-        let (write, attempt, made_in) = (errand.write, errand.attempt, errand.made_in);
+        let (write, attempt, made_in) = (disk_job.write, disk_job.attempt, disk_job.made_in);
         // Different writes may well be the same command, but then a lost repeat can stand for the next.
         let fingerprint = if self.repeats > 0 { write.into() } else { 0 };
         let claim = Claim { caller, number, fingerprint, stamp: Stamp(write.into()), attempt };
-        let own = state.requests.iter_mut().filter(|request| request.errand == index);
+        let own = state.requests.iter_mut().filter(|request| request.disk_job == index);
         own.for_each(|request| request.is_awaited = false);
         state.requests.push(Request {
-            errand: index,
+            disk_job: index,
             worldline,
             made_in,
             write,
@@ -195,7 +202,7 @@ impl Retries {
     }
 
     fn deliver(&self, state: &mut State, index: usize) {
-        let Request { errand, worldline, made_in, write, mut claim, is_awaited } =
+        let Request { disk_job, worldline, made_in, write, mut claim, is_awaited } =
             state.requests.remove(index);
         if worldline != state.frontier.worldline && self.has(Rule::RefuseOldWorldLines) {
             return;
@@ -209,7 +216,7 @@ impl Retries {
             Some(Rule::LeaveTombstones) if !is_awaited => claim.stamp = Stamp(99),
             _ => {}
         }
-        let is_awaited = is_awaited && state.is_waiting && errand + 1 == state.errands.len();
+        let is_awaited = is_awaited && state.is_waiting && disk_job + 1 == state.disk_jobs.len();
         let open = state.versions.open();
         let is_forgotten = state.receipts.may_have_forgotten(SESSION, claim.stamp);
         let may_be_late = (is_forgotten && self.has(Rule::DoubtForgottenWrites))
@@ -230,23 +237,23 @@ impl Retries {
             return;
         }
         if is_retry && self.has(Rule::AnswerRetryOnceCommitted) {
-            state.errands[errand].held = Some((version, reply));
+            state.disk_jobs[disk_job].held = Some((version, reply));
         } else if state.resends < self.resends
             || state.retries < self.retries
             || state.repeated.len() < self.repeats.into()
         {
             // The reply may yet be lost, so taking it is a step of its own.
-            state.errands[errand].held = Some((version, reply));
+            state.disk_jobs[disk_job].held = Some((version, reply));
         } else {
             state.answer(version, reply, self.is_native);
         }
     }
 
     fn answer_held(&self, state: &mut State) -> Option<()> {
-        let errand = state.errands.last().filter(|_| state.is_waiting)?;
-        let (version, reply) = errand.held?;
-        if errand.attempt == Attempt::Retry && self.has(Rule::AnswerRetryOnceCommitted) {
-            state.frontier.cut_of(errand.sent_in?)?.covers(SHARD, version).then_some(())?;
+        let disk_job = state.disk_jobs.last().filter(|_| state.is_waiting)?;
+        let (version, reply) = disk_job.held?;
+        if disk_job.attempt == Attempt::Retry && self.has(Rule::AnswerRetryOnceCommitted) {
+            state.frontier.cut_of(disk_job.sent_in?)?.covers(SHARD, version).then_some(())?;
         }
         state.answer(version, reply, self.is_native);
         Some(())
@@ -257,7 +264,7 @@ impl Retries {
         state.told_lost.extend(state.answered.drain(loss.kept as usize..).map(|(write, _)| write));
         if state.is_waiting {
             state.told_lost.push(state.writes);
-            state.errands.pop();
+            state.disk_jobs.pop();
         }
         state.stop_waiting();
         state.token.acknowledge(loss.worldline, &state.frontier).ok()
@@ -317,7 +324,7 @@ impl Model for Retries {
             answered: vec![],
             told_lost: vec![],
             writes: 0,
-            errands: vec![],
+            disk_jobs: vec![],
             is_waiting: false,
             requests: vec![],
             hints: vec![],
@@ -332,7 +339,7 @@ impl Model for Retries {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let is_sealed = state.frontier.cut[SHARD].next() < state.versions.open();
-        let is_doing = state.errands.last().is_some_and(|it| it.attempt != Attempt::Retry);
+        let is_doing = state.disk_jobs.last().is_some_and(|it| it.attempt != Attempt::Retry);
         let may_repeat = is_doing && state.repeated.len() < self.repeats.into();
         let may_drop = !(self.is_native || self.may_expire || state.has_dropped_tombstones)
             && state.receipts.is_empty()
@@ -351,7 +358,7 @@ impl Model for Retries {
             (Step::Expire, self.may_expire && !state.has_expired),
         ];
         steps.extend(possible.into_iter().filter(|(_, is_possible)| *is_possible).map(|s| s.0));
-        steps.extend((0..state.errands.len()).map(Step::Send));
+        steps.extend((0..state.disk_jobs.len()).map(Step::Send));
         steps.extend((0..state.requests.len()).map(Step::Deliver));
         steps.extend((0..state.hints.len()).map(Step::Hint));
     }
@@ -372,7 +379,7 @@ impl Model for Retries {
                 state.start(Attempt::First);
             }
             Step::DropTombstones => Self::drop_tombstones(&mut state),
-            Step::Send(errand) => self.send(&mut state, errand)?,
+            Step::Send(disk_job) => self.send(&mut state, disk_job)?,
             Step::Deliver(request) => self.deliver(&mut state, request),
             Step::AnswerHeld => self.answer_held(&mut state)?,
             Step::Hint(index) => {

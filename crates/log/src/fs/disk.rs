@@ -137,7 +137,7 @@ impl Fs for DiskFs {
             let entry = entry?;
             match (entry.file_name().into_string(), entry.metadata()) {
                 (Ok(name), Ok(metadata)) => files.push((name, stat(&metadata))),
-                // Workers share the directory of spools, so a file may go while it is being listed.
+                // Workers share the directory of shared logs, so a file may go while it is being listed.
                 (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => {}
             }

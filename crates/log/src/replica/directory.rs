@@ -5,19 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Position, Tenure};
+use tidemark_dpr::{Epoch, Position};
 use tidemark_proto::copy::Payload;
 
 use super::LoadError;
 use super::files::{Appender, ReadBack, survey};
 use super::index::{Contents, Index, Span};
 use super::room::Room;
-use super::spooling::Markers;
+use super::staging::Markers;
 use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
 };
 use crate::fs::{Fs, ReadMeter, Stat, is_media_error, is_read_only};
-use crate::spool::SpoolId;
+use crate::shared_log::SharedLogId;
 
 pub(super) type Result<T> = std::result::Result<T, LoadError>;
 pub(super) type See<'a> = &'a mut dyn FnMut(FileName, &Record, &[u8]);
@@ -32,14 +32,14 @@ pub(super) struct Directory {
     pub markers: Markers,
     pub room: Room,
     pub meter: ReadMeter,
-    /// The highest tenure found in the files.
-    pub tenure_on_disk: Tenure,
+    /// The highest epoch found in the files.
+    pub epoch_on_disk: Epoch,
     pub segment_bytes: u64,
     /// The last file that a survey could not read, to explain a load that then fails.
     pub bad_sector: Option<(String, io::Error)>,
     /// The files were read on a read-only file system, which could not sync them first.
     pub is_unsynced: bool,
-    /// A rehearsal has begun from these files, and its load will need the log since then.
+    /// A preload has begun from these files, and its load will need the log since then.
     pub is_shared: bool,
     last_number: u64,
     segment: Option<Appender>,
@@ -53,7 +53,7 @@ pub(super) struct Directory {
 
 pub(super) struct Listing {
     files: BTreeMap<FileName, Stat>,
-    pub markers: BTreeSet<SpoolId>,
+    pub markers: BTreeSet<SharedLogId>,
 }
 
 impl Directory {
@@ -65,7 +65,7 @@ impl Directory {
             markers: Markers::default(),
             room: Room::default(),
             meter: ReadMeter::default(),
-            tenure_on_disk: Tenure::default(),
+            epoch_on_disk: Epoch::default(),
             segment_bytes: SEGMENT_BYTES,
             bad_sector: None,
             is_unsynced: false,
@@ -114,7 +114,7 @@ impl Directory {
     /// Indexes the listed files, reading those that are not in `index` as they now are.
     pub fn survey(&mut self, listing: &Listing, mut index: Index, see: See<'_>) -> Result<()> {
         self.notice_lost_marker(&listing.markers);
-        index.spooled.clear();
+        index.staged.clear();
         index.scrub.restart_file();
         index.files.retain(|name, file| {
             listing.files.get(name).is_some_and(|stat| stat.size == file.size && file.is_in(stat))
@@ -127,8 +127,8 @@ impl Directory {
             let see = |record: &Record, payload: &[u8]| see(name, record, payload);
             index.files.insert(name, self.survey_file(name, stat, see)?);
         }
-        self.survey_spools(&listing.markers, &mut index)?;
-        self.keep_spools(&listing.markers);
+        self.survey_shared_logs(&listing.markers, &mut index)?;
+        self.keep_shared_logs(&listing.markers);
         if !listing.files.is_empty() || !listing.markers.is_empty() {
             match self.sync_dir() {
                 Err(LoadError::Unwritable { error, .. }) if is_read_only(&error) => {
@@ -150,7 +150,7 @@ impl Directory {
         see: impl FnMut(&Record, &[u8]),
     ) -> Result<Contents> {
         let contents = self.read(name).and_then(|records| {
-            let contents = survey(records, stat, &mut self.tenure_on_disk, see);
+            let contents = survey(records, stat, &mut self.epoch_on_disk, see);
             contents.map_err(|error| self.unreadable(name, error))
         });
         match contents {
@@ -201,9 +201,9 @@ impl Directory {
         }
     }
 
-    /// Appends blocks, after any that were spooled, with one write and one sync.
+    /// Appends blocks, after any that were staged, with one write and one sync.
     pub fn append_blocks(&mut self, blocks: &[(Record, Payload)]) -> Result<()> {
-        let bytes = self.index.spooled.iter().chain(blocks).map(|(block, _)| block.len).sum();
+        let bytes = self.index.staged.iter().chain(blocks).map(|(block, _)| block.len).sum();
         let room = self.take_room(bytes, bytes).map_err(|error| self.unwritable("", error));
         let written = room.and_then(|()| self.write_blocks(blocks));
         self.room.failed_bytes = written.is_err().then_some(bytes);
@@ -216,7 +216,7 @@ impl Directory {
             _ => self.create(FileKind::Segment)?,
         };
         let is_new = segment.size == 0;
-        let written = segment.append(&[&self.index.spooled, blocks].concat()).and_then(|placed| {
+        let written = segment.append(&[&self.index.staged, blocks].concat()).and_then(|placed| {
             let mut marker = self.create_marker()?;
             if !planted("skip an fsync") {
                 segment.sync()?;
@@ -243,7 +243,7 @@ impl Directory {
 
     /// Starts a snapshot's file. Later blocks go to later files, so that the earlier ones can go.
     pub fn begin_snapshot(&mut self, is_refill: bool) -> Result<()> {
-        self.file_spooled()?;
+        self.file_staged()?;
         self.segment = None;
         let snapshot = self.create(FileKind::Snapshot)?;
         self.refill = is_refill.then_some(snapshot.name);
@@ -295,7 +295,7 @@ impl Directory {
             && self.is_as_indexed().unwrap_or(false)
         {
             reached("log: an unfinished refill is deleted");
-            self.drop_spooled();
+            self.drop_staged();
             self.segment = None;
             let names: Vec<_> = self.index.files.range(first..).map(|(&name, _)| name).collect();
             // What stays goes with the next prune.
@@ -320,7 +320,7 @@ impl Directory {
     /// Deletes files that lead to no position which the owner can continue from.
     pub fn clear(&mut self) -> Result<()> {
         reached("log: old files make room for a refill");
-        self.drop_spooled();
+        self.drop_staged();
         self.segment = None;
         let names: Vec<_> = self.index.files.keys().copied().collect();
         names.into_iter().try_for_each(|name| self.remove(name))
@@ -339,7 +339,7 @@ impl Directory {
         }
         names.iter().try_for_each(|&name| self.remove(name))?;
         markers.iter().try_for_each(|&id| self.remove_marker(id))?;
-        self.disown_spool();
+        self.disown_shared_log();
         if !names.is_empty() || !markers.is_empty() {
             self.sync_dir()?;
         }
@@ -349,7 +349,7 @@ impl Directory {
     pub fn list(&mut self) -> Result<Listing> {
         let all = self.fs.list().map_err(|error| self.unreadable("", error))?;
         let files = all.iter().filter_map(|(name, stat)| Some((FileName::parse(name)?, *stat)));
-        let markers = all.iter().filter_map(|(name, _)| SpoolId::parse_marker(name));
+        let markers = all.iter().filter_map(|(name, _)| SharedLogId::parse_marker(name));
         Ok(Listing { files: files.collect(), markers: markers.collect() })
     }
 
@@ -366,7 +366,7 @@ impl Directory {
         self.refill = None;
     }
 
-    /// The next keeper knows nothing of what failed here. It may rely on whatever it reads back.
+    /// The next replica host knows nothing of what failed here. It may rely on whatever it reads back.
     pub fn let_go(&mut self) {
         self.forget();
         self.failed.clear();

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tidemark_dpr::{Position, Tenure};
+use tidemark_dpr::{Epoch, Position};
 use tidemark_proto::copy::Payload;
 
 use super::index::{Contents, Span};
@@ -123,18 +123,18 @@ impl ReadBack {
     }
 }
 
-/// Verifies a whole file, and raises `tenure` to the highest that wrote to it. Each intact record
+/// Verifies a whole file, and raises `epoch` to the highest that wrote to it. Each intact record
 /// is shown to `see`.
 pub(super) fn survey(
     mut records: Records,
     Stat { size, stamp }: Stat,
-    tenure: &mut Tenure,
+    epoch: &mut Epoch,
     mut see: impl FnMut(&Record, &[u8]),
 ) -> io::Result<Contents> {
     let mut blocks = Vec::new();
     let mut snapshot = SnapshotCheck::default();
     while let Some((at, record)) = records.next()? {
-        *tenure = record.tenure.max(*tenure);
+        *epoch = record.epoch.max(*epoch);
         see(&record, records.payload());
         if record.kind != Kind::Block {
             snapshot.accept(&record, records.payload());

@@ -9,17 +9,17 @@ use tidemark_proto::copy::Reach;
 use super::scrub::Scrub;
 use crate::format::{FileKind, FileName, Footprint, Record};
 use crate::fs::{Stamp, Stat};
-use crate::spool::Spooled;
+use crate::shared_log::StagedBlock;
 
-/// Stands for the spool in a [`Place`], whose `at` then indexes [`Index::spooled`].
-pub(super) const IN_SPOOL: FileName = FileName { number: u64::MAX, kind: FileKind::Segment };
+/// Stands for the shared log in a [`Place`], whose `at` then indexes [`Index::staged`].
+pub(super) const IN_SHARED_LOG: FileName = FileName { number: u64::MAX, kind: FileKind::Segment };
 
 #[derive(Default)]
 pub(super) struct Index {
     pub files: BTreeMap<FileName, Contents>,
     pub scrub: Scrub,
-    /// Blocks that are synced in a spool, and not yet in any of the files.
-    pub spooled: Vec<Spooled>,
+    /// Blocks that are synced in a shared log, and not yet in any of the files.
+    pub staged: Vec<StagedBlock>,
 }
 
 #[derive(Default)]
@@ -125,8 +125,8 @@ impl Index {
     }
 
     pub fn extent(&self) -> u64 {
-        let spooled = self.spooled.iter().map(|(block, _)| block.end().offset);
-        self.files.values().filter_map(Contents::extent).chain(spooled).max().unwrap_or(0)
+        let staged = self.staged.iter().map(|(block, _)| block.end().offset);
+        self.files.values().filter_map(Contents::extent).chain(staged).max().unwrap_or(0)
     }
 
     pub fn footprint(&self, route: &Route) -> Footprint {
@@ -151,8 +151,8 @@ impl Index {
                 blocks.insert(block.end(), Place { file, at, block });
             }
         }
-        for (at, &(block, _)) in (0..).zip(&self.spooled) {
-            blocks.insert(block.end(), Place { file: IN_SPOOL, at, block });
+        for (at, &(block, _)) in (0..).zip(&self.staged) {
+            blocks.insert(block.end(), Place { file: IN_SHARED_LOG, at, block });
         }
         blocks
     }

@@ -9,7 +9,7 @@ use tidemark_dpr::probe::reached;
 use super::LoadError;
 use super::directory::{Directory, Result};
 use super::files::SnapshotCheck;
-use super::index::{IN_SPOOL, Route, Span};
+use super::index::{IN_SHARED_LOG, Route, Span};
 use crate::format::{FileKind, FileName, Footprint, Kind, padded};
 use crate::hashed::Recent;
 
@@ -68,7 +68,7 @@ impl Directory {
     /// next tries the writes again, and tells the owner.
     pub fn take_over(&mut self, route: &Route) -> Footprint {
         self.end_segment();
-        self.release_spools();
+        self.release_shared_logs();
         self.sweep();
         let _ = self.append_blocks(&[]);
         self.index.footprint(route)
@@ -97,8 +97,8 @@ impl Directory {
         }
         for run in route.blocks.chunk_by(|a, b| a.file == b.file) {
             let name = run[0].file;
-            if name == IN_SPOOL {
-                let mut blocks = run.iter().map(|place| &self.index.spooled[place.at as usize].1);
+            if name == IN_SHARED_LOG {
+                let mut blocks = run.iter().map(|place| &self.index.staged[place.at as usize].1);
                 let applied = blocks.try_for_each(|payload| apply(&payload.bytes));
                 applied.map_err(|reason| self.rejected(name, reason))?;
                 continue;

@@ -10,10 +10,10 @@ mod files;
 mod index;
 mod loading;
 mod one_pass;
-mod rehearsal;
+mod preload;
 mod room;
 mod scrub;
-mod spooling;
+mod staging;
 
 use std::{io, mem};
 
@@ -110,7 +110,7 @@ impl Replica {
     /// Does the jobs, all but writing the last blocks and acknowledging them.
     pub(crate) fn stage(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
         let mut acks = Vec::new();
-        // A garbled job cannot even be trusted for its tenure, so it is treated as lost.
+        // A garbled job cannot even be trusted for its epoch, so it is treated as lost.
         for job in jobs.into_iter().filter(|job| !job.is_garbled()) {
             let stream = job.stream;
             if stream > self.latest {
@@ -175,7 +175,7 @@ impl Replica {
         match job.work {
             Work::Open { .. } => Ok(()),
             Work::Probe if job.sequence == stream.sequence => {
-                if self.directory.is_as_indexed()? && self.directory.confirm_spooled()? {
+                if self.directory.is_as_indexed()? && self.directory.confirm_staged()? {
                     stream.check_writable(&mut self.directory);
                     return Ok(());
                 }
@@ -193,13 +193,13 @@ impl Replica {
     }
 
     fn check_fence(&self, stream: StreamId) -> Result<(), Reply> {
-        let tenure = self.latest.tenure.max(self.directory.tenure_on_disk);
-        if stream.tenure < tenure {
+        let epoch = self.latest.epoch.max(self.directory.epoch_on_disk);
+        if stream.epoch < epoch {
             reached("log: an old owner wakes and is refused");
             let shard = self.directory.identity.shard;
             return Err(Reply::Failed(format!(
-                "shard {shard}: the owner of tenure {} has been replaced by that of tenure {tenure}",
-                stream.tenure
+                "shard {shard}: the owner of epoch {} has been replaced by that of epoch {epoch}",
+                stream.epoch
             )));
         }
         if stream < self.latest { Err(Reply::Reopen) } else { Ok(()) }
@@ -264,16 +264,16 @@ impl Replica {
 }
 
 impl Stream {
-    /// A file or spool that seems to hold nothing may only have been misread, and the owner may have
+    /// A file or shared log that seems to hold nothing may only have been misread, and the owner may have
     /// loaded nothing. So they go only once the copy is whole without them. It must have reached the
     /// owner's tip, since an earlier owner's report may yet commit any block up to there.
     fn sweep_if_whole(&mut self, directory: &mut Directory) {
         let tip = self.tip.filter(|_| self.has_committed).map(|tip| tip.offset);
         if self.whole_at.take_if(|offset| tip >= Some(*offset)).is_some() {
-            directory.release_spools();
+            directory.release_shared_logs();
             directory.sweep();
             if directory.has_inherited() {
-                // Only so that the spool can go. Its blocks count either way.
+                // Only so that the shared log can go. Its blocks count either way.
                 let _ = directory.append_blocks(&[]);
             }
         }
@@ -288,9 +288,9 @@ impl Stream {
             self.pieces.extend_from_slice(&payload.bytes);
             payload.bytes = mem::take(&mut self.pieces).into();
         }
-        let tenure = self.id.tenure;
+        let epoch = self.id.epoch;
         let record =
-            |kind, position, payload| (Record::new(kind, tenure, position, &payload), payload);
+            |kind, position, payload| (Record::new(kind, epoch, position, &payload), payload);
         match (work, &mut self.snapshot) {
             (Work::Block { payload, .. } | Work::Chunk(payload), _) if !payload.is_intact() => {
                 return Err(refusal(directory, "a payload was damaged on its way to this copy"));
@@ -320,14 +320,14 @@ impl Stream {
                 self.snapshot = None;
             }
             (Work::Clear, None) if self.tip.is_none() => directory.clear()?,
-            (Work::Check, _) if directory.is_as_indexed()? && directory.confirm_spooled()? => {}
+            (Work::Check, _) if directory.is_as_indexed()? && directory.confirm_staged()? => {}
             (Work::Check, _) => return Err(Reply::Changed),
             (Work::Piece(bytes), _) => self.pieces.extend_from_slice(&bytes),
             (Work::Scrub { .. }, _) if !directory.is_as_indexed()? => return Err(Reply::Changed),
             (Work::Scrub { bytes }, _) => {
-                // Spools are not scrubbed, so nothing may stay in one for long. If the disk is full
+                // Shared logs are not scrubbed, so nothing may stay in one for long. If the disk is full
                 // the next probe says so, and the files can be checked all the same.
-                let _ = directory.file_spooled();
+                let _ = directory.file_staged();
                 directory.scrub(bytes)?;
             }
             (Work::Prune { committed }, _) => {

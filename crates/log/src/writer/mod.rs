@@ -12,7 +12,7 @@ mod tail;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, Position, Tenure, Time};
+use tidemark_dpr::{Epoch, NodeId, Position, Time};
 use tidemark_proto::CopyStatus;
 use tidemark_proto::copy::{Ack, Job, Payload, StreamId};
 
@@ -23,10 +23,10 @@ use crate::format::{Footprint, chain, padded};
 use crate::hashed::{Hashed, Recent};
 
 /// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
-const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same, if no other copy wants the snapshot. Leaving it out would only make it start again.
 /// Also if it missed the last snapshot, or a copy that stalls now and then would never be compacted.
-const LONE_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
+const LONE_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +65,7 @@ pub enum SnapshotPhase {
     Finishing,
 }
 
-/// One owner's end of a shard's log, for one tenure.
+/// One owner's end of a shard's log, for one epoch.
 pub struct Writer {
     needed: usize,
     limits: Limits,
@@ -101,14 +101,14 @@ struct Finishing {
 impl Writer {
     /// Continues the log from `committed`, which was loaded with this `footprint`. A position is
     /// persisted once `needed` copies hold it.
-    pub fn new(tenure: Tenure, committed: Position, footprint: Footprint, needed: usize) -> Self {
+    pub fn new(epoch: Epoch, committed: Position, footprint: Footprint, needed: usize) -> Self {
         assert!(needed > 0, "a position that no copy holds is not persisted");
         Self {
             needed,
             limits: Limits::default(),
             tail: Tail::new(committed),
             copies: Vec::new(),
-            last_stream: StreamId { tenure, number: 0 },
+            last_stream: StreamId { epoch, number: 0 },
             footprint,
             producing: None,
             finishing: None,
@@ -136,7 +136,7 @@ impl Writer {
         self
     }
 
-    /// For the process that carries on a tenure after `generation` others. Its streams replace theirs.
+    /// For the process that carries on an epoch after `generation` others. Its streams replace theirs.
     #[must_use]
     pub fn with_generation(mut self, generation: u32) -> Self {
         self.last_stream.number = u64::from(generation) << 32;
@@ -340,11 +340,11 @@ impl Writer {
         let wanting = self.streams().filter(|it| it.in_snapshot || it.needs_refill).count();
         for copy in &mut self.copies {
             let is_needed = wanting == 1 || copy.snapshots_owed > 1;
-            let patience = if is_needed { LONE_SNAPSHOT_PATIENCE } else { SNAPSHOT_PATIENCE };
+            let timeout = if is_needed { LONE_SNAPSHOT_TIMEOUT } else { SNAPSHOT_TIMEOUT };
             let stalled = |stream: &Stream| {
                 // One that is needed is waited for as long as its disk makes progress.
                 let waited = if is_needed { copy.silent_for(now) } else { now - stream.heard_at };
-                stream.blocks_snapshot(&self.limits) && stream.is_waiting() && waited > patience
+                stream.blocks_snapshot(&self.limits) && stream.is_waiting() && waited > timeout
             };
             if copy.stream().is_some_and(stalled) {
                 reached("log: a stalled copy is left out of a snapshot");

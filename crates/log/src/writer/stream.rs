@@ -150,7 +150,7 @@ impl Stream {
         self.floor.is_some() && !self.in_snapshot && self.snapshot_bytes == 0
     }
 
-    /// Only a whole copy with no other errand is asked, so these never pile up behind a slow disk.
+    /// Only a whole copy with no other disk job is asked, so these never pile up behind a slow disk.
     pub fn scrub(&mut self, bytes: u64) {
         if self.is_at_rest() {
             self.enqueue(0, Work::Scrub { bytes });

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Tenure, Time};
+use tidemark_dpr::{ClusterId, Epoch, NodeId, Position, ShardId, Time};
 use tidemark_log::{Footprint, Fs, Limits, LoadError, MemDisk, Replica, SnapshotPhase, Writer};
 use tidemark_proto::{CopyState, Job};
 
@@ -47,14 +47,14 @@ pub struct Rig {
 impl Rig {
     pub fn new(replicas: Vec<Replica>, needed: usize) -> Self {
         let mut rig = Self {
-            writer: Writer::new(Tenure(0), Position::default(), Footprint::default(), needed),
+            writer: Writer::new(Epoch(0), Position::default(), Footprint::default(), needed),
             inboxes: vec![Vec::new(); replicas.len()],
             replicas,
             stalled: None,
             now: Time(0),
             needed,
         };
-        rig.take_over(Tenure(1), Position::default(), Limits::default());
+        rig.take_over(Epoch(1), Position::default(), Limits::default());
         rig
     }
 
@@ -64,8 +64,8 @@ impl Rig {
     }
 
     /// Installs a new owner, and returns the old.
-    pub fn take_over(&mut self, tenure: Tenure, committed: Position, limits: Limits) -> Writer {
-        let writer = Writer::new(tenure, committed, Footprint::default(), self.needed);
+    pub fn take_over(&mut self, epoch: Epoch, committed: Position, limits: Limits) -> Writer {
+        let writer = Writer::new(epoch, committed, Footprint::default(), self.needed);
         let old = std::mem::replace(&mut self.writer, writer.with_limits(limits));
         let nodes: Vec<_> = (0..self.replicas.len() as u16).map(NodeId).collect();
         self.writer.set_copies(&nodes, self.now);

@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use shard::{History, Owner};
-use tidemark_dpr::{NodeId, Position, Tenure, Time};
+use tidemark_dpr::{Epoch, NodeId, Position, Time};
 use tidemark_log::{DiskImage, Footprint, Limits, MemDisk, Replica, SnapshotPhase, Writer};
 use tidemark_proto::{Ack, CopyState, Job};
 
@@ -75,7 +75,7 @@ struct World {
     nodes: Vec<Node>,
     copies: Vec<NodeId>,
     needed: usize,
-    tenure: Tenure,
+    epoch: Epoch,
     owner: Owner,
     deposed: Option<Owner>,
     /// The coordinator's view, which the owner learns late.
@@ -90,7 +90,7 @@ impl World {
     fn new(seed: u64) -> Self {
         let (count, needed) = if seed.is_multiple_of(5) { (1, 1) } else { (3, 2) };
         let copies: Vec<_> = (0..count).map(NodeId).collect();
-        let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), needed);
+        let mut writer = Writer::new(Epoch(1), Position::default(), Footprint::default(), needed);
         writer.set_copies(&copies, Time(0));
         Self {
             rng: StdRng::seed_from_u64(seed),
@@ -98,7 +98,7 @@ impl World {
             nodes: (0..NODES).map(|_| Node::new()).collect(),
             copies,
             needed,
-            tenure: Tenure(1),
+            epoch: Epoch(1),
             owner: Owner::new(writer.with_limits(LIMITS), History::default()),
             deposed: None,
             committed: Position::default(),
@@ -289,10 +289,10 @@ impl World {
         let Ok(footprint) = history.load(&mut self.nodes[index].replica, self.committed) else {
             return self.count("failed load");
         };
-        self.tenure = self.tenure.next();
+        self.epoch = self.epoch.next();
         let recent = self.nodes[index].replica.recent(self.committed, index as u64 * 20_000);
         let mut writer =
-            Writer::new(self.tenure, self.committed, footprint, self.needed).with_recent(recent);
+            Writer::new(self.epoch, self.committed, footprint, self.needed).with_recent(recent);
         writer.set_copies(&self.copies, self.now);
         let owner = Owner::new(writer.with_limits(LIMITS), history);
         self.deposed = Some(std::mem::replace(&mut self.owner, owner));

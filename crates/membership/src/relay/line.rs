@@ -1,4 +1,4 @@
-//! A relay's one connection to one coordinator, and the strands that it carries.
+//! A relay's one connection to one coordinator, and the channels that it carries.
 //!
 //! Nothing is entrusted to a connection until the coordinator has answered on it. So workers' links
 //! to a coordinator that is down wait here, and only the relay keeps dialling.
@@ -9,19 +9,19 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
-use tidemark_proto::{Bundle, Link, Links, Message, Strand, WorkerId};
+use tidemark_proto::{Bundle, Link, Links, Message, RelayChannel, WorkerId};
 
 /// The least time between two bundles, and so the most that one delays a report.
 const BUNDLE_GAP: Duration = Duration::from_millis(5);
-/// Lifelines' signs leave with the echoes, so these must be frequent.
+/// Heartbeats' signs leave with the echoes, so these must be frequent.
 const ECHOES_PER_LEASE: u32 = 12;
 const MAX_ECHO_GAP: Duration = Duration::from_millis(50);
 /// A connection is replaced when an echo is this late, in time for signs to get through on the next.
 const SILENT_SHARE_OF_LEASE: u32 = 3;
-const MIN_PATIENCE: Duration = Duration::from_millis(100);
-/// Each connection that brings no answer at all doubles the patience with the next.
+const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+/// Each connection that brings no answer at all doubles the timeout with the next.
 const MAX_DOUBLINGS: u32 = 2;
-/// What one strand may have waiting for a coordinator that is down.
+/// What one channel may have waiting for a coordinator that is down.
 const MAX_WAITING_BYTES: usize = 64 << 10;
 
 struct Carried {
@@ -41,15 +41,15 @@ struct Connection {
 pub(super) struct Line {
     pub address: SocketAddr,
     connection: Option<Connection>,
-    strands: BTreeMap<Strand, Carried>,
-    closed: Vec<Strand>,
+    channels: BTreeMap<RelayChannel, Carried>,
+    closed: Vec<RelayChannel>,
     signs: BTreeSet<WorkerId>,
     freeing: BTreeSet<WorkerId>,
     has_news: bool,
     bundle_at: Time,
     echo_at: Time,
     echo_gap: Duration,
-    patience: Duration,
+    timeout: Duration,
     unanswered_dials: u32,
 }
 
@@ -59,7 +59,7 @@ impl Line {
         Line {
             address,
             connection: None,
-            strands: BTreeMap::new(),
+            channels: BTreeMap::new(),
             closed: Vec::new(),
             signs: BTreeSet::new(),
             freeing: BTreeSet::new(),
@@ -67,7 +67,7 @@ impl Line {
             bundle_at: Time::default(),
             echo_at: Time::default(),
             echo_gap,
-            patience: echo_gap + (lease / SILENT_SHARE_OF_LEASE).max(MIN_PATIENCE),
+            timeout: echo_gap + (lease / SILENT_SHARE_OF_LEASE).max(MIN_TIMEOUT),
             unanswered_dials: 0,
         }
     }
@@ -80,21 +80,21 @@ impl Line {
         self.connection.as_ref().filter(|it| it.echoed.is_some()).map(|it| it.link)
     }
 
-    pub fn open(&mut self, strand: Strand, link: Link) {
-        self.strands.insert(strand, Carried { link, unsent: Vec::new(), is_opened: false });
+    pub fn open(&mut self, channel: RelayChannel, link: Link) {
+        self.channels.insert(channel, Carried { link, unsent: Vec::new(), is_opened: false });
     }
 
     /// Returns whether there was room.
-    pub fn carry(&mut self, strand: Strand, frames: &[u8]) -> bool {
-        let unsent = &mut self.strands.get_mut(&strand).expect("its link is open").unsent;
+    pub fn carry(&mut self, channel: RelayChannel, frames: &[u8]) -> bool {
+        let unsent = &mut self.channels.get_mut(&channel).expect("its link is open").unsent;
         unsent.extend_from_slice(frames);
         self.has_news = true;
         unsent.len() <= MAX_WAITING_BYTES || self.answered_link().is_some()
     }
 
-    pub fn close(&mut self, strand: Strand) {
-        if self.strands.remove(&strand).is_some_and(|carried| carried.is_opened) {
-            self.closed.push(strand);
+    pub fn close(&mut self, channel: RelayChannel) {
+        if self.channels.remove(&channel).is_some_and(|carried| carried.is_opened) {
+            self.closed.push(channel);
             self.has_news = true;
         }
     }
@@ -109,12 +109,16 @@ impl Line {
 
     /// Passes a bundle on. Returns the links that the coordinator has closed.
     pub fn deliver(&mut self, bundle: &Bundle, links: &mut Links) -> Vec<Link> {
-        for (strand, frames) in bundle.deliveries() {
-            if let Some(carried) = self.strands.get(&strand) {
+        for (channel, frames) in bundle.deliveries() {
+            if let Some(carried) = self.channels.get(&channel) {
                 links.out(carried.link).extend_from_slice(frames);
             }
         }
-        bundle.closed.iter().filter_map(|strand| Some(self.strands.remove(strand)?.link)).collect()
+        bundle
+            .closed
+            .iter()
+            .filter_map(|channel| Some(self.channels.remove(channel)?.link))
+            .collect()
     }
 
     pub fn handle_echo(&mut self, sent: Time) {
@@ -126,7 +130,7 @@ impl Line {
     pub fn silent_link(&self, now: Time) -> Option<Link> {
         let Connection { link, echoed, dialled } = *self.connection.as_ref()?;
         let doublings = self.unanswered_dials.min(MAX_DOUBLINGS);
-        (now - echoed.unwrap_or(dialled) > self.patience * (1 << doublings)).then(|| {
+        (now - echoed.unwrap_or(dialled) > self.timeout * (1 << doublings)).then(|| {
             reached("relay: replaces a silent connection");
             link
         })
@@ -138,8 +142,8 @@ impl Line {
         self.connection = None;
         self.closed.clear();
         let (broken, waiting): (BTreeMap<_, _>, _) =
-            std::mem::take(&mut self.strands).into_iter().partition(|(_, it)| it.is_opened);
-        self.strands = waiting;
+            std::mem::take(&mut self.channels).into_iter().partition(|(_, it)| it.is_opened);
+        self.channels = waiting;
         broken.into_values().map(|carried| carried.link).collect()
     }
 
@@ -173,11 +177,12 @@ impl Line {
 
     fn take_bundle(&mut self) -> Bundle {
         let mut bundle = Bundle::default();
-        for (&strand, carried) in self.strands.iter_mut().filter(|(_, it)| !it.unsent.is_empty()) {
+        for (&channel, carried) in self.channels.iter_mut().filter(|(_, it)| !it.unsent.is_empty())
+        {
             if !std::mem::replace(&mut carried.is_opened, true) {
-                bundle.opened.push(strand);
+                bundle.opened.push(channel);
             }
-            bundle.add(strand, std::mem::take(&mut carried.unsent).into());
+            bundle.add(channel, std::mem::take(&mut carried.unsent).into());
         }
         bundle.closed = std::mem::take(&mut self.closed);
         bundle

@@ -15,18 +15,18 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::Time;
-use tidemark_proto::{Event, Frame, Frames, Link, Links, Message, Strand, Trust};
+use tidemark_proto::{Event, Frame, Frames, Link, Links, Message, RelayChannel, Trust};
 
 use self::line::Line;
 
 #[derive(Clone, Copy)]
 enum Visitor {
-    /// It has yet to say anything, or is a lifeline whose signs have all been answered.
+    /// It has yet to say anything, or is a heartbeat whose signs have all been answered.
     Idle,
-    /// A lifeline, with when its oldest unanswered sign came.
+    /// A heartbeat, with when its oldest unanswered sign came.
     Signed(Time),
     /// A worker's link to the coordinator on this line.
-    Carried(usize, Strand),
+    Carried(usize, RelayChannel),
 }
 
 pub struct Relay {
@@ -35,7 +35,7 @@ pub struct Relay {
     /// One to each coordinator.
     lines: Vec<Line>,
     lease: Duration,
-    next_strand: Strand,
+    next_channel: RelayChannel,
 }
 
 impl Relay {
@@ -45,7 +45,7 @@ impl Relay {
             visitors: BTreeMap::new(),
             lines: coordinators.iter().map(|&address| Line::new(address, lease)).collect(),
             lease,
-            next_strand: Strand(0),
+            next_channel: RelayChannel(0),
         }
     }
 
@@ -81,8 +81,8 @@ impl Relay {
     fn hear_worker(&mut self, now: Time, link: Link, bytes: &[u8]) {
         let mut frames = Frames(bytes);
         while let Some(visitor) = self.visitors.get_mut(&link).filter(|_| !frames.0.is_empty()) {
-            if let Visitor::Carried(line, strand) = *visitor {
-                if !self.lines[line].carry(strand, frames.0) {
+            if let Visitor::Carried(line, channel) = *visitor {
+                if !self.lines[line].carry(channel, frames.0) {
                     self.close(link);
                 }
                 return;
@@ -107,10 +107,10 @@ impl Relay {
         let Some(line) = self.lines.iter().position(|line| line.address == coordinator) else {
             return self.close(link);
         };
-        let strand = self.next_strand;
-        self.next_strand.0 += 1;
-        self.lines[line].open(strand, link);
-        self.visitors.insert(link, Visitor::Carried(line, strand));
+        let channel = self.next_channel;
+        self.next_channel.0 += 1;
+        self.lines[line].open(channel, link);
+        self.visitors.insert(link, Visitor::Carried(line, channel));
         self.links.send(link, &Message::Relaying);
     }
 
@@ -150,8 +150,8 @@ impl Relay {
 
     fn close(&mut self, link: Link) {
         self.links.close(link);
-        if let Some(Visitor::Carried(line, strand)) = self.visitors.remove(&link) {
-            self.lines[line].close(strand);
+        if let Some(Visitor::Carried(line, channel)) = self.visitors.remove(&link) {
+            self.lines[line].close(channel);
         } else if let Some(line) = self.lines.iter_mut().find(|line| line.is_on(link)) {
             line.hang_up().into_iter().for_each(|link| self.close(link));
         }

@@ -25,7 +25,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const DRAIN_POLL: Duration = Duration::from_millis(100);
 /// How long a drain waits while no coordinator answers, or for its order to be durable.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -73,14 +73,14 @@ impl Admin {
     /// Repeats the order until the status shows it. An answer alone does not make it durable.
     pub fn set_draining(&self, node: NodeId, drains: bool) -> Result<ClusterStatus, AdminError> {
         let (order, deadline) =
-            (Message::SetDraining(node, drains), Instant::now() + DRAIN_PATIENCE);
+            (Message::SetDraining(node, drains), Instant::now() + DRAIN_TIMEOUT);
         let mut status = self.ask(&order, 3 * ASK_TIMEOUT)?;
         while status.draining.contains(&node) != drains {
             if Instant::now() > deadline {
                 return Err(AdminError::NotDurable(node));
             }
             thread::sleep(ASK_AGAIN_AFTER);
-            status = self.ask(&order, DRAIN_PATIENCE)?;
+            status = self.ask(&order, DRAIN_TIMEOUT)?;
         }
         Ok(status)
     }
@@ -114,7 +114,7 @@ impl Admin {
                 return Err(AdminError::NoTaker(node, cause.to_owned()));
             }
             thread::sleep(DRAIN_POLL);
-            status = self.ask(&Message::GetStatus, DRAIN_PATIENCE)?;
+            status = self.ask(&Message::GetStatus, DRAIN_TIMEOUT)?;
             if !status.draining.contains(&node) {
                 return Err(AdminError::Undone(node));
             }

@@ -17,12 +17,12 @@ use super::BackupError::{self, Interrupted};
 use crate::Cluster;
 
 /// How long an attempt may go without a step forward.
-pub(super) const PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
 pub(super) const IDLE_WAIT: Duration = Duration::from_millis(100);
 pub(super) const UNCONFIRMED: &str =
     "the workers that can be reached do not hear from the coordinator";
 /// How long a worker may go without confirming the view before the next is asked.
-const SEED_PATIENCE: Duration = Duration::from_secs(2);
+const SEED_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What comes on the links to shards' owners.
 pub(super) enum Arrival {
@@ -70,7 +70,7 @@ impl Net {
             ShardId::all(view.settings.shards).all(|shard| view.layout.route(shard).is_some())
         };
         while !(net.is_confirmed() && serves(net.view())) {
-            if began.elapsed() > PATIENCE {
+            if began.elapsed() > TIMEOUT {
                 let out = net.is_confirmed().then(|| "not every shard is in service".to_owned());
                 return Err(BackupError::NotServing(out.unwrap_or(net.trouble)));
             }
@@ -164,7 +164,7 @@ impl Net {
         self.links.send(link, &Message::Subscribe);
         self.links.send(link, &Message::Confirm(self.asked));
         (self.feed, self.tried) = (Some((link, false)), self.tried + 1);
-        self.switch_at = Instant::now() + SEED_PATIENCE;
+        self.switch_at = Instant::now() + SEED_TIMEOUT;
     }
 
     fn follow(&mut self, link: Link, message: Message) -> Result<(), BackupError> {
@@ -189,7 +189,7 @@ impl Net {
             (Message::Feed(step), Some(view)) if has_whole => view.follow(&step),
             (Message::Confirmed(number), _) if has_whole => {
                 self.confirmed = self.confirmed.max(number);
-                self.switch_at = Instant::now() + SEED_PATIENCE;
+                self.switch_at = Instant::now() + SEED_TIMEOUT;
             }
             (Message::Refused(why), _) => self.leave_feed(why),
             _ => {}

@@ -9,12 +9,12 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use tidemark_dpr::{Cut, ShardId, Tenure, Version, WorldLine};
+use tidemark_dpr::{Cut, Epoch, ShardId, Version, WorldLine};
 use tidemark_proto::{BackupAsk, BackupPart, Link};
 
 use super::BackupError::{self, GivenUp, Interrupted};
 use super::files::{CHUNK, Manifest, ShardFile, claim_directory, make_empty_directory};
-use super::net::{Arrival, IDLE_WAIT, Net, PATIENCE, UNCONFIRMED};
+use super::net::{Arrival, IDLE_WAIT, Net, TIMEOUT, UNCONFIRMED};
 use crate::Cluster;
 
 /// At the whole backup, and at one shard while it stays in the same hands.
@@ -87,10 +87,10 @@ struct Tap {
 struct Tapped {
     tap: Option<Tap>,
     /// That of the latest tap.
-    tenure: Tenure,
+    epoch: Epoch,
     file: ShardFile,
-    /// How many readings have failed in this tenure, and in all.
-    failures_in_tenure: usize,
+    /// How many readings have failed in this epoch, and in all.
+    failures_in_epoch: usize,
     failures: usize,
 }
 
@@ -117,8 +117,8 @@ impl<'a> Attempt<'a> {
         }
         let mut shards = Vec::new();
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
-            let (tenure, file) = (placement.tenure, ShardFile::create(dir, shard)?);
-            shards.push(Tapped { tap: None, tenure, file, failures_in_tenure: 0, failures: 0 });
+            let (epoch, file) = (placement.epoch, ShardFile::create(dir, shard)?);
+            shards.push(Tapped { tap: None, epoch, file, failures_in_epoch: 0, failures: 0 });
         }
         Ok(Attempt {
             net,
@@ -196,7 +196,7 @@ impl<'a> Attempt<'a> {
     }
 
     fn turn(&mut self, if_stuck: &str) -> Result<(), BackupError> {
-        if self.moved_at.elapsed() > PATIENCE {
+        if self.moved_at.elapsed() > TIMEOUT {
             return Err(Interrupted(if_stuck.to_owned()));
         }
         if self.tap_at.is_some_and(|at| at <= Instant::now()) {
@@ -228,9 +228,9 @@ impl<'a> Attempt<'a> {
                 self.tap_at = Some(now + IDLE_WAIT);
                 continue;
             };
-            let tenure = layout.shards[shard.index()].tenure;
-            if std::mem::replace(&mut tapped.tenure, tenure) != tenure {
-                tapped.failures_in_tenure = 0;
+            let epoch = layout.shards[shard.index()].epoch;
+            if std::mem::replace(&mut tapped.epoch, epoch) != epoch {
+                tapped.failures_in_epoch = 0;
             }
             let link =
                 *links.entry(owner.address).or_insert_with(|| self.net.connect(owner.address));
@@ -258,10 +258,10 @@ impl<'a> Attempt<'a> {
                 self.net.ask(link, BackupAsk::Received(bytes));
             }
             let Some(&shard) = source.unread.front() else { continue };
-            let Tapped { tap, tenure, .. } = &mut self.shards[shard.index()];
+            let Tapped { tap, epoch, .. } = &mut self.shards[shard.index()];
             if let Some(tap) = tap.as_mut().filter(|tap| tap.worldline.is_none()) {
                 let worldline = *tap.worldline.insert(self.net.view().frontier.worldline);
-                self.net.ask(link, BackupAsk::Begin(shard, worldline, *tenure));
+                self.net.ask(link, BackupAsk::Begin(shard, worldline, *epoch));
             }
             if is_late {
                 source.ask_at = now;
@@ -285,7 +285,7 @@ impl<'a> Attempt<'a> {
         }
         for (shard, tapped) in ShardId::all(self.shards.len()).zip(&mut self.shards) {
             let Some(tap) = &tapped.tap else { continue };
-            if tapped.tenure != view.layout.shards[shard.index()].tenure {
+            if tapped.epoch != view.layout.shards[shard.index()].epoch {
                 moved.push(shard);
             } else if tap.worldline == Some(view.frontier.worldline) {
                 tapped.file.note_committed(view.frontier.cut[shard]);
@@ -301,7 +301,7 @@ impl<'a> Attempt<'a> {
         for (shard, tapped) in ShardId::all(self.shards.len()).zip(&mut self.shards) {
             // A worker that cannot be reached has given nothing, and will be replaced.
             if tapped.tap.take_if(|tap| tap.link == link).is_some() && has_answered {
-                tapped.failures_in_tenure += 1;
+                tapped.failures_in_epoch += 1;
                 lost.push(shard);
             }
         }
@@ -313,7 +313,7 @@ impl<'a> Attempt<'a> {
         for &shard in shards {
             let tapped = &mut self.shards[shard.index()];
             tapped.failures += 1;
-            if tapped.failures_in_tenure == MAX_ATTEMPTS || tapped.failures == MAX_READS {
+            if tapped.failures_in_epoch == MAX_ATTEMPTS || tapped.failures == MAX_READS {
                 return Err(GivenUp(why.to_owned()));
             }
             if let Some(source) = tapped.tap.take().and_then(|it| self.sources.get_mut(&it.link)) {

@@ -20,8 +20,8 @@ use crate::admin::{Admin, AdminError};
 const BATCH_BYTES: usize = 128 << 10;
 /// The most that one request carries.
 const PIECE_BYTES: usize = 1 << 20;
-const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
-const PATIENCE: Duration = Duration::from_secs(60);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A coordinator may agree to a step and die before it has recorded it.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -60,7 +60,7 @@ impl Target {
         let options = Options { seeds, source_ip: None, security };
         let mut reactor = Reactor::connecting_as(Trust::Peer, &options)?;
         id.into_iter().for_each(|id| reactor.core().restore_as(id));
-        reactor.wait_for_view(CONNECT_PATIENCE)?;
+        reactor.wait_for_view(CONNECT_TIMEOUT)?;
         let shards = reactor.core().view().expect("it has just come").settings.shards;
         let (admin, session) = (Admin::new(cluster), Session::new(SessionId(rand::random())));
         Ok(Target { reactor, admin, id, session, shards, batches: BTreeMap::new() })
@@ -92,7 +92,7 @@ impl Target {
             RestoreStep::Fill => view.restore == Some(Restore { id, is_filling: true }),
             RestoreStep::Open => view.restored == Some(id),
         };
-        let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + PATIENCE);
+        let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + TIMEOUT);
         while !is_taken(self.reactor.core().view().expect("it connected with one")) {
             let now = self.reactor.now().time;
             if now >= give_up {
@@ -167,7 +167,7 @@ impl Target {
     }
 
     fn deadline(&self) -> Option<Time> {
-        Some(self.reactor.now().time + PATIENCE)
+        Some(self.reactor.now().time + TIMEOUT)
     }
 
     fn complete(&mut self) -> Result<Answer, Stop> {

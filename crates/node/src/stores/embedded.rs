@@ -42,7 +42,7 @@ const FRESH_FILE: &str = "store.redb.new";
 const REVISION_FILE: &str = "witness";
 
 /// A coordinator that was just killed keeps its lock until the kernel has taken its watch down.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL: Duration = Duration::from_millis(5);
 /// How often the file is read in the hope of two reads that agree.
 const MAX_READS: usize = 5;
@@ -272,7 +272,7 @@ fn lock(dir: &Path) -> Result<File, EmbeddedError> {
     let start = Instant::now();
     while let Err(error) = file.try_lock() {
         match error {
-            TryLockError::WouldBlock if start.elapsed() < LOCK_PATIENCE => thread::sleep(LOCK_POLL),
+            TryLockError::WouldBlock if start.elapsed() < LOCK_TIMEOUT => thread::sleep(LOCK_POLL),
             TryLockError::WouldBlock => return Err(EmbeddedError::InUse(dir.into())),
             TryLockError::Error(error) => return Err(disk(error)),
         }

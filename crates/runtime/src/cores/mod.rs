@@ -5,12 +5,12 @@
 //! which is the whole budget for a reply. And a loop that has been pushed off its core lands on
 //! another's, which is pushed off in turn. So the last sixteenth of a large machine's cores is the
 //! *background*, by a rule that every process follows without asking the others, and a busy loop
-//! takes a [`Seat`] on one of the rest.
+//! takes a [`PinnedCore`] on one of the rest.
 
+mod pinned_core;
+mod pinner;
 mod pinning;
-mod seat;
 mod slice;
-mod usher;
 
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
@@ -18,10 +18,10 @@ use std::{fs, io, thread};
 
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
 
+pub use self::pinned_core::PinnedCore;
+pub use self::pinner::Affinity;
 pub use self::pinning::Pinning;
-pub use self::seat::Seat;
 pub use self::slice::Slice;
-pub use self::usher::Seating;
 
 /// A smaller machine has no cores to set apart.
 const MIN_CORES: usize = 16;
@@ -57,19 +57,19 @@ impl Cores {
         })
     }
 
-    pub fn seat_this_thread(&self) -> Seat {
-        Seat::take(*self, gettid())
+    pub fn pin_this_thread(&self) -> PinnedCore {
+        PinnedCore::take(*self, gettid())
     }
 
     /// Seats those of this process's threads whose names begin so, and looks after their seats until
     /// the result is dropped.
-    pub fn seat_threads(&self, prefix: &str) -> io::Result<impl Sized + use<>> {
+    pub fn pin_threads(&self, prefix: &str) -> io::Result<impl Sized + use<>> {
         let named = threads().filter(|(_, name)| name.starts_with(prefix));
-        let mut seats: Vec<_> = named.map(|(thread, _)| Seat::take(*self, thread)).collect();
+        let mut seats: Vec<_> = named.map(|(thread, _)| PinnedCore::take(*self, thread)).collect();
         let (wanted, dropped) = channel::<()>();
-        thread::Builder::new().name("usher".to_owned()).spawn(move || {
+        thread::Builder::new().name("pinner".to_owned()).spawn(move || {
             while dropped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
-                seats.iter_mut().for_each(Seat::review);
+                seats.iter_mut().for_each(PinnedCore::review);
             }
         })?;
         Ok(wanted)

@@ -12,7 +12,7 @@ use std::{io, thread};
 use rustix::thread::{Pid, gettid};
 use tidemark_dpr::Time;
 
-use super::{Cores, LOOK_EVERY, Seat, threads};
+use super::{Cores, LOOK_EVERY, PinnedCore, threads};
 
 /// A loop is pinned once its requests come this close together, and until they are twice as far
 /// apart. It takes pipelines to get there. Among many lone commands the scheduler does better.
@@ -62,10 +62,10 @@ fn pin_busy_threads(cores: Cores, shared_prefix: &str, news: &Receiver<(Pid, boo
     let (mut loops, mut shared) = (HashMap::new(), Vec::new());
     loop {
         match news.recv_timeout(if loops.is_empty() { Duration::MAX } else { LOOK_EVERY }) {
-            Ok((thread, true)) => _ = loops.insert(thread, Seat::take(cores, thread)),
+            Ok((thread, true)) => _ = loops.insert(thread, PinnedCore::take(cores, thread)),
             Ok((thread, false)) => _ = loops.remove(&thread),
             Err(RecvTimeoutError::Timeout) => {
-                loops.values_mut().chain(&mut shared).for_each(Seat::review);
+                loops.values_mut().chain(&mut shared).for_each(PinnedCore::review);
             }
             Err(RecvTimeoutError::Disconnected) => return,
         }
@@ -73,7 +73,7 @@ fn pin_busy_threads(cores: Cores, shared_prefix: &str, news: &Receiver<(Pid, boo
             shared.clear();
         } else if shared.is_empty() {
             let named = threads().filter(|(_, name)| name.starts_with(shared_prefix));
-            shared.extend(named.map(|(thread, _)| Seat::take(cores, thread)));
+            shared.extend(named.map(|(thread, _)| PinnedCore::take(cores, thread)));
         }
     }
 }

@@ -172,7 +172,7 @@ impl Cluster {
             let mut up = self.tidemark("up")?;
             up.args(flags.split(' ')).args(checkpoint_ms.map(|ms| format!("--checkpoint-ms={ms}")));
             up.args(checkpoint_ms.map(|ms| format!("--min-checkpoint-ms={ms}")));
-            up.args(self.shape.balance_above.map(|effort| format!("--balance-above={effort}")));
+            up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
             let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
             up.args(["--on-crash", on_crash.get_name()]);

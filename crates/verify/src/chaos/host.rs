@@ -19,7 +19,7 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 
 /// Sparse, so only what is written takes room.
 const DISK_BYTES: u64 = 8 << 30;
-const SHORT_PATIENCE: Duration = Duration::from_secs(20);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Runs a command to its end.
 pub fn run(command: &mut Command) -> Result<()> {
@@ -30,8 +30,8 @@ pub fn run(command: &mut Command) -> Result<()> {
 }
 
 /// Tries until it works, and otherwise gives the last error.
-pub fn persist<T>(patience: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + patience;
+pub fn persist<T>(timeout: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + timeout;
     loop {
         match attempt() {
             Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(20)),
@@ -95,7 +95,7 @@ pub fn signal(pids: &[Pid], signal: Signal) {
 pub fn halt(pids: &[Pid], with: Signal) -> Result<()> {
     signal(pids, with);
     let is_halted = |state| state == 'Z' || (state == 'T' && with == Signal::STOP);
-    persist(SHORT_PATIENCE, || {
+    persist(SHORT_TIMEOUT, || {
         match pids.iter().find(|&&pid| stat(pid).is_some_and(|(state, _)| !is_halted(state))) {
             Some(pid) => bail!("process {pid:?} ignores {with:?}"),
             None => Ok(()),
@@ -120,7 +120,7 @@ pub fn hold_first_thread(pid: Pid, span: Duration) -> Result<()> {
         let status = rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::NOHANG);
         status.is_ok_and(|it| it.is_some_and(|(_, status)| status.signaled()))
     };
-    persist(SHORT_PATIENCE, || if has_died() { Ok(()) } else { trace(libc::PTRACE_DETACH) })
+    persist(SHORT_TIMEOUT, || if has_died() { Ok(()) } else { trace(libc::PTRACE_DETACH) })
 }
 
 /// The local ports of the established connections from one address to another's port.
@@ -224,7 +224,7 @@ impl Disk {
 
     fn unmount(&self) -> Result<()> {
         // A killed process lets go of its files a moment after it shows as dead.
-        persist(SHORT_PATIENCE, || run(Command::new("umount").arg(&self.mount_point)))
+        persist(SHORT_TIMEOUT, || run(Command::new("umount").arg(&self.mount_point)))
     }
 
     /// Every write blocks until the result is dropped, or the runner dies.

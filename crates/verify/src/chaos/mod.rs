@@ -89,10 +89,10 @@ pub struct Args {
     stock: Vec<LibraryName>,
     // This puts shared connections under faults, and five such runs found no violation
     // (journal/28-bugs-found-on-real-processes.md). No gain was measured, and no reason is recorded
-    // for leaving it off. Use it after changing couriers or trunks.
-    /// Have the native clients share their connections, through this many couriers
+    // for leaving it off. Use it after changing I/O threads or trunks.
+    /// Have the native clients share their connections, through this many I/O threads
     #[arg(long, value_name = "N")]
-    couriers: Option<std::num::NonZero<usize>>,
+    io_threads: Option<std::num::NonZero<usize>>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -113,11 +113,11 @@ struct Shape {
     copies: usize,
     #[arg(long, value_name = "MS")]
     checkpoint_ms: Option<u64>,
-    // With 100, three runs had 58 to 150 shifts among their faults
+    // With 100, three runs had 58 to 150 migrations among their faults
     // (journal/28-bugs-found-on-real-processes.md). It is off so that the cluster has the default
-    // of `up`, which the usual load is too light to reach. Set it after changing shifts.
-    /// As for `up`. A low one makes shards shift between a node's workers
-    #[arg(long, value_name = "EFFORT")]
+    // of `up`, which the usual load is too light to reach. Set it after changing migrations.
+    /// As for `up`. A low one makes shards migrate between a node's workers
+    #[arg(long, value_name = "LOAD")]
     balance_above: Option<u64>,
     // With 0, relays meet faults too: two runs, with 93 faults, found no violation
     // (journal/54-relays.md). It is off because so small a cluster has no relays by default. Set it
@@ -203,7 +203,7 @@ fn mix(args: &Args) -> Mix {
         (args.sessions, args.gateway_sessions, args.rate);
     let mix = Mix {
         native_clients: 2,
-        couriers: args.couriers,
+        io_threads: args.io_threads,
         native_sessions,
         gateway_sessions,
         rate,

@@ -46,11 +46,11 @@ pub struct Machine {
     pub workers: u16,
     pub disk: MemDisk,
     pub disk_stalled_until: Time,
-    /// Added to each of its workers' disk errands.
+    /// Added to each of its workers' disk disk jobs.
     pub disk_delay: Duration,
     /// How long its disk takes over each KiB of a load, so that a small shard can stand for a large one.
     pub read_time_per_kib: Duration,
-    /// How long an errand that syncs takes, while the disk makes progress, as over a large value.
+    /// How long a disk job that syncs takes, while the disk makes progress, as over a large value.
     pub write_time: Duration,
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
@@ -65,7 +65,7 @@ pub struct Machine {
     pub tails: BTreeMap<u16, TailBytes>,
     /// The next worker to start here is killed after so many steps.
     pub next_worker_steps: Option<u64>,
-    /// A worker here has exited because its patience ran out, while something still needed it.
+    /// A worker here has exited because its timeout ran out, while something still needed it.
     pub has_worker_given_up: bool,
 }
 
@@ -253,9 +253,9 @@ impl Env {
 
     /// The nodes whose relays workers use.
     pub fn relays(&self) -> Vec<Host> {
-        let Shape { founders, coordinators, is_crowd, .. } = &self.shape;
-        let nodes: Vec<Host> = (0..founders.len()).filter(|_| *is_crowd).collect();
-        // As many as a crowd would have if each worker stood for two.
+        let Shape { founders, coordinators, is_large, .. } = &self.shape;
+        let nodes: Vec<Host> = (0..founders.len()).filter(|_| *is_large).collect();
+        // As many as a large cluster would have if each worker stood for two.
         let workers = 2 * usize::from(founders.iter().sum::<u16>());
         tidemark_membership::choose_nodes(&nodes, |host| host < *coordinators, workers)
     }

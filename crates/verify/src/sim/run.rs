@@ -24,11 +24,11 @@ use crate::checker::{Tally, check};
 use crate::history::{Fault, SessionKind};
 
 /// How long the cluster may take over each step, once no fault is left.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
 const LONGEST_COMMIT: Duration = Duration::from_millis(500);
-/// One seed in this many runs its cluster as a crowd, and another commits only by its timers.
-const CROWD_EVERY: u64 = 4;
+/// One seed in this many runs its cluster as a large cluster, and another commits only by its timers.
+const LARGE_CLUSTER_EVERY: u64 = 4;
 /// One seed in this many has a brittle store, if it is a storm and could do without that store.
 const BRITTLE_STORE_EVERY: u64 = 7;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -51,8 +51,8 @@ pub struct Summary {
 pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
     let mut shape = Shape {
-        is_crowd: seed % CROWD_EVERY == CROWD_EVERY - 1,
-        min_checkpoint: Duration::from_secs(if seed % CROWD_EVERY == 1 { 3600 } else { 0 }),
+        is_large: seed % LARGE_CLUSTER_EVERY == LARGE_CLUSTER_EVERY - 1,
+        min_checkpoint: Duration::from_secs(if seed % LARGE_CLUSTER_EVERY == 1 { 3600 } else { 0 }),
         on_crash,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),
@@ -201,12 +201,12 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
             world.boot(host);
             let (what, ended) = ("too few witnesses are left".into(), world.env.now);
             world.env.history.faults.push(Fault { what, began, ended, may_roll_back: true });
-            Ok(PATIENCE + await_health(world)?)
+            Ok(TIMEOUT + await_health(world)?)
         }
         Err(_) if !world.env.is_settling && is_only_outrun(&world.env) => {
             reached("sim: the writes stop for a copy that is outrun");
             settle(world)?;
-            let healed_in = PATIENCE + wait_until_healthy(world)?;
+            let healed_in = TIMEOUT + wait_until_healthy(world)?;
             world.env.is_settling = false;
             add_players(world);
             Ok(healed_in)
@@ -244,12 +244,12 @@ fn wait_until_healthy(world: &mut World) -> Result<Duration, String> {
 fn wait(world: &mut World, what: &str, is_so: impl Fn(&World) -> bool) -> Result<Duration, String> {
     let since = world.env.now;
     while !is_so(world) {
-        if world.env.now - since > PATIENCE {
+        if world.env.now - since > TIMEOUT {
             let shards = world.env.status.iter().flat_map(|(_, status)| &status.shards);
             let problems = shards.filter_map(|it| Some((it.shard, it.problem.as_ref()?)));
             let problems: String =
                 problems.map(|(id, it)| format!("\n    shard {id}: {it}")).collect();
-            return Err(format!("Progress: after {PATIENCE:?} it is not so that {what}{problems}"));
+            return Err(format!("Progress: after {TIMEOUT:?} it is not so that {what}{problems}"));
         }
         world.run_for(LOOK_EVERY);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_coordinator::FALL_BACK_AFTER;
 use tidemark_dpr::TombstoneLimits;
-use tidemark_log::{Limits, SpoolLimits};
+use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_node::OnCrash;
 use tidemark_proto::Settings;
 use tidemark_worker::Tuning;
@@ -40,7 +40,7 @@ pub struct Shape {
     // measured. It is off because a real cluster of this size has neither. One seed in four turns
     // it on, and so should a story about relays.
     /// Whether it is run as a large cluster is, with level cuts, and relays if it has two nodes.
-    pub is_crowd: bool,
+    pub is_large: bool,
     // This tests that moves respect a memory limit
     // (journal/bug-D36-a-cut-fills-the-other-nodes.md). No gain was measured. It is off as
     // `max_memory` is. Set it in a story about room for moves.
@@ -117,7 +117,7 @@ impl Shape {
             coordinators: dice.pick(&[1, nodes.min(3)]),
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
-            is_crowd: false,
+            is_large: false,
             room_for_moves: None,
             min_checkpoint: Duration::ZERO,
             length: dice.millis(1000..8000),
@@ -180,11 +180,16 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
             snapshot_window_bytes: dice.pick(&[4096, 16_384, usual.log.snapshot_window_bytes]),
             piece_bytes: dice.pick(&[200, usual.log.piece_bytes]),
         },
-        spool: SpoolLimits {
-            direct_bytes: dice.pick(&[0, 300, usual.spool.direct_bytes, usual.spool.direct_bytes]),
-            held_bytes: dice.pick(&[2000, usual.spool.held_bytes]),
-            file_bytes: dice.pick(&[8192, 40_000, usual.spool.file_bytes]),
-            share_bytes: dice.pick(&[4096, usual.spool.share_bytes]),
+        shared_log: SharedLogLimits {
+            direct_bytes: dice.pick(&[
+                0,
+                300,
+                usual.shared_log.direct_bytes,
+                usual.shared_log.direct_bytes,
+            ]),
+            held_bytes: dice.pick(&[2000, usual.shared_log.held_bytes]),
+            file_bytes: dice.pick(&[8192, 40_000, usual.shared_log.file_bytes]),
+            share_bytes: dice.pick(&[4096, usual.shared_log.share_bytes]),
         },
         ..usual
     };

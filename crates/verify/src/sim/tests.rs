@@ -74,8 +74,8 @@ mod planted {
         a_dropped_dependency_is_caught: "drop a dependency",
         a_skipped_fsync_is_caught: "skip an fsync",
         a_skipped_directory_fsync_is_caught: "skip a directory's fsync",
-        a_skipped_fsync_of_the_spool_is_caught: "skip the spool's fsync",
-        a_spool_dropped_before_it_is_filed_is_caught: "drop the spool before it is filed",
+        a_skipped_fsync_of_the_shared_log_is_caught: "skip the shared log's fsync",
+        a_shared_log_dropped_before_it_is_filed_is_caught: "drop the shared log before it is filed",
         a_cut_announced_before_it_is_durable_is_caught: "announce before it is durable",
         a_session_judged_by_the_current_cut_is_caught: "judge a session by the current cut",
         an_old_world_line_accepted_is_caught: "accept another world-line",
@@ -97,7 +97,7 @@ mod planted {
         work_during_a_flush_is_caught: "work through a flush",
         one_copy_counted_as_two_is_caught: "count one copy as enough",
         a_snapshot_that_ends_before_its_writes_is_caught: "end a snapshot before its writes",
-        a_live_worker_given_up_on_is_caught: "ignore the lifeline",
+        a_live_worker_given_up_on_is_caught: "ignore the heartbeat",
         an_expiry_that_is_not_logged_is_caught: "expire a key without logging it",
         a_key_read_past_its_deadline_is_caught: "read a key past its deadline",
         a_transaction_counted_twice_is_caught: "count a transaction twice",
@@ -232,7 +232,7 @@ fn a_link_to_the_leader_that_stalls_one_way_is_replaced_before_the_lease_lapses(
         finish(world).unwrap();
         reached.contains_key("worker: replaces a silent link to the leader")
     };
-    // The other two are lifelines.
+    // The other two are heartbeats.
     assert_eq!((0..4).filter(is_replaced).count(), 2);
 }
 
@@ -301,11 +301,11 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         world.power_off(host);
         world.env.store.late.retain(|_| may_write_land);
         // A write that was on its way may land until a standby leads. Nobody can tell it from a
-        // live leader's, so the standby's patience then begins again.
+        // live leader's, so the standby's timeout then begins again.
         let (died, landing) = (world.env.now, world.env.store.late.last().map(|&(at, _)| at));
         let led = play_until(world, "coordinator: takes the lead");
         let quiet = landing.filter(|&at| at < led).unwrap_or(died);
-        // 50 ms to see that write, 570 of patience at the most, and 30 to claim.
+        // 50 ms to see that write, 570 of timeout at the most, and 30 to claim.
         assert!(led <= quiet + Duration::from_millis(650), "seed {seed}");
         // The old leader may have granted leases until then. 675 ms for those, and 50 to act.
         let due = led + Duration::from_millis(725);
@@ -398,7 +398,7 @@ fn one_stalled_disk_costs_one_rollback_however_many_workers_share_it() {
 }
 
 #[test]
-fn a_lifeline_that_has_died_in_silence_is_replaced_before_it_is_needed() {
+fn a_heartbeat_that_has_died_in_silence_is_replaced_before_it_is_needed() {
     for seed in 0..8 {
         let world = &mut cluster(seed, 3, 1, 1);
         world.env.network.black_hole(1, world.env.now + Duration::from_secs(5));

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ReceiptsCursor, ShardId, Tenure, Time, Version};
+use tidemark_dpr::{Epoch, ReceiptsCursor, ShardId, Time, Version};
 use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
@@ -62,7 +62,7 @@ pub(crate) struct Compactor {
 
 struct Snapshot {
     shard: ShardId,
-    tenure: Tenure,
+    epoch: Epoch,
     keys: SnapshotCursor,
     /// Set once the keys are done.
     receipts: Option<ReceiptsCursor>,
@@ -172,7 +172,7 @@ impl Worker {
         self.compactor.was_refill = is_refill;
         self.compactor.current = Some(Snapshot {
             shard: shard.id,
-            tenure: shard.tenure,
+            epoch: shard.epoch,
             keys: SnapshotCursor::default(),
             receipts: None,
             chunk: Vec::new(),
@@ -251,8 +251,7 @@ impl Worker {
             return;
         };
         let (logged, tuning) = (self.logged_bytes(), &self.config.tuning);
-        let Some(shard) =
-            self.shards.get_mut(snapshot.shard).filter(|s| s.tenure == snapshot.tenure)
+        let Some(shard) = self.shards.get_mut(snapshot.shard).filter(|s| s.epoch == snapshot.epoch)
         else {
             return;
         };

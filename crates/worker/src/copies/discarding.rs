@@ -38,7 +38,7 @@ impl Inventory {
         *files = Files { wanted_at: wanted_at.max(files.wanted_at), unwanted_since: None };
     }
 
-    /// Whether every shard is served, so that no spool is kept as evidence any longer.
+    /// Whether every shard is served, so that no shared log is kept as evidence any longer.
     pub fn is_all_served(&self, view: &View) -> bool {
         self.has_all_been_served && view.layout.shards.iter().all(|it| it.phase == Phase::Serving)
     }
@@ -58,7 +58,7 @@ impl Inventory {
             asked.copies.extend(files.unwanted_since.map(|since| (shard, since)));
         }
         if !self.has_all_been_served {
-            asked.spools = Some(*self.asked_since.get_or_insert(view.revision));
+            asked.shared_logs = Some(*self.asked_since.get_or_insert(view.revision));
         }
         (asked != Deletions::default()).then_some(asked)
     }
@@ -66,7 +66,7 @@ impl Inventory {
     /// Takes the leader's answer, and returns the shards whose files are to go. An answer counts
     /// only for a copy that has not been wanted again since it was asked about.
     pub fn handle_allowed(&mut self, allowed: Deletions) -> Vec<ShardId> {
-        self.has_all_been_served |= allowed.spools.is_some();
+        self.has_all_been_served |= allowed.shared_logs.is_some();
         let mut going = Vec::new();
         // Until every shard has been served the disks may be mixed up, and an operator who puts them
         // back must find each as it was.

@@ -1,4 +1,4 @@
-//! Log traffic: an owner's jobs go out to the keepers of its copies, and their acks come back.
+//! Log traffic: an owner's jobs go out to the replica hosts of its copies, and their acks come back.
 //! The owner's own disk is one of the copies, and differs only in needing no link.
 //! [`compaction`] keeps the copies short, [`scrubbing`] has them read back, and [`discarding`]
 //! finds those that may go. [`space`] keeps them from filling a disk.
@@ -22,16 +22,16 @@ pub(super) use self::space::{Allowance, Removals, Space};
 use super::Worker;
 use super::disk::{DiskTask, Work};
 
-/// A tidying is also what notices that the spool's files have been meddled with.
+/// A tidying is also what notices that the shared log's files have been meddled with.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
-/// How long a stopping worker waits for its spool to be filed. Nothing is lost if it is not.
-const CLOSE_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a stopping worker waits for its shared log to be filed. Nothing is lost if it is not.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Owners ask every second, so they have heard of any older progress.
 const RECENT_PROGRESS: Duration = Duration::from_secs(2);
 
 pub(super) struct Copies {
-    /// The links that this worker has opened to keepers.
-    keepers: BTreeMap<WorkerId, (Link, Member)>,
+    /// The links that this worker has opened to replica hosts.
+    replica_hosts: BTreeMap<WorkerId, (Link, Member)>,
     on_disk: Inventory,
     /// The directories that were here at start-up, until the disk has been asked to read them.
     unread: Vec<ShardId>,
@@ -43,8 +43,8 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(on_disk: &[ShardId]) -> Copies {
         let (unread, on_disk) = (on_disk.to_vec(), Inventory::new(on_disk));
-        let keepers = BTreeMap::new();
-        Copies { keepers, on_disk, unread, tidy_at: Time::default(), closing: None }
+        let replica_hosts = BTreeMap::new();
+        Copies { replica_hosts, on_disk, unread, tidy_at: Time::default(), closing: None }
     }
 
     pub fn note_files(&mut self, shard: ShardId, wanted_at: Revision) {
@@ -55,8 +55,8 @@ impl Copies {
         self.closing.is_some()
     }
 
-    fn keeper_on(&self, link: Link) -> Option<WorkerId> {
-        self.keepers.iter().find(|(_, (open, _))| *open == link).map(|(&worker, _)| worker)
+    fn replica_host_on(&self, link: Link) -> Option<WorkerId> {
+        self.replica_hosts.iter().find(|(_, (open, _))| *open == link).map(|(&worker, _)| worker)
     }
 }
 
@@ -83,14 +83,17 @@ impl Worker {
             let work = Work::Job { origin: None, job };
             return self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
         }
-        let (keeper, revision) = (view.layout.worker_on(node, shard), view.revision);
-        let link = match (self.copies.keepers.get(&keeper), view.layout.member(keeper)) {
+        let (replica_host, revision) = (view.layout.worker_on(node, shard), view.revision);
+        let link = match (
+            self.copies.replica_hosts.get(&replica_host),
+            view.layout.member(replica_host),
+        ) {
             (Some(&(link, _)), _) => link,
             (None, Some(member)) => {
                 let opening = Message::JobsFor(view.cluster, member.incarnation);
                 let link = self.connect(member.address);
                 self.links.send(link, &opening);
-                self.copies.keepers.insert(keeper, (link, member));
+                self.copies.replica_hosts.insert(replica_host, (link, member));
                 link
             }
             (None, None) => {
@@ -102,35 +105,39 @@ impl Worker {
     }
 
     pub(super) fn handle_ack(&mut self, now: Time, link: Link, shard: ShardId, ack: Ack) {
-        if let Some((keeper, shard)) = self.copies.keeper_on(link).zip(self.shards.get_mut(shard)) {
-            shard.writer.handle_ack(keeper.node, ack, now);
+        if let Some((replica_host, shard)) =
+            self.copies.replica_host_on(link).zip(self.shards.get_mut(shard))
+        {
+            shard.writer.handle_ack(replica_host.node, ack, now);
             self.tend_at = now;
         }
     }
 
-    /// The keeper may come back with any disk, so its copies count for nothing until reopened.
-    pub(super) fn handle_keeper_closed(&mut self, now: Time, link: Link) {
-        let Some((keeper, view)) = self.copies.keeper_on(link).zip(self.view.as_ref()) else {
+    /// The replica host may come back with any disk, so its copies count for nothing until reopened.
+    pub(super) fn handle_replica_host_closed(&mut self, now: Time, link: Link) {
+        let Some((replica_host, view)) = self.copies.replica_host_on(link).zip(self.view.as_ref())
+        else {
             return;
         };
-        self.copies.keepers.remove(&keeper);
+        self.copies.replica_hosts.remove(&replica_host);
         // A node that restarted with more or fewer workers has dealt its shards out afresh.
-        let is_replaced = !self.copies.keepers.keys().any(|other| other.node == keeper.node)
-            || view.layout.member(keeper).is_none();
+        let is_replaced =
+            !self.copies.replica_hosts.keys().any(|other| other.node == replica_host.node)
+                || view.layout.member(replica_host).is_none();
         for shard in self.shards.iter_mut() {
-            if is_replaced || view.layout.worker_on(keeper.node, shard.id) == keeper {
-                shard.writer.handle_link_down(keeper.node, now);
+            if is_replaced || view.layout.worker_on(replica_host.node, shard.id) == replica_host {
+                shard.writer.handle_link_down(replica_host.node, now);
             }
         }
         self.uplink.send_states_soon();
     }
 
-    /// After a change of layout: drops links to replaced keepers, and copies that have moved away.
-    pub(super) fn follow_keepers(&mut self, now: Time) {
+    /// After a change of layout: drops links to replaced replica hosts, and copies that have moved away.
+    pub(super) fn follow_replica_hosts(&mut self, now: Time) {
         let Some(view) = &self.view else { return };
-        let keepers = self.copies.keepers.iter();
+        let replica_hosts = self.copies.replica_hosts.iter();
         let replaced =
-            keepers.filter(|(id, (_, member))| view.layout.member(**id) != Some(*member));
+            replica_hosts.filter(|(id, (_, member))| view.layout.member(**id) != Some(*member));
         for link in replaced.map(|(_, (link, _))| *link).collect::<Vec<_>>() {
             self.close(now, link);
         }
@@ -138,7 +145,7 @@ impl Worker {
     }
 }
 
-/// As a keeper.
+/// As a replica host.
 impl Worker {
     pub(super) fn handle_job(
         &mut self,
@@ -213,8 +220,8 @@ impl Worker {
         }
     }
 
-    /// A dead worker's spool is evidence, like any file, until every shard is being served.
-    pub(super) fn tidy_spools(&mut self, now: Time) {
+    /// A dead worker's shared log is evidence, like any file, until every shard is being served.
+    pub(super) fn tidy_shared_logs(&mut self, now: Time) {
         let Some(view) = self.admitted_view().filter(|_| now >= self.copies.tidy_at) else {
             return;
         };
@@ -231,7 +238,7 @@ impl Worker {
         let (open, give_up_at) = *self.copies.closing.get_or_insert_with(|| {
             let close = |shard| DiskTask { cluster, shard, work: Work::Close };
             self.disk.extend(self.copies.on_disk.shards().map(close));
-            (self.copies.on_disk.shards().len(), now + CLOSE_PATIENCE)
+            (self.copies.on_disk.shards().len(), now + CLOSE_TIMEOUT)
         });
         open == 0 || now >= give_up_at
     }

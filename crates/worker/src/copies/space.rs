@@ -1,7 +1,7 @@
 //! Keeping the logs from filling a disk.
 //!
 //! A log is cut only by a snapshot, and a snapshot needs room. So each disk keeps a *reserve* for a
-//! snapshot of its largest shard, and for the filing of its spools. Near it, compaction starts early. At it, writes that
+//! snapshot of its largest shard, and for the filing of its shared logs. Near it, compaction starts early. At it, writes that
 //! may add data wait. Deletions go on, and the snapshot that follows gives their space back.
 //!
 //! A request is let in by its own size. But a short one may write far more, as `COPY` and `RENAME`
@@ -49,8 +49,8 @@ const LEAST_RELIEF: u64 = 4;
 const THROTTLED_BYTES_PER_S: u64 = 256 << 10;
 /// Or this fraction of its room, while no snapshot is under way.
 const THROTTLED_DIVISOR: u64 = 32;
-/// Or this fraction of the room that is kept for spools, which seldom hold all that they may.
-const SPOOLS_DIVISOR: u64 = 3;
+/// Or this fraction of the room that is kept for shared logs, which seldom hold all that they may.
+const SHARED_LOGS_DIVISOR: u64 = 3;
 /// They may save up this long for a burst, and none makes the next wait longer.
 const THROTTLE_WINDOW: Duration = Duration::from_millis(500);
 /// Expiry is sure of this fraction of the throttle.
@@ -72,8 +72,8 @@ pub(crate) struct Allowance {
     /// Bounds on the size of this shard's next snapshot, and of any that is under way.
     snapshot_bytes: u64,
     pending_bytes: u64,
-    /// What the filing of spools may need.
-    spooled_bytes: u64,
+    /// What the filing of shared logs may need.
+    staged_bytes: u64,
     /// How many workers may be writing to the same disk. Each takes only its share.
     writers: u64,
     /// Whether no snapshot of the shard fits.
@@ -188,7 +188,7 @@ impl Allowance {
     /// This worker's share of what is left beside a snapshot of this size.
     fn loan_bytes(&self, snapshot_bytes: u64) -> u64 {
         self.usable_bytes
-            .saturating_sub(snapshot_bytes.max(self.pending_bytes).max(self.spooled_bytes))
+            .saturating_sub(snapshot_bytes.max(self.pending_bytes).max(self.staged_bytes))
             / self.writers
     }
 
@@ -278,8 +278,8 @@ pub(crate) struct Space {
     /// Whether removals wait for snapshots to give room back.
     pub is_throttling: bool,
     total_bytes: u64,
-    /// The most that a disk's spools may hold. It is written a second time before they are deleted.
-    spooled_bytes: u64,
+    /// The most that a disk's shared logs may hold. It is written a second time before they are deleted.
+    staged_bytes: u64,
     /// The size of a larger shard that shares a disk with these, and until when to believe it.
     neighbour: (u64, Time),
     /// What the other workers could log at once to a disk of these, and until when to believe it.
@@ -303,7 +303,7 @@ impl Space {
 
     /// The quarter is for deletions, and for writes that were let in before the last measurement.
     fn reserve_bytes(&self) -> u64 {
-        MIN_RESERVE_BYTES + self.largest_bytes + self.largest_bytes / 4 + self.spooled_bytes
+        MIN_RESERVE_BYTES + self.largest_bytes + self.largest_bytes / 4 + self.staged_bytes
     }
 
     /// How much more a node's disk may be given before its reserve is touched.
@@ -363,10 +363,10 @@ impl Space {
         let left_bytes = self.free_bytes(node).saturating_sub(writers * self.unwritten_bytes);
         let kept_bytes = self.reserve_bytes() - self.largest_bytes / 4;
         let idle_bytes = if self.pending_bytes == 0 { left_bytes } else { 0 };
-        let spools_bytes = left_bytes.saturating_sub(kept_bytes - self.spooled_bytes);
+        let shared_logs_bytes = left_bytes.saturating_sub(kept_bytes - self.staged_bytes);
         let bytes_per_s = THROTTLED_BYTES_PER_S
             .max(idle_bytes / THROTTLED_DIVISOR)
-            .max(spools_bytes / SPOOLS_DIVISOR);
+            .max(shared_logs_bytes / SHARED_LOGS_DIVISOR);
         Allowance {
             removal_bytes: left_bytes.saturating_add(self.going_bytes).saturating_sub(kept_bytes)
                 / writers,
@@ -383,7 +383,7 @@ impl Space {
             usable_bytes: self.expected_bytes(node).saturating_sub(MIN_RESERVE_BYTES),
             snapshot_bytes,
             pending_bytes: self.pending_bytes,
-            spooled_bytes: self.spooled_bytes,
+            staged_bytes: self.staged_bytes,
             writers,
             is_settled: self.pending_bytes == 0 && self.unwritten_bytes < SMALL_REQUEST_BYTES / 4,
             is_stuck: self.free_bytes(node) < MIN_RESERVE_BYTES + snapshot_bytes,
@@ -427,9 +427,9 @@ impl Worker {
         *space = Space { neighbour, others, measure_at, try_at, largest_bytes, ..Space::default() };
         // Each of those that write to a disk is taken to have as much on its way as this one.
         let writers = u64::from(self.config.node_workers) * view.settings.full_copies() as u64;
-        let (spool, mut held_bytes) = (self.config.tuning.spool, 0);
+        let (shared_log, mut held_bytes) = (self.config.tuning.shared_log, 0);
         for shard in self.shards.iter() {
-            held_bytes += shard.writer.footprint().log_bytes.min(spool.held_bytes);
+            held_bytes += shard.writer.footprint().log_bytes.min(shared_log.held_bytes);
             let words = shard.writer.free_space().filter_map(|(node, word)| Some((node, word?)));
             for (node, word) in words {
                 let newest = space.free.entry(node).or_insert(word);
@@ -453,8 +453,9 @@ impl Worker {
             }
         }
         let copies = (self.shards.iter().count() * view.settings.full_copies()) as u64;
-        let spools_bytes = u64::from(self.config.node_workers) * spool.allowance_bytes(copies);
-        space.spooled_bytes = spools_bytes.min(writers * held_bytes);
+        let shared_logs_bytes =
+            u64::from(self.config.node_workers) * shared_log.allowance_bytes(copies);
+        space.staged_bytes = shared_logs_bytes.min(writers * held_bytes);
         let writers = writers.min(view.settings.shards as u64).max(1);
         self.budget.excess_bytes = 0;
         space.is_pressed = std::mem::take(&mut self.budget.is_pressed_for_disk);

@@ -1,16 +1,16 @@
 //! The part of a worker that may block.
 //!
 //! The worker asks for [`DiskTask`]s, and a [`ShardDisk`] does them on one shard's directory.
-//! [`errands`] decides which are done together, and [`threads`] runs them.
+//! [`disk_jobs`] decides which are done together, and [`threads`] runs them.
 
-mod errands;
+mod disk_jobs;
 mod recovered;
 
-use tidemark_dpr::{ClusterId, Position, ShardId, Tenure};
-use tidemark_log::{Fs, ReadMeter, Replica, Shelf, Spool};
+use tidemark_dpr::{ClusterId, Epoch, Position, ShardId};
+use tidemark_log::{Fs, ReadMeter, Replica, SharedLog, SharedLogDir};
 use tidemark_proto::{Ack, Job, Link, Revision};
 
-pub use self::errands::{Disks, Errand, Finished};
+pub use self::disk_jobs::{DiskJob, Disks, Finished};
 pub(super) use self::recovered::Recovered;
 use self::recovered::load;
 
@@ -27,38 +27,38 @@ pub(super) enum Work {
         job: Job,
     },
     Load {
-        tenure: Tenure,
+        epoch: Epoch,
         position: Position,
         seed: u64,
         /// How much of the end of the log to hand over as well.
         recent_bytes: u64,
-        /// What a `Preload` gave, and its position.
-        preloaded: Option<(Position, Box<Recovered>)>,
+        /// What a `RemotePreload` gave, and its position.
+        remote_preloaded: Option<(Position, Box<Recovered>)>,
     },
     /// Loads a committed position from files that another worker owns, ready for a `Load`.
-    Rehearse {
+    Preload {
         position: Position,
         seed: u64,
     },
-    /// Gets a copy's files ready for a `Preload` of this position.
+    /// Gets a copy's files ready for a `RemotePreload` of this position.
     Share(Position),
     /// Undoes that. So does a `Load`.
     EndSharing,
-    /// Like `Rehearse`, from a copy that this worker keeps. The copy's jobs go on beside it.
-    Preload {
+    /// Like `Preload`, from a copy that this worker keeps. The copy's jobs go on beside it.
+    RemotePreload {
         position: Position,
         seed: u64,
     },
     /// Reads a copy's files, so that a stream can open at once.
     Read,
-    /// Drops what a rehearsal loaded.
+    /// Drops what a preload loaded.
     Forget,
     /// Leaves the files to another process.
     LetGo(Revision),
     Discard,
     /// Like `LetGo`, for a worker that is stopping.
     Close,
-    /// Not about its shard, but about the spools. `collect` is the number of shards, if those of dead
+    /// Not about its shard, but about the shared logs. `collect` is the number of shards, if those of dead
     /// workers may go.
     Tidy {
         collect: Option<usize>,
@@ -79,10 +79,10 @@ pub struct DiskDone(pub(super) Done);
 
 pub(super) enum Done {
     Acks { origin: Option<Link>, acks: Vec<Ack> },
-    Load { tenure: Tenure, result: Result<Box<Recovered>, String> },
-    Rehearsal { position: Position, has_worked: bool },
+    Load { epoch: Epoch, result: Result<Box<Recovered>, String> },
+    Preload { position: Position, has_worked: bool },
     Share { has_position: bool },
-    Preload(Option<(Position, Box<Recovered>)>),
+    RemotePreload(Option<(Position, Box<Recovered>)>),
     LetGo(Revision),
     Close,
 }
@@ -90,21 +90,21 @@ pub(super) enum Done {
 pub struct ShardDisk {
     /// Until the first task says whose directory this is.
     fs: Option<Box<dyn Fs>>,
-    shelf: Option<Shelf>,
+    shared_log_dir: Option<SharedLogDir>,
     meter: ReadMeter,
     replica: Option<Replica>,
-    rehearsed: Option<(Position, Box<Recovered>)>,
+    preloaded: Option<(Position, Box<Recovered>)>,
 }
 
 impl ShardDisk {
     pub fn new(fs: Box<dyn Fs>) -> ShardDisk {
         let meter = ReadMeter::default();
-        ShardDisk { fs: Some(fs), shelf: None, meter, replica: None, rehearsed: None }
+        ShardDisk { fs: Some(fs), shared_log_dir: None, meter, replica: None, preloaded: None }
     }
 
     /// Gives it what all of a worker's shards share.
-    fn sharing(self, shelf: Shelf, meter: ReadMeter) -> ShardDisk {
-        ShardDisk { shelf: Some(shelf), meter, ..self }
+    fn sharing(self, shared_log_dir: SharedLogDir, meter: ReadMeter) -> ShardDisk {
+        ShardDisk { shared_log_dir: Some(shared_log_dir), meter, ..self }
     }
 
     /// Whether the task may have to read all of the shard's files.
@@ -113,22 +113,22 @@ impl ShardDisk {
         self.replica.as_ref().map_or(job.is_open(), |replica| replica.may_read_for(job))
     }
 
-    /// Whether the tasks are all jobs from one owner that may go through the spool.
-    fn can_spool(&self, tasks: &[DiskTask]) -> bool {
+    /// Whether the tasks are all jobs from one owner that may go through the shared log.
+    fn can_stage(&self, tasks: &[DiskTask]) -> bool {
         let origin = |task: &DiskTask| task.job().map(|(origin, _)| origin);
         let jobs = tasks.iter().filter_map(|task| Some(task.job()?.1));
         tasks.iter().all(|task| origin(task).is_some() && origin(task) == origin(&tasks[0]))
-            && self.rehearsed.is_none()
-            && self.replica.as_ref().is_some_and(|replica| replica.can_spool(jobs))
+            && self.preloaded.is_none()
+            && self.replica.as_ref().is_some_and(|replica| replica.can_stage(jobs))
     }
 
     fn pin(&self) -> Option<u64> {
         self.replica.as_ref()?.pin()
     }
 
-    fn file_spooled(&mut self) {
-        // It stays pinned and is asked again. If the spool fills meanwhile, its owner hears why.
-        let _ = self.replica.as_mut().map(Replica::file_spooled);
+    fn file_staged(&mut self) {
+        // It stays pinned and is asked again. If the shared log fills meanwhile, its owner hears why.
+        let _ = self.replica.as_mut().map(Replica::file_staged);
     }
 
     /// Does the tasks in order. Neighbouring jobs share one sync.
@@ -139,10 +139,10 @@ impl ShardDisk {
             let replica = self.replica.get_or_insert_with(|| {
                 let replica = Replica::new(self.fs.take().expect("taken once"), cluster, shard)
                     .with_meter(self.meter.clone());
-                self.shelf.take().into_iter().fold(replica, Replica::with_shelf)
+                self.shared_log_dir.take().into_iter().fold(replica, Replica::with_shared_log_dir)
             });
-            let mut rehearsed = self.rehearsed.take();
-            if !matches!(work, Work::Load { .. }) && rehearsed.take().is_some() {
+            let mut preloaded = self.preloaded.take();
+            if !matches!(work, Work::Load { .. }) && preloaded.take().is_some() {
                 replica.let_go();
             }
             match work {
@@ -152,8 +152,8 @@ impl ShardDisk {
                     jobs.extend(std::iter::from_fn(|| tasks.next_if(is_alike)?.into_job()));
                     done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
                 }
-                Work::Load { tenure, position, seed, recent_bytes, preloaded } => {
-                    let finished = match (rehearsed, preloaded) {
+                Work::Load { epoch, position, seed, recent_bytes, remote_preloaded } => {
+                    let finished = match (preloaded, remote_preloaded) {
                         (Some((base, it)), _) => {
                             it.finish(|apply| replica.load_after(base, position, apply))
                         }
@@ -164,22 +164,22 @@ impl ShardDisk {
                     };
                     let result = load(replica, finished, position, seed, recent_bytes);
                     replica.end_sharing();
-                    done.push(DiskDone(Done::Load { tenure, result }));
+                    done.push(DiskDone(Done::Load { epoch, result }));
                 }
-                Work::Rehearse { position, seed } => {
-                    match Recovered::rehearse(replica, position, seed) {
-                        Some(recovered) => self.rehearsed = Some((position, recovered)),
+                Work::Preload { position, seed } => {
+                    match Recovered::preload(replica, position, seed) {
+                        Some(recovered) => self.preloaded = Some((position, recovered)),
                         None => replica.let_go(),
                     }
-                    let has_worked = self.rehearsed.is_some();
-                    done.push(DiskDone(Done::Rehearsal { position, has_worked }));
+                    let has_worked = self.preloaded.is_some();
+                    done.push(DiskDone(Done::Preload { position, has_worked }));
                 }
                 Work::Share(position) => {
                     done.push(DiskDone(Done::Share { has_position: replica.share(position) }));
                 }
-                Work::Preload { position, seed } => {
-                    let loaded = Recovered::rehearse(replica, position, seed);
-                    done.push(DiskDone(Done::Preload(loaded.map(|it| (position, it)))));
+                Work::RemotePreload { position, seed } => {
+                    let loaded = Recovered::preload(replica, position, seed);
+                    done.push(DiskDone(Done::RemotePreload(loaded.map(|it| (position, it)))));
                 }
                 Work::EndSharing => replica.end_sharing(),
                 Work::Read => replica.read_files(),
@@ -204,9 +204,9 @@ impl ShardDisk {
     }
 }
 
-/// Does the tasks of shards that [can spool](ShardDisk::can_spool) them. Each gets one result.
-fn run_spooled<'a>(
-    spool: &mut Spool,
+/// Does the tasks of shards that [can shared log](ShardDisk::can_spool) them. Each gets one result.
+fn run_staged<'a>(
+    shared_log: &mut SharedLog,
     work: impl Iterator<Item = (&'a mut ShardDisk, Vec<DiskTask>)>,
 ) -> Vec<DiskDone> {
     let (mut origins, mut batches) = (Vec::new(), Vec::new());
@@ -216,6 +216,6 @@ fn run_spooled<'a>(
         let replica = disk.replica.as_mut().expect("it has an open stream");
         batches.push((replica, tasks.into_iter().filter_map(DiskTask::into_job).collect()));
     }
-    let acks = origins.into_iter().zip(spool.run(batches));
+    let acks = origins.into_iter().zip(shared_log.run(batches));
     acks.map(|(origin, acks)| DiskDone(Done::Acks { origin, acks })).collect()
 }

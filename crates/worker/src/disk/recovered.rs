@@ -12,7 +12,7 @@ pub(crate) struct Recovered {
     pub receipts: Receipts,
     pub footprint: Footprint,
     pub recent: Recent,
-    /// It comes from an earlier tenure's memory, and no disk is known to hold it.
+    /// It comes from an earlier epoch's memory, and no disk is known to hold it.
     pub is_only_in_memory: bool,
 }
 
@@ -31,16 +31,16 @@ impl Recovered {
     }
 
     /// Loads a committed position from files that another replica may be writing to.
-    pub(super) fn rehearse(
+    pub(super) fn preload(
         replica: &mut Replica,
         position: Position,
         seed: u64,
     ) -> Option<Box<Self>> {
-        let read = |apply: Apply| replica.rehearse(position, apply).map(|()| Footprint::default());
+        let read = |apply: Apply| replica.preload(position, apply).map(|()| Footprint::default());
         Recovered::build(seed, read).ok()
     }
 
-    /// Adds the payloads that `read` gives to what was rehearsed, unless it fails, as it does if the
+    /// Adds the payloads that `read` gives to what was preloaded, unless it fails, as it does if the
     /// log since then has been pruned.
     pub(super) fn finish(
         mut self: Box<Self>,
@@ -49,7 +49,7 @@ impl Recovered {
         let Recovered { store, receipts, footprint, .. } = &mut *self;
         let mut apply = |payload: &[u8]| apply(payload, receipts, |it| store.apply(it));
         *footprint = read(&mut apply).ok()?;
-        reached("worker: finishes a load that it has rehearsed");
+        reached("worker: finishes a load that it has preloaded");
         Some(self)
     }
 }
@@ -64,7 +64,7 @@ fn apply(
     receipts.apply(entries).map_err(|error| error.to_string())
 }
 
-/// Loads `position` from the start, unless a rehearsal has been `finished`.
+/// Loads `position` from the start, unless a preload has been `finished`.
 pub(super) fn load(
     replica: &mut Replica,
     finished: Option<Box<Recovered>>,

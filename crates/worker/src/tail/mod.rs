@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClusterId, Position, ShardId, Tenure, Time, Version, WorldLine};
+use tidemark_dpr::{ClusterId, Epoch, Position, ShardId, Time, Version, WorldLine};
 use tidemark_log::TailMemory;
 use tidemark_proto::View;
 
@@ -121,10 +121,10 @@ impl Tail {
         tail
     }
 
-    /// The tenures that this process could carry on, if it were admitted.
-    pub fn offers(&self) -> Vec<(ClusterId, ShardId, Tenure)> {
+    /// The epochs that this process could carry on, if it were admitted.
+    pub fn offers(&self) -> Vec<(ClusterId, ShardId, Epoch)> {
         let inherited = self.inheritance.iter();
-        inherited.flat_map(|it| it.shards.iter().map(|s| (it.cluster, s.id, s.tenure))).collect()
+        inherited.flat_map(|it| it.shards.iter().map(|s| (it.cluster, s.id, s.epoch))).collect()
     }
 
     pub fn has_inheritance(&self) -> bool {
@@ -227,7 +227,7 @@ impl Tail {
             part.pins.retain(|&(pinned, _)| pinned > version);
             starts.extend(part.pins.front().map(|&(_, at)| at));
             if part.lost_through <= version || planted("trust a tail that overflowed") {
-                bases.push(Base { shard: shard.id, tenure: shard.tenure, version, position });
+                bases.push(Base { shard: shard.id, epoch: shard.epoch, version, position });
             }
         });
         let manifest = Manifest {

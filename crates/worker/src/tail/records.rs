@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{ClusterId, Position, Receipts, ShardId, Tenure, Version, WorldLine};
+use tidemark_dpr::{ClusterId, Epoch, Position, Receipts, ShardId, Version, WorldLine};
 
 use crate::payload::pack;
 
@@ -38,7 +38,7 @@ pub(super) struct Manifest {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Base {
     pub shard: ShardId,
-    pub tenure: Tenure,
+    pub epoch: Epoch,
     pub version: Version,
     pub position: Position,
 }

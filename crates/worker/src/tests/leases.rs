@@ -24,25 +24,25 @@ fn answers(rig: &mut Rig, now: Now) -> bool {
     matches!(reply.outcome, Outcome::Ran(_))
 }
 
-fn next_beat(rig: &mut Rig, now: Now) -> Option<Beat> {
+fn next_renewal(rig: &mut Rig, now: Now) -> Option<RenewalRequest> {
     rig.worker.links().out(rig.coordinator).clear();
     rig.worker.tick(now);
     Frames(rig.worker.links().out(rig.coordinator)).find_map(|frame| match frame {
         Ok(Frame::Message(message)) => match *message {
-            Message::Pulse(pulse) => pulse.beat,
+            Message::ProgressReport(progress_report) => progress_report.renewal,
             _ => None,
         },
         _ => None,
     })
 }
 
-fn grant(rig: &mut Rig, now: Now, beat: Beat) {
-    rig.worker.handle_coordinator(now, rig.coordinator, Message::Grant(beat));
+fn grant(rig: &mut Rig, now: Now, renewal: RenewalRequest) {
+    rig.worker.handle_coordinator(now, rig.coordinator, Message::Grant(renewal));
 }
 
 fn renew(rig: &mut Rig, now: Now) {
-    let beat = next_beat(rig, now).expect("a beat is due");
-    grant(rig, now, beat);
+    let renewal = next_renewal(rig, now).expect("a renewal is due");
+    grant(rig, now, renewal);
 }
 
 #[test]
@@ -56,8 +56,8 @@ fn a_lease_ends_while_its_machine_is_suspended() {
 #[test]
 fn a_grant_that_waited_through_a_suspension_gives_no_lease() {
     let mut rig = serving();
-    let before = next_beat(&mut rig, at(200, 200)).unwrap();
-    next_beat(&mut rig, at(400, 4400)).unwrap();
+    let before = next_renewal(&mut rig, at(200, 200)).unwrap();
+    next_renewal(&mut rig, at(400, 4400)).unwrap();
     grant(&mut rig, at(400, 4400), before);
     assert!(!answers(&mut rig, at(400, 4400)));
 }
@@ -67,11 +67,11 @@ fn a_wall_clock_that_is_set_forward_costs_one_round_trip() {
     let mut rig = serving();
     renew(&mut rig, at(200, 200));
     assert!(!answers(&mut rig, at(201, HOUR_MS)));
-    let beat = next_beat(&mut rig, at(201, HOUR_MS)).expect("it asks at once");
-    assert!(beat.is_urgent);
+    let renewal = next_renewal(&mut rig, at(201, HOUR_MS)).expect("it asks at once");
+    assert!(renewal.is_urgent);
     assert!(!answers(&mut rig, at(202, HOUR_MS + 1)));
-    assert_eq!(next_beat(&mut rig, at(202, HOUR_MS + 1)), None, "one is enough");
-    grant(&mut rig, at(203, HOUR_MS + 2), beat);
+    assert_eq!(next_renewal(&mut rig, at(202, HOUR_MS + 1)), None, "one is enough");
+    grant(&mut rig, at(203, HOUR_MS + 2), renewal);
     assert!(answers(&mut rig, at(1200, HOUR_MS + 999)));
 }
 

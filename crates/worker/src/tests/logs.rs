@@ -70,9 +70,10 @@ impl Bench {
         worker.links().out(*coordinator).clear();
         let (coordinator, feed) = (*coordinator, Feed::Whole(Box::new(view.clone())));
         self.tell(coordinator, Message::Feed(feed));
-        // It answers every beat so far, as a lease that the wall clock has ended needs a new one.
-        let beat = Beat { number: u32::MAX.into(), sent: self.now.time, is_urgent: false };
-        self.tell(coordinator, Message::Grant(beat));
+        // It answers every renewal so far, as a lease that the wall clock has ended needs a new one.
+        let renewal =
+            RenewalRequest { number: u32::MAX.into(), sent: self.now.time, is_urgent: false };
+        self.tell(coordinator, Message::Grant(renewal));
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -587,19 +588,20 @@ fn the_scrub_reads_half_a_megabyte_a_second_however_unevenly_the_shards_are_fill
 }
 
 #[test]
-fn many_small_shards_leave_room_to_file_what_a_spool_may_hold() {
+fn many_small_shards_leave_room_to_file_what_a_shared_log_may_hold() {
     const SHARDS: usize = 32;
     const CAPACITY: u64 = 16 * MIB;
     let mut bench = Bench::new(SHARDS, Tuning::default());
     bench.disk.set_capacity(Some(CAPACITY));
-    // Until the first snapshots, all that is logged might still be in a spool.
+    // Until the first snapshots, all that is logged might still be in a shared log.
     for key in 0.. {
         if !bench.set(key % SHARDS, key, 20 * KIB) {
             break;
         }
         bench.step();
         let logs = bench.rig.worker.shards.iter().map(|it| it.writer.footprint().log_bytes);
-        let unfiled = logs.sum::<u64>().min(SpoolLimits::default().allowance_bytes(SHARDS as u64));
+        let unfiled =
+            logs.sum::<u64>().min(SharedLogLimits::default().allowance_bytes(SHARDS as u64));
         let free = CAPACITY - bench.disk.bytes_used();
         assert!(free > unfiled, "{free} bytes are free, and {unfiled} may have to be filed");
     }

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidemark_dpr::{Receipts, Tenure, Versions, WallTime, long_turn};
+use tidemark_dpr::{Epoch, Receipts, Versions, WallTime, long_turn};
 use tidemark_log::{Footprint, Writer};
 use tidemark_store::{Changes, Command, Store};
 
@@ -60,9 +60,9 @@ fn keys_that_expire_on_many_shards_at_once_are_deleted_over_many_turns_and_fairl
             store.execute(Command::parse(&line).unwrap().0, WallTime(0), &mut changes, &mut vec![]);
         }
         let versions = Versions::new(id, SHARDS, Version(0), start);
-        let writer = Writer::new(Tenure::default(), start, Footprint::default(), 1);
+        let writer = Writer::new(Epoch::default(), start, Footprint::default(), 1);
         let data = (store, Receipts::default());
-        let mut shard = Shard::new(id, Tenure::default(), data, versions, writer);
+        let mut shard = Shard::new(id, Epoch::default(), data, versions, writer);
         shard.duty = Duty::Serving;
         worker.shards.insert(shard);
     }

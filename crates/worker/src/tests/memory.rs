@@ -56,7 +56,7 @@ impl Rig {
         rig.announce();
         rig.tell(
             rig.coordinator,
-            Message::Grant(Beat { number: 0, sent: Time(0), is_urgent: false }),
+            Message::Grant(RenewalRequest { number: 0, sent: Time(0), is_urgent: false }),
         );
         rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
         rig.has_token = false;

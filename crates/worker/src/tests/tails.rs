@@ -25,8 +25,8 @@ fn a_shard_that_cannot_commit_keeps_no_other_shards_committed_writes_in_the_tail
     // A second shard has one version, which never commits.
     let (start, empty) = (Position::default(), (Store::new(0), Receipts::default()));
     let versions = Versions::new(STALLED, 2, Version(0), start);
-    let writer = Writer::new(Tenure(1), start, Footprint::default(), 1);
-    let mut stalled = Shard::new(STALLED, Tenure(1), empty, versions, writer);
+    let writer = Writer::new(Epoch(1), start, Footprint::default(), 1);
+    let mut stalled = Shard::new(STALLED, Epoch(1), empty, versions, writer);
     stalled.tail = Some(Default::default());
     stalled.versions.record(None, Time(0));
     rig.worker.shards.insert(stalled);

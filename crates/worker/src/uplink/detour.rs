@@ -1,7 +1,7 @@
 //! Getting reports to the leader when the path between the two machines has stalled.
 //!
 //! Every commit waits for every worker's reports, and a stalled path holds up all the connections
-//! on it, the lifeline's too. So a worker whose beats go unanswered repeats its reports to the
+//! on it, the heartbeat's too. So a worker whose renewals go unanswered repeats its reports to the
 //! standbys, which pass them on. A report is true whichever way it comes, and the leader ignores
 //! those that it has. No lease is earned this way.
 //!
@@ -19,9 +19,9 @@ use crate::Worker;
 /// No leader is at work if none has renewed the lease for this long. A lease may outlast a whole stop.
 const LAST_REPORTS_WITHIN: Duration = Duration::from_secs(2);
 /// A little longer than a leader takes to answer, which grows with what it has to gather.
-const PATIENCE: Duration = Duration::from_millis(40);
-const PATIENCE_PER_WORKER: Duration = Duration::from_micros(80);
-const MAX_PATIENCE: Duration = Duration::from_millis(150);
+const TIMEOUT: Duration = Duration::from_millis(40);
+const TIMEOUT_PER_WORKER: Duration = Duration::from_micros(80);
+const MAX_TIMEOUT: Duration = Duration::from_millis(150);
 /// With nothing to report, it still shows this often that the worker lives.
 const SIGN_EVERY: Duration = Duration::from_millis(100);
 
@@ -42,10 +42,10 @@ impl Worker {
         if self.uplink.routes.len() == 1 {
             return;
         }
-        let mut due = since + PATIENCE;
+        let mut due = since + TIMEOUT;
         if now >= due {
             let workers = view.layout.members().count() as u32;
-            due = since + (PATIENCE + PATIENCE_PER_WORKER * workers).min(MAX_PATIENCE);
+            due = since + (TIMEOUT + TIMEOUT_PER_WORKER * workers).min(MAX_TIMEOUT);
         }
         if now < due {
             return self.tend_at = self.tend_at.min(due);
@@ -57,7 +57,7 @@ impl Worker {
             for report in shard.versions.all_reports(|at| shard.writer.may_commit(at)) {
                 if report.through > *sent {
                     *sent = report.through;
-                    reports.push(ShardReport { shard: shard.id, tenure: shard.tenure, report });
+                    reports.push(ShardReport { shard: shard.id, epoch: shard.epoch, report });
                 }
             }
         }
@@ -85,10 +85,10 @@ impl Worker {
         let (worldline, highest) = (view.frontier.worldline, self.highest);
         let (mut reports, mut ends) = (Vec::new(), Vec::new());
         for shard in self.shards.iter_mut() {
-            let (id, tenure) = (shard.id, shard.tenure);
+            let (id, epoch) = (shard.id, shard.epoch);
             let all = shard.versions.all_reports(|at| shard.writer.may_commit(at));
-            reports.extend(all.into_iter().map(|report| ShardReport { shard: id, tenure, report }));
-            ends.push((id, tenure, shard.versions.newest_used()));
+            reports.extend(all.into_iter().map(|report| ShardReport { shard: id, epoch, report }));
+            ends.push((id, epoch, shard.versions.newest_used()));
         }
         let (worker, incarnation) = (self.config.worker, self.config.member.incarnation);
         let detour = Detour { worker, incarnation, worldline, highest, reports };

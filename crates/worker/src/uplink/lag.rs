@@ -19,7 +19,7 @@ const MAX_REROUTES: u32 = 2;
 const TIMELY_SHARE_OF_LEASE: u32 = 5;
 /// For how many leases every echo must have been slow. Echoes that one stall held up arrive together.
 const SLOW_FOR_LEASES: u32 = 2;
-const MAX_PATIENCE_DOUBLINGS: u32 = 3;
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 /// What has happened since a grant last came in time.
 #[derive(Default)]
@@ -36,8 +36,8 @@ pub(super) struct Lag {
 
 impl Lag {
     /// How long a link may bring no answer. It grows, since the next link may be just as slow.
-    pub fn patience(&self, lease: Duration) -> Duration {
-        lease / 2 * (1 << self.replaced.min(MAX_PATIENCE_DOUBLINGS))
+    pub fn timeout(&self, lease: Duration) -> Duration {
+        lease / 2 * (1 << self.replaced.min(MAX_TIMEOUT_DOUBLINGS))
     }
 
     pub fn note_replaced(&mut self) {

@@ -2,13 +2,13 @@
 //!
 //! The monotonic clock stands still while a virtual machine is suspended, and the leader's runs on.
 //! Only the wall clock shows that gap. One that is set forward looks the same, so it only ends the
-//! lease early: the next beat is measured from the new reading, and its grant gives a whole lease.
+//! lease early: the next renewal is measured from the new reading, and its grant gives a whole lease.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::{Now, Time, WallTime};
-use tidemark_proto::Beat;
+use tidemark_proto::RenewalRequest;
 
 #[derive(Default)]
 pub(super) struct Lease {
@@ -16,7 +16,7 @@ pub(super) struct Lease {
     pub until: Time,
     /// The last millisecond, so that rounding never ends it early.
     through: WallTime,
-    /// The number of each beat that a grant could still answer in time, and when it was sent.
+    /// The number of each renewal that a grant could still answer in time, and when it was sent.
     asked: VecDeque<(u64, Now)>,
 }
 
@@ -30,23 +30,23 @@ impl Lease {
         now.time < self.until && now.wall <= self.through
     }
 
-    /// Whether the wall clock alone has ended it, and no beat that is under way would renew it.
+    /// Whether the wall clock alone has ended it, and no renewal that is under way would renew it.
     #[inline]
-    pub fn needs_a_beat(&self, now: Now, length: Duration) -> bool {
+    pub fn needs_a_renewal(&self, now: Now, length: Duration) -> bool {
         now.wall > self.through
             && now.time < self.until
             && self.asked.back().is_none_or(|(_, sent)| now.wall > wall_after(sent.wall, length))
     }
 
-    pub fn note_beat(&mut self, now: Now, number: u64, length: Duration) {
+    pub fn note_renewal(&mut self, now: Now, number: u64, length: Duration) {
         self.asked.retain(|(_, sent)| now.time < sent.time + length);
         self.asked.push_back((number, now));
     }
 
-    pub fn handle_grant(&mut self, beat: Beat, length: Duration) {
-        self.until = self.until.max(beat.sent + length);
+    pub fn handle_grant(&mut self, renewal: RenewalRequest, length: Duration) {
+        self.until = self.until.max(renewal.sent + length);
         while let Some(&(number, sent)) = self.asked.front()
-            && number <= beat.number
+            && number <= renewal.number
         {
             // Even if it is earlier, or a clock that was set back would hide every later suspension.
             self.through = wall_after(sent.wall, length);

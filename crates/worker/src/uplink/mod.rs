@@ -2,7 +2,7 @@
 //!
 //! A link is kept to every coordinator, so that a standby that takes over is heard at once. In a
 //! large cluster its [`route`] leads through a relay.
-//! When the link to the leader is held up, [`lifeline`] and [`detour`] are other ways to be heard.
+//! When the link to the leader is held up, [`heartbeat`] and [`detour`] are other ways to be heard.
 
 mod demand;
 mod detour;
@@ -17,8 +17,10 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time, Version, WorldLine};
-use tidemark_membership::CROWD;
-use tidemark_proto::{Beat, Feed, Join, Link, Message, Outline, Pulse, Revision, ShardReport};
+use tidemark_membership::LARGE_CLUSTER_WORKERS;
+use tidemark_proto::{
+    Feed, Join, Link, Message, Outline, ProgressReport, RenewalRequest, Revision, ShardReport,
+};
 
 use self::demand::{Demand, Load};
 use self::detour::Detoured;
@@ -28,24 +30,24 @@ use self::route::{Route, Way};
 use super::backlog::Backlog;
 use super::{Exit, Worker};
 
-/// Several beats in a row can be late before a lease lapses.
-const BEATS_PER_LEASE: u32 = 6;
+/// Several renewals in a row can be late before a lease lapses.
+const RENEWALS_PER_LEASE: u32 = 6;
 /// The event loop comes round at least every 100 ms, unless it is held up.
 const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 const STATES_EVERY: Duration = Duration::from_millis(200);
 /// How long they then wait for a message that is leaving anyway.
-const STATES_PATIENCE: Duration = Duration::from_millis(60);
+const STATES_TIMEOUT: Duration = Duration::from_millis(60);
 const KEEPALIVE_EVERY: Duration = Duration::from_millis(50);
 /// How long a report may wait for the worker's other shards, so that one message carries them all.
-const REPORT_PATIENCE: Duration = Duration::from_millis(3);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(3);
 /// How long word of a new version may wait for the reports that follow it. In a small cluster the
 /// word is cheap and idle shards are waiting for it; in a large one it is a thousand packets.
-const HIGHEST_PATIENCE_PER_NODE: Duration = Duration::from_micros(20);
-const MAX_HIGHEST_PATIENCE: Duration = Duration::from_millis(15);
+const HIGHEST_TIMEOUT_PER_NODE: Duration = Duration::from_micros(20);
+const MAX_HIGHEST_TIMEOUT: Duration = Duration::from_millis(15);
 /// How long a new worker that one coordinator calls foreign waits for another to take it.
-const FOREIGN_PATIENCE: Duration = Duration::from_secs(2);
-/// A message that is leaving anyway carries a beat that is due within this share of a lease.
-const EARLY_BEAT_SHARE_OF_LEASE: u32 = 10;
+const FOREIGN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A message that is leaving anyway carries a renewal that is due within this share of a lease.
+const EARLY_RENEWAL_SHARE_OF_LEASE: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Uplink {
@@ -60,7 +62,7 @@ pub(super) struct Uplink {
     /// When a coordinator first said that this worker is of another cluster, and in what words.
     called_foreign: Option<(Time, String)>,
     lag: Lag,
-    /// When the oldest beat was sent that the leader has answered none since. Its other messages
+    /// When the oldest renewal was sent that the leader has answered none since. Its other messages
     /// do not count, for a link can stall one way only.
     unanswered_since: Option<Time>,
     detoured: Detoured,
@@ -71,10 +73,10 @@ pub(super) struct Uplink {
     /// The term of a leader that has asked for a flush of this world-line.
     flush_for: Option<Revision>,
     has_said_flushed: bool,
-    next_beat: u64,
-    beat_at: Time,
-    is_beat_wanted: bool,
-    is_urgent_beat_out: bool,
+    next_renewal: u64,
+    renewal_at: Time,
+    is_renewal_wanted: bool,
+    is_urgent_renewal_out: bool,
     keepalive_at: Time,
     states_at: Time,
     said_highest: Version,
@@ -118,10 +120,10 @@ impl Uplink {
         self.states_at = Time::default();
     }
 
-    /// Asks for a beat to be sent soon, and returns its number.
-    pub fn request_beat(&mut self) -> u64 {
-        self.is_beat_wanted = true;
-        self.next_beat
+    /// Asks for a renewal to be sent soon, and returns its number.
+    pub fn request_renewal(&mut self) -> u64 {
+        self.is_renewal_wanted = true;
+        self.next_renewal
     }
 
     /// Reports from before a rollback name numbers that will be used again.
@@ -154,31 +156,36 @@ impl Uplink {
         self.reports.clear();
         self.detoured = Detoured::default();
         (self.reports_by, self.said_highest) = (None, Version::default());
-        (self.has_said_flushed, self.is_urgent_beat_out) = (false, false);
-        (self.beat_at, self.states_at) = (Time::default(), Time::default());
+        (self.has_said_flushed, self.is_urgent_renewal_out) = (false, false);
+        (self.renewal_at, self.states_at) = (Time::default(), Time::default());
     }
 
     /// Whether it is time to say that `highest` is open, even with nothing else to say.
     fn is_highest_due(&mut self, now: Time, highest: Version, nodes: usize) -> bool {
-        let patience = (HIGHEST_PATIENCE_PER_NODE * nodes as u32).min(MAX_HIGHEST_PATIENCE);
+        let timeout = (HIGHEST_TIMEOUT_PER_NODE * nodes as u32).min(MAX_HIGHEST_TIMEOUT);
         self.highest_by =
-            (highest > self.said_highest).then(|| self.highest_by.unwrap_or(now + patience));
+            (highest > self.said_highest).then(|| self.highest_by.unwrap_or(now + timeout));
         self.highest_by.is_some_and(|by| now >= by)
     }
 
-    fn poll_beat(&mut self, clocks: Now, lease: Duration, has_news: bool) -> Option<Beat> {
-        let (now, is_urgent) = (clocks.time, self.is_beat_wanted);
-        let early = if has_news { lease / EARLY_BEAT_SHARE_OF_LEASE } else { Duration::ZERO };
-        if now + early < self.beat_at && (!is_urgent || self.is_urgent_beat_out) {
+    fn poll_renewal(
+        &mut self,
+        clocks: Now,
+        lease: Duration,
+        has_news: bool,
+    ) -> Option<RenewalRequest> {
+        let (now, is_urgent) = (clocks.time, self.is_renewal_wanted);
+        let early = if has_news { lease / EARLY_RENEWAL_SHARE_OF_LEASE } else { Duration::ZERO };
+        if now + early < self.renewal_at && (!is_urgent || self.is_urgent_renewal_out) {
             return None;
         }
-        let beat = Beat { number: self.next_beat, sent: now, is_urgent };
-        self.lease.note_beat(clocks, beat.number, lease);
-        self.next_beat += 1;
+        let renewal = RenewalRequest { number: self.next_renewal, sent: now, is_urgent };
+        self.lease.note_renewal(clocks, renewal.number, lease);
+        self.next_renewal += 1;
         self.unanswered_since.get_or_insert(now);
-        self.beat_at = now + lease / BEATS_PER_LEASE;
-        (self.is_beat_wanted, self.is_urgent_beat_out) = (false, is_urgent);
-        Some(beat)
+        self.renewal_at = now + lease / RENEWALS_PER_LEASE;
+        (self.is_renewal_wanted, self.is_urgent_renewal_out) = (false, is_urgent);
+        Some(renewal)
     }
 }
 
@@ -201,8 +208,8 @@ impl Worker {
                 self.links.close(stale);
                 self.uplink.leader.take_if(|leader| *leader == stale);
             }
-            if let Some(scout) = route.poll_echo(now) {
-                self.links.send(scout, &Message::Echo(now));
+            if let Some(probe) = route.poll_echo(now) {
+                self.links.send(probe, &Message::Echo(now));
             }
             if route.is_due(now) {
                 let linked = self.uplink.routes.iter().filter(|other| other.link.is_some());
@@ -218,7 +225,7 @@ impl Worker {
     fn review_foreign(&mut self, now: Time) {
         let Some((since, reason)) = &self.uplink.called_foreign else { return };
         let is_unclaimed = self.view.is_none() && !self.uplink.has_leader();
-        if self.uplink.routes.len() == 1 || (is_unclaimed && now - *since >= FOREIGN_PATIENCE) {
+        if self.uplink.routes.len() == 1 || (is_unclaimed && now - *since >= FOREIGN_TIMEOUT) {
             self.exit = Some(Exit::Refused(reason.clone()));
         }
     }
@@ -246,12 +253,12 @@ impl Worker {
         let Route { coordinator, dialled, way, .. } = self.uplink.routes[index];
         let link = match way {
             Way::Relayed => self.connect_via(dialled, coordinator),
-            Way::Direct | Way::Scout => self.connect(dialled),
+            Way::Direct | Way::Probe => self.connect(dialled),
         };
         if way != Way::Direct {
             self.links.send(link, &Message::Echo(now));
         }
-        if way != Way::Scout {
+        if way != Way::Probe {
             self.join(link);
         }
         link
@@ -315,8 +322,8 @@ impl Worker {
     /// notice. So one that brings no answers is replaced while there is still time to use the next.
     fn leave_silent_leader(&mut self, now: Time) {
         let Some((leader, view)) = self.uplink.leader.zip(self.view.as_ref()) else { return };
-        let patience = self.uplink.lag.patience(view.settings.lease);
-        if now - self.uplink.unanswered_since.unwrap_or(now) > patience {
+        let timeout = self.uplink.lag.timeout(view.settings.lease);
+        if now - self.uplink.unanswered_since.unwrap_or(now) > timeout {
             self.uplink.lag.note_replaced();
             reached("worker: replaces a silent link to the leader");
             self.close(now, leader);
@@ -351,7 +358,7 @@ impl Worker {
             Message::Outline(outline) => self.handle_outline(now.time, link, outline),
             Message::Feed(Feed::Step(_)) if !uplink.is_in_step => {}
             Message::Feed(feed) => self.handle_feed(now.time, feed),
-            Message::Grant(beat) => self.handle_grant(now.time, beat),
+            Message::Grant(renewal) => self.handle_grant(now.time, renewal),
             Message::Clock(told) => {
                 if let Some(own) = self.subscribers.set_clock(now, told, &mut self.links) {
                     self.links.send(link, &Message::Clock(own));
@@ -359,7 +366,9 @@ impl Worker {
             }
             Message::MayDelete(allowed) => self.handle_may_delete(allowed),
             Message::ReleaseShards(shards) => self.pause_for_release(&shards),
-            Message::Preload(shard, committed) => self.handle_preload(now.time, shard, committed),
+            Message::RemotePreload(shard, committed) => {
+                self.handle_remote_preload(now.time, shard, committed)
+            }
             Message::MayExit => self.may_exit = self.stop_at.is_some(),
             Message::KeepRoomFor(bytes) => self.space.keep_room_for(bytes, now.time),
             Message::OthersMayLog(bytes) => self.space.expect_from_others(bytes, now.time),
@@ -396,8 +405,8 @@ impl Worker {
         let was_admitted = self.admitted_view().is_some();
         self.follow(now, &feed);
         if !was_admitted && self.admitted_view().is_some() {
-            // Earlier beats earned no lease, and its shards must not be called ready without one.
-            self.uplink.beat_at = now;
+            // Earlier renewals earned no lease, and its shards must not be called ready without one.
+            self.uplink.renewal_at = now;
         }
         if let Feed::Whole(_) = feed {
             // A deposed leader can no longer end the world-line, and this view shows if it did.
@@ -418,33 +427,34 @@ impl Worker {
         self.subscribers.relay(now, feed, &mut self.links);
     }
 
-    /// Sends a beat at once if the wall clock has ended the lease, so that a step costs a round trip.
+    /// Sends a renewal at once if the wall clock has ended the lease, so that a step costs a round trip.
     #[inline]
     pub(super) fn review_lease(&mut self, now: Now) {
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
-        if uplink.lease.needs_a_beat(now, view.settings.lease) {
+        if uplink.lease.needs_a_renewal(now, view.settings.lease) {
             reached("worker: its wall clock ends its lease");
-            (uplink.is_beat_wanted, uplink.beat_at, self.tend_at) = (true, now.time, now.time);
+            (uplink.is_renewal_wanted, uplink.renewal_at, self.tend_at) =
+                (true, now.time, now.time);
         }
     }
 
-    fn handle_grant(&mut self, now: Time, beat: Beat) {
+    fn handle_grant(&mut self, now: Time, renewal: RenewalRequest) {
         let (Some(view), uplink) = (&self.view, &mut self.uplink) else { return };
-        uplink.lease.handle_grant(beat, view.settings.lease);
+        uplink.lease.handle_grant(renewal, view.settings.lease);
         uplink.unanswered_since = None;
-        uplink.lag.handle_grant(now - beat.sent, view.settings.lease);
-        uplink.is_urgent_beat_out &= beat.number + 1 < uplink.next_beat;
+        uplink.lag.handle_grant(now - renewal.sent, view.settings.lease);
+        uplink.is_urgent_renewal_out &= renewal.number + 1 < uplink.next_renewal;
         let is_keepalive_due = now >= uplink.keepalive_at;
         if is_keepalive_due {
             uplink.keepalive_at = now + KEEPALIVE_EVERY;
         }
-        self.subscribers.handle_grant(now, beat, is_keepalive_due, &mut self.links);
+        self.subscribers.handle_grant(now, renewal, is_keepalive_due, &mut self.links);
     }
 
     pub(super) fn handle_awaited(&mut self, now: Time, worldline: WorldLine, version: Version) {
         if let Some(view) = self.view.as_ref().filter(|it| it.frontier.worldline == worldline) {
             // A large cluster's leader could not carry one more message from every worker.
-            let is_small = || view.layout.members().nth(CROWD).is_none();
+            let is_small = || view.layout.members().nth(LARGE_CLUSTER_WORKERS).is_none();
             self.uplink.demand.note(version, self.highest, is_small);
             if self.uplink.demand.is_news {
                 self.tend_at = now;
@@ -453,7 +463,7 @@ impl Worker {
     }
 
     /// Tells the leader whatever is new or due, in one message.
-    pub(super) fn send_pulse(&mut self, Now { time: now, wall }: Now) {
+    pub(super) fn send_progress_report(&mut self, Now { time: now, wall }: Now) {
         let Some(leader) = self.uplink.leader.filter(|_| self.uplink.is_in_step) else { return };
         // The leader may have admitted this process already, and would take its word for the tail.
         let is_all_reported = self.collect_reports(now)
@@ -469,11 +479,11 @@ impl Worker {
             || uplink.demand.is_news
             || (is_flushed && !uplink.has_said_flushed)
             || uplink.reports_by.is_some_and(|by| is_all_reported || now >= by)
-            || now >= uplink.states_at + STATES_PATIENCE;
-        let mut pulse = Pulse {
+            || now >= uplink.states_at + STATES_TIMEOUT;
+        let mut progress_report = ProgressReport {
             worldline: view.frontier.worldline,
             revision: view.revision,
-            beat: uplink.poll_beat(Now { time: now, wall }, view.settings.lease, has_news),
+            renewal: uplink.poll_renewal(Now { time: now, wall }, view.settings.lease, has_news),
             highest: self.highest,
             is_flushed,
             is_stopping,
@@ -481,46 +491,54 @@ impl Worker {
             load_per_s: uplink.load.per_s,
             is_link_slow: uplink.lag.is_slow(view.settings.lease),
             is_rerouting: uplink.lag.is_rerouting(view.settings.lease),
-            ..Pulse::default()
+            ..ProgressReport::default()
         };
-        pulse.wall =
-            pulse.beat.and_then(|_| self.subscribers.wall_reading(Now { time: now, wall }));
-        if pulse.beat.is_some() && uplink.lag.wants_echoes() {
+        progress_report.wall = progress_report
+            .renewal
+            .and_then(|_| self.subscribers.wall_reading(Now { time: now, wall }));
+        if progress_report.renewal.is_some() && uplink.lag.wants_echoes() {
             self.links.send(leader, &Message::Echo(now));
         }
-        let is_leaving = has_news || pulse.beat.is_some();
+        let is_leaving = has_news || progress_report.renewal.is_some();
         if is_leaving && now >= uplink.states_at {
             let full_copies = view.settings.full_copies();
-            self.shards.iter_mut().for_each(|shard| shard.effort.review(now, shard.is_serving()));
+            self.shards
+                .iter_mut()
+                .for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
             let kept = self.loads.in_memory().map(|(shard, position, _)| (shard, Some(position)));
-            let rehearsed = self.rehearsals.outcomes().into_iter().chain(self.preloads.outcomes());
-            pulse.rehearsed = Some(rehearsed.chain(kept).collect());
-            pulse.states.extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
-            pulse.states.extend(self.loads.states());
-            pulse.work_done = work_done;
-            pulse.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
-            pulse.readings = self.subscribers.readings.take();
-            pulse.unreachable.extend(std::mem::take(&mut self.subscribers.unreachable));
+            let preloaded =
+                self.preloads.outcomes().into_iter().chain(self.remote_preloads.outcomes());
+            progress_report.preloaded = Some(preloaded.chain(kept).collect());
+            progress_report
+                .states
+                .extend(self.shards.iter().map(|shard| shard.state(now, full_copies)));
+            progress_report.states.extend(self.loads.states());
+            progress_report.work_done = work_done;
+            progress_report.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
+            progress_report.readings = self.subscribers.readings.take();
+            progress_report.unreachable.extend(std::mem::take(&mut self.subscribers.unreachable));
             let unpersisted_bytes = self.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
-            let longest = pulse.states.iter().map(|state| state.stalled_for).max();
+            let longest = progress_report.states.iter().map(|state| state.stalled_for).max();
             let allowance =
                 uplink.backlog.allowance(unpersisted_bytes, longest.unwrap_or_default());
-            for state in &mut pulse.states {
+            for state in &mut progress_report.states {
                 let waited = state.stalled_for.min(now - uplink.resumed_at);
                 state.stalled_for = waited.saturating_sub(allowance);
             }
             uplink.states_at = now + STATES_EVERY;
         }
         if is_leaving {
-            pulse.is_copy_behind =
+            progress_report.is_copy_behind =
                 is_all_reported && self.shards.iter().any(|shard| shard.writer.is_copy_behind());
             (uplink.highest_by, uplink.demand.is_news) = (None, false);
-            (pulse.reports, uplink.reports_by) = (std::mem::take(&mut uplink.reports), None);
-            (uplink.said_highest, uplink.has_said_flushed) = (pulse.highest, pulse.is_flushed);
-            self.links.send(leader, &Message::Pulse(pulse));
+            (progress_report.reports, uplink.reports_by) =
+                (std::mem::take(&mut uplink.reports), None);
+            (uplink.said_highest, uplink.has_said_flushed) =
+                (progress_report.highest, progress_report.is_flushed);
+            self.links.send(leader, &Message::ProgressReport(progress_report));
         }
         let deadlines = [uplink.reports_by, uplink.highest_by].into_iter().flatten();
-        self.tend_at = deadlines.fold(self.tend_at.min(uplink.beat_at), Time::min);
+        self.tend_at = deadlines.fold(self.tend_at.min(uplink.renewal_at), Time::min);
     }
 
     /// Returns whether every sealed version has now been reported. During a flush, all are sealed.
@@ -533,10 +551,10 @@ impl Worker {
                 }
                 self.uplink.reports.push(ShardReport {
                     shard: shard.id,
-                    tenure: shard.tenure,
+                    epoch: shard.epoch,
                     report,
                 });
-                self.uplink.reports_by.get_or_insert(now + REPORT_PATIENCE);
+                self.uplink.reports_by.get_or_insert(now + REPORT_TIMEOUT);
             }
             is_all_reported &= shard.versions.oldest_unpersisted().is_none()
                 && !(self.uplink.is_flushing() && shard.versions.is_used());

@@ -2,10 +2,10 @@
 //!
 //! Every new link takes the next relay, since the worker cannot tell whose fault the last one's
 //! end was. It goes straight to the coordinator only if the fault is the relays', and then only
-//! until one works. So a crowd does not fall on a leader because it is slow.
+//! until one works. So a large cluster does not fall on a leader because it is slow.
 //!
 //! The fault is theirs if they do not answer, or if they cannot reach a coordinator that this worker
-//! can. A *scout* finds that out: a direct link that asks only for echoes, and does not join.
+//! can. A *probe* finds that out: a direct link that asks only for echoes, and does not join.
 //! A *trial* is the same through a relay. A direct link to the leader is kept until one succeeds.
 
 use std::net::SocketAddr;
@@ -23,28 +23,28 @@ const FIRST_RELAYED_REDIAL: Duration = Duration::from_millis(200);
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
 /// A relay that is paused breaks no link. One that has brought no new leader by now is left.
 /// So is one that has not answered at all, or the link to a standby would be dead when it led.
-const TAKEOVER_PATIENCE: Duration = Duration::from_millis(700);
+const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(700);
 /// Longer than a coordinator that waits for a witness goes without asking it again.
-const SHOW_PATIENCE: Duration = Duration::from_millis(400);
+const SHOW_TIMEOUT: Duration = Duration::from_millis(400);
 /// How many relays in a row must fail to answer before they are passed over, and for how long.
 const MAX_MUTE_RELAYS: usize = 3;
 const UNRELAYED_FOR: Duration = Duration::from_secs(5);
 /// How long each relay then has for its trial, and how many fail before the operator is told.
-const TRIAL_PATIENCE: Duration = Duration::from_secs(1);
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const NOTABLE_TRIALS: u32 = 5;
-/// How many links in a row must bring no echo by a relay before a scout is sent.
-const DEAD_ENDS_PER_SCOUT: u32 = 3;
+/// How many links in a row must bring no echo by a relay before a probe is sent.
+const DEAD_ENDS_PER_PROBE: u32 = 3;
 /// A leader that answers in fits breaks the relays' connections, and yet one echo may be in luck.
-/// So a scout needs a run of them, with no silence as long as a relay would put up with.
-const SCOUT_ECHOES: u32 = 8;
-const SCOUT_ECHO_GAP: Duration = Duration::from_millis(50);
-const SCOUT_PATIENCE: Duration = Duration::from_millis(200);
+/// So a probe needs a run of them, with no silence as long as a relay would put up with.
+const PROBE_ECHOES: u32 = 8;
+const PROBE_ECHO_GAP: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
     Relayed,
     Direct,
-    Scout,
+    Probe,
 }
 
 pub(super) struct Route {
@@ -63,10 +63,10 @@ pub(super) struct Route {
     answer_by: Option<Time>,
     /// Links through relays since one last brought an echo.
     dead_ends: u32,
-    /// Whether a scout has had its echoes since then, and no direct link has failed after it.
-    is_scouted: bool,
-    /// How many this link has had as a scout, and when it asks for the next.
-    scout_echoes: u32,
+    /// Whether a probe has had its echoes since then, and no direct link has failed after it.
+    is_probed: bool,
+    /// How many this link has had as a probe, and when it asks for the next.
+    probe_echoes: u32,
     echo_at: Option<Time>,
     /// When a link that passes the relays over is given up, or the next trial begins.
     unrelayed_until: Option<Time>,
@@ -90,8 +90,8 @@ impl Route {
             mute_relays: 0,
             answer_by: None,
             dead_ends: 0,
-            is_scouted: false,
-            scout_echoes: 0,
+            is_probed: false,
+            probe_echoes: 0,
             echo_at: None,
             unrelayed_until: None,
             trial: None,
@@ -109,24 +109,24 @@ impl Route {
 
     /// A coordinator that shows marks may be about to lead, and needs this link for the answer.
     pub fn handle_show(&mut self, now: Time) {
-        self.redial_at = self.redial_at.map(|at| at.max(now + SHOW_PATIENCE));
+        self.redial_at = self.redial_at.map(|at| at.max(now + SHOW_TIMEOUT));
     }
 
     pub fn handle_echo(&mut self, now: Time) {
-        if self.way != Way::Scout {
-            (self.dead_ends, self.is_scouted, self.trials) = (0, false, 0);
+        if self.way != Way::Probe {
+            (self.dead_ends, self.is_probed, self.trials) = (0, false, 0);
             return;
         }
-        self.scout_echoes += 1;
-        if self.scout_echoes == SCOUT_ECHOES {
-            (self.is_scouted, self.unrelayed_until) = (true, Some(now));
+        self.probe_echoes += 1;
+        if self.probe_echoes == PROBE_ECHOES {
+            (self.is_probed, self.unrelayed_until) = (true, Some(now));
         } else {
-            (self.echo_at, self.redial_at) = (Some(now + SCOUT_ECHO_GAP), None);
-            self.unrelayed_until = Some(now + SCOUT_PATIENCE);
+            (self.echo_at, self.redial_at) = (Some(now + PROBE_ECHO_GAP), None);
+            self.unrelayed_until = Some(now + PROBE_TIMEOUT);
         }
     }
 
-    /// The link, if it is a scout that should now ask for another echo.
+    /// The link, if it is a probe that should now ask for another echo.
     pub fn poll_echo(&mut self, now: Time) -> Option<Link> {
         self.echo_at.take_if(|at| *at <= now).and(self.link)
     }
@@ -135,7 +135,7 @@ impl Route {
     /// commits would stop while it was made again through a relay that is still down.
     pub fn poll_trial(&mut self, now: Time, relays: &[SocketAddr]) -> Option<SocketAddr> {
         self.unrelayed_until.filter(|&until| self.way == Way::Direct && until <= now)?;
-        self.unrelayed_until = Some(now + TRIAL_PATIENCE);
+        self.unrelayed_until = Some(now + TRIAL_TIMEOUT);
         if self.trials == NOTABLE_TRIALS {
             tracing::warn!(
                 "no relay leads to the coordinator at {}; check that every node has the config, \
@@ -166,7 +166,7 @@ impl Route {
                 return self.link.take();
             }
         } else if has_relays {
-            self.redial_at.get_or_insert(now + TAKEOVER_PATIENCE);
+            self.redial_at.get_or_insert(now + TAKEOVER_TIMEOUT);
         }
         if self.redial_at.take_if(|at| *at <= now).is_some() {
             self.dials += u32::from(self.link.is_some());
@@ -190,12 +190,12 @@ impl Route {
     /// Chooses the next link's `way`, and where it is `dialled` to.
     pub fn dial(&mut self, now: Time, relays: &[SocketAddr], taken: &[SocketAddr]) {
         let has_direct_failed = self.way == Way::Direct && self.unrelayed_until.is_some();
-        if has_direct_failed && self.is_scouted {
-            // The fault may be the coordinator's after all. One more dead end sends another scout.
-            (self.is_scouted, self.dead_ends) = (false, DEAD_ENDS_PER_SCOUT - 1);
+        if has_direct_failed && self.is_probed {
+            // The fault may be the coordinator's after all. One more dead end sends another probe.
+            (self.is_probed, self.dead_ends) = (false, DEAD_ENDS_PER_PROBE - 1);
         }
-        (self.way, self.scout_echoes, self.echo_at) = (self.next_way(relays.len()), 0, None);
-        self.answer_by = (self.way == Way::Relayed).then_some(now + TAKEOVER_PATIENCE);
+        (self.way, self.probe_echoes, self.echo_at) = (self.next_way(relays.len()), 0, None);
+        self.answer_by = (self.way == Way::Relayed).then_some(now + TAKEOVER_TIMEOUT);
         let first = if self.way == Way::Direct { FIRST_REDIAL } else { FIRST_RELAYED_REDIAL };
         self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));
         (self.dialled, self.unrelayed_until) = match self.way {
@@ -206,23 +206,23 @@ impl Route {
                 self.mute_relays = 0;
                 (self.coordinator, Some(now + UNRELAYED_FOR))
             }
-            Way::Scout => {
-                reached("worker: sends a scout");
-                (self.coordinator, Some(now + SCOUT_PATIENCE))
+            Way::Probe => {
+                reached("worker: sends a probe");
+                (self.coordinator, Some(now + PROBE_TIMEOUT))
             }
         };
     }
 
-    /// A relay always has its turn after a scout, in case the coordinator has only just come back.
+    /// A relay always has its turn after a probe, in case the coordinator has only just come back.
     fn next_way(&self, relays: usize) -> Way {
         if self.mute_relays >= relays.min(MAX_MUTE_RELAYS) {
             Way::Direct
         } else if self.way != Way::Relayed || self.dead_ends == 0 {
             Way::Relayed
-        } else if self.is_scouted {
+        } else if self.is_probed {
             Way::Direct
-        } else if self.dead_ends.is_multiple_of(DEAD_ENDS_PER_SCOUT) {
-            Way::Scout
+        } else if self.dead_ends.is_multiple_of(DEAD_ENDS_PER_PROBE) {
+            Way::Probe
         } else {
             Way::Relayed
         }

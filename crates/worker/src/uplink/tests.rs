@@ -1,7 +1,7 @@
 //! How soon a worker dials, and asks for a lease.
 
 use tidemark_dpr::{ClusterId, Frontier, Incarnation, NodeId, WorldLine};
-use tidemark_membership::Lifeline;
+use tidemark_membership::Heartbeats;
 use tidemark_proto::{
     Action, Change, Event, Layout, Member, Node, Settings, Step, TokenKey, View, WorkerId,
 };
@@ -50,14 +50,14 @@ fn a_worker_asks_for_a_lease_as_soon_as_it_is_admitted() {
     worker.handle_coordinator(now, link, Message::Lead(Revision(1)));
     worker.handle_coordinator(now, link, view_without_members());
     worker.tick(now);
-    assert_eq!(worker.uplink.next_beat, 1);
+    assert_eq!(worker.uplink.next_renewal, 1);
 
     let node = Node { workers: vec![Some(worker.config.member)], is_draining: false };
     let (changes, fenced) = (vec![Change::Node(NodeId(0), node)], WorldLine(1));
     let step = Feed::Step(Step { revision: Revision(2), changes, fenced });
     worker.handle_coordinator(now, link, Message::Feed(step));
     worker.tick(now);
-    assert_eq!(worker.uplink.next_beat, 2);
+    assert_eq!(worker.uplink.next_renewal, 2);
 }
 
 #[test]
@@ -100,14 +100,14 @@ fn a_link_on_which_no_leader_speaks_is_made_again_within_a_lease_and_then_less_o
 }
 
 #[test]
-fn a_direct_link_that_fails_is_not_made_again_on_an_old_scouts_word() {
+fn a_direct_link_that_fails_is_not_made_again_on_an_old_probes_word() {
     let relays = [10, 11, 12].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let (mut route, now) = (Route::new(([127, 0, 0, 1], 1).into()), Time(0));
-    let mut next_way = |scouts_echoes| {
+    let mut next_way = |probes_echoes| {
         route.dial(now, &relays, &[]);
         match route.way {
             Way::Relayed => route.handle_relaying(),
-            Way::Scout => (0..scouts_echoes).for_each(|_| route.handle_echo(now)),
+            Way::Probe => (0..probes_echoes).for_each(|_| route.handle_echo(now)),
             Way::Direct => {}
         }
         route.handle_closed(now);
@@ -118,16 +118,16 @@ fn a_direct_link_that_fails_is_not_made_again_on_an_old_scouts_word() {
 }
 
 #[test]
-fn a_lifeline_dials_ever_fewer_spares_to_a_coordinator_that_is_stalled() {
+fn a_heartbeat_dials_ever_fewer_spares_to_a_coordinator_that_is_stalled() {
     let WorkerConfig { worker, coordinators, .. } = new_worker().config;
-    let mut lifeline = Lifeline::new(worker, &coordinators, &[], Duration::from_millis(600));
+    let mut heartbeats = Heartbeats::new(worker, &coordinators, &[], Duration::from_millis(600));
     let mut dials = 0;
     for _ in 0..1000 {
-        lifeline.tick(lifeline.next_deadline());
-        while let Some(Action::Connect(link, _)) = lifeline.links().poll_action() {
+        heartbeats.tick(heartbeats.next_deadline());
+        while let Some(Action::Connect(link, _)) = heartbeats.links().poll_action() {
             dials += 1;
             if dials > 1 {
-                lifeline.handle_event(&Event::Closed(link));
+                heartbeats.handle_event(&Event::Closed(link));
             }
         }
     }

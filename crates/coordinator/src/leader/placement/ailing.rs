@@ -16,7 +16,7 @@ use crate::leader::status::NOTABLE_LAG_BYTES;
 
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// How long a copy may fail before it is condemned.
-const PATIENCE: u32 = 16;
+const TIMEOUT: u32 = 16;
 /// How long it must then work to be forgiven. A slow one looks well just after each refill.
 const RECOVERY: u32 = 8;
 const FIRST_SHUNNING: u32 = 50;
@@ -55,7 +55,7 @@ impl Ailments {
         let ailment = self.copies.entry((shard, node)).or_insert(fresh);
         ailment.seen_at = now;
         ailment.failed_for += (now - self.reviewed_at).min(lease);
-        if ailment.failed_for < lease * PATIENCE {
+        if ailment.failed_for < lease * TIMEOUT {
             return;
         }
         if !std::mem::replace(&mut ailment.is_condemned, true) {

@@ -19,7 +19,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Position, ShardId, Time};
 use tidemark_proto::{
-    Change, Copies, Heir, Join, Phase, Placement, Revision, ShardState, Stage, WorkerId,
+    Change, Copies, Join, MigrationTarget, Phase, Placement, Revision, ShardState, Stage, WorkerId,
 };
 
 pub(super) use self::ailing::Ailments;
@@ -29,10 +29,10 @@ use super::Leader;
 
 /// How long a load may make no progress before another copy is tried. It doubles with each attempt,
 /// since some steps show none, such as sorting a large set.
-const LOAD_PATIENCE: Duration = Duration::from_secs(4);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_LOAD_DOUBLINGS: u32 = 6;
 /// Among a thousand workers, it takes seconds just to tell everyone what to load.
-const LOAD_PATIENCE_GATHERINGS: u32 = 1000;
+const LOAD_TIMEOUT_GATHERINGS: u32 = 1000;
 /// Each new process begins a load afresh. Once more than this many have, the load may be what ends them.
 const MAX_LOAD_RESTARTS: u32 = 3;
 /// How long to wait when every copy has been tried and none could be loaded.
@@ -67,7 +67,7 @@ pub(super) struct Plans {
     moves: BTreeMap<ShardId, NodeId>,
     /// When the next owner of each of those was first asked to preload it, and the offset in its log
     /// past which that is not waited for.
-    preloads: BTreeMap<ShardId, (Time, u64)>,
+    remote_preloads: BTreeMap<ShardId, (Time, u64)>,
     leaving_since: BTreeMap<ShardId, Time>,
     /// The revision that began each retirement. An owner's word from before it is about another.
     retiring_since: BTreeMap<ShardId, Revision>,
@@ -101,7 +101,7 @@ impl Leader {
         }
     }
 
-    /// Takes a shard out of service, if it is in, and gives it to `owner` under a new tenure.
+    /// Takes a shard out of service, if it is in, and gives it to `owner` under a new epoch.
     pub(super) fn assign(&mut self, now: Time, shard: ShardId, owner: NodeId) {
         self.finder.set_in_service(shard, false);
         // Whatever waited for it can now commit, and no other report may come to prompt a search.
@@ -116,20 +116,20 @@ impl Leader {
         self.plans.leaving_since.remove(&shard);
         let phase = Phase::Loading(self.finder.positions()[shard.index()]);
         self.update(shard, |placement| {
-            (placement.owner, placement.tenure, placement.phase) =
-                (owner, placement.tenure.next(), phase);
+            (placement.owner, placement.epoch, placement.phase) =
+                (owner, placement.epoch.next(), phase);
             placement.retiring.take_if(|retiring| *retiring == owner);
-            placement.heir = None;
+            placement.migration_target = None;
         });
     }
 
-    /// Makes the heir the worker that has the shard on its owner's node. The files must have been
+    /// Makes the migration target the worker that has the shard on its owner's node. The files must have been
     /// closed, or two processes might write to one directory.
-    pub(super) fn shift(&mut self, shard: ShardId, heir: Heir) {
+    pub(super) fn shift(&mut self, shard: ShardId, migration_target: MigrationTarget) {
         self.update(shard, |placement| {
             let node = placement.owner;
             placement.shifted.retain(|worker| worker.node != node);
-            placement.shifted.push(WorkerId { node, index: heir.index });
+            placement.shifted.push(WorkerId { node, index: migration_target.index });
         });
     }
 
@@ -147,7 +147,7 @@ impl Leader {
         let layout = &self.view.layout;
         let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
         let has_tail = |shard: ShardId| {
-            join.tails.contains(&(self.view.cluster, shard, self.placement(shard).tenure))
+            join.tails.contains(&(self.view.cluster, shard, self.placement(shard).epoch))
         };
         let has_tail = |shard| has_tail(shard) || planted("take no tail for an empty one");
         !join.tails.is_empty()
@@ -203,9 +203,9 @@ impl Leader {
         self.heard[shard.index()].state = None;
         self.plans.moves.remove(&shard);
         self.plans.leaving_since.remove(&shard);
-        let &Placement { phase, heir, .. } = self.placement(shard);
-        if phase != Phase::Serving || heir.is_some() {
-            self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
+        let &Placement { phase, migration_target, .. } = self.placement(shard);
+        if phase != Phase::Serving || migration_target.is_some() {
+            self.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
         }
     }
 
@@ -214,11 +214,11 @@ impl Leader {
     fn dismiss_drained(&mut self, now: Time, census: &Census) {
         let layout = &self.view.layout;
         // The next leader waits only for members' leases, so none of these may be left.
-        let patience = REBUILD_AFTER.max(self.view.settings.lease * 2);
+        let timeout = REBUILD_AFTER.max(self.view.settings.lease * 2);
         let is_gone = |&(worker, _): &(WorkerId, _)| {
             layout.nodes[&worker.node].is_draining
                 && census.get(worker.node).copies == 0
-                && self.roster.silent_for(now, worker) > patience
+                && self.roster.silent_for(now, worker) > timeout
         };
         for (worker, _) in layout.members().filter(is_gone).collect::<Vec<_>>() {
             reached("coordinator: dismisses a drained worker");
@@ -233,8 +233,10 @@ impl Leader {
     /// Returns a shard that cannot be loaded to another worker of the node that still has it in
     /// memory. Says whether it took a step.
     fn shift_back(&mut self, now: Time, shard: ShardId, position: Position) -> bool {
-        let (layout, &Placement { owner, heir, .. }) = (&self.view.layout, self.placement(shard));
-        match (self.heard[shard.index()].state.as_ref().map(|state| &state.stage), heir) {
+        let (layout, &Placement { owner, migration_target, .. }) =
+            (&self.view.layout, self.placement(shard));
+        match (self.heard[shard.index()].state.as_ref().map(|state| &state.stage), migration_target)
+        {
             (Some(Stage::Unloadable(_)), None) => {
                 let is_fit = |it: &WorkerId| {
                     it.node == owner
@@ -243,11 +245,13 @@ impl Leader {
                 };
                 let holder = self.balance.holding(shard, position).find(is_fit);
                 let Some(WorkerId { index, .. }) = holder else { return false };
-                self.update(shard, |placement| placement.heir = Some(Heir { index, position }));
+                self.update(shard, |placement| {
+                    placement.migration_target = Some(MigrationTarget { index, position })
+                });
             }
-            (Some(Stage::Vacated), Some(heir)) => {
-                reached("coordinator: shifts a shard back");
-                self.shift(shard, heir);
+            (Some(Stage::Vacated), Some(migration_target)) => {
+                reached("coordinator: migrations a shard back");
+                self.shift(shard, migration_target);
                 self.assign(now, shard, owner);
             }
             _ => return false,
@@ -279,9 +283,10 @@ impl Leader {
             }
             self.plans.attempts.remove(&shard);
             self.finder.set_in_service(shard, true);
-            return self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
+            return self
+                .update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
         }
-        let patience = LOAD_PATIENCE.max(self.gathering_time() * LOAD_PATIENCE_GATHERINGS);
+        let timeout = LOAD_TIMEOUT.max(self.gathering_time() * LOAD_TIMEOUT_GATHERINGS);
         let attempt = self
             .plans
             .attempts
@@ -292,7 +297,7 @@ impl Leader {
         let worked_at =
             roster.worked_at(worker).min(if planted("time a load") { Time(0) } else { now });
         let is_slow = now - attempt.since.max(worked_at)
-            > patience * (1 << attempt.count.min(MAX_LOAD_DOUBLINGS));
+            > timeout * (1 << attempt.count.min(MAX_LOAD_DOUBLINGS));
         let is_hopeless = matches!(stage, Some(Stage::Unloadable(_)))
             || roster.is_lost(now, worker)
             || attempt.restarts > MAX_LOAD_RESTARTS;
@@ -325,8 +330,8 @@ impl Leader {
     /// keeps the copy on `node`. That process may have another disk.
     pub(super) fn vouched_state(&self, shard: ShardId, node: NodeId) -> Option<&ShardState> {
         let (layout, heard) = (&self.view.layout, &self.heard[shard.index()]);
-        let keeper = self.roster.admitted(layout, layout.worker_on(node, shard))?;
-        heard.state.as_ref().filter(|_| heard.revision >= keeper.admitted)
+        let replica_host = self.roster.admitted(layout, layout.worker_on(node, shard))?;
+        heard.state.as_ref().filter(|_| heard.revision >= replica_host.admitted)
     }
 
     pub(super) fn placement(&self, shard: ShardId) -> &Placement {

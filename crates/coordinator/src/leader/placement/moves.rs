@@ -8,11 +8,11 @@ use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{Links, Message, Phase};
 
 use super::Leader;
-use super::balance::REHEARSAL_PATIENCE;
+use super::balance::PRELOAD_TIMEOUT;
 use super::census::Census;
 
 /// How long a shard may refuse requests while it waits to be handed over.
-const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_MOVES_TO_A_NODE: usize = 4;
 
 impl Leader {
@@ -44,7 +44,7 @@ impl Leader {
                 let placement = self.placement(*shard);
                 placement.phase == Phase::Serving
                     && placement.retiring.is_none()
-                    && placement.heir.is_none()
+                    && placement.migration_target.is_none()
                     && has_surplus(placement.owner)
                     && !self.plans.moves.contains_key(shard)
                     && (avoided.is_empty() || must_empty(placement.owner) || fits(*shard))
@@ -75,11 +75,11 @@ impl Leader {
         if let Phase::Leaving { to } = placement.phase {
             let is_unsafe = census.get(to).may_have_wrong_disk && to != placement.owner;
             let since = *self.plans.leaving_since.entry(shard).or_insert(now);
-            if !census.of(to).is_willing || is_unsafe || now - since > LEAVE_PATIENCE {
+            if !census.of(to).is_willing || is_unsafe || now - since > LEAVE_TIMEOUT {
                 reached("coordinator: calls off a move");
                 self.plans.moves.remove(&shard);
                 self.plans.leaving_since.remove(&shard);
-                self.update(shard, |it| (it.phase, it.heir) = (Phase::Serving, None));
+                self.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
             }
             return;
         }
@@ -96,10 +96,10 @@ impl Leader {
             // If writes outrun the preload, waiting for it only leaves more to replay afterwards.
             let offset = self.finder.positions()[shard.index()].offset;
             let begun = (now, offset + state.memory_bytes / 2);
-            let (since, outrun_at) = *self.plans.preloads.entry(shard).or_insert(begun);
+            let (since, outrun_at) = *self.plans.remote_preloads.entry(shard).or_insert(begun);
             if self.balance.outcome(worker, shard).is_some()
                 || offset > outrun_at
-                || now - since.max(self.roster.worked_at(worker)) > REHEARSAL_PATIENCE
+                || now - since.max(self.roster.worked_at(worker)) > PRELOAD_TIMEOUT
                 || planted("move with no preload")
             {
                 self.update(shard, |placement| placement.phase = Phase::Leaving { to });
@@ -108,13 +108,16 @@ impl Leader {
     }
 
     /// A worker keeps what it has preloaded for as long as it is asked to.
-    pub fn ask_for_preloads(&mut self, links: &mut Links) {
+    pub fn ask_for_remote_preloads(&mut self, links: &mut Links) {
         let (layout, plans) = (&self.view.layout, &mut self.plans);
-        plans.preloads.retain(|shard, _| plans.moves.contains_key(shard));
-        for &shard in plans.preloads.keys() {
+        plans.remote_preloads.retain(|shard, _| plans.moves.contains_key(shard));
+        for &shard in plans.remote_preloads.keys() {
             let worker = layout.worker_on(plans.moves[&shard], shard);
             if let Some(link) = self.roster.admitted(layout, worker).and_then(|it| it.link) {
-                links.send(link, &Message::Preload(shard, self.finder.positions()[shard.index()]));
+                links.send(
+                    link,
+                    &Message::RemotePreload(shard, self.finder.positions()[shard.index()]),
+                );
             }
         }
     }

@@ -33,30 +33,31 @@ impl Cluster {
             let live = workers.iter().filter(|(_, worker)| Some(worker.node) != self.dead);
             for &(link, worker) in live.clone() {
                 let View { layout, frontier, .. } = &leader.announced;
-                let mut pulse = Pulse { worldline: frontier.worldline, ..Pulse::default() };
+                let mut progress_report =
+                    ProgressReport { worldline: frontier.worldline, ..ProgressReport::default() };
                 for shard in ShardId::all(self.sizes.len()).filter(|&it| layout.owner(it) == worker)
                 {
                     let (at, memory_bytes) =
                         (&layout.shards[shard.index()], self.sizes[shard.index()]);
                     let stage =
                         if at.phase == Phase::Serving { Stage::Serving } else { Stage::Loaded };
-                    let tenure = at.tenure;
-                    pulse.states.push(ShardState {
+                    let epoch = at.epoch;
+                    progress_report.states.push(ShardState {
                         shard,
-                        tenure,
+                        epoch,
                         stage,
                         memory_bytes,
                         ..ShardState::default()
                     });
                 }
-                pulse.is_link_slow = self.slow == Some(worker.node);
+                progress_report.is_link_slow = self.slow == Some(worker.node);
                 if self.is_cut && [1, 2].contains(&worker.node.0) {
                     let other = WorkerId { node: NodeId(3 - worker.node.0), index: 0 };
-                    pulse
+                    progress_report
                         .unreachable
                         .extend(layout.member(other).map(|it| (worker.node, it.incarnation)));
                 }
-                leader.handle_pulse(now.time, link, worker, pulse, links);
+                leader.handle_progress_report(now.time, link, worker, progress_report, links);
             }
             let signs = live.map(|&(_, worker)| (worker, now.time)).collect();
             leader.tick(*now, &signs, links);

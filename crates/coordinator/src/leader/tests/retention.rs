@@ -2,7 +2,8 @@
 
 use tidemark_dpr::{Recovery, Session, SessionId, Stamp, WallTime, WorldLine};
 use tidemark_proto::{
-    Basis, Beat, Change, Clocks, ClusterClock, ClusterTime, Lost, LostCounts, Token, TokenKey,
+    Basis, Change, Clocks, ClusterClock, ClusterTime, Lost, LostCounts, RenewalRequest, Token,
+    TokenKey,
 };
 
 use super::*;
@@ -30,16 +31,27 @@ fn after_rollbacks(count: u32, at: WallTime) -> Contents {
 
 /// A new leader leads for this long. Returns how many cuts the store then has.
 fn lead(store: &mut Contents, seconds: u32, wall: WallTime) -> usize {
-    lead_hearing(store, seconds, wall, &Pulse::default()).view.frontier.recoveries.len()
+    lead_hearing(store, seconds, wall, &ProgressReport::default()).view.frontier.recoveries.len()
 }
 
-fn lead_hearing(store: &mut Contents, seconds: u32, wall: WallTime, pulse: &Pulse) -> Record {
+fn lead_hearing(
+    store: &mut Contents,
+    seconds: u32,
+    wall: WallTime,
+    progress_report: &ProgressReport,
+) -> Record {
     let mut rig = Rig::leading_workers(config(), Record::decode(store).unwrap(), 1);
     rig.now.wall = wall;
     for _ in 0..seconds * 40 {
         rig.now.time = rig.now.time + Duration::from_millis(25);
         let (link, worker) = rig.workers[0];
-        rig.leader.handle_pulse(rig.now.time, link, worker, pulse.clone(), &mut rig.links);
+        rig.leader.handle_progress_report(
+            rig.now.time,
+            link,
+            worker,
+            progress_report.clone(),
+            &mut rig.links,
+        );
         rig.leader.tick(rig.now, &[(worker, rig.now.time)].into(), &mut rig.links);
         if let Some(swap) = rig.leader.poll_swap(rig.now.time) {
             store.call(StoreRequest::Swap(swap));
@@ -101,9 +113,15 @@ fn a_worker_is_told_the_time_with_its_next_grant_if_either_clock_may_have_jumped
     let told = [(50, 50), (15_000, 50), (50, 50), (50, 15_000)].map(|(theirs_ms, own_ms)| {
         sent = sent + Duration::from_millis(theirs_ms);
         rig.now.time = rig.now.time + Duration::from_millis(own_ms);
-        let beat = Some(Beat { number: 1, sent, is_urgent: false });
-        let pulse = Pulse { beat, ..Pulse::default() };
-        rig.leader.handle_pulse(rig.now.time, link, worker, pulse, &mut rig.links);
+        let renewal = Some(RenewalRequest { number: 1, sent, is_urgent: false });
+        let progress_report = ProgressReport { renewal, ..ProgressReport::default() };
+        rig.leader.handle_progress_report(
+            rig.now.time,
+            link,
+            worker,
+            progress_report,
+            &mut rig.links,
+        );
         rig.leader.untold_time.remove(&link)
     });
     assert_eq!(told, [false, true, false, true]);
@@ -115,7 +133,13 @@ fn hear_wall(rig: &mut Rig, node: usize, ahead_ms: u64) -> Option<(i64, u64)> {
     let ((link, worker), now) = (rig.workers[node], rig.now.time);
     let time = rig.leader.clock.read(now);
     let wall = Some(time.compare(WallTime(time.began.0 + time.elapsed_ms + ahead_ms)));
-    rig.leader.handle_pulse(now, link, worker, Pulse { wall, ..Pulse::default() }, &mut rig.links);
+    rig.leader.handle_progress_report(
+        now,
+        link,
+        worker,
+        ProgressReport { wall, ..ProgressReport::default() },
+        &mut rig.links,
+    );
     rig.now.time = now + TURN;
     rig.leader.reviewed_at = rig.now.time;
     rig.leader.review_wall_clocks(rig.now.time);
@@ -199,9 +223,11 @@ fn the_count_of_lost_operations_outlives_the_leader_and_the_workers_that_told_it
     let mut store = after_rollbacks(1, WallTime(0));
     let by_shards = Lost { on_sound: 3, on_failed: 4 };
     let lost = vec![(WorldLine(1), LostCounts { by_shards, ..LostCounts::default() })];
-    for pulse in [Pulse { lost, ..Pulse::default() }, Pulse::default()] {
+    for progress_report in
+        [ProgressReport { lost, ..ProgressReport::default() }, ProgressReport::default()]
+    {
         for _ in 0..2 {
-            assert_eq!(lead_hearing(&mut store, 2, WallTime(0), &pulse).lost.total(), 7);
+            assert_eq!(lead_hearing(&mut store, 2, WallTime(0), &progress_report).lost.total(), 7);
         }
     }
 }

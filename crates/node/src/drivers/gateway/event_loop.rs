@@ -20,7 +20,7 @@ use tidemark_gateway::{ConnectionId, Gateway, Port, Tag};
 use tidemark_runtime::cores::Pinning;
 use tidemark_runtime::{Hub, Stream, Tls};
 
-use super::tempo::Tempo;
+use super::polling_policy::PollingPolicy;
 
 /// The most that is read from one client in one turn.
 const READ_BYTES: usize = 32 << 10;
@@ -70,7 +70,7 @@ pub struct Driver {
     challenged: VecDeque<(usize, u64)>,
     max_strangers: usize,
     buffer: Box<[u8]>,
-    tempo: Tempo,
+    polling_policy: PollingPolicy,
     pinning: Option<Pinning>,
 }
 
@@ -82,7 +82,7 @@ impl Driver {
         count: Arc<AtomicUsize>,
         tls: Option<Tls>,
         max_strangers: usize,
-        (tempo, pinning): (Tempo, Option<Pinning>),
+        (polling_policy, pinning): (PollingPolicy, Option<Pinning>),
     ) -> Driver {
         let (clients, to_read, lingering, challenged) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
@@ -100,7 +100,7 @@ impl Driver {
             challenged,
             max_strangers,
             buffer,
-            tempo,
+            polling_policy,
             pinning,
         }
     }
@@ -115,7 +115,9 @@ impl Driver {
 
     fn turn(&mut self) -> io::Result<()> {
         let mut timeout = self.timeout();
-        if timeout != Some(Duration::ZERO) && self.tempo.stays_awake(self.reactor.now().time) {
+        if timeout != Some(Duration::ZERO)
+            && self.polling_policy.stays_awake(self.reactor.now().time)
+        {
             // Others may have the core between polls.
             std::thread::yield_now();
             timeout = Some(Duration::ZERO);
@@ -151,12 +153,13 @@ impl Driver {
         let now = self.reactor.now_afresh();
         let has_work = senders > 0 || self.reactor.core().has_completions();
         if has_work {
-            self.tempo.note_crowd(now.time, senders + self.reactor.core().awaiting_replies());
-            self.reactor.use_couriers(self.tempo.shares_links(now.time));
+            self.polling_policy
+                .note_crowd(now.time, senders + self.reactor.core().awaiting_replies());
+            self.reactor.use_couriers(self.polling_policy.shares_links(now.time));
         }
         self.gateway.advance(now, self.reactor.core());
         if has_work {
-            self.tempo.note_work(now.time, self.reactor.core().awaiting_replies());
+            self.polling_policy.note_work(now.time, self.reactor.core().awaiting_replies());
         }
         now
     }

@@ -2,7 +2,7 @@
 //! the least busy of the threads that serve them.
 
 mod event_loop;
-mod tempo;
+mod polling_policy;
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener};
@@ -23,13 +23,13 @@ use tidemark_runtime::cores::Pinning;
 use tidemark_runtime::{Security, Tls};
 
 use self::event_loop::{Arrival, Driver};
-use self::tempo::Tempo;
+use self::polling_policy::PollingPolicy;
 
 /// With many threads, each has about one request for a worker at a time, so they share links. Fewer
 /// than this have only their own.
 const MIN_SHARING_THREADS: usize = 6;
-/// Few couriers make slow rounds with full batches, and so wake the workers less often.
-const THREADS_PER_COURIER: usize = 8;
+/// Few I/O threads make slow rounds with full batches, and so wake the workers less often.
+const THREADS_PER_IO_THREAD: usize = 8;
 const MAX_CLIENTS: usize = 65_536;
 /// Clients may not use the last quarter of the process's descriptors, which links to workers need.
 const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);
@@ -84,15 +84,22 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
     let (failed, failures) = mpsc::channel();
-    let couriers = NonZero::new(options.threads.div_ceil(THREADS_PER_COURIER));
-    let couriers = couriers.filter(|_| options.threads >= MIN_SHARING_THREADS);
-    let share = |couriers| Switchboard::start(Trust::Peer, &options.for_client(), couriers);
-    let switchboard = couriers.map(share).transpose()?;
-    let pinning = Pinning::start("courier")?;
-    // Only a gateway on a large machine has couriers.
-    let tempos = Tempo::for_threads(options.threads.max(1), couriers.is_some());
-    let doors = tempos.enumerate().map(|(index, tempo)| {
-        serve(index, &options, switchboard.as_ref(), &tls, (tempo, pinning.clone()), &failed)
+    let io_threads = NonZero::new(options.threads.div_ceil(THREADS_PER_IO_THREAD));
+    let io_threads = io_threads.filter(|_| options.threads >= MIN_SHARING_THREADS);
+    let share = |io_threads| Switchboard::start(Trust::Peer, &options.for_client(), io_threads);
+    let multiplexer = io_threads.map(share).transpose()?;
+    let pinning = Pinning::start("io")?;
+    // Only a gateway on a large machine has I/O threads.
+    let polling_policies = PollingPolicy::for_threads(options.threads.max(1), io_threads.is_some());
+    let doors = polling_policies.enumerate().map(|(index, polling_policy)| {
+        serve(
+            index,
+            &options,
+            multiplexer.as_ref(),
+            &tls,
+            (polling_policy, pinning.clone()),
+            &failed,
+        )
     });
     let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
     let max_clients = max_clients();
@@ -122,16 +129,16 @@ fn blocking_listener(address: SocketAddr) -> io::Result<TcpListener> {
 fn serve(
     index: usize,
     options: &GatewayOptions,
-    switchboard: Option<&Switchboard>,
+    multiplexer: Option<&Switchboard>,
     tls: &Option<Tls>,
-    scheduling: (Tempo, Option<Pinning>),
+    scheduling: (PollingPolicy, Option<Pinning>),
     failed: &mpsc::Sender<io::Error>,
 ) -> io::Result<Door> {
     let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
     let (ports, first_client_id) = (options.ports, first_client_id());
     let gateway = Gateway::new(GatewayConfig { op_timeout, password, ports, first_client_id });
-    let reactor = match switchboard {
-        Some(switchboard) => Reactor::sharing(&options.for_client(), switchboard),
+    let reactor = match multiplexer {
+        Some(multiplexer) => Reactor::sharing(&options.for_client(), multiplexer),
         None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
     };
     let mut reactor = reactor.map_err(io::Error::other)?;

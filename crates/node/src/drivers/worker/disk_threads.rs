@@ -1,4 +1,4 @@
-//! The threads that run a worker's disk errands. They start when there is work and end when there
+//! The threads that run a worker's disk disk jobs. They start when there is work and end when there
 //! has been none, and the event loop never waits for a lock that they hold.
 
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -10,7 +10,7 @@ use std::{io, process};
 
 use mio::Waker;
 use tidemark_dpr::ShardId;
-use tidemark_worker::{DiskDone, DiskTask, Disks, Errand};
+use tidemark_worker::{DiskDone, DiskJob, DiskTask, Disks};
 
 const IDLE_FOR: Duration = Duration::from_secs(10);
 /// A busy thread ends too, after this long. The allocator keeps a page for each size of block that
@@ -42,7 +42,7 @@ struct Shared {
 struct Pool {
     disks: Disks,
     /// The last to finish is the first to be used again, so that the spare ones can end.
-    idle: Vec<(ThreadId, Sender<Errand>)>,
+    idle: Vec<(ThreadId, Sender<DiskJob>)>,
 }
 
 impl DiskThreads {
@@ -92,29 +92,29 @@ impl Shared {
         self.pool.lock().expect("no thread panics while it holds the pool")
     }
 
-    /// Starts every errand that may start. Threads are woken after the lock is released.
+    /// Starts every disk job that may start. Threads are woken after the lock is released.
     fn dispatch(self: &Arc<Self>, mut pool: MutexGuard<'_, Pool>) {
-        let next = || Some((pool.disks.poll_errand()?, pool.idle.pop()));
-        let errands: Vec<_> = std::iter::from_fn(next).collect();
+        let next = || Some((pool.disks.poll_disk_job()?, pool.idle.pop()));
+        let disk_jobs: Vec<_> = std::iter::from_fn(next).collect();
         drop(pool);
-        for (errand, idle) in errands {
+        for (disk_job, idle) in disk_jobs {
             if let Some((_, thread)) = idle {
-                thread.send(errand).unwrap_or_else(|_| unreachable!("a claimed thread waits"));
+                thread.send(disk_job).unwrap_or_else(|_| unreachable!("a claimed thread waits"));
                 continue;
             }
             let (shared, builder) = (self.clone(), thread::Builder::new().name("disk".to_owned()));
-            if let Err(error) = builder.spawn(move || shared.serve(errand)) {
+            if let Err(error) = builder.spawn(move || shared.serve(disk_job)) {
                 tracing::error!("cannot start a disk thread: {error}; raise the limit on threads");
                 process::exit(1);
             }
         }
     }
 
-    fn serve(self: Arc<Self>, mut errand: Errand) {
-        let (me, (sender, errands)) = (thread::current().id(), channel());
+    fn serve(self: Arc<Self>, mut disk_job: DiskJob) {
+        let (me, (sender, disk_jobs)) = (thread::current().id(), channel());
         let retire_at = Instant::now() + LIFETIME;
         loop {
-            let finished = errand.run();
+            let finished = disk_job.run();
             let mut pool = self.pool();
             let results = pool.disks.handle_finished(finished);
             // Sent under the lock, so that a shard's results keep their order. It cannot fail unless
@@ -129,8 +129,8 @@ impl Shared {
             if !stays {
                 return;
             }
-            errand = loop {
-                if let Ok(next) = errands.recv_timeout(IDLE_FOR) {
+            disk_job = loop {
+                if let Ok(next) = disk_jobs.recv_timeout(IDLE_FOR) {
                     break next;
                 }
                 if self.pool().idle.extract_if(.., |(id, _)| *id == me).next().is_some() {

@@ -1,5 +1,5 @@
 //! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
-//! things, the lifeline, and two that answer coordinators while its node is a witness.
+//! things, the heartbeat, and two that answer coordinators while its node is a witness.
 
 mod disk_threads;
 mod log_checker;
@@ -14,10 +14,10 @@ use std::{io, thread};
 use mio::Waker;
 use tidemark_dpr::{Incarnation, Time};
 use tidemark_log::SharedMemory;
-use tidemark_membership::Lifeline;
+use tidemark_membership::Heartbeats;
 use tidemark_proto::trunk::Trunks;
 use tidemark_proto::{Link, Member, Trust, Verdict, WorkerId};
-use tidemark_runtime::cores::{Seating, Slice};
+use tidemark_runtime::cores::{Affinity, Slice};
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
 use tidemark_worker::{Disks, Exit, MarkFile, Question, Tuning, Worker, WorkerConfig};
@@ -25,7 +25,7 @@ use tidemark_worker::{Disks, Exit, MarkFile, Question, Tuning, Worker, WorkerCon
 use self::disk_threads::DiskThreads;
 use self::log_checker::LogChecker;
 use crate::data_dir::{DataDir, DataDirError};
-use crate::membership::spawn_lifeline;
+use crate::membership::spawn_heartbeats;
 use crate::watchdog::{Condition, WatchdogFeeder};
 
 pub struct WorkerOptions {
@@ -75,8 +75,8 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
     disk.bare_marks = marks.bare();
     disk.was_turned_away = options.was_turned_away;
-    let lifeline = Lifeline::new(worker, &coordinators, &relays, options.lease);
-    spawn_lifeline(lifeline, options.source_ip, &options.security)?;
+    let heartbeats = Heartbeats::new(worker, &coordinators, &relays, options.lease);
+    spawn_heartbeats(heartbeats, options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
     let config = WorkerConfig {
         worker,
@@ -116,7 +116,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
     let (mut events, mut pace) = (Vec::new(), Pace::default());
     let mut trunks = Trunks::default();
-    let mut seating = Seating::new(clock.now().time, node_workers.into())?;
+    let mut affinity = Affinity::new(clock.now().time, node_workers.into())?;
     let mut slice = Slice::new(node_workers.into());
     let mut watchdog = WatchdogFeeder::default();
     loop {
@@ -164,7 +164,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         trunks.send(worker.links());
         hub.flush(worker.links());
         let is_rushed = pace.is_rushed(now.time, worker.requests());
-        seating.review(now.time, is_rushed, || worker.backlog(now.time));
+        affinity.review(now.time, is_rushed, || worker.backlog(now.time));
         slice.review(is_rushed);
         let timeout = match is_rushed || !disks.may_sleep() {
             true => Some(Duration::ZERO),
@@ -226,26 +226,26 @@ struct Pace {
     requests_then: u64,
     /// How much longer to spin if requests stop coming. Their sender may only have been held up,
     /// and would fall further behind if it then had to wake every worker.
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Pace {
     const WINDOW: Duration = Duration::from_millis(2);
     const RUSHED_GAP: Duration = Duration::from_micros(6);
-    /// Patience is earned at one part in this many of the time spent rushed.
+    /// Timeout is earned at one part in this many of the time spent rushed.
     const EARNING: u32 = 4;
-    const MAX_PATIENCE: Duration = Duration::from_millis(30);
+    const MAX_TIMEOUT: Duration = Duration::from_millis(30);
 
     fn is_rushed(&mut self, now: Time, requests: u64) -> bool {
         let window = now - self.since;
         if window >= Self::WINDOW {
             let count = u32::try_from(requests - self.requests_then).unwrap_or(u32::MAX);
-            let patience = match window < Self::RUSHED_GAP * count {
-                true => (self.patience + window / Self::EARNING).min(Self::MAX_PATIENCE),
-                false => self.patience.saturating_sub(window),
+            let timeout = match window < Self::RUSHED_GAP * count {
+                true => (self.timeout + window / Self::EARNING).min(Self::MAX_TIMEOUT),
+                false => self.timeout.saturating_sub(window),
             };
-            *self = Pace { since: now, requests_then: requests, patience };
+            *self = Pace { since: now, requests_then: requests, timeout };
         }
-        !self.patience.is_zero()
+        !self.timeout.is_zero()
     }
 }

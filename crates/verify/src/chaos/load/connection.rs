@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use tidemark_dpr::WorldLine;
 use tidemark_store::Reply;
 
-use super::resp::{PATIENCE, Redis, outcome, session_command};
+use super::resp::{Redis, TIMEOUT, outcome, session_command};
 use super::{Habit, Shared};
 use crate::history::{Ask, Outcome, SessionKind, SessionLog};
 
@@ -74,7 +74,7 @@ impl Player<'_> {
     fn reset(&mut self) -> bool {
         let sent = self.shared.now();
         let asked = self.redis.send(&[session_command(["RESET"])]);
-        let Ok(reply) = asked.and_then(|()| self.redis.receive(PATIENCE)) else { return false };
+        let Ok(reply) = asked.and_then(|()| self.redis.receive(TIMEOUT)) else { return false };
         let is_ok = reply == Reply::Status("OK".into());
         if !is_ok {
             let error = Outcome::Error(format!("SESSION RESET got {reply:?}").into());
@@ -97,7 +97,7 @@ impl Player<'_> {
         let sent = self.shared.now();
         let mut is_open = self.redis.send(&commands).is_ok() && !hangs_up;
         for ask in asks {
-            let reply = is_open.then(|| self.redis.receive(PATIENCE).ok()).flatten();
+            let reply = is_open.then(|| self.redis.receive(TIMEOUT).ok()).flatten();
             is_open = reply.is_some();
             let silence = if hangs_up { Outcome::Dropped } else { Outcome::Unknown };
             let outcome = reply.map_or(silence, |reply| outcome(ask, &reply));

@@ -54,9 +54,9 @@ impl Target {
         self.connect_through(None)
     }
 
-    fn connect_through<T>(&self, switchboard: Option<&Switchboard>) -> Result<Reactor<T>> {
-        let mut reactor = match switchboard {
-            Some(switchboard) => Reactor::sharing(&self.options(), switchboard)?,
+    fn connect_through<T>(&self, multiplexer: Option<&Switchboard>) -> Result<Reactor<T>> {
+        let mut reactor = match multiplexer {
+            Some(multiplexer) => Reactor::sharing(&self.options(), multiplexer)?,
             None => Reactor::new(&self.options())?,
         };
         reactor.wait_for_view(SETTLE_TIMEOUT).context("no worker answered")?;
@@ -70,7 +70,7 @@ pub struct Mix {
     // This is `--couriers`, which chaos/mod.rs explains
     // (journal/28-bugs-found-on-real-processes.md).
     /// With any, the native clients share their connections.
-    pub couriers: Option<NonZero<usize>>,
+    pub io_threads: Option<NonZero<usize>>,
     /// In all.
     pub native_sessions: usize,
     /// Half hold tokens, and half are connections. Each has a thread.
@@ -111,7 +111,7 @@ struct Records {
 /// What the load's threads share.
 struct Shared {
     target: Target,
-    switchboard: Option<Switchboard>,
+    multiplexer: Option<Switchboard>,
     mix: Mix,
     workload: Workload,
     began: Instant,
@@ -175,9 +175,9 @@ impl Load {
     pub fn start(target: Target, mix: Mix, libraries: Vec<Library>, seed: u64) -> Result<Load> {
         let mut reactor = target.connect::<()>()?;
         let settings = reactor.core().view().context("the view was lost")?.settings.clone();
-        let start = |couriers| Switchboard::start(Trust::Client, &target.options(), couriers);
+        let start = |io_threads| Switchboard::start(Trust::Client, &target.options(), io_threads);
         let shared = Arc::new(Shared {
-            switchboard: mix.couriers.map(start).transpose()?,
+            multiplexer: mix.io_threads.map(start).transpose()?,
             target,
             mix,
             workload: Workload::new(seed, settings.shards)

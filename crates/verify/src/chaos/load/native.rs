@@ -21,7 +21,7 @@ const MAX_OPS_PER_REQUEST: usize = 3;
 const DEADLINE: Duration = Duration::from_secs(1);
 
 pub fn run(shared: &Shared, rng: SmallRng) -> Result<Vec<SessionLog>> {
-    let reactor = shared.target.connect_through(shared.switchboard.as_ref())?;
+    let reactor = shared.target.connect_through(shared.multiplexer.as_ref())?;
     let mut client =
         Client { shared, rng, reactor, players: Vec::new(), due: BinaryHeap::new(), active: 0 };
     for _ in 0..shared.mix.native_sessions.div_ceil(shared.mix.native_clients) {

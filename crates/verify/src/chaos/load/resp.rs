@@ -11,7 +11,7 @@ use crate::history::{Ask, Outcome};
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 /// Longer than any pause that the runner injects and the gateway's own timeout together.
-pub const PATIENCE: Duration = Duration::from_secs(15);
+pub const TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Redis(BufReader<TcpStream>);
 

@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_store::Reply;
 
-use super::resp::{PATIENCE, Redis, outcome, session_command};
+use super::resp::{Redis, TIMEOUT, outcome, session_command};
 use super::stock::Client;
 use super::{Habit, Shared};
 use crate::history::{Ask, Event, OpId, Outcome, SessionKind, SessionLog};
@@ -79,7 +79,7 @@ impl Pool<'_> {
             self.abandoned.push_front(redis);
             self.abandoned.truncate(MAX_OVERDUE);
         }
-        let silence = if timeout < PATIENCE { Outcome::Dropped } else { Outcome::Unknown };
+        let silence = if timeout < TIMEOUT { Outcome::Dropped } else { Outcome::Unknown };
         (sent, reply.map_err(|_| silence))
     }
 
@@ -145,7 +145,7 @@ impl Player<'_, '_> {
         let (began, outcome) = match dice {
             // The reply comes, but the application acts as if it had not.
             120 | 121 => {
-                let (event, _) = self.attempt(Ask::Stray(op), first.clone(), PATIENCE);
+                let (event, _) = self.attempt(Ask::Stray(op), first.clone(), TIMEOUT);
                 self.log.record(event.sent, event.replied, Ask::Do(op), Outcome::Dropped);
                 self.log.events.push(event);
                 (None, Outcome::Dropped)
@@ -175,7 +175,7 @@ impl Player<'_, '_> {
     fn send_overdue(&mut self) {
         let index = self.pool.rng.random_range(0..self.overdue.len().max(1));
         if let Some((op, command)) = self.overdue.remove(index) {
-            let (event, _) = self.attempt(Ask::Stray(op), command, PATIENCE);
+            let (event, _) = self.attempt(Ask::Stray(op), command, TIMEOUT);
             self.log.events.push(event);
         }
     }
@@ -196,7 +196,7 @@ impl Player<'_, '_> {
 
     /// Makes a request whose answer counts.
     fn ask(&mut self, ask: Ask, before_token: &[&str], after_token: &[String]) -> Outcome {
-        let timeout = if self.pool.rng.random_bool(0.3) { IMPATIENCE } else { PATIENCE };
+        let timeout = if self.pool.rng.random_bool(0.3) { IMPATIENCE } else { TIMEOUT };
         let (event, token) = self.attempt(ask, self.command(before_token, after_token), timeout);
         if let Some(token) = token {
             self.token = token;

@@ -10,7 +10,7 @@ use crate::sim::network::Me;
 use crate::sim::process::{Inbox, Program, Wires};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_millis(400);
+const TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Operator {
@@ -85,7 +85,7 @@ impl Program for Operator {
             self.lines.resize(env.shape.coordinators, None);
             for (line, address) in self.lines.iter_mut().zip(env.coordinators()) {
                 let is_dead = |(link, asked): &mut (Link, Option<Asked>)| {
-                    let is_late = asked.as_ref().is_some_and(|it| env.now - it.at > PATIENCE);
+                    let is_late = asked.as_ref().is_some_and(|it| env.now - it.at > TIMEOUT);
                     is_late || !self.links.is_open(*link)
                 };
                 line.take_if(is_dead).inspect(|&(link, _)| self.links.close(link));

@@ -32,14 +32,14 @@ pub struct PlainClient {
     /// When it next sends, until the run settles.
     due: Option<Time>,
     /// When it gives up on the oldest command.
-    patience: Time,
+    timeout: Time,
 }
 
 impl PlainClient {
     pub fn new(env: &mut Env, port: Port) -> PlainClient {
         let (socket, log, asked, unjoined) = Default::default();
         let due = Some(env.now + env.dice.millis(1..50));
-        PlainClient { port, socket, log, asked, unjoined, due, patience: Time(0) }
+        PlainClient { port, socket, log, asked, unjoined, due, timeout: Time(0) }
     }
 
     /// Sends only these operations, at once, to the gateway at this address.
@@ -54,7 +54,7 @@ impl PlainClient {
         let mut client = PlainClient { due: None, ..PlainClient::new(env, port) };
         let socket = env.connect(me, to);
         client.begin_log(env, socket);
-        client.patience = env.now + env.shape.op_timeout + GRACE;
+        client.timeout = env.now + env.shape.op_timeout + GRACE;
         let commands = ops.iter().map(|&op| render_as("", &env.history.workload.command(op)));
         env.send(socket, commands.collect::<String>().into());
         client.asked.extend(ops.iter().map(|&op| (env.now, vec![op])));
@@ -70,7 +70,7 @@ impl PlainClient {
             return;
         }
         if self.asked.is_empty() {
-            self.patience = env.now + env.shape.op_timeout + GRACE;
+            self.timeout = env.now + env.shape.op_timeout + GRACE;
         }
         let shards: Vec<_> = ShardId::all(env.shape.settings.shards).collect();
         let (mut bytes, mut shard) = (String::new(), env.dice.pick(&shards));
@@ -136,7 +136,7 @@ impl PlainClient {
             return;
         }
         let (sent, ops) = self.asked.pop_front().expect("it has a front");
-        self.patience = env.now + env.shape.op_timeout + GRACE;
+        self.timeout = env.now + env.shape.op_timeout + GRACE;
         let is_timeout =
             |error: &str| ["TRYAGAIN", "INDOUBT"].iter().any(|it| error.starts_with(it));
         let is_early = env.now - sent < env.shape.op_timeout;
@@ -197,11 +197,11 @@ impl Program for PlainClient {
                 _ => self.hang_up(env),
             }
         }
-        if !self.asked.is_empty() && self.patience <= env.now {
+        if !self.asked.is_empty() && self.timeout <= env.now {
             self.hang_up(env);
         }
         self.play(env, me);
-        let patience = self.asked.front().map(|_| self.patience);
-        self.due.into_iter().chain(patience).min()
+        let timeout = self.asked.front().map(|_| self.timeout);
+        self.due.into_iter().chain(timeout).min()
     }
 }

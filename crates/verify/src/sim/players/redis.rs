@@ -30,7 +30,7 @@ pub struct RedisClient {
     /// What has been asked on `socket`, oldest first. `None` is `SESSION NEW` or `SESSION RESET`.
     asked: VecDeque<(Time, Option<Ask>)>,
     /// When it stops waiting, and what it then records.
-    patience: Option<(Time, Outcome)>,
+    timeout: Option<(Time, Outcome)>,
     /// Other connections, each with one request whose answer the player does not go by.
     strays: BTreeMap<Socket, (Time, Ask)>,
     /// The `DO` that awaits its answer, if it would be repeated.
@@ -47,7 +47,7 @@ impl RedisClient {
             token: None,
             socket: None,
             asked,
-            patience: None,
+            timeout: None,
             strays,
             repeatable: None,
             overdue: Vec::new(),
@@ -85,9 +85,9 @@ impl RedisClient {
         self.repeatable = (is_do && env.dice.chance(0.5)).then(|| lines[0].1.clone());
         let socket = self.send(env, me, lines);
 
-        let is_errand = self.has_token() && matches!(what, Move::Do(_) | Move::Retry(_));
-        if is_errand && !env.is_settling && env.dice.chance(env.shape.impatience) {
-            self.patience = Some((env.now + env.dice.micros(50..50_000), Outcome::Dropped));
+        let is_token_call = self.has_token() && matches!(what, Move::Do(_) | Move::Retry(_));
+        if is_token_call && !env.is_settling && env.dice.chance(env.shape.impatience) {
+            self.timeout = Some((env.now + env.dice.micros(50..50_000), Outcome::Dropped));
             if env.dice.chance(0.6) {
                 env.network.hold(socket, env.now + env.dice.millis(4..1500));
             }
@@ -134,7 +134,7 @@ impl RedisClient {
             self.asked.push_back((env.now, ask));
         }
         env.send(socket, bytes.into());
-        self.patience = Some((env.now + env.shape.op_timeout * timeouts + GRACE, Outcome::Unknown));
+        self.timeout = Some((env.now + env.shape.op_timeout * timeouts + GRACE, Outcome::Unknown));
         socket
     }
 
@@ -170,7 +170,7 @@ impl RedisClient {
             self.hang_up(env, Outcome::Dropped);
             self.start_over(env);
         } else if self.asked.is_empty() {
-            self.patience = None;
+            self.timeout = None;
             self.player.rest(env);
         }
     }
@@ -198,7 +198,7 @@ impl RedisClient {
             }
             _ => env.close(socket),
         }
-        if self.patience.take().is_some() || !self.asked.is_empty() {
+        if self.timeout.take().is_some() || !self.asked.is_empty() {
             self.player.rest(env);
         }
         for (sent, ask) in self.asked.drain(..) {
@@ -237,7 +237,7 @@ impl Program for RedisClient {
                 _ => {}
             }
         }
-        if let Some((_, outcome)) = self.patience.take_if(|(until, _)| *until <= env.now) {
+        if let Some((_, outcome)) = self.timeout.take_if(|(until, _)| *until <= env.now) {
             self.lose_connection(env, me, outcome);
         }
         if self.player.told.is_some() && !was_told {
@@ -247,7 +247,7 @@ impl Program for RedisClient {
             self.deliver_overdue(env, me, 0.5);
         }
         self.play(env, me);
-        self.player.due.or(self.patience.as_ref().map(|(until, _)| *until))
+        self.player.due.or(self.timeout.as_ref().map(|(until, _)| *until))
     }
 }
 

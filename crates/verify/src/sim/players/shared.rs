@@ -22,13 +22,13 @@ pub struct SharedConnection {
     /// Who asked, when and what, oldest first. `None` is `SESSION NEW`.
     asked: VecDeque<(usize, Time, Option<Ask>)>,
     /// When it gives up on the oldest command.
-    patience: Time,
+    timeout: Time,
 }
 
 impl SharedConnection {
     pub fn new(env: &mut Env, sessions: usize) -> SharedConnection {
         let players = (0..sessions).map(|_| (Player::new(SessionKind::Token, env), None)).collect();
-        SharedConnection { players, socket: None, asked: VecDeque::new(), patience: Time(0) }
+        SharedConnection { players, socket: None, asked: VecDeque::new(), timeout: Time(0) }
     }
 
     fn play(&mut self, env: &mut Env, me: Me, index: usize) {
@@ -43,7 +43,7 @@ impl SharedConnection {
             return;
         };
         if self.asked.is_empty() {
-            self.patience = env.now + env.shape.op_timeout + GRACE;
+            self.timeout = env.now + env.shape.op_timeout + GRACE;
         }
         let socket = *self.socket.get_or_insert_with(|| {
             let port = env.dice.pick(&Port::ALL);
@@ -61,7 +61,7 @@ impl SharedConnection {
             return;
         }
         self.asked.pop_front();
-        self.patience = env.now + env.shape.op_timeout + GRACE;
+        self.timeout = env.now + env.shape.op_timeout + GRACE;
         let (outcome, next) =
             interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply, true);
         let (player, token) = &mut self.players[index];
@@ -104,11 +104,11 @@ impl Program for SharedConnection {
                 _ => self.hang_up(env),
             }
         }
-        if !self.asked.is_empty() && self.patience <= env.now {
+        if !self.asked.is_empty() && self.timeout <= env.now {
             self.hang_up(env);
         }
         (0..self.players.len()).for_each(|index| self.play(env, me, index));
-        let patience = self.asked.front().map(|_| self.patience);
-        self.players.iter().filter_map(|(player, _)| player.due).chain(patience).min()
+        let timeout = self.asked.front().map(|_| self.timeout);
+        self.players.iter().filter_map(|(player, _)| player.due).chain(timeout).min()
     }
 }

@@ -5,7 +5,7 @@ use tidemark_coordinator::{
 };
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, Time};
-use tidemark_membership::CROWD;
+use tidemark_membership::LARGE_CLUSTER_WORKERS;
 
 use crate::sim::env::{COORDINATOR_PORT, Env, REFUSED_WRITE_HANGS, STORE_HOST};
 use crate::sim::network::{Me, address};
@@ -50,7 +50,7 @@ impl CoordinatorProcess {
             max_memory_bytes: env.shape.room_for_moves,
             evict_stalled_after: env.shape.evict_stalled_after,
             min_checkpoint: env.shape.min_checkpoint,
-            crowd_above: if env.shape.is_crowd { 0 } else { CROWD },
+            large_above: if env.shape.is_large { 0 } else { LARGE_CLUSTER_WORKERS },
             sealing_key: Default::default(),
             former_sealing_keys: Vec::new(),
             entropy: std::array::from_fn(|_| env.dice.bits() as u8),

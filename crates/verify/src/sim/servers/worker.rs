@@ -1,4 +1,4 @@
-//! A [`Worker`], its [`Lifeline`], and the threads that run its disk errands.
+//! A [`Worker`], its [`Heartbeats`], and the threads that run its disk disk jobs.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,10 +6,10 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
-use tidemark_membership::Lifeline;
+use tidemark_membership::Heartbeats;
 use tidemark_node::OnCrash;
 use tidemark_proto::{Link, Member, Verdict, WorkerId};
-use tidemark_worker::{Disks, Errand, Exit, Finished, MarkFile, Question, Worker, WorkerConfig};
+use tidemark_worker::{DiskJob, Disks, Exit, Finished, MarkFile, Question, Worker, WorkerConfig};
 
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
@@ -32,8 +32,8 @@ pub struct WorkerProcess {
     held_until: Time,
     countdown: Countdown,
     dies_by: Option<Time>,
-    lifeline: Lifeline,
-    lifeline_wires: Wires,
+    heartbeats: Heartbeats,
+    heartbeat_wires: Wires,
     disks: Disks,
     /// The part of the disks' count of bytes read that has had its time.
     bytes_read: u64,
@@ -44,9 +44,9 @@ pub struct WorkerProcess {
     threads: Vec<(Time, DiskThread)>,
 }
 
-/// An errand takes effect at one instant, and its results come back at a later one.
+/// A disk job takes effect at one instant, and its results come back at a later one.
 enum DiskThread {
-    Starting(Errand),
+    Starting(DiskJob),
     /// It has this many bytes of a load still to read, as far as anyone else can tell.
     Reading(Finished, u64),
     /// It is in a long write until then.
@@ -82,13 +82,13 @@ impl WorkerProcess {
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);
         let mut process = WorkerProcess {
-            lifeline: Lifeline::new(
+            heartbeats: Heartbeats::new(
                 worker,
                 &config.coordinators,
                 &config.relays,
                 env.shape.settings.lease,
             ),
-            lifeline_wires: Wires::default(),
+            heartbeat_wires: Wires::default(),
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             bytes_read: 0,
             progress: 0,
@@ -120,14 +120,14 @@ impl WorkerProcess {
         self.countdown.step().then(|| self.wires.flush(links, env, me)).is_some()
     }
 
-    fn run_lifeline(&mut self, env: &mut Env, me: Me) -> Option<Time> {
-        let (lifeline, wires) = (&mut self.lifeline, &mut self.lifeline_wires);
+    fn run_heartbeat(&mut self, env: &mut Env, me: Me) -> Option<Time> {
+        let (heartbeats, wires) = (&mut self.heartbeats, &mut self.heartbeat_wires);
         let own: Vec<_> = self.unread.extract_if(.., |(socket, _)| wires.has(*socket)).collect();
-        let events = wires.events(lifeline.links(), own.into_iter());
-        events.iter().for_each(|event| lifeline.handle_event(event));
-        lifeline.tick(env.clock(me).time);
-        wires.flush(lifeline.links(), env, me);
-        env.true_time(me, Some(lifeline.next_deadline()))
+        let events = wires.events(heartbeats.links(), own.into_iter());
+        events.iter().for_each(|event| heartbeats.handle_event(event));
+        heartbeats.tick(env.clock(me).time);
+        wires.flush(heartbeats.links(), env, me);
+        env.true_time(me, Some(heartbeats.next_deadline()))
     }
 
     fn run_disks(&mut self, env: &mut Env, me: Me) {
@@ -147,10 +147,10 @@ impl WorkerProcess {
                     self.worker.handle_verdict(link, verdict);
                 }
                 _ if env.now < stalled_until => self.threads.push((stalled_until, thread)),
-                DiskThread::Starting(errand) => {
+                DiskThread::Starting(disk_job) => {
                     let (meter, before) = (self.disks.meter(), self.disks.meter().bytes());
                     let machine = &env.machines[me.host];
-                    let (syncs, finished) = (machine.disk.syncs(), errand.run());
+                    let (syncs, finished) = (machine.disk.syncs(), disk_job.run());
                     if machine.write_time.is_zero() || machine.disk.syncs() == syncs {
                         self.read_on(env, me, finished, meter.bytes() - before);
                     } else {
@@ -183,7 +183,7 @@ impl WorkerProcess {
         self.worker.handle_disk_progress(env.clock(me), self.progress);
     }
 
-    /// Lets an errand read the next KiB of the `bytes` that it has left, or all if reads are quick.
+    /// Lets a disk job read the next KiB of the `bytes` that it has left, or all if reads are quick.
     fn read_on(&mut self, env: &mut Env, me: Me, finished: Finished, bytes: u64) {
         let time = env.machines[me.host].read_time_per_kib;
         let step = if time.is_zero() { bytes } else { bytes.min(1024) };
@@ -203,16 +203,16 @@ impl WorkerProcess {
             return;
         }
         while let Some(question) = self.worker.poll_question() {
-            // It is one write and one sync, where an errand may be many.
+            // It is one write and one sync, where a disk job may be many.
             let time = match question.writes() {
                 true => env.disk_time() / 2 + env.machines[me.host].disk_delay,
                 false => env.dice.micros(5..50),
             };
             self.threads.push((env.now + time, DiskThread::Judging(question)));
         }
-        while let Some(errand) = self.disks.poll_errand() {
+        while let Some(disk_job) = self.disks.poll_disk_job() {
             let due = env.now + env.disk_time() + env.machines[me.host].disk_delay;
-            self.threads.push((due, DiskThread::Starting(errand)));
+            self.threads.push((due, DiskThread::Starting(disk_job)));
         }
     }
 }
@@ -224,7 +224,7 @@ impl Program for WorkerProcess {
             self.countdown.start(0);
             return None;
         }
-        let sign_at = self.run_lifeline(env, me);
+        let sign_at = self.run_heartbeat(env, me);
         if env.now < self.held_until {
             return sign_at.min(Some(self.held_until));
         }
@@ -276,10 +276,10 @@ impl Program for WorkerProcess {
     fn die(&mut self, env: &mut Env, me: Me) {
         let disk = &env.machines[me.host].disk;
         for (_, thread) in self.threads.drain(..) {
-            let DiskThread::Starting(errand) = thread else { continue };
+            let DiskThread::Starting(disk_job) = thread else { continue };
             reached("disk: killed inside a batch of writes");
             disk.fail_after(env.dice.within(0..10) as u64);
-            errand.run();
+            disk_job.run();
             disk.fail_after(u64::MAX);
         }
     }

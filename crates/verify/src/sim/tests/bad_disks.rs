@@ -114,8 +114,8 @@ fn with_one_copy_a_drain_passes_over_a_node_whose_disk_is_full() {
 }
 
 /// A worker dies over a full disk. The next one serves its shards, but cannot take their newest
-/// blocks out of the dead one's spool. Then it dies too.
-fn inherit_a_spool_on_a_full_disk(seed: u64) -> Result<(), String> {
+/// blocks out of the dead one's shared log. Then it dies too.
+fn inherit_a_shared_log_on_a_full_disk(seed: u64) -> Result<(), String> {
     let world = &mut cluster_with(seed, 1, 1, 1, |shape| shape.retune = |_| Tuning::default());
     allow_rollbacks(world);
     play(world, 1000);
@@ -131,8 +131,8 @@ fn inherit_a_spool_on_a_full_disk(seed: u64) -> Result<(), String> {
 }
 
 #[test]
-fn a_dead_workers_spool_is_kept_while_a_shard_that_is_served_still_needs_it() {
-    guards_against("collect a spool that is still named", inherit_a_spool_on_a_full_disk);
+fn a_dead_workers_shared_log_is_kept_while_a_shard_that_is_served_still_needs_it() {
+    guards_against("collect a shared log that is still named", inherit_a_shared_log_on_a_full_disk);
 }
 
 #[test]

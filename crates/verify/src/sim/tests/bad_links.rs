@@ -50,9 +50,9 @@ fn heal_and_finish(world: &mut World) {
 
 #[test]
 fn a_node_follows_a_leader_that_its_config_does_not_name() {
-    for (seed, is_crowd) in [(0, false), (1, false), (2, true)] {
+    for (seed, is_large) in [(0, false), (1, false), (2, true)] {
         let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
-            (shape.settings.shards, shape.is_crowd) = (3, is_crowd);
+            (shape.settings.shards, shape.is_large) = (3, is_large);
         });
         allow_rollbacks(world);
         world.env.old_configs.push(0);
@@ -64,8 +64,8 @@ fn a_node_follows_a_leader_that_its_config_does_not_name() {
         let known = world.processes().find(|it| (it.me.host, it.role) == (0, Role::Coordinator));
         world.kill(known.unwrap().me.pid, true, Duration::from_secs(6));
         play(world, 3000);
-        if !is_crowd {
-            // Only its lifeline now shows that it lives.
+        if !is_large {
+            // Only its heartbeat now shows that it lives.
             world.hold(worker_on(world, 0), world.env.now + Duration::from_millis(1500));
         }
         play(world, 2500);
@@ -111,7 +111,7 @@ fn a_link_that_is_slow_but_can_bring_a_lease_is_kept() {
     for seed in 0..3 {
         let world = &mut four_nodes(seed);
         slow_down(world, 3, 210);
-        // Its old link brings a grant for each beat in turn. It is a new one that has to wait.
+        // Its old link brings a grant for each renewal in turn. It is a new one that has to wait.
         world.env.network.black_hole(3, world.env.now + Duration::from_millis(400));
         play(world, 6000);
         let (is_committing, reached) = probe::observe(None, || does_all_commit(world));
@@ -341,7 +341,7 @@ fn two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room(
 
 fn with_relays(seed: u64, nodes: usize) -> World {
     cluster_with(seed, nodes, 2, 3, |shape| {
-        (shape.settings.shards, shape.roaming, shape.is_crowd) = (8, 1, true);
+        (shape.settings.shards, shape.roaming, shape.is_large) = (8, 1, true);
     })
 }
 

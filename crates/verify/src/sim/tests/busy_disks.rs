@@ -81,7 +81,7 @@ fn a_copy_is_shown_as_failed_if_its_disk_stalls_and_not_if_it_is_in_a_long_write
 }
 
 #[test]
-fn keepers_that_are_killed_and_take_long_to_read_their_files_cost_no_rollback() {
+fn replica_hosts_that_are_killed_and_take_long_to_read_their_files_cost_no_rollback() {
     guards_against("time a disk", |seed| {
         let world = &mut evicting(seed, 3, 2);
         play(world, 10_000);

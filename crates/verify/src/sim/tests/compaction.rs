@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe;
-use tidemark_log::{Limits, SpoolLimits};
+use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_worker::Tuning;
 
 use super::{cluster_with, play};
@@ -42,7 +42,7 @@ fn a_slow_disk_with_no_node_to_spare_fills_neither_itself_nor_the_sound_ones() {
                     snapshot_window_bytes: 8192,
                     ..Limits::default()
                 },
-                spool: SpoolLimits { direct_bytes: 0, ..SpoolLimits::default() },
+                shared_log: SharedLogLimits { direct_bytes: 0, ..SharedLogLimits::default() },
                 ..Tuning::default()
             };
         });

@@ -174,7 +174,7 @@ fn versions_stretch_with_the_time_that_a_busy_clusters_disks_take() {
 
 #[test]
 fn a_waiter_hastens_nothing_in_a_large_cluster_or_below_the_shortest_checkpoint() {
-    assert!(measure(Then::Wait, 0, |env| env.shape.is_crowd = true).versions <= 22);
+    assert!(measure(Then::Wait, 0, |env| env.shape.is_large = true).versions <= 22);
     let limited = measure(Then::Wait, 0, |env| env.shape.min_checkpoint = 20 * MS);
     assert!((45..=52).contains(&limited.versions), "{limited:?}");
 }

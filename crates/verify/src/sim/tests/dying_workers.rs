@@ -127,10 +127,10 @@ fn a_worker_whose_memory_takes_over_fifteen_leases_to_free_is_replaced_with_no_r
 }
 
 /// Three nodes with two copies, whose node 1 has a worker that takes this long to be freed.
-fn slow_to_free(seed: u64, is_crowd: bool, millis: u64) -> World {
+fn slow_to_free(seed: u64, is_large: bool, millis: u64) -> World {
     let mut world = cluster_with(seed, 3, 2, 3, |shape| {
         (shape.on_crash, shape.settings.shards, shape.roaming) = (OnCrash::Recover, 3, 3);
-        shape.is_crowd = is_crowd;
+        shape.is_large = is_large;
     });
     allow_rollbacks(&mut world);
     world.kill(worker_on(&world, 1), true, Duration::from_millis(millis));
@@ -139,8 +139,8 @@ fn slow_to_free(seed: u64, is_crowd: bool, millis: u64) -> World {
 
 #[test]
 fn freeing_that_is_starved_is_waited_for_through_relays_and_by_a_new_leader() {
-    for (seed, is_crowd) in [(0, false), (1, true)] {
-        let world = &mut slow_to_free(seed, is_crowd, 60_000);
+    for (seed, is_large) in [(0, false), (1, true)] {
+        let world = &mut slow_to_free(seed, is_large, 60_000);
         free_for(world, 20_000, 4000);
         let host = usize::from(status(world).leader.0);
         let leader =
@@ -154,8 +154,8 @@ fn freeing_that_is_starved_is_waited_for_through_relays_and_by_a_new_leader() {
 
 #[test]
 fn a_dead_worker_is_given_up_on_fifteen_leases_after_its_freeing_stops_making_progress() {
-    for (seed, is_crowd) in [(0, false), (1, true)] {
-        let world = &mut slow_to_free(seed, is_crowd, 40_000);
+    for (seed, is_large) in [(0, false), (1, true)] {
+        let world = &mut slow_to_free(seed, is_large, 40_000);
         free_for(world, 13_000, 100);
         assert_eq!(status(world).worldline.0, 1, "seed {seed}");
         play(world, 18 * world.env.shape.settings.lease.as_millis() as u64);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, WorldLine, probe};
-use tidemark_log::{Limits, SpoolLimits, Volume};
+use tidemark_log::{Limits, SharedLogLimits, Volume};
 use tidemark_proto::Phase;
 use tidemark_worker::Tuning;
 
@@ -221,9 +221,9 @@ fn a_shard_whose_new_disk_fails_as_it_moves_goes_back_to_the_memory_that_it_left
     guards_against("drop a shard that is out of service", |seed| {
         let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
             (shape.settings.shards, shape.roaming) = (1, 1);
-            // Spooled blocks are also in memory, so the new owner might need no disk.
+            // Staged blocks are also in memory, so the new owner might need no disk.
             shape.retune = |_| Tuning {
-                spool: SpoolLimits { direct_bytes: 0, ..SpoolLimits::default() },
+                shared_log: SharedLogLimits { direct_bytes: 0, ..SharedLogLimits::default() },
                 ..Tuning::default()
             };
         });
@@ -250,7 +250,7 @@ fn a_shard_that_another_worker_of_its_node_cannot_load_goes_back_to_the_memory_t
             shape.balance_above = Some(1);
         });
         world.env.machines[0].disk_delay = Duration::from_millis(20);
-        play_to_path(world, "coordinator: shifts a shard to another worker");
+        play_to_path(world, "coordinator: migrations a shard to another worker");
         world.env.machines[0].disk.wipe();
         play(world, 3000);
         finish_quickly(world)
@@ -280,7 +280,7 @@ fn a_load_that_outlasts_every_timeout_stays_on_its_node_and_so_do_its_copies() {
         assert!(took > Duration::from_secs(300), "{took:?}");
         let after = &status(world).shards[0].placement;
         if (after.owner, &after.copies) != (before.owner, &before.copies)
-            || after.tenure.0 > before.tenure.0 + 2
+            || after.epoch.0 > before.epoch.0 + 2
         {
             return Err(format!("{before:?} became {after:?}"));
         }
@@ -337,13 +337,13 @@ fn a_shard_that_must_wait_for_a_long_refill_keeps_its_owner() {
         world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(40);
         world.env.machines[2].disk_delay = Duration::from_millis(250);
         play(world, 2000);
-        let (began, mut tenures) = (world.env.now, BTreeSet::new());
+        let (began, mut epochs) = (world.env.now, BTreeSet::new());
         while status(world).shards[0].placement.phase != Phase::Serving {
-            tenures.insert(status(world).shards[0].placement.tenure);
+            epochs.insert(status(world).shards[0].placement.epoch);
             play(world, 100);
         }
         let took = world.env.now - began;
-        assert!((8..39).contains(&took.as_secs()) && tenures.len() == 1, "{took:?} {tenures:?}");
+        assert!((8..39).contains(&took.as_secs()) && epochs.len() == 1, "{took:?} {epochs:?}");
         world.run_for(Duration::from_secs(40) - took);
         finish_quickly(world).unwrap();
     }
@@ -354,7 +354,7 @@ fn a_drain_waits_for_a_long_refill_and_a_long_load() {
     for (seed, nodes, copies) in [(0, 2, 1), (1, 2, 1), (0, 4, 2), (1, 4, 2)] {
         let world = &mut cluster_with(seed, nodes, copies, 1, one_large_shard);
         play(world, GROW_MS);
-        let before = status(world).shards[0].placement.tenure;
+        let before = status(world).shards[0].placement.epoch;
         for machine in &mut world.env.machines {
             machine.disk_delay = Duration::from_millis(120);
             machine.read_time_per_kib = Duration::from_millis(500);
@@ -363,7 +363,7 @@ fn a_drain_waits_for_a_long_refill_and_a_long_load() {
         let is_drained =
             |world: &World| !status(world).shards[0].placement.copies.contains(&NodeId(0));
         assert!(play_until(world, 600, is_drained) > Duration::from_secs(15));
-        assert_eq!(status(world).shards[0].placement.tenure, before.next());
+        assert_eq!(status(world).shards[0].placement.epoch, before.next());
         finish_quickly(world).unwrap();
     }
 }

@@ -797,7 +797,7 @@ fn two_drained_nodes_of_four_can_be_switched_off_together_and_any_one_node_alone
     }
 }
 
-/// A claim takes several syncs, and each coordinator that loses patience with it begins another.
+/// A claim takes several syncs, and each coordinator that loses timeout with it begins another.
 #[test]
 fn one_of_several_coordinators_comes_to_lead_though_every_sync_takes_seconds() {
     for (seed, seconds) in [(0, 1), (1, 2), (2, 3)] {

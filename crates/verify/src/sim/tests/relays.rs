@@ -1,4 +1,4 @@
-//! A cluster that is run as a crowd is. Whatever befalls its relays may cost only time.
+//! A cluster that is run as a large cluster is. Whatever befalls its relays may cost only time.
 
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ use crate::sim::run::finish;
 use crate::sim::world::{Role, World};
 
 /// Six nodes. The first three coordinate, and the others relay.
-fn crowd(seed: u64) -> World {
+fn large_cluster(seed: u64) -> World {
     let mut world = cluster_with(seed, 6, 2, 3, |shape| {
-        (shape.is_crowd, shape.settings.shards, shape.roaming) = (true, 6, 6);
+        (shape.is_large, shape.settings.shards, shape.roaming) = (true, 6, 6);
     });
     assert_eq!(world.env.relays(), [3, 4, 5]);
     await_only_relays(&mut world);
@@ -64,7 +64,7 @@ fn end(world: &mut World) {
 #[test]
 fn a_relay_that_is_killed_paused_or_cut_off_stops_no_commit_and_costs_no_rollback() {
     for seed in 0..9 {
-        let (world, host) = (&mut crowd(seed), 3 + seed as usize / 3);
+        let (world, host) = (&mut large_cluster(seed), 3 + seed as usize / 3);
         match seed % 3 {
             0 => world.kill(process(world, host, Role::Relay), true, Duration::from_secs(4)),
             1 => pause(world, host, Role::Relay, 4000),
@@ -72,7 +72,7 @@ fn a_relay_that_is_killed_paused_or_cut_off_stops_no_commit_and_costs_no_rollbac
         }
         play(world, 700);
         commits_within(world, 700);
-        // Only their lifelines now speak for these, by the relays that are left.
+        // Only their heartbeats now speak for these, by the relays that are left.
         for held in 0..3 {
             world.hold(worker_on(world, held), world.env.now + Duration::from_secs(2));
         }
@@ -85,7 +85,7 @@ fn a_relay_that_is_killed_paused_or_cut_off_stops_no_commit_and_costs_no_rollbac
 #[test]
 fn workers_do_without_relays_while_all_are_down_and_then_go_back_to_them() {
     for seed in 0..4 {
-        let world = &mut crowd(seed);
+        let world = &mut large_cluster(seed);
         (3..6).for_each(|host| pause(world, host, Role::Relay, 5000));
         play(world, 3500);
         commits_within(world, 1000);
@@ -98,7 +98,7 @@ fn workers_do_without_relays_while_all_are_down_and_then_go_back_to_them() {
 #[test]
 fn trying_relays_that_are_still_down_holds_up_no_commit() {
     for seed in 0..4 {
-        let world = &mut crowd(seed);
+        let world = &mut large_cluster(seed);
         // One comes back long before the rest, and each worker has to find it.
         (3..5).for_each(|host| pause(world, host, Role::Relay, 30_000));
         pause(world, 5, Role::Relay, 11_000);
@@ -112,7 +112,7 @@ fn trying_relays_that_are_still_down_holds_up_no_commit() {
             }
         });
         assert_eq!(reached["worker: goes back to a relay that has passed its trial"], 6);
-        // A lifeline keeps to its two relays, so some stay direct until those are back.
+        // A heartbeat keeps to its two relays, so some stay direct until those are back.
         play(world, 11_500);
         await_only_relays(world);
         end(world);
@@ -123,7 +123,7 @@ fn trying_relays_that_are_still_down_holds_up_no_commit() {
 fn workers_do_without_relays_that_cannot_reach_the_coordinator_and_then_go_back_to_them() {
     for seed in 0..4 {
         let world = &mut cluster_with(seed, 6, 1, 1, |shape| {
-            (shape.is_crowd, shape.settings.shards) = (true, 6);
+            (shape.is_large, shape.settings.shards) = (true, 6);
         });
         let relays = world.env.relays();
         await_only_relays(world);
@@ -165,7 +165,7 @@ fn workers_do_without_relays_that_cannot_reach_the_coordinator_and_then_go_back_
 #[test]
 fn no_worker_joins_a_coordinator_directly_because_it_has_been_gone_for_long() {
     for seed in 0..12 {
-        let world = &mut cluster_with(seed, 6, 1, 1, |shape| shape.is_crowd = true);
+        let world = &mut cluster_with(seed, 6, 1, 1, |shape| shape.is_large = true);
         await_only_relays(world);
         let millis = 2000 + 700 * seed;
         let coordinator = process(world, 0, Role::Coordinator);
@@ -174,7 +174,7 @@ fn no_worker_joins_a_coordinator_directly_because_it_has_been_gone_for_long() {
             _ => pause(world, 0, Role::Coordinator, millis),
         }
         let ((), reached) = probe::observe(None, || play(world, millis + 8000));
-        assert!(reached.contains_key("worker: sends a scout") || seed == 0, "seed {seed}");
+        assert!(reached.contains_key("worker: sends a probe") || seed == 0, "seed {seed}");
         assert!(!reached.keys().any(|it| it.contains("worker: passes over")), "seed {seed}");
         end(world);
     }
@@ -185,7 +185,7 @@ fn no_worker_joins_a_coordinator_directly_because_it_has_been_gone_for_long() {
 fn no_worker_joins_a_coordinator_directly_because_it_answers_only_in_fits() {
     let ((), reached) = probe::observe(None, || {
         for seed in 0..8 {
-            let world = &mut cluster_with(seed, 6, 1, 1, |shape| shape.is_crowd = true);
+            let world = &mut cluster_with(seed, 6, 1, 1, |shape| shape.is_large = true);
             await_only_relays(world);
             allow_rollbacks(world);
             for _ in 0..100 {
@@ -195,14 +195,14 @@ fn no_worker_joins_a_coordinator_directly_because_it_answers_only_in_fits() {
             end(world);
         }
     });
-    assert!(reached["worker: sends a scout"] >= 10);
+    assert!(reached["worker: sends a probe"] >= 10);
     assert!(!reached.keys().any(|it| it.contains("worker: passes over")));
 }
 
 #[test]
 fn no_worker_passes_the_relays_over_because_the_leader_is_gone() {
     for seed in 0..6 {
-        let world = &mut crowd(seed);
+        let world = &mut large_cluster(seed);
         let host = leader(world);
         match seed % 2 {
             0 => world.kill(process(world, host, Role::Coordinator), true, Duration::from_secs(3)),
@@ -218,7 +218,7 @@ fn no_worker_passes_the_relays_over_because_the_leader_is_gone() {
 #[test]
 fn a_paused_relay_keeps_no_worker_from_a_new_leader() {
     for seed in 0..6 {
-        let world = &mut crowd(seed);
+        let world = &mut large_cluster(seed);
         pause(world, 3 + seed as usize % 3, Role::Relay, 14_000);
         play(world, 1000);
         let old = process(world, leader(world), Role::Coordinator);
@@ -229,8 +229,8 @@ fn a_paused_relay_keeps_no_worker_from_a_new_leader() {
 }
 
 #[test]
-fn coordinators_that_keep_losing_the_lead_of_a_crowd_give_it_longer() {
-    let world = &mut crowd(0);
+fn coordinators_that_keep_losing_the_lead_of_a_large_cluster_give_it_longer() {
+    let world = &mut large_cluster(0);
     let is_taken_over = |world: &mut World| {
         let before = leader(world);
         pause(world, before, Role::Coordinator, 800);

@@ -126,7 +126,7 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
     }
 }
 
-/// One node's disk answers every errand, but `delay_ms` late, so it takes two blocks in that time.
+/// One node's disk answers every disk job, but `delay_ms` late, so it takes two blocks in that time.
 /// Returns why its copies were said to fail, and how many it kept.
 fn slow_down(seed: u64, delay_ms: u64) -> (BTreeSet<String>, usize) {
     let world = &mut cluster_with(seed, 4, 2, 3, |shape| {

@@ -67,7 +67,7 @@ fn start_again(world: &mut World, hosts: impl IntoIterator<Item = Host>) -> Resu
 }
 
 /// Three to eight nodes, of which usually all are stopped.
-fn stop_at_random(seed: u64, is_crowd: bool) -> Result<(), String> {
+fn stop_at_random(seed: u64, is_large: bool) -> Result<(), String> {
     let dice = &mut Dice::new(!seed);
     let (nodes, copies, coordinators) =
         (3 + seed as usize % 6, dice.pick(&[1, 2, 2, 2]), dice.pick(&[1, 3]));
@@ -77,7 +77,7 @@ fn stop_at_random(seed: u64, is_crowd: bool) -> Result<(), String> {
         shape.roaming = dice.pick(&[1, shape.settings.shards]);
         shape.on_crash = dice.pick(&[OnCrash::Rollback, OnCrash::Recover]);
         shape.evict_stalled_after = Some(Duration::from_secs(4));
-        shape.is_crowd = dice.chance(0.15) || is_crowd;
+        shape.is_large = dice.chance(0.15) || is_large;
     });
     let mut order: Vec<Host> = (0..nodes).collect();
     order.sort_by_cached_key(|_| dice.bits());
@@ -98,13 +98,13 @@ fn stop_at_random(seed: u64, is_crowd: bool) -> Result<(), String> {
 #[test]
 fn nodes_may_be_stopped_in_any_order_and_at_any_interval() {
     const SEEDS: u64 = 150;
-    const CROWDS: u64 = 30;
+    const LARGE_CLUSTERS: u64 = 30;
     let threads = cores().min(8);
     std::thread::scope(|scope| {
         for first in 0..threads as u64 {
             scope.spawn(move || {
                 for seed in (first..SEEDS).step_by(threads) {
-                    stop_at_random(seed, seed >= SEEDS - CROWDS)
+                    stop_at_random(seed, seed >= SEEDS - LARGE_CLUSTERS)
                         .unwrap_or_else(|why| panic!("seed {seed}: {why}"));
                 }
             });
@@ -140,7 +140,7 @@ fn stop_with_blocks_on_their_way(seed: u64) -> Result<(), String> {
 }
 
 #[test]
-fn the_keepers_of_copies_stay_until_the_owner_has_committed() {
+fn the_replica_hosts_of_copies_stay_until_the_owner_has_committed() {
     long_jobs::guards_against("stop without the leader's word", stop_with_blocks_on_their_way);
 }
 
@@ -149,7 +149,7 @@ fn stop_the_owners_last(seed: u64, coordinators: usize) -> Result<(), String> {
     let world = &mut cluster_with(seed, 5, 1, coordinators, |shape| {
         (shape.max_disk_us, shape.max_latency_us, shape.max_store_us) = (400, 1000, 400);
         shape.retune = |_| Tuning::default();
-        shape.is_crowd = false;
+        shape.is_large = false;
     });
     world.env.machines[1].disk_delay = Duration::from_millis(800);
     play(world, 100);
@@ -251,7 +251,7 @@ fn stop_beside_a_node_whose_shard_does_not_load(seed: u64) -> Result<(), String>
         (shape.settings.shards, shape.roaming) = (4, 1);
         shape.retune = |_| {
             let mut tuning = Tuning::default();
-            tuning.spool.held_bytes = 0;
+            tuning.shared_log.held_bytes = 0;
             tuning
         };
     });
@@ -341,14 +341,14 @@ fn a_stopping_leader_releases_no_shard_if_a_successor_runs() {
     for seed in 0..3 {
         let world = &mut cluster_with(seed, 3, 2, 2, |shape| shape.settings.shards = 3);
         let first = leader(world);
-        let tenures = |world: &World| -> Vec<_> {
-            status(world).shards.iter().map(|it| it.placement.tenure).collect()
+        let epochs = |world: &World| -> Vec<_> {
+            status(world).shards.iter().map(|it| it.placement.epoch).collect()
         };
-        let before = tenures(world);
+        let before = epochs(world);
         let own = world.processes().find(|it| (it.me.host, it.role) == (first, Role::Coordinator));
         world.stop(own.unwrap().me.pid);
         play(world, 3000);
-        assert_eq!(tenures(world), before, "seed {seed}");
+        assert_eq!(epochs(world), before, "seed {seed}");
         start_again(world, []).unwrap();
     }
 }
@@ -433,7 +433,7 @@ fn nor_does_that_of_a_node_whose_lease_outlasts_its_stop() {
 fn nor_does_that_of_a_node_whose_last_reports_go_by_a_relay() {
     for seed in 0..12 {
         let world = &mut cluster_with(seed, 4, 1, 3, |shape| {
-            (shape.settings.shards, shape.is_crowd) = (4, true);
+            (shape.settings.shards, shape.is_large) = (4, true);
         });
         allow_rollbacks(world);
         world.env.store.stalled_until = world.env.now + Duration::from_secs(9);

@@ -1,4 +1,4 @@
-//! How a thread and a courier pass bytes: each fills a buffer of its own, and swaps it for the
+//! How a thread and an I/O thread pass bytes: each fills a buffer of its own, and swaps it for the
 //! empty one in a shared box, once a turn. The client's slots bound what a box can hold.
 
 use std::net::SocketAddr;
@@ -108,7 +108,7 @@ impl Mailbox {
     }
 }
 
-/// Where one thread's line meets one courier.
+/// Where one thread's line meets one I/O thread.
 pub struct Jack {
     pub requests: Mailbox,
     pub replies: Mailbox,

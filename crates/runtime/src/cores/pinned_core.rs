@@ -17,7 +17,7 @@ const DISTURBED: Duration = Duration::from_millis(4);
 const CROWDED_OUT: Duration = Duration::from_millis(30);
 
 /// While no core is free, its thread runs wherever it is put.
-pub struct Seat {
+pub struct PinnedCore {
     cores: Cores,
     thread: Pid,
     claim: Option<Claim>,
@@ -36,11 +36,12 @@ impl Claim {
     }
 }
 
-impl Seat {
-    pub(super) fn take(cores: Cores, thread: Pid) -> Seat {
-        let mut seat = Seat { cores, thread, claim: None, waited: time_waited(thread) };
-        seat.find_a_core();
-        seat
+impl PinnedCore {
+    pub(super) fn take(cores: Cores, thread: Pid) -> PinnedCore {
+        let mut pinned_core =
+            PinnedCore { cores, thread, claim: None, waited: time_waited(thread) };
+        pinned_core.find_a_core();
+        pinned_core
     }
 
     pub(super) fn review(&mut self) {
@@ -81,7 +82,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for PinnedCore {
     fn drop(&mut self) {
         self.let_go();
     }
@@ -125,8 +126,8 @@ mod tests {
         let (cores, nobody) = (Cores::divide(all, 1).unwrap(), Pid::from_raw(i32::MAX).unwrap());
         let [first, second] = ["first", "second"].map(|container| {
             let claim = Claim::make(&format!("{container}-{}", std::process::id()), 5);
-            let seat = Seat { cores, thread: nobody, claim, waited: Duration::ZERO };
-            seat.choices().collect::<Vec<_>>()
+            let pinned_core = PinnedCore { cores, thread: nobody, claim, waited: Duration::ZERO };
+            pinned_core.choices().collect::<Vec<_>>()
         });
         assert_ne!(first, second);
     }

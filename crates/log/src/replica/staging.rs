@@ -1,6 +1,6 @@
-//! A copy's dealings with [spools](crate::spool): its markers, and the blocks that it has yet to file.
+//! A copy's dealings with [shared logs](crate::shared log): its markers, and the blocks that it has yet to file.
 //!
-//! A block counts as held in a spool only while a durable marker names that spool, and a marker goes
+//! A block counts as held in a shared log only while a durable marker names that shared log, and a marker goes
 //! only after the blocks are synced in a segment.
 
 use std::collections::BTreeSet;
@@ -16,54 +16,55 @@ use super::index::Index;
 use super::{LoadError, Replica};
 use crate::format::HEADER_BYTES;
 use crate::fs::WriteFile;
-use crate::spool::{Shelf, SpoolId, Spooled};
+use crate::shared_log::{SharedLogDir, SharedLogId, StagedBlock};
 
 #[derive(Default)]
 pub(super) struct Markers {
-    /// `None` for a replica that neither writes to a spool nor can read one.
-    shelf: Option<Shelf>,
+    /// `None` for a replica that neither writes to a shared log nor can read one.
+    shared_log_dir: Option<SharedLogDir>,
     /// The markers in the directory.
-    pub known: BTreeSet<SpoolId>,
+    pub known: BTreeSet<SharedLogId>,
     /// This process's marker, once it is durable.
     own: Option<Box<dyn WriteFile>>,
-    /// The oldest file of this process's spool that holds a block which is not yet filed.
+    /// The oldest file of this process's shared log that holds a block which is not yet filed.
     pin: Option<u64>,
     /// The directory was let go before those blocks could be filed. Whoever has it now files them.
     is_bequeathed: bool,
-    /// It was asked to file its blocks, perhaps because their spool is gone, and could not.
+    /// It was asked to file its blocks, perhaps because their shared log is gone, and could not.
     is_overdue: bool,
-    /// The spools that have been read. A read may have failed or gone wrong, so their markers and the
+    /// The shared logs that have been read. A read may have failed or gone wrong, so their markers and the
     /// pin stay until the copy is known to be whole with what was found.
-    kept: BTreeSet<SpoolId>,
+    kept: BTreeSet<SharedLogId>,
 }
 
 impl Directory {
-    /// Adds to a fresh `index` what the spools named in the directory hold beyond its files.
-    pub(super) fn survey_spools(
+    /// Adds to a fresh `index` what the shared logs named in the directory hold beyond its files.
+    pub(super) fn survey_shared_logs(
         &mut self,
-        markers: &BTreeSet<SpoolId>,
+        markers: &BTreeSet<SharedLogId>,
         index: &mut Index,
     ) -> Result<(), LoadError> {
         self.check_markers(markers)?;
-        let Some(shelf) = self.markers.shelf.clone() else { return Ok(()) };
+        let Some(shared_log_dir) = self.markers.shared_log_dir.clone() else { return Ok(()) };
         let filed = index.files.values().flat_map(|file| &file.blocks);
         let mut seen: BTreeSet<_> = filed.map(|(_, block)| block.end()).collect();
         for &id in markers {
-            // Our own spool's files may go at any moment, unless they are pinned.
-            let Some(first) = (if id == shelf.id { self.markers.pin } else { Some(0) }) else {
+            // Our own shared log's files may go at any moment, unless they are pinned.
+            let Some(first) = (if id == shared_log_dir.id { self.markers.pin } else { Some(0) })
+            else {
                 continue;
             };
-            let found = shelf.read(id, first, self.identity.shard);
+            let found = shared_log_dir.read(id, first, self.identity.shard);
             let (blocks, bad_sector) =
                 found.map_err(|error| self.unreadable(id.marker(), error))?;
             if let Some(error) = bad_sector {
                 self.note_bad_sector(id.marker(), error);
             }
             for (block, payload) in blocks {
-                self.tenure_on_disk = block.tenure.max(self.tenure_on_disk);
+                self.epoch_on_disk = block.epoch.max(self.epoch_on_disk);
                 if seen.insert(block.end()) {
-                    reached("spool: a block is found in one");
-                    index.spooled.push((block, payload));
+                    reached("shared log: a block is found in one");
+                    index.staged.push((block, payload));
                 }
             }
         }
@@ -71,47 +72,55 @@ impl Directory {
         Ok(())
     }
 
-    /// Whether the spools still hold the blocks that are indexed as in them. If not, all is forgotten.
+    /// Whether the shared logs still hold the blocks that are indexed as in them. If not, all is forgotten.
     ///
-    /// The worker watches its own spool, and has the blocks filed if it is harmed. So this reads only
+    /// The worker watches its own shared log, and has the blocks filed if it is harmed. So this reads only
     /// when they are stuck there, or in a dead worker's, because the disk takes no writes.
-    pub(super) fn confirm_spooled(&mut self) -> Result<bool, LoadError> {
-        if self.index.spooled.is_empty() || !(self.markers.is_overdue || self.has_inherited()) {
+    pub(super) fn confirm_staged(&mut self) -> Result<bool, LoadError> {
+        if self.index.staged.is_empty() || !(self.markers.is_overdue || self.has_inherited()) {
             return Ok(true);
         }
         let mut found = Index::default();
-        self.survey_spools(&self.markers.known.clone(), &mut found)?;
-        let found: BTreeSet<_> = found.spooled.iter().map(|(block, _)| block.end()).collect();
-        let is_whole = self.index.spooled.iter().all(|(block, _)| found.contains(&block.end()));
+        self.survey_shared_logs(&self.markers.known.clone(), &mut found)?;
+        let found: BTreeSet<_> = found.staged.iter().map(|(block, _)| block.end()).collect();
+        let is_whole = self.index.staged.iter().all(|(block, _)| found.contains(&block.end()));
         if !is_whole {
             self.forget();
         }
         Ok(is_whole)
     }
 
-    /// Has these spools kept for this copy, whatever is filed. Its own was read only if it is pinned.
-    pub(super) fn keep_spools(&mut self, markers: &BTreeSet<SpoolId>) {
-        let Markers { shelf: Some(shelf), pin, kept, .. } = &mut self.markers else { return };
-        kept.extend(markers.iter().filter(|&&id| id != shelf.id || pin.is_some()));
+    /// Has these shared logs kept for this copy, whatever is filed. Its own was read only if it is pinned.
+    pub(super) fn keep_shared_logs(&mut self, markers: &BTreeSet<SharedLogId>) {
+        let Markers { shared_log_dir: Some(shared_log_dir), pin, kept, .. } = &mut self.markers
+        else {
+            return;
+        };
+        kept.extend(markers.iter().filter(|&&id| id != shared_log_dir.id || pin.is_some()));
     }
 
     /// Lets the next filing remove their markers.
-    pub(super) fn release_spools(&mut self) {
+    pub(super) fn release_shared_logs(&mut self) {
         self.markers.kept.clear();
     }
 
-    /// Without its marker, nobody would find what this process has spooled.
-    pub(super) fn notice_lost_marker(&mut self, listed: &BTreeSet<SpoolId>) {
-        if self.markers.shelf.as_ref().is_some_and(|shelf| !listed.contains(&shelf.id)) {
-            self.disown_spool();
+    /// Without its marker, nobody would find what this process has staged.
+    pub(super) fn notice_lost_marker(&mut self, listed: &BTreeSet<SharedLogId>) {
+        if self
+            .markers
+            .shared_log_dir
+            .as_ref()
+            .is_some_and(|shared_log_dir| !listed.contains(&shared_log_dir.id))
+        {
+            self.disown_shared_log();
         }
     }
 
-    pub(super) fn disown_spool(&mut self) {
+    pub(super) fn disown_shared_log(&mut self) {
         (self.markers.own, self.markers.pin) = (None, None);
     }
 
-    pub(super) fn check_markers(&self, markers: &BTreeSet<SpoolId>) -> Result<(), LoadError> {
+    pub(super) fn check_markers(&self, markers: &BTreeSet<SharedLogId>) -> Result<(), LoadError> {
         let Some(id) = markers.iter().find(|id| id.cluster != self.identity.cluster) else {
             return Ok(());
         };
@@ -120,41 +129,45 @@ impl Directory {
         Err(LoadError::Foreign { shard, file, cluster, its_cluster: id.cluster, its_shard: shard })
     }
 
-    /// Whether a spool is being kept for this copy, other than one that it is writing to.
+    /// Whether a shared log is being kept for this copy, other than one that it is writing to.
     pub(super) fn has_inherited(&self) -> bool {
         self.markers.known.len() > usize::from(self.markers.own.is_some())
     }
 
-    pub(super) fn file_spooled(&mut self) -> Result<(), LoadError> {
-        if self.index.spooled.is_empty() { Ok(()) } else { self.append_blocks(&[]) }
+    pub(super) fn file_staged(&mut self) -> Result<(), LoadError> {
+        if self.index.staged.is_empty() { Ok(()) } else { self.append_blocks(&[]) }
     }
 
     /// Makes this process's marker if it has none. It is of use once it and its name are synced.
     pub(super) fn create_marker(&mut self) -> io::Result<Option<Box<dyn WriteFile>>> {
-        let id = self.markers.shelf.as_ref().map(|shelf| shelf.id);
+        let id = self.markers.shared_log_dir.as_ref().map(|shared_log_dir| shared_log_dir.id);
         let Some(id) = id.filter(|id| !self.markers.known.contains(id)) else { return Ok(None) };
         let marker = self.fs.create(&id.marker())?;
         self.markers.known.insert(id);
         Ok(Some(marker))
     }
 
-    /// Stops holding the spooled blocks, and the spool for their sake.
-    pub(super) fn drop_spooled(&mut self) {
-        let is_own_kept = self.is_own_spool_kept();
-        self.index.spooled = Vec::new();
+    /// Stops holding the staged blocks, and the shared log for their sake.
+    pub(super) fn drop_staged(&mut self) {
+        let is_own_kept = self.is_own_shared_log_kept();
+        self.index.staged = Vec::new();
         self.markers.pin.take_if(|_| !is_own_kept);
         (self.markers.is_bequeathed, self.markers.is_overdue) = (false, false);
     }
 
-    fn is_own_spool_kept(&self) -> bool {
-        self.markers.shelf.as_ref().is_some_and(|shelf| self.markers.kept.contains(&shelf.id))
+    fn is_own_shared_log_kept(&self) -> bool {
+        self.markers
+            .shared_log_dir
+            .as_ref()
+            .is_some_and(|shared_log_dir| self.markers.kept.contains(&shared_log_dir.id))
     }
 
-    /// Every spooled block is now synced in a segment, and so is `marker` if there is one.
+    /// Every staged block is now synced in a segment, and so is `marker` if there is one.
     pub(super) fn note_filed(&mut self, marker: Option<Box<dyn WriteFile>>) {
-        self.drop_spooled();
+        self.drop_staged();
         self.markers.own = marker.or(self.markers.own.take());
-        let in_use = self.markers.own.as_ref().and(self.markers.shelf.as_ref()).map(|s| s.id);
+        let in_use =
+            self.markers.own.as_ref().and(self.markers.shared_log_dir.as_ref()).map(|s| s.id);
         let released = &self.markers.known - &self.markers.kept;
         for id in released.into_iter().filter(|&id| Some(id) != in_use) {
             // If this fails, the next filing tries again.
@@ -162,24 +175,29 @@ impl Directory {
         }
     }
 
-    pub(super) fn remove_marker(&mut self, id: SpoolId) -> Result<(), LoadError> {
-        if self.markers.shelf.as_ref().is_some_and(|shelf| shelf.id == id) {
-            self.disown_spool();
+    pub(super) fn remove_marker(&mut self, id: SharedLogId) -> Result<(), LoadError> {
+        if self
+            .markers
+            .shared_log_dir
+            .as_ref()
+            .is_some_and(|shared_log_dir| shared_log_dir.id == id)
+        {
+            self.disown_shared_log();
         }
         self.fs.remove(&id.marker()).map_err(|error| self.unwritable(id.marker(), error))?;
         self.markers.known.remove(&id);
         Ok(())
     }
 
-    fn note_spooled(&mut self, blocks: Vec<Spooled>, file: u64) -> Result<(), LoadError> {
-        let marker = self.markers.own.as_mut().expect("nothing is spooled without a marker");
+    fn note_staged(&mut self, blocks: Vec<StagedBlock>, file: u64) -> Result<(), LoadError> {
+        let marker = self.markers.own.as_mut().expect("nothing is staged without a marker");
         if let Err(error) = marker.check_exists() {
             self.markers.own = None;
             return Err(self.unwritable("", error));
         }
         self.markers.pin.get_or_insert(file);
         // A payload may be a small part of a large buffer, which it would keep alive.
-        self.index.spooled.extend(blocks.into_iter().map(|(block, payload)| {
+        self.index.staged.extend(blocks.into_iter().map(|(block, payload)| {
             (block, Payload { hash: payload.hash, bytes: Bytes::copy_from_slice(&payload.bytes) })
         }));
         Ok(())
@@ -187,16 +205,18 @@ impl Directory {
 }
 
 impl Replica {
-    /// Lets it write to this process's spool, and read those of others.
+    /// Lets it write to this process's shared log, and read those of others.
     #[must_use]
-    pub fn with_shelf(mut self, shelf: Shelf) -> Self {
-        self.directory.markers.shelf = Some(shelf);
+    pub fn with_shared_log_dir(mut self, shared_log_dir: SharedLogDir) -> Self {
+        self.directory.markers.shared_log_dir = Some(shared_log_dir);
         self
     }
 
-    /// Whether [`Spool::run`](crate::Spool::run) may be given these jobs. Does no I/O.
-    pub fn can_spool<'a>(&self, jobs: impl IntoIterator<Item = &'a Job>) -> bool {
-        let Markers { shelf: Some(shelf), own: Some(_), .. } = &self.directory.markers else {
+    /// Whether [`SharedLog::run`](crate::SharedLog::run) may be given these jobs. Does no I/O.
+    pub fn can_stage<'a>(&self, jobs: impl IntoIterator<Item = &'a Job>) -> bool {
+        let Markers { shared_log_dir: Some(shared_log_dir), own: Some(_), .. } =
+            &self.directory.markers
+        else {
             return false;
         };
         let Some(stream) = self.stream.as_ref().filter(|stream| stream.pieces.is_empty()) else {
@@ -215,18 +235,19 @@ impl Replica {
                 _ => return false,
             }
         }
-        let held = self.directory.index.spooled.iter();
+        let held = self.directory.index.staged.iter();
         let held: u64 = held.map(|(block, _)| HEADER_BYTES as u64 + block.len).sum();
-        bytes < shelf.limits.direct_bytes && held + bytes < shelf.limits.held_bytes
+        bytes < shared_log_dir.limits.direct_bytes
+            && held + bytes < shared_log_dir.limits.held_bytes
     }
 
-    /// The oldest file of this process's spool that this copy needs.
+    /// The oldest file of this process's shared log that this copy needs.
     pub fn pin(&self) -> Option<u64> {
         self.directory.markers.pin
     }
 
-    /// Files the blocks that it has spooled, so that it pins nothing.
-    pub fn file_spooled(&mut self) -> Result<(), LoadError> {
+    /// Files the blocks that it has staged, so that it pins nothing.
+    pub fn file_staged(&mut self) -> Result<(), LoadError> {
         if self.pin().is_none() {
             return Ok(());
         }
@@ -247,16 +268,18 @@ impl Replica {
 
     /// Leaves the directory whole in itself. If the disk will not have that, the marker and the pin
     /// stay, and the next process to open it finds the blocks as it would after a crash.
-    pub(super) fn leave_spool(&mut self) {
-        let left = self.file_spooled().and_then(|()| match &self.directory.markers {
-            Markers { shelf: Some(shelf), own: Some(_), kept, .. } if !kept.contains(&shelf.id) => {
-                self.directory.remove_marker(shelf.id)
+    pub(super) fn leave_shared_log(&mut self) {
+        let left = self.file_staged().and_then(|()| match &self.directory.markers {
+            Markers { shared_log_dir: Some(shared_log_dir), own: Some(_), kept, .. }
+                if !kept.contains(&shared_log_dir.id) =>
+            {
+                self.directory.remove_marker(shared_log_dir.id)
             }
             _ => Ok(()),
         });
         if let Err(error) = left {
-            reached("spool: a shard is let go before it is filed");
-            tracing::warn!("some blocks stay in the spool: {error}");
+            reached("shared log: a shard is let go before it is filed");
+            tracing::warn!("some blocks stay in the shared log: {error}");
         }
         (self.directory.markers.own, self.directory.markers.is_bequeathed) = (None, true);
     }
@@ -266,17 +289,17 @@ impl Replica {
     }
 
     /// The blocks that [`stage`](Self::stage) has accepted.
-    pub(crate) fn staged(&self) -> &[Spooled] {
+    pub(crate) fn staged(&self) -> &[StagedBlock] {
         self.stream.as_ref().map_or(&[], |stream| &stream.blocks)
     }
 
-    /// Ends a batch whose blocks were `written` to the spool file of that number, or were not.
+    /// Ends a batch whose blocks were `written` to the shared log file of that number, or were not.
     pub(crate) fn settle(&mut self, written: &Result<u64, String>, mut acks: Vec<Ack>) -> Vec<Ack> {
         let shard = self.shard();
         if let Some(stream) = self.stream.as_mut().filter(|stream| !stream.blocks.is_empty()) {
             let (id, blocks) = (stream.id, mem::take(&mut stream.blocks));
             let noted = match written {
-                Ok(file) => self.directory.note_spooled(blocks, *file).map_err(Reply::from),
+                Ok(file) => self.directory.note_staged(blocks, *file).map_err(Reply::from),
                 Err(reason) => Err(Reply::Failed(format!("shard {shard}: {reason}"))),
             };
             if let Err(reply) = noted {

@@ -1,4 +1,4 @@
-//! The directory that holds all of a node's spools: reading them, and deleting what is done with.
+//! The directory that holds all of a node's shared logs: reading them, and deleting what is done with.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -8,32 +8,32 @@ use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_proto::copy::Payload;
 
-use super::{SpoolId, SpoolLimits};
+use super::{SharedLogId, SharedLogLimits};
 use crate::format::{Kind, Record, Records, Salt};
 use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error, is_read_only};
 
 const DIR: &str = "spool";
 
-/// One worker's handle to its node's spools. Clones share what has been read.
+/// One worker's handle to its node's shared logs. Clones share what has been read.
 #[derive(Clone)]
-pub struct Shelf {
+pub struct SharedLogDir {
     volume: Arc<dyn Volume>,
     /// This process's own.
-    pub(crate) id: SpoolId,
-    pub(crate) limits: SpoolLimits,
-    /// After a crash every shard wants the same spool, and it is read once for them all.
-    cache: Arc<Mutex<BTreeMap<(SpoolId, u64), Contents>>>,
+    pub(crate) id: SharedLogId,
+    pub(crate) limits: SharedLogLimits,
+    /// After a crash every shard wants the same shared log, and it is read once for them all.
+    cache: Arc<Mutex<BTreeMap<(SharedLogId, u64), Contents>>>,
 }
 
 struct Contents {
     stat: Stat,
-    blocks: BTreeMap<ShardId, Vec<Spooled>>,
+    blocks: BTreeMap<ShardId, Vec<StagedBlock>>,
 }
 
-pub(crate) type Spooled = (Record, Payload);
+pub(crate) type StagedBlock = (Record, Payload);
 
-impl Shelf {
-    pub fn new(volume: Arc<dyn Volume>, id: SpoolId, limits: SpoolLimits) -> Self {
+impl SharedLogDir {
+    pub fn new(volume: Arc<dyn Volume>, id: SharedLogId, limits: SharedLogLimits) -> Self {
         Self { volume, id, limits, cache: Arc::default() }
     }
 
@@ -41,15 +41,15 @@ impl Shelf {
         self.volume.dir(DIR)
     }
 
-    /// A shard's intact and durable blocks in a spool, from the file numbered `first` on. A
+    /// A shard's intact and durable blocks in a shared log, from the file numbered `first` on. A
     /// file with a bad sector is left out, and its error is given with the rest.
     pub(crate) fn read(
         &self,
-        id: SpoolId,
+        id: SharedLogId,
         first: u64,
         shard: ShardId,
-    ) -> io::Result<(Vec<Spooled>, Option<io::Error>)> {
-        let mut cache = self.cache.lock().expect("no thread panics while it reads a spool");
+    ) -> io::Result<(Vec<StagedBlock>, Option<io::Error>)> {
+        let mut cache = self.cache.lock().expect("no thread panics while it reads a shared log");
         let (mut found, mut bad_sector) = (Vec::new(), None);
         for (&file, &stat) in self.list()?.range((id, first)..=(id, u64::MAX)) {
             if cache.get(&file).is_none_or(|contents| contents.stat != stat) {
@@ -69,7 +69,10 @@ impl Shelf {
         Ok((found, bad_sector))
     }
 
-    fn survey(&self, (id, number): (SpoolId, u64)) -> io::Result<BTreeMap<ShardId, Vec<Spooled>>> {
+    fn survey(
+        &self,
+        (id, number): (SharedLogId, u64),
+    ) -> io::Result<BTreeMap<ShardId, Vec<StagedBlock>>> {
         let (mut fs, (identity, name)) = (self.fs(), id.salted(number));
         let file = fs.open(&id.file(number))?;
         // Its maker may have been killed before it synced the name. If the file system is read-only,
@@ -78,7 +81,7 @@ impl Shelf {
         let mut records = Records::new(file, Salt::new(identity, name), u64::MAX);
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         while let Some((_, record)) = records.next()? {
-            if let Kind::Spooled(shard) = record.kind
+            if let Kind::StagedBlock(shard) = record.kind
                 && record.position.offset.checked_add(record.len) > Some(record.position.offset)
             {
                 let payload =
@@ -92,22 +95,22 @@ impl Shelf {
         Ok(blocks)
     }
 
-    fn list(&self) -> io::Result<BTreeMap<(SpoolId, u64), Stat>> {
+    fn list(&self) -> io::Result<BTreeMap<(SharedLogId, u64), Stat>> {
         let files = self.fs().list()?.into_iter();
-        Ok(files.filter_map(|(name, stat)| Some((SpoolId::parse_file(&name)?, stat))).collect())
+        Ok(files.filter_map(|(name, stat)| Some((SharedLogId::parse_file(&name)?, stat))).collect())
     }
 }
 
-/// One of this process's spool files, as it was left.
+/// One of this process's shared log files, as it was left.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Written {
     pub synced_bytes: u64,
     pub stamp: Option<Stamp>,
 }
 
-/// A spool's files as they were at one moment. A crash may bring back what is deleted, harmlessly.
+/// A shared log's files as they were at one moment. A crash may bring back what is deleted, harmlessly.
 pub struct Tidying {
-    pub(super) shelf: Shelf,
+    pub(super) shared_log_dir: SharedLogDir,
     /// The files that must still be there.
     pub(super) needed: BTreeMap<u64, Written>,
     /// The one that may have been written since.
@@ -117,13 +120,13 @@ pub struct Tidying {
 
 impl Tidying {
     /// Deletes this process's released files, and says whether the others are as they were left.
-    /// If not, every spooled block must be filed from memory.
+    /// If not, every staged block must be filed from memory.
     pub fn tidy_own(&self) -> io::Result<bool> {
-        let (id, files) = (self.shelf.id, self.shelf.list()?);
+        let (id, files) = (self.shared_log_dir.id, self.shared_log_dir.list()?);
         for (&(_, number), _) in files.range((id, 0)..=(id, self.last)) {
             if !self.needed.contains_key(&number) {
-                reached("spool: a file is deleted");
-                self.shelf.fs().remove(&id.file(number))?;
+                reached("shared log: a file is deleted");
+                self.shared_log_dir.fs().remove(&id.file(number))?;
             }
         }
         Ok(self.needed.iter().all(|(&number, written)| {
@@ -137,34 +140,37 @@ impl Tidying {
         }))
     }
 
-    /// Frees the memory of the spools that have been read, unless one is being read now.
+    /// Frees the memory of the shared logs that have been read, unless one is being read now.
     pub fn drop_cache(&self) {
-        if let Ok(mut cache) = self.shelf.cache.try_lock() {
+        if let Ok(mut cache) = self.shared_log_dir.cache.try_lock() {
             cache.clear();
         }
     }
 
-    /// Deletes the spools of dead processes that no shard's marker names.
+    /// Deletes the shared logs of dead processes that no shard's marker names.
     ///
     /// One run of one node has the disk, so any other process with this worker's index is dead. So is
     /// one whose index the node no longer has, which is left to worker 0.
     pub fn collect(&self, node_workers: u16, shards: usize) -> io::Result<()> {
-        let (me, files) = (self.shelf.id, self.shelf.list()?);
-        let heir = |id: SpoolId| if id.worker < node_workers { id.worker } else { 0 };
-        let is_dead = |&id: &SpoolId| id != me && id.cluster == me.cluster && heir(id) == me.worker;
+        let (me, files) = (self.shared_log_dir.id, self.shared_log_dir.list()?);
+        let migration_target =
+            |id: SharedLogId| if id.worker < node_workers { id.worker } else { 0 };
+        let is_dead = |&id: &SharedLogId| {
+            id != me && id.cluster == me.cluster && migration_target(id) == me.worker
+        };
         let mut unwanted: BTreeSet<_> = files.keys().map(|&(id, _)| id).filter(is_dead).collect();
         for shard in ShardId::all(shards) {
-            if unwanted.is_empty() || planted("collect a spool that is still named") {
+            if unwanted.is_empty() || planted("collect a shared log that is still named") {
                 break;
             }
-            let names = self.shelf.volume.shard(shard).list()?;
-            for id in names.iter().filter_map(|(name, _)| SpoolId::parse_marker(name)) {
+            let names = self.shared_log_dir.volume.shard(shard).list()?;
+            for id in names.iter().filter_map(|(name, _)| SharedLogId::parse_marker(name)) {
                 unwanted.remove(&id);
             }
         }
         for &(id, number) in files.keys().filter(|(id, _)| unwanted.contains(id)) {
-            reached("spool: a dead worker's is collected");
-            self.shelf.fs().remove(&id.file(number))?;
+            reached("shared log: a dead worker's is collected");
+            self.shared_log_dir.fs().remove(&id.file(number))?;
         }
         Ok(())
     }

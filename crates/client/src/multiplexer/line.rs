@@ -13,11 +13,11 @@ use super::mail::{Bell, Jack, MAX_IDLE_BYTES, Mail, Mailbox, Note};
 use crate::Core;
 
 /// A thread that is owed replies waits this long for one before it sleeps. Waking it would cost a
-/// courier as much as a write to a worker.
+/// I/O thread as much as a write to a worker.
 const SPIN: Duration = Duration::from_micros(30);
 
 pub(crate) struct Line {
-    switchboard: Switchboard,
+    multiplexer: Switchboard,
     bell: Arc<Bell>,
     /// By desk.
     cords: Vec<Cord>,
@@ -33,7 +33,7 @@ struct Cord {
 }
 
 impl Line {
-    pub fn new(switchboard: &Switchboard, waker: Arc<Waker>) -> Line {
+    pub fn new(multiplexer: &Switchboard, waker: Arc<Waker>) -> Line {
         let bell = Arc::new(Bell::new(waker));
         let plug_in = |desk: &super::Desk| {
             let (requests, replies) = (Mailbox::default(), Mailbox::default());
@@ -41,18 +41,18 @@ impl Line {
             desk.tell(Some(jack.clone()));
             Cord { jack, outgoing: Mail::default(), incoming: Mail::default() }
         };
-        let cords = switchboard.0.desks.iter().map(plug_in).collect();
-        Line { switchboard: switchboard.clone(), bell, cords, desks: Vec::new(), kept: Vec::new() }
+        let cords = multiplexer.0.desks.iter().map(plug_in).collect();
+        Line { multiplexer: multiplexer.clone(), bell, cords, desks: Vec::new(), kept: Vec::new() }
     }
 
-    /// Hands the couriers all that has been done to the carried links.
+    /// Hands the I/O threads all that has been done to the carried links.
     #[inline]
     pub fn flush(&mut self, links: &mut Links) {
         self.hand_over(links, |_| false);
     }
 
-    /// The same, but keeps what is for a courier that has yet to collect the last mail. It then
-    /// gathers by link, so a courier that is behind has less to do for each request, and catches up.
+    /// The same, but keeps what is for an I/O thread that has yet to collect the last mail. It then
+    /// gathers by link, so an I/O thread that is behind has less to do for each request, and catches up.
     #[inline]
     pub fn flush_to_the_ready(&mut self, links: &mut Links) {
         self.hand_over(links, |cord| cord.jack.requests.has_mail());
@@ -61,7 +61,7 @@ impl Line {
     #[inline]
     fn hand_over(&mut self, links: &mut Links, is_behind: impl Fn(&Cord) -> bool) {
         while let Some((link, to)) = links.poll_carried_connect() {
-            let desk = *entry(&mut self.desks, link).insert(self.switchboard.desk_for(to));
+            let desk = *entry(&mut self.desks, link).insert(self.multiplexer.desk_for(to));
             self.cords[desk].outgoing.note(Note::Open(link, to));
         }
         while let Some(link) = links.poll_carried_close() {
@@ -87,7 +87,7 @@ impl Line {
 
     #[inline]
     fn post(&mut self) {
-        for (cord, desk) in self.cords.iter_mut().zip(&self.switchboard.0.desks) {
+        for (cord, desk) in self.cords.iter_mut().zip(&self.multiplexer.0.desks) {
             cord.jack.requests.post(&mut cord.outgoing, &desk.bell);
         }
     }
@@ -107,7 +107,7 @@ impl Line {
         if has_mail() { Some(Duration::ZERO) } else { left }
     }
 
-    /// Gives the core what the couriers have brought.
+    /// Gives the core what the I/O threads have brought.
     #[inline]
     pub fn deliver<T>(&mut self, now: Now, core: &mut Core<T>) {
         self.bell.get_up();
@@ -148,10 +148,10 @@ mod tests {
     #[test]
     fn a_large_request_leaves_no_large_buffer_behind() {
         let options = Options::default();
-        let switchboard = Switchboard::start(Trust::Client, &options, NonZero::<usize>::MIN);
+        let multiplexer = Switchboard::start(Trust::Client, &options, NonZero::<usize>::MIN);
         let hub = Hub::new(None, &options.security, Trust::Client).unwrap();
         let (mut line, mut links) =
-            (Line::new(&switchboard.unwrap(), hub.waker()), Links::default());
+            (Line::new(&multiplexer.unwrap(), hub.waker()), Links::default());
         links.carry_requests(true);
         let link = links.connect_for_requests(([127, 0, 0, 1], 1).into());
         links.request(link).resize(16 << 20, 0);

@@ -1,5 +1,5 @@
 //! What workers say to the leader. One joins, and is greeted with the view. From then on it sends
-//! *pulses*, which carry its reports, its shards' states, and the *beats* that ask for its lease.
+//! *progress reports*, which carry its reports, its shards' states, and the *renewals* that ask for its lease.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,24 +7,24 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, Time, Version};
 use tidemark_proto::{
-    Beat, ClusterClock, ClusterTime, Detour, Join, Link, Links, Message, Pulse, Revision,
-    ShardReport, ShardState, WorkerId,
+    ClusterClock, ClusterTime, Detour, Join, Link, Links, Message, ProgressReport, RenewalRequest,
+    Revision, ShardReport, ShardState, WorkerId,
 };
 
 use super::rollback::Failure;
 use super::roster::Presence;
-use super::{BEAT_PATIENCE, Leader};
+use super::{Leader, RENEWAL_TIMEOUT};
 
 /// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
-/// A longer gap between a worker's beats, by its clock or the leader's, may be a jump of that clock.
+/// A longer gap between a worker's renewals, by its clock or the leader's, may be a jump of that clock.
 /// So the two compare the cluster's time at once, before any gateway has stopped allowing for a jump.
-const MAX_BEAT_GAP: Duration = Duration::from_millis(400);
+const MAX_RENEWAL_GAP: Duration = Duration::from_millis(400);
 
 pub(super) struct LeaseRequest {
     pub link: Link,
     pub holder: Incarnation,
-    pub beat: Beat,
+    pub renewal: RenewalRequest,
     pub arrived: Time,
 }
 
@@ -127,28 +127,30 @@ impl Leader {
         }
     }
 
-    pub fn handle_pulse(
+    pub fn handle_progress_report(
         &mut self,
         now: Time,
         link: Link,
         worker: WorkerId,
-        pulse: Pulse,
+        progress_report: ProgressReport,
         links: &mut Links,
     ) {
         let presence = self.roster.workers.get_mut(&worker).filter(|p| p.link == Some(link));
         let Some(presence) = presence else { return };
-        (presence.heard, presence.is_stopping) = (now, pulse.is_stopping);
-        presence.note_link(now, pulse.is_link_slow);
-        presence.is_rerouting = pulse.is_rerouting;
-        if let Some(count) = pulse.work_done.filter(|&count| count != presence.work_done.0) {
+        (presence.heard, presence.is_stopping) = (now, progress_report.is_stopping);
+        presence.note_link(now, progress_report.is_link_slow);
+        presence.is_rerouting = progress_report.is_rerouting;
+        if let Some(count) =
+            progress_report.work_done.filter(|&count| count != presence.work_done.0)
+        {
             presence.work_done = (count, now);
         }
         let member = presence.join.as_ref().expect("a link comes with a join").member;
         if !std::mem::replace(&mut presence.has_answered, true) {
             self.review_soon();
         }
-        self.roster.note_worldline(member.incarnation, pulse.worldline);
-        match pulse.wall {
+        self.roster.note_worldline(member.incarnation, progress_report.worldline);
+        match progress_report.wall {
             Some(wall) if wall.is_of(self.clock.read(now)) => {
                 self.wall_clocks.note(now, worker.node, wall);
             }
@@ -156,48 +158,63 @@ impl Leader {
             None => {}
         }
         if self.view.layout.member(worker) != Some(member) {
-            return pulse.beat.into_iter().for_each(|_| links.send(link, &Message::Noted));
+            return progress_report
+                .renewal
+                .into_iter()
+                .for_each(|_| links.send(link, &Message::Noted));
         }
-        if let Some(beat) = pulse.beat {
-            self.note_beat(now, link, worker, beat);
-            let request = LeaseRequest { link, holder: member.incarnation, beat, arrived: now };
-            self.ask_for_lease(now, worker, request, pulse.revision, links);
+        if let Some(renewal) = progress_report.renewal {
+            self.note_renewal(now, link, worker, renewal);
+            let request = LeaseRequest { link, holder: member.incarnation, renewal, arrived: now };
+            self.ask_for_lease(now, worker, request, progress_report.revision, links);
         }
-        pulse.unreachable.iter().for_each(|&(from, it)| self.handle_unreachable(now, from, it));
-        pulse.readings.iter().for_each(|readings| self.readings.add(readings));
-        for (ended, counts) in pulse.lost {
+        progress_report
+            .unreachable
+            .iter()
+            .for_each(|&(from, it)| self.handle_unreachable(now, from, it));
+        progress_report.readings.iter().for_each(|readings| self.readings.add(readings));
+        for (ended, counts) in progress_report.lost {
             self.lost.note(member.incarnation, ended, counts, self.view.frontier.worldline);
         }
-        pulse.states.into_iter().for_each(|state| self.handle_state(pulse.revision, state));
-        if let Some(shards) = pulse.rehearsed {
-            self.balance.note_rehearsed(worker, shards);
+        progress_report
+            .states
+            .into_iter()
+            .for_each(|state| self.handle_state(progress_report.revision, state));
+        if let Some(shards) = progress_report.preloaded {
+            self.balance.note_preloaded(worker, shards);
         }
         // Version numbers from before a rollback have been given out again.
-        if pulse.worldline != self.view.frontier.worldline && !planted("take old reports") {
+        if progress_report.worldline != self.view.frontier.worldline && !planted("take old reports")
+        {
             return;
         }
-        self.handle_reports(now, worker, pulse.highest, pulse.reports);
+        self.handle_reports(now, worker, progress_report.highest, progress_report.reports);
         self.demand.note_highest(now, self.highest);
-        self.demand.note_worker(pulse.highest, pulse.awaited, pulse.load_per_s);
-        if pulse.is_copy_behind {
+        self.demand.note_worker(
+            progress_report.highest,
+            progress_report.awaited,
+            progress_report.load_per_s,
+        );
+        if progress_report.is_copy_behind {
             self.demand.note_copy_behind();
         }
-        if pulse.highest == self.highest {
+        if progress_report.highest == self.highest {
             self.stragglers.excuse(link);
         }
-        if let Some(resignation) = self.resignation.as_mut().filter(|_| pulse.is_flushed) {
+        if let Some(resignation) = self.resignation.as_mut().filter(|_| progress_report.is_flushed)
+        {
             resignation.note_flushed(worker);
         }
-        if let Some(failure) = self.failure.as_mut().filter(|_| pulse.is_flushed) {
+        if let Some(failure) = self.failure.as_mut().filter(|_| progress_report.is_flushed) {
             failure.note_flushed(worker);
             self.review_soon();
         }
     }
 
-    fn note_beat(&mut self, now: Time, link: Link, worker: WorkerId, beat: Beat) {
+    fn note_renewal(&mut self, now: Time, link: Link, worker: WorkerId, renewal: RenewalRequest) {
         let presence = self.roster.workers.entry(worker).or_default();
-        let (sent, arrived) = std::mem::replace(&mut presence.last_beat, (beat.sent, now));
-        if (beat.sent - sent).max(now - arrived) > MAX_BEAT_GAP {
+        let (sent, arrived) = std::mem::replace(&mut presence.last_renewal, (renewal.sent, now));
+        if (renewal.sent - sent).max(now - arrived) > MAX_RENEWAL_GAP {
             self.untold_time.insert(link);
         }
     }
@@ -216,9 +233,9 @@ impl Leader {
             // The worker must not conclude that its link is dead.
             links.send(request.link, &Message::Noted);
         }
-        let is_urgent = request.beat.is_urgent || seen <= self.term;
+        let is_urgent = request.renewal.is_urgent || seen <= self.term;
         self.next.requests.leases.insert(worker, request);
-        self.write_within(now, if is_urgent { Duration::ZERO } else { self.beat_patience() });
+        self.write_within(now, if is_urgent { Duration::ZERO } else { self.renewal_timeout() });
     }
 
     pub fn handle_freeing(&mut self, now: Time, worker: WorkerId) {
@@ -256,9 +273,9 @@ impl Leader {
         }
     }
 
-    /// A tenure is given to one process, so a report or a state with the current one is the owner's.
-    fn handle_report(&mut self, now: Time, ShardReport { shard, tenure, report }: ShardReport) {
-        if self.view.layout.shards.get(shard.index()).is_some_and(|at| at.tenure == tenure) {
+    /// An epoch is given to one process, so a report or a state with the current one is the owner's.
+    fn handle_report(&mut self, now: Time, ShardReport { shard, epoch, report }: ShardReport) {
+        if self.view.layout.shards.get(shard.index()).is_some_and(|at| at.epoch == epoch) {
             let heard = &mut self.heard[shard.index()];
             if report.needs > report.after {
                 heard.deps.clone_from(&report.deps);
@@ -274,7 +291,7 @@ impl Leader {
 
     fn handle_state(&mut self, revision: Revision, state: ShardState) {
         let index = state.shard.index();
-        if self.view.layout.shards.get(index).is_some_and(|at| at.tenure == state.tenure) {
+        if self.view.layout.shards.get(index).is_some_and(|at| at.epoch == state.epoch) {
             let heard = &mut self.heard[index];
             let is_news = heard.state.as_ref().is_none_or(|old| old.stage != state.stage);
             (heard.state, heard.revision) = (Some(state), revision);
@@ -284,9 +301,9 @@ impl Leader {
         }
     }
 
-    /// Beats come with reports. A grant that waits for their cut leaves in the same packet.
-    fn beat_patience(&self) -> Duration {
-        let for_store = if self.config.is_store_shared { BEAT_PATIENCE } else { Duration::ZERO };
+    /// Renewals come with reports. A grant that waits for their cut leaves in the same packet.
+    fn renewal_timeout(&self) -> Duration {
+        let for_store = if self.config.is_store_shared { RENEWAL_TIMEOUT } else { Duration::ZERO };
         for_store + self.gathering_time() * 2
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! A thread with connections of its own makes a read and a write for every worker in each turn of
 //! its loop, and every worker does the same for it. Those calls are most of the reply time. With a
-//! [`Switchboard`], threads leave their requests in memory for a few *couriers*: threads that each
+//! [`Switchboard`], threads leave their requests in memory for a few *I/O threads*: threads that each
 //! look after some of the workers, and carry everyone's requests to each on one
 //! [trunk](tidemark_proto::trunk). Only requests go this way. The view comes by a thread's own link.
 
-mod courier;
+mod io_thread;
 mod line;
 mod mail;
 
@@ -20,12 +20,12 @@ use std::{io, thread};
 use tidemark_proto::Trust;
 use tidemark_runtime::Hub;
 
-use self::courier::Courier;
+use self::io_thread::IoThread;
 pub(crate) use self::line::Line;
 use self::mail::{Bell, Jack};
 use crate::Options;
 
-/// Its couriers end once it and every reactor that shares it have been dropped.
+/// Its I/O threads end once it and every reactor that shares it have been dropped.
 #[derive(Clone)]
 pub struct Switchboard(Arc<Board>);
 
@@ -36,26 +36,26 @@ struct Board {
     assigned: Mutex<BTreeMap<SocketAddr, usize>>,
 }
 
-/// How to reach one courier. `None` tells it to end.
+/// How to reach one I/O thread. `None` tells it to end.
 struct Desk {
     new_lines: Sender<Option<Arc<Jack>>>,
     bell: Arc<Bell>,
 }
 
 impl Switchboard {
-    /// One courier for every six busy threads is about right, or half as many if the threads also
+    /// One I/O thread for every six busy threads is about right, or half as many if the threads also
     /// serve sockets of their own.
     pub fn start(
         trust: Trust,
         options: &Options,
-        couriers: NonZero<usize>,
+        io_threads: NonZero<usize>,
     ) -> io::Result<Switchboard> {
         let mut board = Board { trust, desks: Vec::new(), assigned: Mutex::default() };
-        for number in 0..couriers.get() {
+        for number in 0..io_threads.get() {
             let hub = Hub::new(options.source_ip, &options.security, trust)?;
             let ((new_lines, lines), bell) = (channel(), Arc::new(Bell::new(hub.waker())));
-            let courier = Courier::new(hub, bell.clone(), lines);
-            thread::Builder::new().name(format!("courier-{number}")).spawn(|| courier.run())?;
+            let io_thread = IoThread::new(hub, bell.clone(), lines);
+            thread::Builder::new().name(format!("io-{number}")).spawn(|| io_thread.run())?;
             board.desks.push(Desk { new_lines, bell });
         }
         Ok(Switchboard(Arc::new(board)))
@@ -74,7 +74,7 @@ impl Switchboard {
 
 impl Desk {
     fn tell(&self, news: Option<Arc<Jack>>) {
-        // A courier listens until it has been told to end.
+        // An I/O thread listens until it has been told to end.
         let _ = self.new_lines.send(news);
         self.bell.ring();
     }

@@ -1,6 +1,6 @@
-//! Errands on a disk in memory: what shares a sync, and what becomes of the spool.
+//! Disk jobs on a disk in memory: what shares a sync, and what becomes of the shared log.
 
-use tidemark_dpr::{ClusterId, Incarnation, NodeId, Position, Tenure, Time};
+use tidemark_dpr::{ClusterId, Epoch, Incarnation, NodeId, Position, Time};
 use tidemark_log::{Footprint, MemDisk, Writer};
 use tidemark_proto::{Member, WorkerId};
 
@@ -10,23 +10,23 @@ use crate::disk::Done;
 
 const NODE: NodeId = NodeId(0);
 
-/// A keeper, and the owners of its shards.
+/// A replica host, and the owners of its shards.
 struct Rig {
     disk: MemDisk,
     disks: Disks,
     writers: Vec<Writer>,
-    most_errands: usize,
+    most_disk_jobs: usize,
     now: Time,
 }
 
 fn new_writer() -> Writer {
-    let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+    let mut writer = Writer::new(Epoch(1), Position::default(), Footprint::default(), 1);
     writer.set_copies(&[NODE], Time(0));
     writer
 }
 
 impl Rig {
-    fn new(shards: usize, spool: SpoolLimits) -> Rig {
+    fn new(shards: usize, shared_log: SharedLogLimits) -> Rig {
         let config = WorkerConfig {
             worker: WorkerId { node: NODE, index: 0 },
             member: Member { address: ([127, 0, 0, 1], 1).into(), incarnation: Incarnation(1) },
@@ -38,11 +38,11 @@ impl Rig {
             on_disk: Vec::new(),
             disk: Default::default(),
             mark: None,
-            tuning: Tuning { spool, ..Tuning::default() },
+            tuning: Tuning { shared_log, ..Tuning::default() },
         };
         let (disk, writers) = (MemDisk::new(), (0..shards).map(|_| new_writer()).collect());
         let disks = Disks::new(Arc::new(disk.clone()), &config);
-        let mut rig = Rig { disk, disks, writers, most_errands: 0, now: Time(0) };
+        let mut rig = Rig { disk, disks, writers, most_disk_jobs: 0, now: Time(0) };
         rig.checkpoint(shards);
         rig
     }
@@ -70,11 +70,11 @@ impl Rig {
                 self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
             }
         }
-        let errands: Vec<_> = std::iter::from_fn(|| self.disks.poll_errand()).collect();
-        let count = errands.len();
-        self.most_errands = self.most_errands.max(count);
-        for errand in errands {
-            for (shard, done) in self.disks.handle_finished(errand.run()) {
+        let disk_jobs: Vec<_> = std::iter::from_fn(|| self.disks.poll_disk_job()).collect();
+        let count = disk_jobs.len();
+        self.most_disk_jobs = self.most_disk_jobs.max(count);
+        for disk_job in disk_jobs {
+            for (shard, done) in self.disks.handle_finished(disk_job.run()) {
                 let (Done::Acks { acks, .. }, writer) = (done.0, &mut self.writers[shard.index()])
                 else {
                     panic!("only jobs were given");
@@ -85,7 +85,7 @@ impl Rig {
         count > 0
     }
 
-    fn spool_bytes(&self) -> u64 {
+    fn shared_log_bytes(&self) -> u64 {
         self.disk.dir("spool").list().unwrap().iter().map(|(_, stat)| stat.size).sum()
     }
 }
@@ -93,17 +93,17 @@ impl Rig {
 #[test]
 fn neither_syncs_nor_threads_grow_with_the_shards() {
     for shards in [2, 50, 500] {
-        let mut rig = Rig::new(shards, SpoolLimits::default());
+        let mut rig = Rig::new(shards, SharedLogLimits::default());
         let syncs = rig.disk.syncs();
         (0..20).for_each(|_| rig.checkpoint(shards));
         assert_eq!(rig.disk.syncs() - syncs, 20);
-        assert!(rig.most_errands <= 2 * MAX_ERRANDS + 2);
+        assert!(rig.most_disk_jobs <= 2 * MAX_DISK_JOBS + 2);
     }
 }
 
 #[test]
 fn a_block_is_acknowledged_before_the_snapshot_that_follows_it_is_synced() {
-    let mut rig = Rig::new(1, SpoolLimits::default());
+    let mut rig = Rig::new(1, SharedLogLimits::default());
     rig.writers[0].begin_snapshot(Time(0));
     rig.checkpoint(1);
     let (syncs, tip) = (rig.disk.syncs(), rig.writers[0].append(vec![7; 100].into()));
@@ -115,25 +115,28 @@ fn a_block_is_acknowledged_before_the_snapshot_that_follows_it_is_synced() {
 }
 
 #[test]
-fn idle_shards_do_not_keep_the_spool_from_shrinking() {
-    let limits =
-        SpoolLimits { file_bytes: 16 << 10, share_bytes: 8 << 10, ..SpoolLimits::default() };
+fn idle_shards_do_not_keep_the_shared_log_from_shrinking() {
+    let limits = SharedLogLimits {
+        file_bytes: 16 << 10,
+        share_bytes: 8 << 10,
+        ..SharedLogLimits::default()
+    };
     let mut rig = Rig::new(40, limits);
     rig.checkpoint(40);
     let syncs = rig.disk.syncs();
     for _ in 0..1000 {
         rig.checkpoint(10);
-        assert!(rig.spool_bytes() < 2 * rig.disks.spool_budget_bytes());
+        assert!(rig.shared_log_bytes() < 2 * rig.disks.shared_log_budget_bytes());
     }
     assert!(rig.disk.syncs() - syncs < 1300, "{} syncs", rig.disk.syncs() - syncs);
 }
 
 #[test]
-fn blocks_are_saved_from_memory_when_the_spool_is_deleted() {
-    let mut rig = Rig::new(5, SpoolLimits::default());
+fn blocks_are_saved_from_memory_when_the_shared_log_is_deleted() {
+    let mut rig = Rig::new(5, SharedLogLimits::default());
     rig.checkpoint(5);
-    let mut spool = rig.disk.dir("spool");
-    spool.list().unwrap().iter().for_each(|(name, _)| spool.remove(name).unwrap());
+    let mut shared_log = rig.disk.dir("spool");
+    shared_log.list().unwrap().iter().for_each(|(name, _)| shared_log.remove(name).unwrap());
     rig.tidy();
     rig.disk.power_loss(0);
     let mut replica =
@@ -143,40 +146,40 @@ fn blocks_are_saved_from_memory_when_the_spool_is_deleted() {
 
 #[test]
 fn a_block_does_not_wait_behind_other_shards_loads_because_its_open_was_repeated() {
-    let mut rig = Rig::new(0, SpoolLimits::default());
-    let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+    let mut rig = Rig::new(0, SharedLogLimits::default());
+    let mut writer = Writer::new(Epoch(1), Position::default(), Footprint::default(), 1);
     writer.set_copies(&[NODE], Time(0));
     let task = |shard, work| DiskTask { cluster: ClusterId(1), shard: ShardId(shard), work };
     let job = |job| task(0, Work::Job { origin: None, job });
-    let finish = |disks: &mut Disks, writer: &mut Writer, errand: Errand| {
-        for (_, done) in disks.handle_finished(errand.run()) {
+    let finish = |disks: &mut Disks, writer: &mut Writer, disk_job: DiskJob| {
+        for (_, done) in disks.handle_finished(disk_job.run()) {
             let Done::Acks { acks, .. } = done.0 else { panic!("no load is run") };
             acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, Time(0)));
         }
     };
     let (tip, (_, open)) = (writer.append(vec![7; 100].into()), writer.poll_job().unwrap());
     rig.disks.handle_task(job(open.clone()));
-    let opening = rig.disks.poll_errand().unwrap();
+    let opening = rig.disks.poll_disk_job().unwrap();
     rig.disks.handle_task(job(open));
-    (1..=2 * MAX_ERRANDS as u16).for_each(|shard| rig.disks.handle_task(task(shard, Work::Read)));
-    while rig.disks.poll_errand().is_some() {}
+    (1..=2 * MAX_DISK_JOBS as u16).for_each(|shard| rig.disks.handle_task(task(shard, Work::Read)));
+    while rig.disks.poll_disk_job().is_some() {}
 
     finish(&mut rig.disks, &mut writer, opening);
     rig.disks.handle_task(job(writer.poll_job().unwrap().1));
-    let errand = rig.disks.poll_errand().unwrap();
-    finish(&mut rig.disks, &mut writer, errand);
+    let disk_job = rig.disks.poll_disk_job().unwrap();
+    finish(&mut rig.disks, &mut writer, disk_job);
     assert!(writer.is_persisted(tip));
 }
 
-/// A volume whose spool is on a disk of its own.
-struct SpoolApart {
-    spool: MemDisk,
+/// A volume whose shared log is on a disk of its own.
+struct SharedLogApart {
+    shared_log: MemDisk,
     rest: MemDisk,
 }
 
-impl Volume for SpoolApart {
+impl Volume for SharedLogApart {
     fn dir(&self, name: &str) -> Box<dyn tidemark_log::Fs> {
-        if name == "spool" { self.spool.dir(name) } else { self.rest.dir(name) }
+        if name == "spool" { self.shared_log.dir(name) } else { self.rest.dir(name) }
     }
 
     fn read_file(&self, name: &str) -> std::io::Result<Vec<u8>> {
@@ -193,13 +196,13 @@ impl Volume for SpoolApart {
 }
 
 #[test]
-fn an_unwritable_spool_does_not_fail_one_small_block_after_another() {
-    let (mut rig, spool) = (Rig::new(0, SpoolLimits::default()), MemDisk::new());
-    let volume = SpoolApart { spool: spool.clone(), rest: rig.disk.clone() };
+fn an_unwritable_shared_log_does_not_fail_one_small_block_after_another() {
+    let (mut rig, shared_log) = (Rig::new(0, SharedLogLimits::default()), MemDisk::new());
+    let volume = SharedLogApart { shared_log: shared_log.clone(), rest: rig.disk.clone() };
     rig.disks = Disks::new(Arc::new(volume), &rig.disks.config);
     rig.writers.resize_with(2, new_writer);
     (0..2).for_each(|_| rig.checkpoint(2));
-    spool.set_read_only(true);
+    shared_log.set_read_only(true);
     let mut failures = 0;
     for _ in 0..5 {
         assert!(rig.writers[0].is_writable());
@@ -217,9 +220,9 @@ fn an_unwritable_spool_does_not_fail_one_small_block_after_another() {
     assert!(failures <= 1, "{failures} blocks failed before they were persisted");
 
     // Once it is mended, blocks share its syncs again.
-    spool.set_read_only(false);
+    shared_log.set_read_only(false);
     rig.tidy();
-    let syncs = [rig.disk.syncs(), spool.syncs()];
+    let syncs = [rig.disk.syncs(), shared_log.syncs()];
     rig.checkpoint(2);
-    assert_eq!([rig.disk.syncs(), spool.syncs()], [syncs[0], syncs[1] + 1]);
+    assert_eq!([rig.disk.syncs(), shared_log.syncs()], [syncs[0], syncs[1] + 1]);
 }

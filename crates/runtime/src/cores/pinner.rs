@@ -9,7 +9,7 @@ use rustix::thread::{Pid, gettid, sched_setaffinity};
 use tidemark_dpr::Time;
 use tidemark_proto::DiskBacklog;
 
-use super::{Cores, LOOK_EVERY, Seat, members, threads};
+use super::{Cores, LOOK_EVERY, PinnedCore, members, threads};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// A loop must have been rushed for this long to be seated, and calm for this long to get up.
@@ -17,12 +17,12 @@ const SETTLE: Duration = Duration::from_millis(200);
 /// The background is full if less than this share of it is idle.
 const MIN_IDLE_SHARE: f64 = 0.15;
 /// They show that this worker and others live, so they must never wait behind the disk's threads.
-const FREE_THREADS: [&str; 2] = ["lifeline", "relay"];
+const FREE_THREADS: [&str; 2] = ["heartbeat", "relay"];
 
 /// An event loop's say in where its process's threads run.
-pub struct Seating {
+pub struct Affinity {
     /// It gets at most one message a review: the backlog, or `None` once the loop is calm.
-    usher: Option<Sender<Option<DiskBacklog>>>,
+    pinner: Option<Sender<Option<DiskBacklog>>>,
     review_at: Time,
     rushed_at: Time,
     calm_at: Time,
@@ -31,44 +31,44 @@ pub struct Seating {
     told: Option<DiskBacklog>,
 }
 
-impl Seating {
+impl Affinity {
     /// Call it on the event loop's thread, which is one of `loops` on this machine.
-    pub fn new(now: Time, loops: usize) -> io::Result<Seating> {
-        let mut usher = None;
+    pub fn new(now: Time, loops: usize) -> io::Result<Affinity> {
+        let mut pinner = None;
         if let Some(cores) = Cores::divided_for(loops) {
             let ((sender, news), event_loop) = (channel(), gettid());
-            let body = move || Usher { cores, event_loop, seat: None }.run(&news);
-            thread::Builder::new().name("usher".to_owned()).spawn(body)?;
-            usher = Some(sender);
+            let body = move || Pinner { cores, event_loop, pinned_core: None }.run(&news);
+            thread::Builder::new().name("pinner".to_owned()).spawn(body)?;
+            pinner = Some(sender);
         }
         let worst = (DiskBacklog::None, now);
-        Ok(Seating { usher, review_at: now, rushed_at: now, calm_at: now, worst, told: None })
+        Ok(Affinity { pinner, review_at: now, rushed_at: now, calm_at: now, worst, told: None })
     }
 
     #[inline]
     pub fn review(&mut self, now: Time, is_rushed: bool, backlog: impl FnOnce() -> DiskBacklog) {
-        let Some(usher) = self.usher.as_ref().filter(|_| now >= self.review_at) else { return };
+        let Some(pinner) = self.pinner.as_ref().filter(|_| now >= self.review_at) else { return };
         self.review_at = now + REVIEW_EVERY;
         *(if is_rushed { &mut self.rushed_at } else { &mut self.calm_at }) = now;
         let backlog = backlog();
         if backlog >= self.worst.0 || now - self.worst.1 >= SETTLE {
             self.worst = (backlog, now);
         }
-        let is_seated = match self.told {
+        let is_pinned = match self.told {
             Some(_) => now - self.rushed_at < SETTLE,
             None => now - self.calm_at >= SETTLE,
         };
-        let news = is_seated.then_some(self.worst.0);
+        let news = is_pinned.then_some(self.worst.0);
         if std::mem::replace(&mut self.told, news) != news {
-            usher.send(news).expect("the usher lives as long as the loop");
+            pinner.send(news).expect("the pinner lives as long as the loop");
         }
     }
 }
 
-struct Usher {
+struct Pinner {
     cores: Cores,
     event_loop: Pid,
-    seat: Option<Seat>,
+    pinned_core: Option<PinnedCore>,
 }
 
 /// Running totals, as the kernel keeps them.
@@ -78,28 +78,28 @@ struct Sample {
     idle_ticks: u64,
 }
 
-impl Usher {
+impl Pinner {
     fn run(mut self, news: &Receiver<Option<DiskBacklog>>) {
         let (mut backlog, mut last) = (None, self.sample());
         let (mut is_confined, mut is_background_full) = (false, false);
         loop {
-            let patience = if backlog.is_some() { LOOK_EVERY } else { Duration::MAX };
-            match news.recv_timeout(patience) {
+            let timeout = if backlog.is_some() { LOOK_EVERY } else { Duration::MAX };
+            match news.recv_timeout(timeout) {
                 Ok(news) => backlog = news,
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if last.at.elapsed() >= LOOK_EVERY {
                 let before = std::mem::replace(&mut last, self.sample());
-                self.seat.iter_mut().for_each(Seat::review);
+                self.pinned_core.iter_mut().for_each(PinnedCore::review);
                 let ticks = last.background_ticks.saturating_sub(before.background_ticks) as f64;
                 let idle = last.idle_ticks.saturating_sub(before.idle_ticks) as f64;
                 is_background_full = idle <= ticks * MIN_IDLE_SHARE;
             }
             if backlog.is_none() {
-                self.seat = None;
-            } else if self.seat.is_none() {
-                self.seat = Some(Seat::take(self.cores, self.event_loop));
+                self.pinned_core = None;
+            } else if self.pinned_core.is_none() {
+                self.pinned_core = Some(PinnedCore::take(self.cores, self.event_loop));
             }
             let is_wise = backlog.is_some_and(|backlog| match backlog {
                 DiskBacklog::None => true,
@@ -148,6 +148,6 @@ mod tests {
             let look = || movable_threads().any(|thread| thread == gettid());
             thread::Builder::new().name(name.to_owned()).spawn(look).unwrap().join().unwrap()
         };
-        assert_eq!(["disk", "lifeline", "relay"].map(is_movable), [true, false, false]);
+        assert_eq!(["disk", "heartbeat", "relay"].map(is_movable), [true, false, false]);
     }
 }

@@ -1,4 +1,4 @@
-//! A spool's name, and those of its files and markers.
+//! A shared log's name, and those of its files and markers.
 
 use std::fmt;
 
@@ -6,23 +6,23 @@ use tidemark_dpr::{ClusterId, Incarnation, ShardId};
 
 use crate::format::{FileKind, FileName, Identity};
 
-/// Each worker process has its own spool, and never writes to an earlier one's.
+/// Each worker process has its own shared log, and never writes to an earlier one's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SpoolId {
+pub struct SharedLogId {
     pub cluster: ClusterId,
     /// The worker's index on its node.
     pub worker: u16,
     pub incarnation: Incarnation,
 }
 
-impl fmt::Display for SpoolId {
+impl fmt::Display for SharedLogId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{:016x}", self.cluster, self.worker, self.incarnation.0)
     }
 }
 
-impl SpoolId {
-    /// The file in a shard's directory that says that some of its blocks may be in this spool.
+impl SharedLogId {
+    /// The file in a shard's directory that says that some of its blocks may be in this shared log.
     pub(crate) fn marker(self) -> String {
         format!("{self}.spool")
     }
@@ -41,7 +41,7 @@ impl SpoolId {
         Some((Self::parse(id)?, name.number))
     }
 
-    /// What a file's records are salted with. They are valid in no other spool, and in no segment.
+    /// What a file's records are salted with. They are valid in no other shared log, and in no segment.
     pub(super) fn salted(self, number: u64) -> (Identity, FileName) {
         let cluster = ClusterId(self.cluster.0 ^ u128::from(self.incarnation.0));
         (

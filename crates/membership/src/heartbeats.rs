@@ -1,7 +1,7 @@
 //! A second way to tell the coordinators that a worker lives.
 //!
 //! A worker's own word needs its event loop and one connection, and either can be held up with
-//! nothing broken. The lifeline has a thread and connections of its own, and so falls silent only
+//! nothing broken. The heartbeat has a thread and connections of its own, and so falls silent only
 //! if the whole process is dead, stopped or cut off. It earns no lease, and safety never rests on
 //! it: it only persuades the leader to wait. Standbys hear it too, so that one which takes over
 //! already knows who is gone.
@@ -10,7 +10,7 @@
 //! link that brings none. In a large cluster it speaks through two relays at once instead, so that
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
 //!
-//! A supervisor's lifeline also speaks for any of its workers whose memory the kernel is still freeing,
+//! A supervisor's heartbeat also speaks for any of its workers whose memory the kernel is still freeing,
 //! and says whether that has made progress lately. It keeps saying so, since a new leader must know it too.
 
 use std::collections::BTreeMap;
@@ -55,7 +55,7 @@ impl Hearer {
         // Ever more seldom: a stalled coordinator will have to work through every attempt.
         if self.echoes_owed.is_power_of_two() && self.link.is_some() {
             self.spare.get_or_insert_with(|| {
-                reached("lifeline: doubts a silent link");
+                reached("heartbeat: doubts a silent link");
                 links.connect(self.address)
             });
         }
@@ -82,7 +82,7 @@ impl Hearer {
     }
 }
 
-pub struct Lifeline {
+pub struct Heartbeats {
     worker: WorkerId,
     /// Those that it speaks for besides.
     others: Arc<Mutex<BeingFreed>>,
@@ -100,14 +100,14 @@ pub struct Lifeline {
     sign_at: Time,
 }
 
-impl Lifeline {
+impl Heartbeats {
     pub fn new(
         worker: WorkerId,
         coordinators: &[SocketAddr],
         relays: &[SocketAddr],
         lease: Duration,
-    ) -> Lifeline {
-        Lifeline {
+    ) -> Heartbeats {
+        Heartbeats {
             worker,
             others: Arc::default(),
             told: BeingFreed::new(),
@@ -123,8 +123,8 @@ impl Lifeline {
     }
 
     /// Has each sign of life also name whoever is then in `others`.
-    pub fn speaking_for(self, others: Arc<Mutex<BeingFreed>>) -> Lifeline {
-        Lifeline { others, ..self }
+    pub fn speaking_for(self, others: Arc<Mutex<BeingFreed>>) -> Heartbeats {
+        Heartbeats { others, ..self }
     }
 
     pub fn links(&mut self) -> &mut Links {
@@ -175,7 +175,7 @@ impl Lifeline {
             if self.relays.is_empty() {
                 self.coordinators.iter_mut().for_each(|it| it.ask_for_echo(now, links));
             } else {
-                reached("lifeline: passes over relays that do not answer");
+                reached("heartbeat: passes over relays that do not answer");
             }
             self.unrelayed_at = now;
             self.coordinators.iter_mut().for_each(|it| sign(it, links));

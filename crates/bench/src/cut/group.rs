@@ -17,23 +17,23 @@ use super::stand_in::StandIn;
 /// How many items of the feed are remembered in their decoded form.
 const MAX_DECODED: usize = 16;
 
-/// What a crowd's stand-ins sent and heard.
+/// What a group's stand-ins sent and heard.
 pub struct Account {
-    /// By shard, from the crowd's first.
+    /// By shard, from the group's first.
     pub sent: Vec<Sent>,
-    /// By shard, from 0. Only the crowd that has the last stand-in fills it.
+    /// By shard, from 0. Only the group that has the last stand-in fills it.
     pub heard: Vec<Timeline>,
     pub lapses: u64,
 }
 
-struct Crowd<'a> {
+struct Group<'a> {
     plan: &'a Plan,
     /// By link index.
     members: Vec<(Link, StandIn)>,
     /// The stand-in that the coordinator writes to last.
     last: Option<Link>,
     heard: Vec<Timeline>,
-    /// Real workers decode a broadcast side by side. A crowd would take turns, so it does it once.
+    /// Real workers decode a broadcast side by side. A group would take turns, so it does it once.
     decoded: Vec<(Vec<u8>, Rc<Message>)>,
 }
 
@@ -49,11 +49,11 @@ pub fn run(plan: &Plan, coordinator: SocketAddr, nodes: Range<usize>) -> anyhow:
     let members: Vec<_> = nodes.clone().map(join).collect();
     let last = members.last().filter(|_| nodes.end == plan.workers).map(|&(link, _)| link);
     let heard = vec![Timeline::default(); if last.is_some() { plan.shards } else { 0 }];
-    let mut crowd = Crowd { plan, members, last, heard, decoded: Vec::new() };
+    let mut group = Group { plan, members, last, heard, decoded: Vec::new() };
     let mut is_serving = false;
     while !plan.is_over.load(Relaxed) {
         let now = clock.now().time;
-        let deadline = crowd.tend(now, &mut links);
+        let deadline = group.tend(now, &mut links);
         hub.flush(&mut links);
         hub.poll(&mut links, Some(deadline - now), &mut events)?;
         let now = clock.now().time;
@@ -61,29 +61,29 @@ pub fn run(plan: &Plan, coordinator: SocketAddr, nodes: Range<usize>) -> anyhow:
             let Event::Received(link, bytes) = event else {
                 bail!("lost the coordinator: {}", hub.last_failure().unwrap_or("it hung up"));
             };
-            crowd.receive(now, link, &bytes, &mut links)?;
+            group.receive(now, link, &bytes, &mut links)?;
         }
-        if !is_serving && crowd.members.iter().all(|(_, stand_in)| stand_in.is_serving()) {
+        if !is_serving && group.members.iter().all(|(_, stand_in)| stand_in.is_serving()) {
             plan.serving.fetch_add(nodes.len(), Relaxed);
             is_serving = true;
         }
     }
-    let lapses = crowd.members.iter().map(|(_, stand_in)| stand_in.lapses).sum();
-    let sent = crowd.members.into_iter().flat_map(|(_, stand_in)| stand_in.into_sent()).collect();
-    Ok(Account { sent, heard: crowd.heard, lapses })
+    let lapses = group.members.iter().map(|(_, stand_in)| stand_in.lapses).sum();
+    let sent = group.members.into_iter().flat_map(|(_, stand_in)| stand_in.into_sent()).collect();
+    Ok(Account { sent, heard: group.heard, lapses })
 }
 
-impl Crowd<'_> {
+impl Group<'_> {
     /// Returns when to come back.
     fn tend(&mut self, now: Time, links: &mut Links) -> Time {
         let (mut deadline, mut bytes) = (Time(u64::MAX), 0);
         for (link, stand_in) in &mut self.members {
             if now >= stand_in.tend_at
-                && let Some(pulse) = stand_in.tend(now, self.plan)
+                && let Some(progress_report) = stand_in.tend(now, self.plan)
             {
                 let out = links.out(*link);
                 let before = out.len();
-                Message::Pulse(pulse).encode(out);
+                Message::ProgressReport(progress_report).encode(out);
                 bytes += out.len() - before;
             }
             deadline = deadline.min(stand_in.tend_at);

@@ -12,20 +12,20 @@ use tidemark_runtime::Hub;
 
 use super::mail::{Bell, Jack, Mail, Note};
 
-/// A courier sleeps once it has had nothing to carry for this long.
+/// An I/O thread sleeps once it has had nothing to carry for this long.
 const SPIN: Duration = Duration::from_micros(100);
 /// After a long rush it waits for this share of the rush's length, up to a limit. A lull is then
 /// more likely someone's stall, and waking up would only add to it.
 const RUSH_PER_SPIN: u32 = 16;
 const MAX_SPIN: Duration = Duration::from_millis(30);
 /// A write that takes this long has had to wake its worker. Replies would wait behind a round of
-/// those for longer than the workers take, so the courier looks for them after each.
+/// those for longer than the workers take, so the I/O thread looks for them after each.
 const SLOW_WRITE: Duration = Duration::from_micros(8);
 
 /// Never used twice, so that a reply cannot reach the next line in another's place.
 type LineId = u64;
 
-pub(super) struct Courier {
+pub(super) struct IoThread {
     hub: Hub,
     links: Links,
     bell: Arc<Bell>,
@@ -65,9 +65,9 @@ struct Trunk {
     reading: Channel,
 }
 
-impl Courier {
-    pub fn new(hub: Hub, bell: Arc<Bell>, new_lines: Receiver<Option<Arc<Jack>>>) -> Courier {
-        Courier {
+impl IoThread {
+    pub fn new(hub: Hub, bell: Arc<Bell>, new_lines: Receiver<Option<Arc<Jack>>>) -> IoThread {
+        IoThread {
             hub,
             links: Links::default(),
             bell,

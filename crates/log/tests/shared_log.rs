@@ -5,9 +5,10 @@ mod common;
 use std::sync::Arc;
 
 use common::{CLUSTER, load};
-use tidemark_dpr::{Incarnation, NodeId, Position, ShardId, Tenure, Time};
+use tidemark_dpr::{Epoch, Incarnation, NodeId, Position, ShardId, Time};
 use tidemark_log::{
-    Footprint, LoadError, MemDisk, Replica, Shelf, Spool, SpoolId, SpoolLimits, Volume, Writer,
+    Footprint, LoadError, MemDisk, Replica, SharedLog, SharedLogDir, SharedLogId, SharedLogLimits,
+    Volume, Writer,
 };
 use tidemark_proto::{CopyState, Job};
 
@@ -16,8 +17,8 @@ const SHARDS: usize = 20;
 
 /// A worker that owns every shard.
 struct Process {
-    shelf: Shelf,
-    spool: Spool,
+    shared_log_dir: SharedLogDir,
+    shared_log: SharedLog,
     disk: MemDisk,
     shards: Vec<(Writer, Replica)>,
     now: Time,
@@ -25,11 +26,11 @@ struct Process {
 
 impl Process {
     fn idle(disk: &MemDisk, worker: u16, incarnation: u64) -> Process {
-        let id = SpoolId { cluster: CLUSTER, worker, incarnation: Incarnation(incarnation) };
-        let limits = SpoolLimits { file_bytes: 8192, ..SpoolLimits::default() };
-        let shelf = Shelf::new(Arc::new(disk.clone()), id, limits);
-        let spool = Spool::new(shelf.clone());
-        Process { shelf, spool, disk: disk.clone(), shards: Vec::new(), now: Time(0) }
+        let id = SharedLogId { cluster: CLUSTER, worker, incarnation: Incarnation(incarnation) };
+        let limits = SharedLogLimits { file_bytes: 8192, ..SharedLogLimits::default() };
+        let shared_log_dir = SharedLogDir::new(Arc::new(disk.clone()), id, limits);
+        let shared_log = SharedLog::new(shared_log_dir.clone());
+        Process { shared_log_dir, shared_log, disk: disk.clone(), shards: Vec::new(), now: Time(0) }
     }
 
     fn founding(disk: &MemDisk) -> Process {
@@ -37,7 +38,7 @@ impl Process {
         for shard in 0..SHARDS {
             let mut replica = process.replica(shard);
             load(&mut replica, Position::default()).unwrap();
-            let mut writer = Writer::new(Tenure(1), Position::default(), Footprint::default(), 1);
+            let mut writer = Writer::new(Epoch(1), Position::default(), Footprint::default(), 1);
             writer.set_copies(&[NODE], Time(0));
             process.shards.push((writer, replica));
         }
@@ -47,14 +48,15 @@ impl Process {
 
     fn replica(&self, shard: usize) -> Replica {
         let shard = ShardId(shard as u16);
-        Replica::new(self.disk.shard(shard), CLUSTER, shard).with_shelf(self.shelf.clone())
+        Replica::new(self.disk.shard(shard), CLUSTER, shard)
+            .with_shared_log_dir(self.shared_log_dir.clone())
     }
 
     fn pump(&mut self) {
         let (mut writers, mut batches) = (Vec::new(), Vec::new());
         for (writer, replica) in &mut self.shards {
             let jobs: Vec<Job> = std::iter::from_fn(|| Some(writer.poll_job()?.1)).collect();
-            if replica.can_spool(&jobs) {
+            if replica.can_stage(&jobs) {
                 writers.push(writer);
                 batches.push((replica, jobs));
             } else {
@@ -64,7 +66,7 @@ impl Process {
                     .for_each(|ack| writer.handle_ack(NODE, ack, self.now));
             }
         }
-        for (writer, acks) in writers.into_iter().zip(self.spool.run(batches)) {
+        for (writer, acks) in writers.into_iter().zip(self.shared_log.run(batches)) {
             acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, self.now));
         }
     }
@@ -80,13 +82,13 @@ impl Process {
     }
 
     fn tidy(&mut self) -> bool {
-        self.spool.release(self.shards.iter().filter_map(|(_, replica)| replica.pin()).min());
-        self.spool.tidying().collect(1, SHARDS).unwrap();
-        self.spool.tidying().tidy_own().unwrap()
+        self.shared_log.release(self.shards.iter().filter_map(|(_, replica)| replica.pin()).min());
+        self.shared_log.tidying().collect(1, SHARDS).unwrap();
+        self.shared_log.tidying().tidy_own().unwrap()
     }
 }
 
-fn spool_files(disk: &MemDisk) -> Vec<String> {
+fn shared_log_files(disk: &MemDisk) -> Vec<String> {
     disk.dir("spool").list().unwrap().into_iter().map(|(name, _)| name).collect()
 }
 
@@ -102,10 +104,10 @@ fn one_sync_saves_a_small_block_of_every_shard_through_a_power_cut() {
         let tips = ["a", "b", "c"].map(|text| process.checkpoint(text));
         assert_eq!((tips[2].len(), disk.syncs() - syncs), (SHARDS, 3));
         disk.power_loss(seed);
-        let heir = Process::idle(&disk, 0, 2);
+        let migration_target = Process::idle(&disk, 0, 2);
         for (shard, &tip) in tips[2].iter().enumerate() {
             assert_eq!(
-                load(&mut heir.replica(shard), tip).unwrap(),
+                load(&mut migration_target.replica(shard), tip).unwrap(),
                 blocks(&["a", "b", "c"], shard)
             );
         }
@@ -113,54 +115,54 @@ fn one_sync_saves_a_small_block_of_every_shard_through_a_power_cut() {
 }
 
 #[test]
-fn a_large_block_is_written_once_and_after_those_that_were_spooled() {
+fn a_large_block_is_written_once_and_after_those_that_were_staged() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);
     process.checkpoint("a");
-    let (spooled_bytes, large) = (process.spool.bytes(), "b".repeat(40_000));
+    let (staged_bytes, large) = (process.shared_log.bytes(), "b".repeat(40_000));
     let tips = process.checkpoint(&large);
-    assert_eq!(process.spool.bytes(), spooled_bytes);
-    let mut without_a_shelf = Replica::new(disk.shard(ShardId(3)), CLUSTER, ShardId(3));
-    assert_eq!(load(&mut without_a_shelf, tips[3]).unwrap(), blocks(&["a", &large], 3));
+    assert_eq!(process.shared_log.bytes(), staged_bytes);
+    let mut without_a_shared_log_dir = Replica::new(disk.shard(ShardId(3)), CLUSTER, ShardId(3));
+    assert_eq!(load(&mut without_a_shared_log_dir, tips[3]).unwrap(), blocks(&["a", &large], 3));
 }
 
 #[test]
-fn a_spool_file_stays_until_the_last_of_its_blocks_is_filed() {
+fn a_shared_log_file_stays_until_the_last_of_its_blocks_is_filed() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);
     let _ = ["a", "b", "c", "d", "e"].map(|text| process.checkpoint(text));
     for shard in 0..SHARDS {
         assert!(process.tidy());
-        assert_eq!(spool_files(&disk).len(), 3);
-        process.shards[shard].1.file_spooled().unwrap();
+        assert_eq!(shared_log_files(&disk).len(), 3);
+        process.shards[shard].1.file_staged().unwrap();
     }
     assert!(process.tidy());
-    assert_eq!(spool_files(&disk).len(), 1);
+    assert_eq!(shared_log_files(&disk).len(), 1);
 }
 
 #[test]
-fn a_dead_workers_spool_stays_until_no_shard_needs_it_even_if_its_index_is_gone() {
+fn a_dead_workers_shared_log_stays_until_no_shard_needs_it_even_if_its_index_is_gone() {
     let disk = MemDisk::new();
     let tips = Process::founding(&disk).checkpoint("a");
-    let mut heir = Process::idle(&disk, 0, 2);
+    let mut migration_target = Process::idle(&disk, 0, 2);
     for (shard, &tip) in tips.iter().enumerate() {
-        heir.tidy();
-        assert_eq!(load(&mut heir.replica(shard), tip).unwrap(), blocks(&["a"], shard));
+        migration_target.tidy();
+        assert_eq!(load(&mut migration_target.replica(shard), tip).unwrap(), blocks(&["a"], shard));
     }
-    heir.tidy();
-    assert_eq!(spool_files(&disk), [""; 0]);
+    migration_target.tidy();
+    assert_eq!(shared_log_files(&disk), [""; 0]);
     disk.power_loss(0);
     assert_eq!(load(&mut Process::idle(&disk, 0, 3).replica(7), tips[7]).unwrap(), ["a7"]);
 }
 
 #[test]
-fn a_living_workers_spool_is_not_anothers_to_collect() {
+fn a_living_workers_shared_log_is_not_anothers_to_collect() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);
     process.checkpoint("a");
     process.shards.iter_mut().for_each(|(_, replica)| replica.let_go());
-    Process::idle(&disk, 0, 2).spool.tidying().collect(2, SHARDS).unwrap();
-    assert_eq!(spool_files(&disk).len(), 1);
+    Process::idle(&disk, 0, 2).shared_log.tidying().collect(2, SHARDS).unwrap();
+    assert_eq!(shared_log_files(&disk).len(), 1);
 }
 
 #[test]
@@ -169,14 +171,17 @@ fn a_shard_that_is_let_go_is_whole_in_its_own_directory() {
     let mut process = Process::founding(&disk);
     let tips = process.checkpoint("a");
     process.shards[4].1.let_go();
-    spool_files(&disk).iter().for_each(|name| disk.dir("spool").remove(name).unwrap());
-    let heir = Process::idle(&disk, 0, 2);
-    assert_eq!(load(&mut heir.replica(4), tips[4]).unwrap(), ["a4"]);
-    assert!(matches!(load(&mut heir.replica(5), tips[5]), Err(LoadError::Behind { .. })));
+    shared_log_files(&disk).iter().for_each(|name| disk.dir("spool").remove(name).unwrap());
+    let migration_target = Process::idle(&disk, 0, 2);
+    assert_eq!(load(&mut migration_target.replica(4), tips[4]).unwrap(), ["a4"]);
+    assert!(matches!(
+        load(&mut migration_target.replica(5), tips[5]),
+        Err(LoadError::Behind { .. })
+    ));
 }
 
 #[test]
-fn a_shard_that_is_let_go_on_a_full_disk_is_left_for_its_heir_to_file() {
+fn a_shard_that_is_let_go_on_a_full_disk_is_left_for_its_migration_target_to_file() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);
     let tips = process.checkpoint("a");
@@ -185,10 +190,10 @@ fn a_shard_that_is_let_go_on_a_full_disk_is_left_for_its_heir_to_file() {
     replica.let_go();
     disk.heal();
     let bytes = disk.bytes_used();
-    replica.file_spooled().unwrap();
+    replica.file_staged().unwrap();
     assert_eq!((replica.pin(), disk.bytes_used()), (Some(1), bytes));
     assert_eq!(load(&mut Process::idle(&disk, 0, 2).replica(4), tips[4]).unwrap(), ["a4"]);
-    replica.file_spooled().unwrap();
+    replica.file_staged().unwrap();
     assert_eq!(replica.pin(), None);
 }
 
@@ -222,22 +227,22 @@ fn after_a_failed_sync_or_a_full_disk_the_blocks_are_written_again_elsewhere() {
 }
 
 #[test]
-fn a_spool_file_that_is_deleted_behind_its_back_is_noticed() {
+fn a_shared_log_file_that_is_deleted_behind_its_back_is_noticed() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);
     process.checkpoint("a");
-    disk.dir("spool").remove(&spool_files(&disk)[0]).unwrap();
+    disk.dir("spool").remove(&shared_log_files(&disk)[0]).unwrap();
     assert!(!process.tidy());
 }
 
 #[test]
-fn a_spool_file_that_is_replaced_by_one_as_large_is_noticed() {
+fn a_shared_log_file_that_is_replaced_by_one_as_large_is_noticed() {
     for victim in 0..2 {
         let disk = MemDisk::new();
         let mut process = Process::founding(&disk);
         let _ = ["a", "b", "c"].map(|text| process.checkpoint(text));
         assert!(process.tidy());
-        let (mut intruder, name) = (disk.dir("spool"), &spool_files(&disk)[victim]);
+        let (mut intruder, name) = (disk.dir("spool"), &shared_log_files(&disk)[victim]);
         intruder.remove(name).unwrap();
         intruder.create(name).unwrap().append(&[&[0; 8192]]).unwrap();
         assert!(!process.tidy());
@@ -245,7 +250,7 @@ fn a_spool_file_that_is_replaced_by_one_as_large_is_noticed() {
 }
 
 #[test]
-fn blocks_stop_counting_if_their_marker_goes_or_their_spool_goes_and_they_cannot_be_filed() {
+fn blocks_stop_counting_if_their_marker_goes_or_their_shared_log_goes_and_they_cannot_be_filed() {
     for (dir, is_lost) in [("shard-4", true), ("spool", true), ("shard-5", false)] {
         let disk = MemDisk::new();
         let mut process = Process::founding(&disk);
@@ -258,7 +263,7 @@ fn blocks_stop_counting_if_their_marker_goes_or_their_spool_goes_and_they_cannot
         }
         if dir != "shard-4" {
             disk.set_full(true);
-            process.shards[4].1.file_spooled().unwrap_err();
+            process.shards[4].1.file_staged().unwrap_err();
         }
         process.now = Time(1_100_000_000);
         process.shards[4].0.tick(process.now);
@@ -269,12 +274,12 @@ fn blocks_stop_counting_if_their_marker_goes_or_their_spool_goes_and_they_cannot
 }
 
 #[test]
-fn what_was_spooled_during_a_refill_that_never_ended_is_not_filed() {
+fn what_was_staged_during_a_refill_that_never_ended_is_not_filed() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);
     let (writer, _) = &mut process.shards[4];
     let elsewhere = Position { offset: 100, checksum: 1 };
-    *writer = Writer::new(Tenure(2), elsewhere, Footprint::default(), 1);
+    *writer = Writer::new(Epoch(2), elsewhere, Footprint::default(), 1);
     writer.set_copies(&[NODE], Time(0));
     for attempt in 1..=5 {
         process.pump();
@@ -293,20 +298,20 @@ fn what_was_spooled_during_a_refill_that_never_ended_is_not_filed() {
 }
 
 #[test]
-fn a_marker_stays_until_the_copy_is_known_to_be_whole_without_its_spool() {
+fn a_marker_stays_until_the_copy_is_known_to_be_whole_without_its_shared_log() {
     for is_committed in [true, false] {
         let disk = MemDisk::new();
         let tip = Process::founding(&disk).checkpoint("a")[0];
         disk.misread(Some(".log"));
         // A successor opens a stream for a tail, and has loaded nothing. If the block is not yet
         // committed, the report that its predecessor made may still commit it.
-        let mut heir = Process::idle(&disk, 1, 2);
+        let mut migration_target = Process::idle(&disk, 1, 2);
         let base = if is_committed { tip } else { Position::default() };
-        let mut writer = Writer::new(Tenure(1), base, Footprint::default(), 1).with_generation(1);
+        let mut writer = Writer::new(Epoch(1), base, Footprint::default(), 1).with_generation(1);
         writer.append("a0".into());
         writer.set_copies(&[NODE], Time(0));
-        heir.shards.push((writer, heir.replica(0)));
-        heir.pump();
+        migration_target.shards.push((writer, migration_target.replica(0)));
+        migration_target.pump();
         disk.misread(None);
         assert_eq!(load(&mut Process::idle(&disk, 1, 3).replica(0), tip).unwrap(), ["a0"]);
     }

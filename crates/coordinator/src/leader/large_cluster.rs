@@ -4,7 +4,7 @@
 //! other grows with the square, and grants queue behind it. So a worker that joins gets an outline,
 //! whole views and changes of layout go out at a bounded pace, and supervisors hear about health in
 //! turns. And since its cost is in packets, a busy worker and it trade one each way for a version.
-//! A ragged cut grows with the cluster too, so a crowd gets level ones unless a shard is stalling.
+//! A ragged cut grows with the cluster too, so a large cluster gets level ones unless a shard is stalling.
 //! Relays take most of the packets and the copying, but nothing here depends on there being any.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,9 +27,9 @@ const CUT_GAP_PER_WORKER: Duration = Duration::from_micros(25);
 /// And no machine sends over 20 MB a second, at about two bytes for each run of shards.
 const CUT_GAP_PER_RUN_SENT: Duration = Duration::from_nanos(100);
 /// How long a version may wait for the slowest shard before the others commit without it.
-const LEVEL_PATIENCE: Duration = Duration::from_millis(200);
+const LEVEL_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// How long after this cut a crowd may be sent a level one, and how long a ragged one. The leader
+/// How long after this cut a large cluster may be sent a level one, and how long a ragged one. The leader
 /// sends a copy on each of its `connections`, and a relay one to each of its workers.
 pub(super) fn gaps_after(cut: &Cut, workers: usize, connections: usize) -> [Duration; 2] {
     let copies = connections.max(workers / connections.max(1));
@@ -47,7 +47,7 @@ impl LevelWatch {
     /// `sealed` is the highest version that any shard can have reported.
     pub fn is_stalled(&mut self, now: Time, level: Version, sealed: Version) -> bool {
         self.awaited.take_if(|(version, _)| level >= sealed.min(*version));
-        level < sealed && now - self.awaited.get_or_insert((sealed, now)).1 >= LEVEL_PATIENCE
+        level < sealed && now - self.awaited.get_or_insert((sealed, now)).1 >= LEVEL_TIMEOUT
     }
 }
 

@@ -1,4 +1,4 @@
-//! How much of its worker's thread a shard takes, by which the leader decides what to shift.
+//! How much of its worker's thread a shard takes, by which the leader decides what to migrate.
 //!
 //! It is counted and not timed, because a time would also measure the machine's other tenants, and
 //! shards would be moved for their sake.
@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 
-/// Efforts are averaged over about this long, so that a passing burst moves nothing.
-const EFFORT_SPAN: Duration = Duration::from_secs(1);
+/// Loads are averaged over about this long, so that a passing burst moves nothing.
+const LOAD_SPAN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Effort {
+pub(super) struct LoadMeter {
     /// Since `since`. A unit is about a cache miss.
     units: u64,
     since: Option<Time>,
@@ -19,7 +19,7 @@ pub(super) struct Effort {
     per_s: f64,
 }
 
-impl Effort {
+impl LoadMeter {
     const OF_A_REQUEST: u64 = 3;
     const BYTES_A_UNIT: usize = 256;
 
@@ -42,12 +42,12 @@ impl Effort {
         let since = std::mem::replace(&mut self.since, is_serving.then_some(now));
         let units = std::mem::take(&mut self.units) as f64;
         if let Some(span) = since.map(|since| now - since).filter(|span| !span.is_zero()) {
-            self.observed = (self.observed + span).min(EFFORT_SPAN).max(span);
+            self.observed = (self.observed + span).min(LOAD_SPAN).max(span);
             self.per_s += (units - self.per_s * span.as_secs_f64()) / self.observed.as_secs_f64();
         }
     }
 
     pub fn per_s(&self) -> Option<u64> {
-        (self.observed >= EFFORT_SPAN / 2).then_some(self.per_s as u64)
+        (self.observed >= LOAD_SPAN / 2).then_some(self.per_s as u64)
     }
 }

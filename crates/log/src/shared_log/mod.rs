@@ -1,17 +1,17 @@
-//! The spool: one log for all the shards of a worker, so that one sync serves them all.
+//! The shared log: one log for all the shards of a worker, so that one sync serves them all.
 //!
-//! A small block is acknowledged once it is synced in the spool. Its replica keeps it in memory, and
-//! later **files** it in the shard's own segment with many others. A spool file goes once every
+//! A small block is acknowledged once it is synced in the shared log. Its replica keeps it in memory, and
+//! later **files** it in the shard's own segment with many others. A shared log file goes once every
 //! block in it has been filed.
 //!
-//! Before a shard's first block is spooled, its directory durably gets an empty **marker** file that
-//! names the spool. Whoever finds a marker reads that spool as one more segment, and removes the
+//! Before a shard's first block is staged, its directory durably gets an empty **marker** file that
+//! names the shared log. Whoever finds a marker reads that shared log as one more segment, and removes the
 //! marker after filing what it found. So nothing is replayed at start-up, no process writes to
-//! another's shards, and it does not matter which worker gets the shard next, or whether the spool's
-//! owner is dead or only paused. A dead process's spool goes when no marker names it.
+//! another's shards, and it does not matter which worker gets the shard next, or whether the shared log's
+//! owner is dead or only paused. A dead process's shared log goes when no marker names it.
 
 mod names;
-mod shelf;
+mod shared_log_dir;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,29 +19,29 @@ use std::io;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_proto::copy::{Ack, Job, Payload};
 
-pub use self::names::SpoolId;
-pub(crate) use self::shelf::Spooled;
-use self::shelf::Written;
-pub use self::shelf::{Shelf, Tidying};
+pub use self::names::SharedLogId;
+pub(crate) use self::shared_log_dir::StagedBlock;
+use self::shared_log_dir::Written;
+pub use self::shared_log_dir::{SharedLogDir, Tidying};
 use crate::format::{Kind, Record};
 use crate::replica::{Appender, Replica};
 
-/// What goes through the spool, and for how long. Every sync of a segment carries at least the
+/// What goes through the shared log, and for how long. Every sync of a segment carries at least the
 /// least of these sizes on average, so their number follows the bytes written and not the shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SpoolLimits {
+pub struct SharedLogLimits {
     /// A shard's batch of this size is worth a sync of its own, and is not written twice.
     pub direct_bytes: u64,
     /// A shard files its blocks once it holds this much.
     pub held_bytes: u64,
-    /// A spool file this large is followed by a new one.
+    /// A shared log file this large is followed by a new one.
     pub file_bytes: u64,
-    /// The spool may take this much for each shard, and two files, before its oldest blocks are
+    /// The shared log may take this much for each shard, and two files, before its oldest blocks are
     /// filed. At twice that it takes no more.
     pub share_bytes: u64,
 }
 
-impl Default for SpoolLimits {
+impl Default for SharedLogLimits {
     fn default() -> Self {
         Self {
             direct_bytes: 32 << 10,
@@ -52,16 +52,16 @@ impl Default for SpoolLimits {
     }
 }
 
-impl SpoolLimits {
-    /// How much a spool for so many shards may take before its oldest blocks are filed.
+impl SharedLogLimits {
+    /// How much a shared log for so many shards may take before its oldest blocks are filed.
     pub fn allowance_bytes(&self, shards: u64) -> u64 {
         2 * self.file_bytes + shards * self.share_bytes
     }
 }
 
-/// The writing end of this process's spool.
-pub struct Spool {
-    shelf: Shelf,
+/// The writing end of this process's shared log.
+pub struct SharedLog {
+    shared_log_dir: SharedLogDir,
     file: Option<Appender>,
     /// The files that may still be needed, by number.
     files: BTreeMap<u64, Written>,
@@ -69,10 +69,16 @@ pub struct Spool {
     is_failing: bool,
 }
 
-impl Spool {
+impl SharedLog {
     /// Does no I/O.
-    pub fn new(shelf: Shelf) -> Self {
-        Self { shelf, file: None, files: BTreeMap::new(), last_number: 0, is_failing: false }
+    pub fn new(shared_log_dir: SharedLogDir) -> Self {
+        Self {
+            shared_log_dir,
+            file: None,
+            files: BTreeMap::new(),
+            last_number: 0,
+            is_failing: false,
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -91,20 +97,20 @@ impl Spool {
     }
 
     /// Does for each replica what [`Replica::run`] would, with one write and one sync for all.
-    /// Each must have said that it [can spool](Replica::can_spool) its jobs.
+    /// Each must have said that it [can shared log](Replica::can_spool) its jobs.
     pub fn run(&mut self, batches: Vec<(&mut Replica, Vec<Job>)>) -> Vec<Vec<Ack>> {
         let mut records = Vec::new();
         let mut staged = Vec::with_capacity(batches.len());
         for (replica, jobs) in batches {
             let acks = replica.stage(jobs);
-            let kind = Kind::Spooled(replica.shard());
+            let kind = Kind::StagedBlock(replica.shard());
             let blocks = replica.staged().iter();
             records.extend(blocks.map(|(block, bytes)| (Record { kind, ..*block }, bytes.clone())));
             staged.push((replica, acks));
         }
         let written = if records.is_empty() { Ok(self.last_number) } else { self.append(&records) };
         let written = written.map_err(|error| {
-            let path = self.shelf.fs().location();
+            let path = self.shared_log_dir.fs().location();
             format!("cannot write to {path}: {error}; free some space or replace the disk")
         });
         staged.into_iter().map(|(replica, acks)| replica.settle(&written, acks)).collect()
@@ -114,7 +120,8 @@ impl Spool {
     /// [pins](Replica::pin). Says whether there were any. The next tidying deletes them.
     pub fn release(&mut self, oldest_needed: Option<u64>) -> bool {
         let open = self.file.as_ref().map(|file| file.name.number);
-        let oldest_needed = oldest_needed.filter(|_| !planted("drop the spool before it is filed"));
+        let oldest_needed =
+            oldest_needed.filter(|_| !planted("drop the shared log before it is filed"));
         let first = oldest_needed.or(open).unwrap_or(u64::MAX);
         let before = self.files.len();
         self.files.retain(|&number, _| number >= first);
@@ -126,11 +133,11 @@ impl Spool {
         self.file = None;
     }
 
-    /// Work for another thread, which may run while the spool is being written.
+    /// Work for another thread, which may run while the shared log is being written.
     pub fn tidying(&self) -> Tidying {
         let open = self.file.as_ref().map(|file| file.name.number);
         Tidying {
-            shelf: self.shelf.clone(),
+            shared_log_dir: self.shared_log_dir.clone(),
             needed: self.files.clone(),
             open,
             last: self.last_number,
@@ -141,23 +148,25 @@ impl Spool {
     fn append(&mut self, records: &[(Record, Payload)]) -> io::Result<u64> {
         self.is_failing = true;
         let mut file = match self.file.take() {
-            Some(file) if file.size < self.shelf.limits.file_bytes => file,
+            Some(file) if file.size < self.shared_log_dir.limits.file_bytes => file,
             _ => self.create()?,
         };
         let (number, is_new) = (file.name.number, file.size == 0);
         let written = file.append(records).and_then(|_| {
-            if !planted("skip the spool's fsync") {
+            if !planted("skip the shared log's fsync") {
                 file.sync()?;
             }
-            if is_new { self.shelf.fs().sync_dir() } else { Ok(()) }
+            if is_new { self.shared_log_dir.fs().sync_dir() } else { Ok(()) }
         });
         if written.is_ok() {
-            reached("spool: blocks share a sync");
+            reached("shared log: blocks share a sync");
             self.files.insert(number, Written { synced_bytes: file.size, stamp: file.stamp() });
             (self.file, self.is_failing) = (Some(file), false);
         } else if let Some(before) = self.files.get_mut(&number) {
             before.stamp = file.stamp();
-        } else if is_new && self.shelf.fs().remove(&self.shelf.id.file(number)).is_err() {
+        } else if is_new
+            && self.shared_log_dir.fs().remove(&self.shared_log_dir.id.file(number)).is_err()
+        {
             // Retries on a full disk should leave no trail. What does stay may be found, and pinned.
             self.files.insert(number, Written::default());
         }
@@ -166,8 +175,8 @@ impl Spool {
 
     fn create(&mut self) -> io::Result<Appender> {
         self.last_number += 1;
-        let (id, number) = (self.shelf.id, self.last_number);
+        let (id, number) = (self.shared_log_dir.id, self.last_number);
         let (identity, name) = id.salted(number);
-        Ok(Appender::new(self.shelf.fs().create(&id.file(number))?, identity, name))
+        Ok(Appender::new(self.shared_log_dir.fs().create(&id.file(number))?, identity, name))
     }
 }

@@ -1,10 +1,10 @@
 //! Shares out a worker's disk work, so that neither syncs nor threads grow with its shards.
 //!
-//! [`Disks`] is a state machine. It queues each shard's tasks and hands out [`Errand`]s, which block
-//! and may run on any thread. An errand takes with it the state that it works on and brings it back,
+//! [`Disks`] is a state machine. It queues each shard's tasks and hands out [`DiskJob`]s, which block
+//! and may run on any thread. A disk job takes with it the state that it works on and brings it back,
 //! so a shard's tasks are done in order with no lock. All the small blocks that are waiting go in
-//! one errand, through the spool. Anything else is an errand for one shard, and so is every block
-//! from when the spool fails a write until it takes a trial one.
+//! one disk job, through the shared log. Anything else is a disk job for one shard, and so is every block
+//! from when the shared log fails a write until it takes a trial one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -12,13 +12,15 @@ use std::sync::Arc;
 
 use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::reached;
-use tidemark_log::{DiskProgress, ReadMeter, Shelf, Spool, SpoolId, SpoolLimits, Tidying, Volume};
+use tidemark_log::{
+    DiskProgress, ReadMeter, SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying, Volume,
+};
 
-use super::{DiskDone, DiskTask, ShardDisk, Work, run_spooled};
+use super::{DiskDone, DiskTask, ShardDisk, Work, run_staged};
 use crate::WorkerConfig;
 
-/// Errands out at once in each [`Lane`]. With the spool's, a tidying and a few preloads, this bounds the threads.
-const MAX_ERRANDS: usize = 32;
+/// Disk jobs out at once in each [`Lane`]. With the shared log's, a tidying and a few preloads, this bounds the threads.
+const MAX_DISK_JOBS: usize = 32;
 
 pub struct Disks {
     volume: Arc<dyn Volume>,
@@ -26,47 +28,47 @@ pub struct Disks {
     meter: ReadMeter,
     progress: DiskProgress,
     /// Made when the first task says whose cluster this is.
-    shelf: Option<Shelf>,
-    /// `None` while it is out on an errand.
-    spool: Option<Box<Spool>>,
+    shared_log_dir: Option<SharedLogDir>,
+    /// `None` while it is out on a disk job.
+    shared_log: Option<Box<SharedLog>>,
     slots: BTreeMap<ShardId, Slot>,
     /// The shards that are at home and have something to do, by the lane that they wait in.
     waiting: [VecDeque<ShardId>; 3],
     out: [usize; 3],
     /// Each has a replica of its own, which only reads, so that no job waits for it.
-    preloads: VecDeque<(Box<ShardDisk>, DiskTask)>,
+    remote_preloads: VecDeque<(Box<ShardDisk>, DiskTask)>,
     tidy: Option<Tidy>,
     is_tidying: bool,
-    is_spool_damaged: bool,
-    is_spool_failing: bool,
-    /// A spool that is failing is tried once for each periodic tidying.
+    is_shared_log_damaged: bool,
+    is_shared_log_failing: bool,
+    /// A shared log that is failing is tried once for each periodic tidying.
     is_trial_due: bool,
-    /// The spool's size when it last came home.
-    spool_bytes: u64,
+    /// The shared log's size when it last came home.
+    shared_log_bytes: u64,
 }
 
 /// A load may take seconds, and no block waits for one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lane {
-    Spool,
+    SharedLog,
     Write,
     Read,
 }
 
 /// Its queue is bounded by the log's windows.
 struct Slot {
-    /// `None` while it is out on an errand.
+    /// `None` while it is out on a disk job.
     disk: Option<Box<ShardDisk>>,
     tasks: Vec<DiskTask>,
-    /// The oldest spool file that it needed when it last came home.
+    /// The oldest shared log file that it needed when it last came home.
     pin: Option<u64>,
     must_file: bool,
     is_waiting: bool,
 }
 
 impl Slot {
-    /// An errand's jobs are acknowledged together, and a commit waits for its blocks. So whatever
-    /// follows the last block, such as the sync that ends a snapshot, is left for the next errand.
+    /// A disk job's jobs are acknowledged together, and a commit waits for its blocks. So whatever
+    /// follows the last block, such as the sync that ends a snapshot, is left for the next disk job.
     fn take_tasks(&mut self, lane: Lane) -> Vec<DiskTask> {
         let is_block = |task: &DiskTask| task.job().is_some_and(|(_, job)| job.is_block());
         let later = match self.tasks.iter().rposition(is_block) {
@@ -80,12 +82,12 @@ impl Slot {
 #[derive(Clone, Copy, Default)]
 struct Tidy {
     is_periodic: bool,
-    /// How many shards there are, if dead workers' spools may be collected.
+    /// How many shards there are, if dead workers' shared logs may be collected.
     collect: Option<usize>,
 }
 
 /// Blocking work. Give what it returns to [`Disks::handle_finished`].
-pub struct Errand(Task);
+pub struct DiskJob(Task);
 
 enum Task {
     Shard {
@@ -95,54 +97,56 @@ enum Task {
         tasks: Vec<DiskTask>,
         must_file: bool,
     },
-    Spool {
-        spool: Box<Spool>,
+    SharedLog {
+        shared_log: Box<SharedLog>,
         batches: Vec<(ShardId, Box<ShardDisk>, Vec<DiskTask>)>,
     },
-    SpoolTrial(Box<Spool>),
+    SharedLogTrial(Box<SharedLog>),
     Tidy {
         tidying: Tidying,
         tidy: Tidy,
         node_workers: u16,
     },
-    Preload(Box<ShardDisk>, DiskTask),
+    RemotePreload(Box<ShardDisk>, DiskTask),
 }
 
 pub struct Finished(Outcome);
 
 enum Outcome {
     Shard { lane: Lane, home: Homecoming },
-    Spool { spool: Box<Spool>, homes: Vec<Homecoming> },
+    SharedLog { shared_log: Box<SharedLog>, homes: Vec<Homecoming> },
     Tidy { is_whole: bool },
-    Preload(ShardId, Vec<DiskDone>),
+    RemotePreload(ShardId, Vec<DiskDone>),
 }
 
 type Homecoming = (ShardId, Box<ShardDisk>, Vec<DiskDone>);
 
-impl Errand {
+impl DiskJob {
     pub fn run(self) -> Finished {
         Finished(match self.0 {
             Task::Shard { lane, shard, mut disk, tasks, must_file } => {
                 let done = disk.run(tasks);
                 if must_file {
-                    disk.file_spooled();
+                    disk.file_staged();
                 }
                 Outcome::Shard { lane, home: (shard, disk, done) }
             }
-            Task::Spool { mut spool, mut batches } => {
+            Task::SharedLog { mut shared_log, mut batches } => {
                 let work =
                     batches.iter_mut().map(|(_, disk, tasks)| (&mut **disk, mem::take(tasks)));
-                let done = run_spooled(&mut spool, work);
+                let done = run_staged(&mut shared_log, work);
                 let homes = batches.into_iter().zip(done);
                 let homes =
                     homes.map(|((shard, disk, _), done)| (shard, disk, vec![done])).collect();
-                Outcome::Spool { spool, homes }
+                Outcome::SharedLog { shared_log, homes }
             }
-            Task::SpoolTrial(mut spool) => {
-                spool.try_write();
-                Outcome::Spool { spool, homes: Vec::new() }
+            Task::SharedLogTrial(mut shared_log) => {
+                shared_log.try_write();
+                Outcome::SharedLog { shared_log, homes: Vec::new() }
             }
-            Task::Preload(mut disk, task) => Outcome::Preload(task.shard, disk.run(vec![task])),
+            Task::RemotePreload(mut disk, task) => {
+                Outcome::RemotePreload(task.shard, disk.run(vec![task]))
+            }
             Task::Tidy { tidying, tidy, node_workers } => {
                 if tidy.is_periodic {
                     tidying.drop_cache();
@@ -151,7 +155,7 @@ impl Errand {
                 let own = tidying.tidy_own();
                 let is_whole = !matches!(own, Ok(false));
                 if let Some(error) = own.err().or(collected.and_then(Result::err)) {
-                    tracing::warn!(%error, "could not delete old spool files; will try again");
+                    tracing::warn!(%error, "could not delete old shared log files; will try again");
                 }
                 Outcome::Tidy { is_whole }
             }
@@ -167,55 +171,55 @@ impl Disks {
             progress,
             config: config.clone(),
             meter: ReadMeter::default(),
-            shelf: None,
-            spool: None,
+            shared_log_dir: None,
+            shared_log: None,
             slots: BTreeMap::new(),
             waiting: Default::default(),
             out: [0; 3],
-            preloads: VecDeque::new(),
+            remote_preloads: VecDeque::new(),
             tidy: None,
             is_tidying: false,
-            is_spool_damaged: false,
-            is_spool_failing: false,
+            is_shared_log_damaged: false,
+            is_shared_log_failing: false,
             is_trial_due: false,
-            spool_bytes: 0,
+            shared_log_bytes: 0,
         }
     }
 
-    /// Counts what errands read in order to load shards or open copies, while they run.
+    /// Counts what disk jobs read in order to load shards or open copies, while they run.
     pub fn meter(&self) -> ReadMeter {
         self.meter.clone()
     }
 
-    /// Follows all errands while they run.
+    /// Follows all disk jobs while they run.
     pub fn progress(&self) -> DiskProgress {
         self.progress.clone()
     }
 
     pub fn handle_task(&mut self, task: DiskTask) {
         let shard = task.shard;
-        let shelf = self.shelf.get_or_insert_with(|| {
+        let shared_log_dir = self.shared_log_dir.get_or_insert_with(|| {
             let WorkerConfig { worker, member, ref tuning, .. } = self.config;
             let (cluster, incarnation) = (task.cluster, member.incarnation);
-            let id = SpoolId { cluster, worker: worker.index, incarnation };
+            let id = SharedLogId { cluster, worker: worker.index, incarnation };
             self.volume.join(cluster);
-            let shelf = Shelf::new(self.volume.clone(), id, tuning.spool);
-            self.spool = Some(Box::new(Spool::new(shelf.clone())));
-            shelf
+            let shared_log_dir = SharedLogDir::new(self.volume.clone(), id, tuning.shared_log);
+            self.shared_log = Some(Box::new(SharedLog::new(shared_log_dir.clone())));
+            shared_log_dir
         });
         if let Work::Tidy { collect } = task.work {
             if collect.is_some() {
                 self.volume.confirm();
             }
-            self.is_trial_due = self.is_spool_failing;
+            self.is_trial_due = self.is_shared_log_failing;
             return self.tidy = Some(Tidy { is_periodic: true, collect });
         }
         let new_disk = || {
             let disk = ShardDisk::new(self.volume.shard(shard));
-            Box::new(disk.sharing(shelf.clone(), self.meter.clone()))
+            Box::new(disk.sharing(shared_log_dir.clone(), self.meter.clone()))
         };
-        if let Work::Preload { .. } = task.work {
-            return self.preloads.push_back((new_disk(), task));
+        if let Work::RemotePreload { .. } = task.work {
+            return self.remote_preloads.push_back((new_disk(), task));
         }
         let slot = self.slots.entry(shard).or_insert_with(|| Slot {
             disk: Some(new_disk()),
@@ -228,13 +232,15 @@ impl Disks {
         self.enqueue(shard);
     }
 
-    /// The next errand that may start now.
-    pub fn poll_errand(&mut self) -> Option<Errand> {
-        let task = self.poll_tidy().or_else(|| self.poll_spool());
+    /// The next disk job that may start now.
+    pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
+        let task = self.poll_tidy().or_else(|| self.poll_shared_log());
         task.or_else(|| self.poll_lane(Lane::Write))
             .or_else(|| self.poll_lane(Lane::Read))
-            .or_else(|| self.preloads.pop_front().map(|(disk, task)| Task::Preload(disk, task)))
-            .map(Errand)
+            .or_else(|| {
+                self.remote_preloads.pop_front().map(|(disk, task)| Task::RemotePreload(disk, task))
+            })
+            .map(DiskJob)
     }
 
     /// Returns what the worker is to be told.
@@ -245,27 +251,31 @@ impl Disks {
                 self.out[lane as usize] -= 1;
                 self.welcome(home, &mut results);
             }
-            Outcome::Spool { spool, homes } => {
-                self.is_spool_failing = spool.is_failing();
+            Outcome::SharedLog { shared_log, homes } => {
+                self.is_shared_log_failing = shared_log.is_failing();
                 homes.into_iter().for_each(|home| self.welcome(home, &mut results));
-                let grown_bytes = spool.bytes().saturating_sub(self.spool_bytes);
-                self.spool = Some(spool);
-                self.release_spool();
-                if grown_bytes > 0 && self.spool_bytes > self.spool_budget_bytes() {
+                let grown_bytes = shared_log.bytes().saturating_sub(self.shared_log_bytes);
+                self.shared_log = Some(shared_log);
+                self.release_shared_log();
+                if grown_bytes > 0 && self.shared_log_bytes > self.shared_log_budget_bytes() {
                     // A shard holds a share on average, so this frees twice what was just written.
                     self.file_oldest(1 + (2 * grown_bytes / self.limits().share_bytes) as usize);
                 }
             }
-            Outcome::Preload(shard, done) => results.extend(done.into_iter().map(|it| (shard, it))),
+            Outcome::RemotePreload(shard, done) => {
+                results.extend(done.into_iter().map(|it| (shard, it)))
+            }
             Outcome::Tidy { is_whole } => {
                 self.is_tidying = false;
                 if !is_whole {
-                    tracing::warn!("spool files have been deleted or changed; saving from memory");
-                    self.is_spool_damaged = true;
+                    tracing::warn!(
+                        "shared log files have been deleted or changed; saving from memory"
+                    );
+                    self.is_shared_log_damaged = true;
                     self.file_oldest(usize::MAX);
-                } else if self.spool_bytes > self.spool_budget_bytes() {
-                    // A full spool takes no writes, and idle shards may be what keeps it full.
-                    self.file_oldest(MAX_ERRANDS);
+                } else if self.shared_log_bytes > self.shared_log_budget_bytes() {
+                    // A full shared log takes no writes, and idle shards may be what keeps it full.
+                    self.file_oldest(MAX_DISK_JOBS);
                 }
             }
         }
@@ -292,10 +302,10 @@ impl Disks {
         let disk = slot.disk.as_ref().filter(|_| slot.must_file || !slot.tasks.is_empty())?;
         // A lone shard has nobody to share a sync with.
         let is_worthwhile = self.slots.len() > 1
-            && !self.is_spool_failing
-            && self.spool_bytes < 2 * self.spool_budget_bytes();
+            && !self.is_shared_log_failing
+            && self.shared_log_bytes < 2 * self.shared_log_budget_bytes();
         Some(match &slot.tasks {
-            tasks if is_worthwhile && !slot.must_file && disk.can_spool(tasks) => Lane::Spool,
+            tasks if is_worthwhile && !slot.must_file && disk.can_stage(tasks) => Lane::SharedLog,
             tasks if tasks.iter().any(|task| disk.may_read(task)) => Lane::Read,
             _ => Lane::Write,
         })
@@ -307,7 +317,7 @@ impl Disks {
             let shard = self.waiting[lane as usize].pop_front()?;
             self.slot(shard).is_waiting = false;
             let is_misplaced = match lane {
-                Lane::Spool => self.lane_for(shard) != Some(Lane::Spool),
+                Lane::SharedLog => self.lane_for(shard) != Some(Lane::SharedLog),
                 Lane::Write => self.lane_for(shard) == Some(Lane::Read),
                 Lane::Read => false,
             };
@@ -320,18 +330,18 @@ impl Disks {
         }
     }
 
-    fn poll_spool(&mut self) -> Option<Task> {
-        self.spool.as_ref()?;
-        let batches: Vec<_> = std::iter::from_fn(|| self.next_in(Lane::Spool)).collect();
-        if mem::take(&mut self.is_trial_due) && self.is_spool_failing {
-            return self.spool.take().map(Task::SpoolTrial);
+    fn poll_shared_log(&mut self) -> Option<Task> {
+        self.shared_log.as_ref()?;
+        let batches: Vec<_> = std::iter::from_fn(|| self.next_in(Lane::SharedLog)).collect();
+        if mem::take(&mut self.is_trial_due) && self.is_shared_log_failing {
+            return self.shared_log.take().map(Task::SharedLogTrial);
         }
-        let spool = self.spool.take_if(|_| !batches.is_empty())?;
-        Some(Task::Spool { spool, batches })
+        let shared_log = self.shared_log.take_if(|_| !batches.is_empty())?;
+        Some(Task::SharedLog { shared_log, batches })
     }
 
     fn poll_lane(&mut self, lane: Lane) -> Option<Task> {
-        if self.out[lane as usize] == MAX_ERRANDS {
+        if self.out[lane as usize] == MAX_DISK_JOBS {
             return None;
         }
         let (shard, disk, tasks) = self.next_in(lane)?;
@@ -341,28 +351,28 @@ impl Disks {
     }
 
     fn poll_tidy(&mut self) -> Option<Task> {
-        if self.is_tidying || self.tidy.is_none() || self.spool.is_none() {
+        if self.is_tidying || self.tidy.is_none() || self.shared_log.is_none() {
             return None;
         }
-        self.release_spool();
+        self.release_shared_log();
         self.is_tidying = true;
-        let (tidying, tidy) = (self.spool.as_ref()?.tidying(), self.tidy.take()?);
+        let (tidying, tidy) = (self.shared_log.as_ref()?.tidying(), self.tidy.take()?);
         Some(Task::Tidy { tidying, tidy, node_workers: self.config.node_workers })
     }
 
-    /// Only the spool's own errand can add a pin, so while it is at home none is missed.
-    fn release_spool(&mut self) {
-        let spool = self.spool.as_mut().expect("it is at home");
-        if mem::take(&mut self.is_spool_damaged) {
-            spool.end_file();
+    /// Only the shared log's own disk job can add a pin, so while it is at home none is missed.
+    fn release_shared_log(&mut self) {
+        let shared_log = self.shared_log.as_mut().expect("it is at home");
+        if mem::take(&mut self.is_shared_log_damaged) {
+            shared_log.end_file();
         }
-        if spool.release(self.slots.values().filter_map(|slot| slot.pin).min()) {
+        if shared_log.release(self.slots.values().filter_map(|slot| slot.pin).min()) {
             self.tidy.get_or_insert_default();
         }
-        self.spool_bytes = spool.bytes();
+        self.shared_log_bytes = shared_log.bytes();
     }
 
-    /// Has `count` more of the shards with the oldest spooled blocks file them.
+    /// Has `count` more of the shards with the oldest staged blocks file them.
     fn file_oldest(&mut self, count: usize) {
         let is_wanted =
             |slot: &Slot| !slot.must_file && (slot.disk.is_some() || count == usize::MAX);
@@ -371,18 +381,18 @@ impl Disks {
             slots.filter_map(|(&shard, slot)| Some((slot.pin?, shard))).collect();
         pins.sort_unstable();
         for (_, shard) in pins.into_iter().take(count) {
-            reached("spool: a shard is made to file its blocks");
+            reached("shared log: a shard is made to file its blocks");
             self.slot(shard).must_file = true;
             self.enqueue(shard);
         }
     }
 
-    fn spool_budget_bytes(&self) -> u64 {
+    fn shared_log_budget_bytes(&self) -> u64 {
         self.limits().allowance_bytes(self.slots.len() as u64)
     }
 
-    fn limits(&self) -> SpoolLimits {
-        self.config.tuning.spool
+    fn limits(&self) -> SharedLogLimits {
+        self.config.tuning.shared_log
     }
 
     fn slot(&mut self, shard: ShardId) -> &mut Slot {

@@ -15,31 +15,31 @@ use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuar
 use super::NodeError;
 
 const MAX_QUEUED_LINES: usize = 8192;
-const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LINE_BYTES: u64 = 16 << 10;
 /// One older file of this size is kept too.
 const MAX_LOG_FILE_BYTES: u64 = 32 << 20;
 
-pub struct Scribe {
+pub struct LogForwarder {
     stderr: NonBlocking,
     /// If there is one it gets everything, and standard error only what is wrong.
     file: Option<NonBlocking>,
     flush_on_drop: Vec<WorkerGuard>,
 }
 
-impl Scribe {
-    pub fn to_stderr() -> Scribe {
+impl LogForwarder {
+    pub fn to_stderr() -> LogForwarder {
         let (stderr, guard) = queue(io::stderr());
-        Scribe { stderr, file: None, flush_on_drop: vec![guard] }
+        LogForwarder { stderr, file: None, flush_on_drop: vec![guard] }
     }
 
-    pub fn to_dir(dir: &Path) -> Result<Scribe, NodeError> {
+    pub fn to_dir(dir: &Path) -> Result<LogForwarder, NodeError> {
         fs::create_dir_all(dir).map_err(NodeError::file("create", dir))?;
         let (file, guard) = queue(LogFile { path: dir.join("tidemark.log"), open: None });
-        let mut scribe = Scribe::to_stderr();
-        scribe.file = Some(file);
-        scribe.flush_on_drop.push(guard);
-        Ok(scribe)
+        let mut log_forwarder = LogForwarder::to_stderr();
+        log_forwarder.file = Some(file);
+        log_forwarder.flush_on_drop.push(guard);
+        Ok(log_forwarder)
     }
 
     /// The thread ends with the child, and returns its last words about what was wrong.
@@ -49,7 +49,7 @@ impl Scribe {
         output: impl Read + Send + 'static,
     ) -> io::Result<JoinHandle<String>> {
         let (mut stderr, mut file) = (self.stderr.clone(), self.file.clone());
-        thread::Builder::new().name("scribe".into()).spawn(move || {
+        thread::Builder::new().name("log-forwarder".into()).spawn(move || {
             let (mut output, mut bytes) = (BufReader::new(output), Vec::new());
             let mut last_words = String::new();
             while output.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes).unwrap_or(0)
@@ -80,11 +80,11 @@ impl Scribe {
 }
 
 /// With its queue full, a guard complains on standard output, which may be the same stuck pipe.
-impl Drop for Scribe {
+impl Drop for LogForwarder {
     fn drop(&mut self) {
         let (guards, (flushing, flushed)) = (take(&mut self.flush_on_drop), mpsc::channel::<()>());
         if thread::Builder::new().spawn(move || drop((guards, flushing))).is_ok() {
-            let _ = flushed.recv_timeout(FLUSH_PATIENCE);
+            let _ = flushed.recv_timeout(FLUSH_TIMEOUT);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! How a serving thread suits itself to its traffic: when it sleeps, and how it reaches the workers.
 //!
 //! Waking a thread costs its waker about as much as a command does, and delays the command more.
-//! So a thread stays awake while it has reason to expect work. A courier saves packets when several
+//! So a thread stays awake while it has reason to expect work. An I/O thread saves packets when several
 //! threads each have several commands running. Otherwise it only delays them, so they take the
 //! thread's own links.
 
@@ -16,11 +16,11 @@ use tidemark_dpr::Time;
 const STAY_AWAKE: Duration = Duration::from_micros(300);
 /// How long a thread counts as crowded after it last had several commands at once.
 const STAY_CROWDED: Duration = Duration::from_millis(2);
-/// How many threads must be crowded for a courier to save more than it costs.
+/// How many threads must be crowded for an I/O thread to save more than it costs.
 const MIN_CROWDED_THREADS: usize = 3;
 
 #[derive(Default)]
-pub struct Tempo {
+pub struct PollingPolicy {
     /// Until when each of the gateway's threads is crowded, and which of them this is.
     threads: Arc<[AtomicU64]>,
     index: usize,
@@ -36,15 +36,15 @@ pub struct Tempo {
     is_brisk: bool,
 }
 
-impl Tempo {
+impl PollingPolicy {
     /// One for each of a gateway's threads.
-    pub fn for_threads(count: usize, has_spare_cores: bool) -> impl Iterator<Item = Tempo> {
+    pub fn for_threads(count: usize, has_spare_cores: bool) -> impl Iterator<Item = PollingPolicy> {
         let threads: Arc<[_]> = (0..count).map(|_| AtomicU64::new(0)).collect();
-        let of = move |index| Tempo {
+        let of = move |index| PollingPolicy {
             threads: threads.clone(),
             index,
             has_spare_cores,
-            ..Tempo::default()
+            ..PollingPolicy::default()
         };
         (0..count).map(of)
     }
@@ -97,45 +97,45 @@ mod tests {
         Time(0) + Duration::from_micros(us)
     }
 
-    fn alone(has_spare_cores: bool) -> Tempo {
-        Tempo::for_threads(1, has_spare_cores).next().unwrap()
+    fn alone(has_spare_cores: bool) -> PollingPolicy {
+        PollingPolicy::for_threads(1, has_spare_cores).next().unwrap()
     }
 
     /// Runs one command, which takes 50 µs. Returns whether the thread is awake during and after it.
-    fn lone_command(tempo: &mut Tempo, us: u64) -> [bool; 2] {
+    fn lone_command(polling_policy: &mut PollingPolicy, us: u64) -> [bool; 2] {
         [(us, 1), (us + 50, 0)].map(|(us, running)| {
-            tempo.note_work(at(us), running);
-            tempo.stays_awake(at(us + 1))
+            polling_policy.note_work(at(us), running);
+            polling_policy.stays_awake(at(us + 1))
         })
     }
 
     #[test]
     fn a_thread_stays_awake_between_commands_only_for_a_client_that_has_been_quick() {
-        let tempo = &mut alone(true);
-        assert_eq!(lone_command(tempo, 1_000), [true, false]);
-        assert_eq!(lone_command(tempo, 1_100), [true, true]);
-        assert_eq!(lone_command(tempo, 5_000), [true, false]);
+        let polling_policy = &mut alone(true);
+        assert_eq!(lone_command(polling_policy, 1_000), [true, false]);
+        assert_eq!(lone_command(polling_policy, 1_100), [true, true]);
+        assert_eq!(lone_command(polling_policy, 5_000), [true, false]);
     }
 
     #[test]
     fn a_small_machine_stays_awake_only_for_several_commands() {
-        let tempo = &mut alone(false);
-        assert_eq!(lone_command(tempo, 1_000), [false, false]);
-        assert_eq!(lone_command(tempo, 1_100), [false, false]);
-        tempo.note_work(at(1_200), 2);
-        assert!(tempo.stays_awake(at(1_201)));
+        let polling_policy = &mut alone(false);
+        assert_eq!(lone_command(polling_policy, 1_000), [false, false]);
+        assert_eq!(lone_command(polling_policy, 1_100), [false, false]);
+        polling_policy.note_work(at(1_200), 2);
+        assert!(polling_policy.stays_awake(at(1_201)));
     }
 
     #[test]
     fn a_thread_sleeps_soon_even_if_its_commands_are_never_answered() {
-        let mut tempo = alone(true);
-        tempo.note_work(at(0), 100);
-        assert!(!tempo.stays_awake(at(0) + STAY_AWAKE));
+        let mut polling_policy = alone(true);
+        polling_policy.note_work(at(0), 100);
+        assert!(!polling_policy.stays_awake(at(0) + STAY_AWAKE));
     }
 
     #[test]
     fn links_are_shared_only_for_a_while_after_several_threads_had_several_commands() {
-        let mut threads: Vec<_> = Tempo::for_threads(4, true).collect();
+        let mut threads: Vec<_> = PollingPolicy::for_threads(4, true).collect();
         let shares = [(0, 2), (1, 1), (2, 2), (3, 2)].map(|(index, commands)| {
             threads[index].note_crowd(at(0), commands);
             threads[index].shares_links(at(100))
