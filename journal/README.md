@@ -111,6 +111,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |
 | 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
 | 113 | [Testers](113-testers.md) |
+| 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
+| 200 | [Moving today's files into the crates of e20c5aa](200-moving-the-files.md) |
 
 ## Bugs
 

@@ -8,7 +8,6 @@ mod commands;
 mod driver;
 mod error;
 mod fork;
-mod old_names;
 mod pool;
 mod replies;
 mod search;

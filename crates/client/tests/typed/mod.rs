@@ -231,15 +231,3 @@ fn a_reply_becomes_the_callers_type_only_if_nothing_is_lost() {
     })
     .unwrap();
 }
-
-#[test]
-#[allow(deprecated)]
-fn the_old_names_still_work() {
-    let (_cluster, client) = Cluster::with_client();
-    let mut session = client.session();
-    crate::abandon(session.incr_by("n", 2));
-    assert!(matches!(block_on(session.committed()), Err(Error::Unsettled)));
-    assert_eq!(block_on(session.settle()), Some(Ok(Reply::Int(2))));
-    let mut session = block_on(client.import(&block_on(session.export()).unwrap())).unwrap();
-    assert_eq!(block_on(session.command(&[b"INCR", b"n"])), Ok(Reply::Int(3)));
-}
