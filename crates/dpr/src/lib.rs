@@ -17,6 +17,7 @@ pub mod probe;
 mod receipts;
 mod session;
 mod time;
+mod timers;
 mod versions;
 
 pub use cut::{Cut, Frontier, Recovery};
@@ -32,4 +33,5 @@ pub use receipts::{
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
 pub use time::{Now, Time, WallTime};
+pub use timers::Timers;
 pub use versions::{Checkpoint, Versions};

@@ -13,11 +13,10 @@ use tidemark_dpr::{Epoch, Position, ShardId, Time};
 use tidemark_proto::{Layout, Phase, Placement, Revision, ShardState, Stage};
 
 use super::disk::Recovered;
+use super::shard::Garbage;
 
 /// How long to wait before trying an unloadable shard again. Its disk may have been put right.
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
-
-type Garbage = Vec<Box<dyn Send>>;
 
 #[derive(Default)]
 pub(super) struct Loads(BTreeMap<ShardId, Load>);

@@ -7,8 +7,9 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, ShardId};
 use tidemark_proto::Phase;
 
-use super::Worker;
-use super::disk::{DiskTask, Work};
+use super::context::Context;
+use super::disk::Work;
+use super::loads::Loads;
 
 /// The shards that this worker is migration target to. What a preload loads stays with the shard's disk.
 #[derive(Default)]
@@ -30,12 +31,11 @@ impl Preloads {
         let over = self.0.iter().filter_map(|(&shard, it)| Some((shard, it.outcome?, it.position)));
         over.map(|(shard, has_worked, position)| (shard, has_worked.then_some(position))).collect()
     }
-}
 
-impl Worker {
     /// After a change of layout, and of the loads that follow from it.
-    pub(super) fn follow_migration_targets(&mut self) {
-        let (Some(view), me) = (self.admitted_view(), self.config.worker) else { return };
+    pub fn follow_layout(&mut self, cx: &mut Context, loads: &Loads) {
+        let Some(view) = cx.view.as_ref().filter(|_| cx.is_admitted()) else { return };
+        let me = cx.config.worker;
         let placements = ShardId::all(view.settings.shards).zip(&view.layout.shards);
         // The migration target to a shard that is out of service already has it in memory.
         let placements = placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_)));
@@ -46,28 +46,33 @@ impl Worker {
         });
         let wanted: BTreeMap<_, _> =
             mine.map(|(shard, _, migration_target)| (shard, migration_target.position)).collect();
-        let (cluster, key) = (view.cluster, view.token_key.clone());
-        self.preloads.0.retain(|&shard, preload| {
+        self.0.retain(|&shard, preload| {
             let is_wanted = wanted.get(&shard) == Some(&preload.position);
-            if !is_wanted && !self.loads.is_given(shard) {
+            if !is_wanted && !loads.is_given(shard) {
                 reached("worker: drops a preload");
-                self.disk.push_back(DiskTask { cluster, shard, work: Work::Forget });
+                cx.disk.push(view, shard, Work::Forget);
             }
             is_wanted
         });
         for (shard, position) in wanted {
-            self.preloads.0.entry(shard).or_insert_with(|| {
-                let work = Work::Preload { position, seed: key.hash_seed(shard) };
-                self.disk.push_back(DiskTask { cluster, shard, work });
+            self.0.entry(shard).or_insert_with(|| {
+                let work = Work::Preload { position, seed: view.token_key.hash_seed(shard) };
+                cx.disk.push(view, shard, work);
                 Preload { position, outcome: None }
             });
         }
     }
 
-    pub(super) fn finish_preload(&mut self, shard: ShardId, position: Position, has_worked: bool) {
-        if let Some(it) = self.preloads.0.get_mut(&shard).filter(|it| it.position == position) {
+    pub fn finish(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        position: Position,
+        has_worked: bool,
+    ) {
+        if let Some(it) = self.0.get_mut(&shard).filter(|it| it.position == position) {
             it.outcome = Some(has_worked);
-            self.uplink.send_states_soon();
+            cx.uplink.send_states_soon();
         }
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, ShardId, Time};
 
-use super::Worker;
-use super::disk::{DiskTask, Recovered, Work};
+use super::context::Context;
+use super::disk::{Recovered, Work};
 
 /// Longer than a handover, or a change of leader, takes.
 const KEEP_UNASKED_FOR: Duration = Duration::from_secs(5);
@@ -57,67 +57,55 @@ impl RemotePreloads {
         self.0.get(&shard).filter(|remote_preload| !remote_preload.is_on_disk())?;
         if let Step::Loaded(loaded) = self.0.remove(&shard)?.step { Some(loaded) } else { None }
     }
-}
 
-impl RemotePreload {
-    /// Whether a disk task is out for it. It is kept until that returns, so a shard has one at a time.
-    fn is_on_disk(&self) -> bool {
-        matches!(self.step, Step::Sharing(_) | Step::Reading)
-    }
-}
-
-impl Worker {
-    pub(super) fn handle_remote_preload(&mut self, now: Time, shard: ShardId, committed: Position) {
-        let me = self.config.worker;
-        let Some(view) = self.admitted_view() else { return };
+    pub fn handle_ask(&mut self, cx: &mut Context, now: Time, shard: ShardId, committed: Position) {
+        let me = cx.config.worker;
+        let Some(view) = cx.view.as_ref().filter(|_| cx.is_admitted()) else { return };
         let is_replica_host = view.layout.shards.get(shard.index()).is_some_and(|placement| {
             placement.owner != me.node
                 && placement.copies.contains(&me.node)
                 && view.layout.worker_on(me.node, shard) == me
         });
-        if !is_replica_host || self.stop_at.is_some() {
+        if !is_replica_host || cx.is_stopping {
             return;
         }
-        let (cluster, new) =
-            (view.cluster, RemotePreload { asked_at: now, failures: 0, step: Step::Due(None) });
-        let remote_preload = self.remote_preloads.0.entry(shard).or_insert(new);
+        let new = RemotePreload { asked_at: now, failures: 0, step: Step::Due(None) };
+        let remote_preload = self.0.entry(shard).or_insert(new);
         remote_preload.asked_at = now;
         if let Step::Due(position) = remote_preload.step {
             let position = position.unwrap_or(committed);
             remote_preload.step = Step::Sharing(position);
-            self.disk.push_back(DiskTask { cluster, shard, work: Work::Share(position) });
+            cx.disk.push(view, shard, Work::Share(position));
         }
     }
 
-    pub(super) fn drop_unasked_remote_preloads(&mut self, now: Time) {
-        let Some(cluster) = self.view.as_ref().map(|view| view.cluster) else { return };
-        for (shard, remote_preload) in std::mem::take(&mut self.remote_preloads.0) {
+    pub fn drop_unasked(&mut self, cx: &mut Context, now: Time) {
+        let Some(view) = &cx.view else { return };
+        for (shard, remote_preload) in std::mem::take(&mut self.0) {
             if now - remote_preload.asked_at <= KEEP_UNASKED_FOR || remote_preload.is_on_disk() {
-                self.remote_preloads.0.insert(shard, remote_preload);
+                self.0.insert(shard, remote_preload);
             } else {
                 reached("worker: drops a preload");
-                self.garbage.push(Box::new(remote_preload));
-                self.disk.push_back(DiskTask { cluster, shard, work: Work::EndSharing });
+                cx.garbage.push(Box::new(remote_preload));
+                cx.disk.push(view, shard, Work::EndSharing);
             }
         }
     }
 
-    pub(super) fn finish_sharing(&mut self, shard: ShardId, has_position: bool) {
-        let Some((view, remote_preload)) =
-            self.view.as_ref().zip(self.remote_preloads.0.get_mut(&shard))
-        else {
+    pub fn finish_sharing(&mut self, cx: &mut Context, shard: ShardId, has_position: bool) {
+        let Some((view, remote_preload)) = cx.view.as_ref().zip(self.0.get_mut(&shard)) else {
             return;
         };
         let Step::Sharing(position) = remote_preload.step else { return };
         remote_preload.step = if has_position { Step::Reading } else { Step::Due(Some(position)) };
         if has_position {
             let work = Work::RemotePreload { position, seed: view.token_key.hash_seed(shard) };
-            self.disk.push_back(DiskTask { cluster: view.cluster, shard, work });
+            cx.disk.push(view, shard, work);
         }
     }
 
-    pub(super) fn finish_remote_preload(&mut self, shard: ShardId, loaded: Option<Loaded>) {
-        let Some(remote_preload) = self.remote_preloads.0.get_mut(&shard) else { return };
+    pub fn finish(&mut self, cx: &mut Context, shard: ShardId, loaded: Option<Loaded>) {
+        let Some(remote_preload) = self.0.get_mut(&shard) else { return };
         remote_preload.failures += u32::from(loaded.is_none());
         remote_preload.step = match loaded {
             Some(loaded) => {
@@ -127,6 +115,13 @@ impl Worker {
             None if remote_preload.failures < MAX_ATTEMPTS => Step::Due(None),
             None => Step::Failed,
         };
-        self.uplink.send_states_soon();
+        cx.uplink.send_states_soon();
+    }
+}
+
+impl RemotePreload {
+    /// Whether a disk task is out for it. It is kept until that returns, so a shard has one at a time.
+    fn is_on_disk(&self) -> bool {
+        matches!(self.step, Step::Sharing(_) | Step::Reading)
     }
 }

@@ -3,6 +3,7 @@
 //! The key that gateways sign tokens with is in the view, and goes no further than peers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, NodeId, Now, Time, long_turn};
 use tidemark_proto::{
@@ -15,6 +16,7 @@ const MAX_RENEWALS_WAITED: u64 = 100;
 /// The work of passing one in a search.
 const CONFIRM_WORK: usize = 10;
 const MAX_FORMER_CLOCKS: usize = 16;
+const KEEPALIVE_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Subscribers {
@@ -31,6 +33,7 @@ pub(super) struct Subscribers {
     former_clocks: VecDeque<ClusterClock>,
     /// The newest `Confirm` of each link, by the renewal whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
+    keepalive_at: Time,
 }
 
 impl Subscribers {
@@ -124,13 +127,7 @@ impl Subscribers {
         }
     }
 
-    pub fn handle_grant(
-        &mut self,
-        now: Time,
-        renewal: RenewalRequest,
-        is_keepalive_due: bool,
-        links: &mut Links,
-    ) {
+    pub fn handle_grant(&mut self, now: Time, renewal: RenewalRequest, links: &mut Links) {
         let asking = std::mem::take(&mut self.asking_time);
         if !asking.is_empty() {
             self.tell_time(now, asking, links);
@@ -141,7 +138,8 @@ impl Subscribers {
             let ((_, link), number) = oldest.remove_entry();
             links.send(link, &Message::Confirmed(number));
         }
-        if is_keepalive_due {
+        if now >= self.keepalive_at {
+            self.keepalive_at = now + KEEPALIVE_EVERY;
             links.broadcast(self.links.keys().copied(), &Message::Confirmed(0));
         }
     }
@@ -157,8 +155,6 @@ fn whole(view: &View, trust: Trust) -> Message {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tidemark_dpr::{Session, SessionId, Stamp, WallTime};
     use tidemark_proto::{Basis, Clocks, Token, TokenKey, WallClocks};
 
@@ -216,7 +212,8 @@ mod tests {
         let told = ClusterClock::start(Now::default()).read(Time(0));
         subscribers.set_clock(Now::default(), told, &mut links);
         (0..3).for_each(|_| subscribers.add(Time(0), link, Trust::Client, None, &mut links));
-        (0..2).for_each(|_| subscribers.handle_grant(Time(0), renewal, false, &mut links));
+        subscribers.keepalive_at = Time(1);
+        (0..2).for_each(|_| subscribers.handle_grant(Time(0), renewal, &mut links));
         assert_eq!(links.out(link)[..], Message::Clock(told).to_frame()[..]);
     }
 

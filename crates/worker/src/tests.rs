@@ -1,15 +1,17 @@
 //! One worker with one shard, at edges that the simulator's small keys and honest gateways miss.
 
+use std::net::SocketAddr;
+
 use tidemark_dpr::{
-    Attempt, ClientId, ClusterId, Epoch, Frontier, NodeId, Position, Recovery, SessionId, Stamp,
-    WorldLine,
+    Attempt, ClientId, ClusterId, Epoch, Frontier, Incarnation, NodeId, Position, Recovery,
+    SessionId, Stamp, TombstoneLimits, Version, WorldLine,
 };
-use tidemark_log::{MemDisk, Writer};
+use tidemark_log::{MemDisk, SharedLogLimits, Writer};
 use tidemark_proto::trunk::{Channel, Trunks, split};
 use tidemark_proto::{
-    Action, BackupAsk, BackupPart, Feed, Frame, Frames, Layout, Node, Outcome, Phase, Placement,
-    Release, RenewalRequest, ReplyLimit, Request, Restore, Revision, Settings, TokenClaim,
-    TokenKey,
+    Action, BackupAsk, BackupPart, Feed, Frame, Frames, Layout, Member, Node, Outcome, Phase,
+    Placement, Release, RenewalRequest, ReplyLimit, Request, Restore, RestoreId, Revision,
+    Settings, TokenClaim, TokenKey, View, WorkerId,
 };
 use tidemark_store::{Reply, encode_command};
 
@@ -22,6 +24,7 @@ mod long_turns;
 mod memory;
 #[expect(clippy::disallowed_types, reason = "a tail outlives its process in a real file")]
 mod tails;
+mod uplink;
 
 const SHARD: ShardId = ShardId(0);
 const SESSION: SessionId = SessionId(7);
@@ -308,7 +311,7 @@ fn a_log_is_weighed_by_its_effects_and_not_by_its_bytes() {
     let effects_after = |times, line: &str| {
         let mut rig = Rig::serving(usize::MAX);
         (1..=times).for_each(|number| _ = rig.ask(number, line));
-        let shard = rig.worker.shards.get_mut(SHARD).unwrap();
+        let shard = rig.worker.cx.shards.get_mut(SHARD).unwrap();
         shard.seal(Time(0));
         shard.effects_in_log()
     };
@@ -402,7 +405,7 @@ fn another_clusters_client_is_refused_even_if_it_came_before_the_first_view() {
 fn a_run_with_a_key_of_another_shard_is_refused_whole() {
     let mut rig = Rig::serving(usize::MAX);
     // Of two shards, the first has the tag {b}, and the second has {a}.
-    rig.worker.view.as_mut().unwrap().settings.shards = 2;
+    rig.worker.cx.view.as_mut().unwrap().settings.shards = 2;
     assert_eq!(rig.ask(1, "incr {a}"), None);
     assert_eq!(rig.ask(1, "incr {b};incr {a}"), None);
     assert_eq!(rig.ask(1, "incr {b}"), Some(Reply::Int(1)));
@@ -411,7 +414,7 @@ fn a_run_with_a_key_of_another_shard_is_refused_whole() {
 #[test]
 fn a_shard_that_can_only_read_defers_writes_so_that_they_hold_up_no_read() {
     let mut rig = Rig::serving(usize::MAX);
-    rig.worker.shards.get_mut(SHARD).unwrap().is_writable = false;
+    rig.worker.cx.shards.get_mut(SHARD).unwrap().is_writable = false;
     let frames = [rig.request(1, "incr coins"), rig.request(2, "get coins")];
     let outcomes = rig.turn(Time(0), &frames);
     assert!(matches!(outcomes[..], [(Outcome::Deferred, _), (Outcome::Ran(_), _)]), "{outcomes:?}");
@@ -647,7 +650,7 @@ fn neither_one_request_nor_one_turn_goes_far_past_the_memory_limit() {
     let frames: Vec<_> =
         (2..500).map(|n| rig.request(n, &format!("setrange {n} 60000 x"))).collect();
     rig.turn(Time(0), &frames);
-    let used = rig.worker.shards.get(SHARD).unwrap().memory_bytes();
+    let used = rig.worker.cx.shards.get(SHARD).unwrap().memory_bytes();
     assert!((LIMIT..LIMIT + (1 << 20)).contains(&used), "{used}");
     assert_eq!(rig.ask(500, "del 2 3"), Some(Reply::Int(2)));
 }
@@ -705,8 +708,8 @@ fn a_full_shard_is_sealed_once_a_request_has_to_wait() {
     rig.ask(1, &format!("set text {}", "x".repeat(1000)));
     for _ in 0..3 {
         assert_eq!(rig.ask(2, "incr coins"), None);
-        let open = rig.worker.shards.get(SHARD).unwrap().versions.open();
-        assert_eq!((open, rig.worker.highest), (Version(2), Version(2)));
+        let open = rig.worker.cx.shards.get(SHARD).unwrap().versions.open();
+        assert_eq!((open, rig.worker.cx.highest), (Version(2), Version(2)));
     }
 }
 

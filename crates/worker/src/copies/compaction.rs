@@ -17,9 +17,10 @@ use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
 use super::space::{Space, nodes_of};
+use crate::Tuning;
+use crate::context::{Context, Timer};
 use crate::payload::pack;
-use crate::shard::{Shard, Shards};
-use crate::{Tuning, Worker};
+use crate::shard::Shard;
 
 /// Compaction starts by the time that the files are this many times the size of the live data.
 const MAX_AMPLIFICATION: f64 = 2.5;
@@ -85,28 +86,6 @@ struct Pace {
     logged: u64,
 }
 
-impl Compactor {
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.current.as_ref().map(|snapshot| snapshot.pace.step_at)
-    }
-
-    /// The shard whose snapshot is being taken.
-    pub fn shard(&self) -> Option<ShardId> {
-        self.current.as_ref().map(|snapshot| snapshot.shard)
-    }
-
-    /// A writer that has undone anything has aborted its snapshot.
-    pub fn handle_rollback(&mut self, shards: &Shards) {
-        let is_aborted = |snapshot: &mut Snapshot| {
-            let shard = shards.get(snapshot.shard);
-            shard.is_none_or(|shard| shard.writer.snapshot_phase() == SnapshotPhase::Idle)
-        };
-        if self.current.take_if(is_aborted).is_some() {
-            reached("worker: a rollback interrupts a snapshot");
-        }
-    }
-}
-
 impl Pace {
     /// How many steps are due, now that the logs have reached `logged`.
     fn take_steps(&mut self, now: Time, logged: u64, step_bytes: usize) -> u64 {
@@ -146,31 +125,49 @@ impl Snapshot {
     }
 }
 
-impl Worker {
+impl Compactor {
+    /// The shard whose snapshot is being taken.
+    pub fn shard(&self) -> Option<ShardId> {
+        self.current.as_ref().map(|snapshot| snapshot.shard)
+    }
+
+    /// A writer that has undone anything has aborted its snapshot.
+    pub fn handle_rollback(&mut self, cx: &mut Context) {
+        let is_aborted = |snapshot: &mut Snapshot| {
+            let shard = cx.shards.get(snapshot.shard);
+            shard.is_none_or(|shard| shard.writer.snapshot_phase() == SnapshotPhase::Idle)
+        };
+        if self.current.take_if(is_aborted).is_some() {
+            cx.timers.set(Timer::SnapshotStep, None);
+            reached("worker: a rollback interrupts a snapshot");
+        }
+    }
+
     /// Begins a snapshot if a copy needs one, or if the logs have grown long.
-    pub(crate) fn plan_compaction(&mut self, now: Time) {
-        let is_refill_wanted = self.shards_with_data().any(|shard| shard.writer.needs_refill());
-        let bytes_per_s = match &self.view {
+    pub fn plan(&mut self, cx: &mut Context, now: Time, space: &mut Space) {
+        let is_refill_wanted = shards_with_data(cx).any(|shard| shard.writer.needs_refill());
+        let bytes_per_s = match &cx.view {
             _ if is_refill_wanted => REFILL_BYTES_PER_S,
             Some(view) if view.settings.copies > 1 => COPIED_BYTES_PER_S,
             _ => BYTES_PER_S,
         };
-        if let Some(snapshot) = &mut self.compactor.current {
-            let haste = self.shards.get(snapshot.shard).map_or(0, |it| haste(it, &self.space));
+        if let Some(snapshot) = &mut self.current {
+            let haste = cx.shards.get(snapshot.shard).map_or(0, |it| haste(it, space));
             snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s).max(haste);
             return;
         }
-        let Some((id, is_refill)) = self.next_snapshot(now) else { return };
-        let logged = self.logged_bytes();
-        let shard = self.shards.get_mut(id).expect("it has just been chosen");
+        let Some((id, is_refill)) = self.next_snapshot(cx, now, space) else { return };
+        let logged = logged_bytes(cx);
+        let shard = cx.shards.get_mut(id).expect("it has just been chosen");
         let (share, step_at) = (share_of_growth(files_and_live_bytes(shard)), now + BLOCKED_RETRY);
-        let bytes = self.space.bytes_to_begin(shard, now);
-        self.space.note_snapshot(shard, self.config.worker.index, now);
-        let has_room = |node| self.space.has_room_for(bytes, node);
+        let bytes = space.bytes_to_begin(shard, now);
+        space.note_snapshot(shard, cx.config.worker.index, now);
+        let has_room = |node| space.has_room_for(bytes, node);
         shard.writer.begin_snapshot_within(is_refill, has_room, now);
         shard.due_since.take_if(|_| !is_refill);
-        self.compactor.was_refill = is_refill;
-        self.compactor.current = Some(Snapshot {
+        self.was_refill = is_refill;
+        cx.timers.set(Timer::SnapshotStep, step_at);
+        self.current = Some(Snapshot {
             shard: shard.id,
             epoch: shard.epoch,
             keys: SnapshotCursor::default(),
@@ -183,75 +180,29 @@ impl Worker {
         });
     }
 
-    fn shards_with_data(&self) -> impl Iterator<Item = &Shard> + Clone {
-        self.shards
-            .iter()
-            .filter(|it| it.adoption.is_none() || planted("snapshot an adopted shard"))
-    }
-
     /// The shard to take a snapshot of, and whether that is only to refill its copies.
     ///
     /// A disk that is too slow or too full wants refills for ever, and they shorten no log. So they
     /// take turns with compaction, unless a shard cannot serve or commit for want of one.
-    fn next_snapshot(&mut self, now: Time) -> Option<(ShardId, bool)> {
-        let overdue = self.longest_due(now);
+    fn next_snapshot(&self, cx: &mut Context, now: Time, space: &Space) -> Option<(ShardId, bool)> {
+        let overdue = longest_due(cx, now, space);
         let idle =
-            self.shards_with_data().filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
+            shards_with_data(cx).filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
         let can_wait = |shard: &Shard| {
             shard.is_in_service() && shard.writer.is_persisted(shard.writer.committed())
         };
         let refills = idle.filter(|shard| shard.writer.needs_refill());
         let refill = refills.min_by_key(|shard| (shard.is_in_service(), can_wait(shard)));
-        let may_compact = refill.is_none_or(|shard| self.compactor.was_refill && can_wait(shard));
+        let may_compact = refill.is_none_or(|shard| self.was_refill && can_wait(shard));
         let overdue = overdue.filter(|_| may_compact);
         overdue.map(|id| (id, false)).or(refill.map(|shard| (shard.id, true)))
     }
 
-    /// The shard whose log should be cut now, if any. They go in the order in which they fell due,
-    /// so no shard is passed over for ever, however much more another has to gain.
-    fn longest_due(&mut self, now: Time) -> Option<ShardId> {
-        let (space, tuning) = (&self.space, &self.config.tuning);
-        let sizes = self.shards.iter().map(files_and_live_bytes);
-        let (files, live) = sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
-        let trigger = trigger(self.config.worker.index, self.config.node_workers);
-        let (is_triggered, shards) = (files > live * trigger, self.shards.iter().count());
-        let mut first = None;
-        for shard in self.shards.iter_mut() {
-            if !shard.is_serving() || shard.writer.snapshot_phase() != SnapshotPhase::Idle {
-                continue;
-            }
-            let (files, live) = files_and_live_bytes(shard);
-            let is_long = files > live * trigger
-                && files - live > tuning.min_log_bytes as f64
-                && shard.writer.footprint().log_bytes > 0;
-            // However short it is: a few bytes of log can pad a string with megabytes of zeros.
-            let is_slow = is_slow_to_load(shard, tuning);
-            let bytes = space.bytes_to_begin(shard, now);
-            let is_in_the_way = is_in_the_way(shard, bytes, space, shards);
-            let is_due = is_long || is_slow || is_in_the_way;
-            shard.due_since = is_due.then(|| shard.due_since.unwrap_or(now));
-            if ((is_long && is_triggered) || is_slow || is_in_the_way)
-                && nodes_of(shard).any(|node| space.has_room_for(bytes, node))
-            {
-                let is_for_effects = is_slow && !(is_long && is_triggered);
-                let place = (shard.due_since, shard.id, is_for_effects);
-                first = Some(first.map_or(place, |first| place.min(first)));
-            }
-        }
-        let (_, id, is_for_effects) = first?;
-        if is_for_effects {
-            reached("worker: cuts a log only for its effects");
-        }
-        Some(id)
-    }
-
     /// Takes the steps that are due.
-    pub(crate) fn compact(&mut self, now: Time) {
-        let Some(mut snapshot) = self.compactor.current.take_if(|s| s.pace.step_at <= now) else {
-            return;
-        };
-        let (logged, tuning) = (self.logged_bytes(), &self.config.tuning);
-        let Some(shard) = self.shards.get_mut(snapshot.shard).filter(|s| s.epoch == snapshot.epoch)
+    pub fn step(&mut self, cx: &mut Context, now: Time) {
+        let Some(mut snapshot) = self.current.take() else { return };
+        let (logged, tuning) = (logged_bytes(cx), &cx.config.tuning);
+        let Some(shard) = cx.shards.get_mut(snapshot.shard).filter(|s| s.epoch == snapshot.epoch)
         else {
             return;
         };
@@ -267,13 +218,14 @@ impl Worker {
                 {
                     shard.writer.end_snapshot(now);
                     shard.padded_bytes -= snapshot.padded_bytes;
-                    (self.tend_at, self.chores_at) = (now, now);
-                    return;
+                    cx.timers.set_by(Timer::Tend, now);
+                    return cx.timers.set_by(Timer::Chores, now);
                 }
                 // Every shard in the cluster follows a seal, so only a missing copy is worth one.
                 (_, Some(_)) if snapshot.pace.bytes_per_s == REFILL_BYTES_PER_S => {
                     shard.seal(now);
-                    (self.highest, self.tend_at) = (self.highest.max(shard.versions.open()), now);
+                    cx.highest = cx.highest.max(shard.versions.open());
+                    cx.timers.set_by(Timer::Tend, now);
                 }
                 (SnapshotPhase::Blocked, _) | (_, Some(_)) => {
                     snapshot.pace.step_at = now + BLOCKED_RETRY;
@@ -283,17 +235,60 @@ impl Worker {
                     snapshot.read_in =
                         snapshot.step(shard, tuning, now).then(|| shard.versions.open());
                     if snapshot.chunk.is_empty() {
-                        self.tend_at = now;
+                        cx.timers.set_by(Timer::Tend, now);
                     }
                 }
             }
         }
-        self.compactor.current = Some(snapshot);
+        cx.timers.set(Timer::SnapshotStep, snapshot.pace.step_at);
+        self.current = Some(snapshot);
     }
+}
 
-    fn logged_bytes(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.writer.tip().offset).sum()
+fn shards_with_data(cx: &Context) -> impl Iterator<Item = &Shard> + Clone {
+    cx.shards.iter().filter(|it| it.adoption.is_none() || planted("snapshot an adopted shard"))
+}
+
+/// The shard whose log should be cut now, if any. They go in the order in which they fell due,
+/// so no shard is passed over for ever, however much more another has to gain.
+fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
+    let tuning = &cx.config.tuning;
+    let sizes = cx.shards.iter().map(files_and_live_bytes);
+    let (files, live) = sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+    let trigger = trigger(cx.config.worker.index, cx.config.node_workers);
+    let (is_triggered, shards) = (files > live * trigger, cx.shards.iter().count());
+    let mut first = None;
+    for shard in cx.shards.iter_mut() {
+        if !shard.is_serving() || shard.writer.snapshot_phase() != SnapshotPhase::Idle {
+            continue;
+        }
+        let (files, live) = files_and_live_bytes(shard);
+        let is_long = files > live * trigger
+            && files - live > tuning.min_log_bytes as f64
+            && shard.writer.footprint().log_bytes > 0;
+        // However short it is: a few bytes of log can pad a string with megabytes of zeros.
+        let is_slow = is_slow_to_load(shard, tuning);
+        let bytes = space.bytes_to_begin(shard, now);
+        let is_in_the_way = is_in_the_way(shard, bytes, space, shards);
+        let is_due = is_long || is_slow || is_in_the_way;
+        shard.due_since = is_due.then(|| shard.due_since.unwrap_or(now));
+        if ((is_long && is_triggered) || is_slow || is_in_the_way)
+            && nodes_of(shard).any(|node| space.has_room_for(bytes, node))
+        {
+            let is_for_effects = is_slow && !(is_long && is_triggered);
+            let place = (shard.due_since, shard.id, is_for_effects);
+            first = Some(first.map_or(place, |first| place.min(first)));
+        }
     }
+    let (_, id, is_for_effects) = first?;
+    if is_for_effects {
+        reached("worker: cuts a log only for its effects");
+    }
+    Some(id)
+}
+
+fn logged_bytes(cx: &Context) -> u64 {
+    cx.shards.iter().map(|shard| shard.writer.tip().offset).sum()
 }
 
 /// Whether a disk that is short of space would gain by a snapshot of this one of `shards`.

@@ -3,7 +3,7 @@
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::planted;
 
-use crate::Worker;
+use crate::context::Context;
 
 /// Small shards share a step, up to this many.
 const MAX_SHARDS_IN_A_STEP: u64 = 4;
@@ -18,26 +18,24 @@ impl Scrubber {
     pub fn new(first_at: Time) -> Scrubber {
         Scrubber { due: first_at, turn: 0.0 }
     }
-}
 
-impl Worker {
     /// Has some copies read a little of their files back. Each shard gets steps in proportion to its
     /// size, so that all are read through equally often.
-    pub(crate) fn scrub(&mut self, now: Time) {
-        let (scrubber, tuning) = (&mut self.scrubber, &self.config.tuning);
-        if now < scrubber.due || planted("never scrub") {
+    pub fn scrub(&mut self, cx: &mut Context, now: Time) {
+        let tuning = &cx.config.tuning;
+        if now < self.due || planted("never scrub") {
             return;
         }
-        scrubber.due = now + tuning.scrub_every;
+        self.due = now + tuning.scrub_every;
         let (step, mut spent) = (tuning.scrub_step_bytes, 0);
-        for _ in 0..self.shards.iter().count() {
-            let next = self.shards.iter_mut().min_by(|a, b| a.scrub_turn.total_cmp(&b.scrub_turn));
+        for _ in 0..cx.shards.iter().count() {
+            let next = cx.shards.iter_mut().min_by(|a, b| a.scrub_turn.total_cmp(&b.scrub_turn));
             let shard = next.expect("there are shards");
             let footprint = shard.writer.footprint();
             let bytes = footprint.snapshot_bytes + footprint.log_bytes;
             shard.writer.scrub(step);
-            scrubber.turn = scrubber.turn.max(shard.scrub_turn);
-            shard.scrub_turn = scrubber.turn + step as f64 / bytes.max(step) as f64;
+            self.turn = self.turn.max(shard.scrub_turn);
+            shard.scrub_turn = self.turn + step as f64 / bytes.max(step) as f64;
             spent += bytes.max(step.div_ceil(MAX_SHARDS_IN_A_STEP));
             if spent >= step {
                 break;

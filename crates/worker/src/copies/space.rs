@@ -21,8 +21,9 @@ use tidemark_dpr::{NodeId, Now, Time, WallTime};
 use tidemark_log::room_for;
 use tidemark_store::{MAX_WORK, Trial};
 
-use crate::Worker;
-use crate::requests::Run;
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::run::Run;
 use crate::shard::Shard;
 
 /// Keeps the reserve above the megabyte at which a disk takes no writes at all.
@@ -401,6 +402,60 @@ impl Space {
             _ => u64::MAX,
         }
     }
+
+    pub fn review(&mut self, cx: &mut Context, now: Time, budget: &mut Budget) {
+        let Some(view) = &cx.view else { return };
+        let Space { neighbour, others, measure_at, try_at, .. } = *self;
+        let others = if now < others.1 { others } else { Default::default() };
+        let largest_bytes = if now < neighbour.1 { neighbour.0 } else { 0 };
+        *self = Space { neighbour, others, measure_at, try_at, largest_bytes, ..Space::default() };
+        // Each of those that write to a disk is taken to have as much on its way as this one.
+        let writers = u64::from(cx.config.node_workers) * view.settings.full_copies() as u64;
+        let (shared_log, mut held_bytes) = (cx.config.tuning.shared_log, 0);
+        for shard in cx.shards.iter() {
+            held_bytes += shard.writer.footprint().log_bytes.min(shared_log.held_bytes);
+            let words = shard.writer.free_space().filter_map(|(node, word)| Some((node, word?)));
+            for (node, word) in words {
+                let newest = self.free.entry(node).or_insert(word);
+                *newest = word.max(*newest);
+            }
+            let bytes = snapshot_bytes(shard);
+            self.largest_bytes = self.largest_bytes.max(bytes);
+            self.total_bytes += bytes;
+            self.coming_bytes += writers * shard.uncommitted_bytes() as u64;
+            self.unwritten_bytes += shard.unwritten_bytes();
+            if let Some((written, replaced)) = shard.writer.pending_snapshot_bytes() {
+                self.pending_bytes = self.pending_bytes.max(bytes);
+                self.going_bytes += written;
+                // If the data has grown, the snapshot takes more than it frees.
+                self.coming_bytes += bytes.saturating_sub(replaced);
+            } else {
+                // Padding takes its room only with the next snapshot.
+                let padded_bytes = bytes.saturating_sub(file_bytes(shard));
+                self.coming_bytes += padded_bytes;
+                self.unseen_bytes += writers.saturating_sub(1) * padded_bytes;
+            }
+        }
+        let copies = (cx.shards.iter().count() * view.settings.full_copies()) as u64;
+        let shared_logs_bytes =
+            u64::from(cx.config.node_workers) * shared_log.allowance_bytes(copies);
+        self.staged_bytes = shared_logs_bytes.min(writers * held_bytes);
+        let writers = writers.min(view.settings.shards as u64).max(1);
+        budget.excess_bytes = 0;
+        self.is_pressed = std::mem::take(&mut budget.is_pressed_for_disk);
+        budget.removals.logged_bytes = 0;
+        self.is_throttling = now < budget.removals.throttled_until;
+        for shard in cx.shards.iter_mut() {
+            let node = self.limiting_node(shard, view.settings.copies);
+            shard.room_bytes = self.room_bytes(node);
+            shard.allowance = node.map(|node| self.allowance(shard, node, writers));
+            shard.full_since = (shard.room_bytes == 0).then(|| shard.full_since.unwrap_or(now));
+            if now >= self.measure_at && nodes_of(shard).any(|node| self.is_short(node)) {
+                shard.writer.measure_room();
+                self.measure_at = now + MEASURE_EVERY;
+            }
+        }
+    }
 }
 
 pub(super) fn nodes_of(shard: &Shard) -> impl Iterator<Item = NodeId> + Clone {
@@ -415,61 +470,4 @@ fn snapshot_bytes(shard: &Shard) -> u64 {
 fn file_bytes(shard: &Shard) -> u64 {
     let footprint = shard.writer.footprint();
     footprint.snapshot_bytes + footprint.log_bytes
-}
-
-impl Worker {
-    pub(crate) fn review_space(&mut self, now: Time) {
-        let Some(view) = &self.view else { return };
-        let space = &mut self.space;
-        let Space { neighbour, others, measure_at, try_at, .. } = *space;
-        let others = if now < others.1 { others } else { Default::default() };
-        let largest_bytes = if now < neighbour.1 { neighbour.0 } else { 0 };
-        *space = Space { neighbour, others, measure_at, try_at, largest_bytes, ..Space::default() };
-        // Each of those that write to a disk is taken to have as much on its way as this one.
-        let writers = u64::from(self.config.node_workers) * view.settings.full_copies() as u64;
-        let (shared_log, mut held_bytes) = (self.config.tuning.shared_log, 0);
-        for shard in self.shards.iter() {
-            held_bytes += shard.writer.footprint().log_bytes.min(shared_log.held_bytes);
-            let words = shard.writer.free_space().filter_map(|(node, word)| Some((node, word?)));
-            for (node, word) in words {
-                let newest = space.free.entry(node).or_insert(word);
-                *newest = word.max(*newest);
-            }
-            let bytes = snapshot_bytes(shard);
-            space.largest_bytes = space.largest_bytes.max(bytes);
-            space.total_bytes += bytes;
-            space.coming_bytes += writers * shard.uncommitted_bytes() as u64;
-            space.unwritten_bytes += shard.unwritten_bytes();
-            if let Some((written, replaced)) = shard.writer.pending_snapshot_bytes() {
-                space.pending_bytes = space.pending_bytes.max(bytes);
-                space.going_bytes += written;
-                // If the data has grown, the snapshot takes more than it frees.
-                space.coming_bytes += bytes.saturating_sub(replaced);
-            } else {
-                // Padding takes its room only with the next snapshot.
-                let padded_bytes = bytes.saturating_sub(file_bytes(shard));
-                space.coming_bytes += padded_bytes;
-                space.unseen_bytes += writers.saturating_sub(1) * padded_bytes;
-            }
-        }
-        let copies = (self.shards.iter().count() * view.settings.full_copies()) as u64;
-        let shared_logs_bytes =
-            u64::from(self.config.node_workers) * shared_log.allowance_bytes(copies);
-        space.staged_bytes = shared_logs_bytes.min(writers * held_bytes);
-        let writers = writers.min(view.settings.shards as u64).max(1);
-        self.budget.excess_bytes = 0;
-        space.is_pressed = std::mem::take(&mut self.budget.is_pressed_for_disk);
-        self.budget.removals.logged_bytes = 0;
-        space.is_throttling = now < self.budget.removals.throttled_until;
-        for shard in self.shards.iter_mut() {
-            let node = space.limiting_node(shard, view.settings.copies);
-            shard.room_bytes = space.room_bytes(node);
-            shard.allowance = node.map(|node| space.allowance(shard, node, writers));
-            shard.full_since = (shard.room_bytes == 0).then(|| shard.full_since.unwrap_or(now));
-            if now >= space.measure_at && nodes_of(shard).any(|node| space.is_short(node)) {
-                shard.writer.measure_room();
-                space.measure_at = now + MEASURE_EVERY;
-            }
-        }
-    }
 }

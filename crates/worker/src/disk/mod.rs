@@ -4,6 +4,7 @@
 //! [`disk_jobs`] decides which are done together, and [`threads`] runs them.
 
 mod disk_jobs;
+mod inventory;
 mod recovered;
 
 use tidemark_dpr::{ClusterId, Epoch, Position, ShardId};
@@ -11,6 +12,7 @@ use tidemark_log::{Fs, ReadMeter, Replica, SharedLog, SharedLogDir};
 use tidemark_proto::{Ack, Job, Link, Revision};
 
 pub use self::disk_jobs::{DiskJob, Disks, Finished};
+pub(super) use self::inventory::Inventory;
 pub(super) use self::recovered::Recovered;
 use self::recovered::load;
 

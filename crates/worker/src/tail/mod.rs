@@ -13,23 +13,23 @@
 
 mod queue;
 mod records;
+pub(crate) mod shard_tail;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClusterId, Epoch, Position, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{ClusterId, Epoch, ShardId, Time, WorldLine};
 use tidemark_log::TailMemory;
 use tidemark_proto::View;
 
 use self::queue::{Full, Queue};
 use self::records::Manifest;
 pub(super) use self::records::{Base, SavedVersion};
-use super::shard::{OpenVersion, Shard, Shards};
+use self::shard_tail::{MAX_BUFFERED_BYTES, ShardTail};
+use super::shard::{Shard, Shards};
 
-/// More than this goes to the queue straight from where it is, and no buffer stays larger.
-const MAX_BUFFERED_BYTES: usize = 64 << 10;
 /// Committed records may take this fraction of the queue, and as much again as the uncommitted ones.
 const SLACK_DIVISOR: u64 = 64;
 const TRIM_EVERY: Duration = Duration::from_secs(1);
@@ -50,53 +50,6 @@ pub(super) struct Tail {
     /// What the queue held after the last attempt to compact it.
     compacted: Range<u64>,
     trim_at: Time,
-}
-
-/// One shard's part.
-#[derive(Default)]
-pub(super) struct ShardTail {
-    /// The records of the versions sealed since the last publication, and the last of those.
-    seals: Vec<u8>,
-    sealed: Version,
-    /// The notes of the open version's receipts since then.
-    pub receipts: Vec<u8>,
-    /// How much of the open version's effects the queue has.
-    effects_bytes: usize,
-    /// The newest version that the queue knows to hold an operation.
-    newest: Version,
-    /// The queue must reach back to each offset until that version is committed.
-    pins: VecDeque<(Version, u64)>,
-    /// The queue was full, and lacks something of the versions up to this one.
-    lost_through: Version,
-}
-
-impl ShardTail {
-    pub fn note_seal(&mut self, shard: ShardId, version: Version, end: Position, block: &[u8]) {
-        records::put_seal(&mut self.seals, shard, version, end, &block[self.effects_bytes..]);
-        self.receipts.clear();
-        (self.sealed, self.effects_bytes) = (version, 0);
-    }
-
-    /// Takes all that is new as published, from the offset `at` on.
-    #[inline]
-    fn mark_saved(&mut self, open: Option<OpenVersion>, at: u64) {
-        let newest = open.map_or(self.sealed, |(version, _)| version);
-        if newest > self.newest {
-            self.newest = newest;
-            self.pins.push_back((newest, at));
-        }
-        self.effects_bytes = open.map_or(0, |(_, effects)| effects.len());
-        empty(&mut self.seals);
-        empty(&mut self.receipts);
-    }
-}
-
-#[inline]
-fn empty(buffer: &mut Vec<u8>) {
-    buffer.clear();
-    if buffer.capacity() > 2 * MAX_BUFFERED_BYTES {
-        *buffer = Vec::new();
-    }
 }
 
 impl Tail {

@@ -12,7 +12,7 @@ impl Rig {
         let session = std::mem::replace(&mut self.session, SessionId(99));
         self.ask(1, &format!("setrange hoard {} x", 8 << 20));
         self.session = session;
-        let used = self.worker.shards.get(SHARD).unwrap().memory_bytes();
+        let used = self.worker.cx.shards.get(SHARD).unwrap().memory_bytes();
         self.worker.limit_memory(Some(used - bytes));
     }
 }
@@ -35,11 +35,11 @@ fn a_write_that_was_rolled_back_runs_again_only_as_a_retry() {
 #[test]
 fn a_write_whose_tombstone_has_been_dropped_does_not_run_again() {
     let mut rig = Rig::serving(usize::MAX);
-    rig.worker.config.tuning.tombstones =
+    rig.worker.cx.config.tuning.tombstones =
         TombstoneLimits { min_life: Duration::ZERO, spare_bytes: 0 };
     rig.ask(1, "incr coins");
     rig.release(WorldLine(1), 1);
-    rig.worker.expire(Now::default());
+    rig.worker.requests.expire(&mut rig.worker.cx, Now::default());
     assert_eq!(rig.outcome(Attempt::First, 1, "incr coins"), Outcome::Doubted);
     rig.stamp.0 += 1;
     assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(2)));
@@ -75,7 +75,7 @@ fn the_receipts_of_refusals_keep_to_their_reserve() {
     });
     let frames: Vec<_> = frames.collect();
     assert!(rig.turn(Time(0), &frames).iter().all(|(_, body)| is_error(body, "OOM")));
-    let bytes = rig.worker.shards.get(SHARD).unwrap().receipts.memory_bytes();
+    let bytes = rig.worker.cx.shards.get(SHARD).unwrap().receipts.memory_bytes();
     assert!((1 << 20..3 << 20).contains(&bytes), "{bytes}");
 }
 
@@ -100,7 +100,7 @@ fn no_receipt_gets_a_stamp_that_its_own_commit_does_not_reach() {
     rig.has_token = false;
     rig.stamp = Stamp(u64::MAX);
     assert_eq!(rig.outcome(Attempt::First, 1, "del coins"), Outcome::Invalid);
-    assert!(rig.worker.shards.get(SHARD).unwrap().receipts.is_empty());
+    assert!(rig.worker.cx.shards.get(SHARD).unwrap().receipts.is_empty());
     rig.stamp = Stamp(rig.view.frontier.stamp().0 + 1000);
     assert_eq!(rig.outcome(Attempt::First, 2, "del coins"), Outcome::Ran(Version(1000)));
 }

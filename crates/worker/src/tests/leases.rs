@@ -37,7 +37,7 @@ fn next_renewal(rig: &mut Rig, now: Now) -> Option<RenewalRequest> {
 }
 
 fn grant(rig: &mut Rig, now: Now, renewal: RenewalRequest) {
-    rig.worker.handle_coordinator(now, rig.coordinator, Message::Grant(renewal));
+    rig.worker.handle_message(now, rig.coordinator, Message::Grant(renewal));
 }
 
 fn renew(rig: &mut Rig, now: Now) {

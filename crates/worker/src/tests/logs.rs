@@ -23,14 +23,14 @@ struct Bench {
 impl Bench {
     fn new(shards: usize, tuning: Tuning) -> Bench {
         let mut rig = Rig::serving(usize::MAX);
-        rig.worker = Worker::new(WorkerConfig { tuning, ..rig.worker.config }, Now::default());
+        rig.worker = Worker::new(WorkerConfig { tuning, ..rig.worker.cx.config }, Now::default());
         rig.worker.tick(Now::default());
         let Some(Action::Connect(coordinator, _)) = rig.worker.links().poll_action() else {
             panic!("a worker first calls its coordinator")
         };
         (rig.coordinator, rig.visitor) = (coordinator, rig.worker.links().accept());
         rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, Trust::Peer));
-        rig.view = founded(rig.worker.config.member);
+        rig.view = founded(rig.worker.cx.config.member);
         rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
         (rig.view.settings.shards, rig.view.frontier) = (shards, Frontier::new(shards));
         rig.tell(coordinator, Message::Lead(Revision(1)));
@@ -63,7 +63,7 @@ impl Bench {
             }
         }
         let Rig { worker, view, coordinator, .. } = &mut self.rig;
-        for shard in worker.shards.iter().filter(|it| it.writer.may_commit(it.writer.tip())) {
+        for shard in worker.cx.shards.iter().filter(|it| it.writer.may_commit(it.writer.tip())) {
             view.frontier.cut[shard.id] = Version(shard.versions.open().0 - 1);
         }
         view.revision.0 += 1;
@@ -125,7 +125,7 @@ impl Bench {
     }
 
     fn is_all_committed(&self) -> bool {
-        self.rig.worker.shards.iter().all(|shard| shard.versions.oldest_uncommitted().is_none())
+        self.rig.worker.cx.shards.iter().all(|shard| shard.versions.oldest_uncommitted().is_none())
     }
 }
 
@@ -339,7 +339,7 @@ fn padding_counts_against_the_disk_before_a_snapshot_writes_it_out() {
 /// One of sixteen workers that write to a disk of `mib`. The others are idle.
 fn one_of_sixteen(mib: u64) -> Bench {
     let mut bench = Bench::new(16, Tuning::default());
-    bench.rig.worker.config.node_workers = 16;
+    bench.rig.worker.cx.config.node_workers = 16;
     bench.disk.set_capacity(Some(mib * MIB));
     assert!(bench.set(0, 0, 30 * KIB));
     bench.wait(1);
@@ -452,7 +452,8 @@ fn with_long_names(options: &[&[u8]]) -> (Bench, Vec<String>) {
 
 impl Bench {
     fn has_room_to_flush(&self) -> bool {
-        self.disk.bytes_used() <= 15 * MIB && self.rig.worker.shards.iter().all(|it| it.is_writable)
+        self.disk.bytes_used() <= 15 * MIB
+            && self.rig.worker.cx.shards.iter().all(|it| it.is_writable)
     }
 }
 
@@ -464,7 +465,7 @@ fn keys_that_expire_together_do_not_outrun_compaction() {
         bench.step();
         assert!(bench.has_room_to_flush(), "{} bytes are used", bench.disk.bytes_used());
     }
-    assert!(bench.rig.worker.shards.iter().all(|shard| shard.store.is_empty()));
+    assert!(bench.rig.worker.cx.shards.iter().all(|shard| shard.store.is_empty()));
     bench.assert_takes_writes("expiry");
 }
 
@@ -480,7 +481,7 @@ fn expiry_and_a_stream_of_removals_share_the_throttle() {
     // No snapshot fits until most of the keys have gone.
     bench.disk.set_capacity(Some(bench.disk.bytes_used() + 3 * MIB));
     bench.wait(2);
-    let keys = |bench: &Bench| bench.rig.worker.shards.get(SHARD).unwrap().store.len();
+    let keys = |bench: &Bench| bench.rig.worker.cx.shards.get(SHARD).unwrap().store.len();
     // This logs a name and frees nothing. It is sent as often as the throttle takes it.
     let prolong = |bench: &mut Bench| {
         bench.rig.stamp = bench.rig.view.frontier.stamp();
@@ -553,7 +554,7 @@ fn a_snapshot_that_may_not_fit_is_tried_when_nothing_else_would_free_the_disk() 
         }
         bench.wait(1);
     }
-    let (before, shard) = (bench.disk.bytes_used(), bench.rig.worker.shards.get(SHARD).unwrap());
+    let (before, shard) = (bench.disk.bytes_used(), bench.rig.worker.cx.shards.get(SHARD).unwrap());
     bench.disk.set_capacity(Some(before + before.min(shard.memory_bytes() as u64)));
     bench.wait(5);
     assert!(bench.disk.bytes_used() < before / 2 && bench.set(0, 0, 10));
@@ -599,7 +600,7 @@ fn many_small_shards_leave_room_to_file_what_a_shared_log_may_hold() {
             break;
         }
         bench.step();
-        let logs = bench.rig.worker.shards.iter().map(|it| it.writer.footprint().log_bytes);
+        let logs = bench.rig.worker.cx.shards.iter().map(|it| it.writer.footprint().log_bytes);
         let unfiled =
             logs.sum::<u64>().min(SharedLogLimits::default().allowance_bytes(SHARDS as u64));
         let free = CAPACITY - bench.disk.bytes_used();

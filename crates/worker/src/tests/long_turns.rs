@@ -42,7 +42,7 @@ fn many_short_commands_add_up_to_a_long_turn() {
 fn sealing_a_large_version_and_undoing_it_are_announced() {
     let mut rig = with_a_set();
     rig.ask(2, &format!("set parcel {}", "x".repeat(20 << 20)));
-    let shard = rig.worker.shards.get_mut(SHARD).unwrap();
+    let shard = rig.worker.cx.shards.get_mut(SHARD).unwrap();
     assert!(is_announced(|| shard.seal(Time(0))));
     assert!(is_announced(|| shard.roll_back(Version(0), WorldLine(2), Time(0), &mut Vec::new())));
 }
@@ -64,12 +64,13 @@ fn keys_that_expire_on_many_shards_at_once_are_deleted_over_many_turns_and_fairl
         let data = (store, Receipts::default());
         let mut shard = Shard::new(id, Epoch::default(), data, versions, writer);
         shard.duty = Duty::Serving;
-        worker.shards.insert(shard);
+        worker.cx.shards.insert(shard);
     }
-    let keys = |worker: &Worker| worker.shards.iter().skip(1).map(|it| it.store.len()).collect();
+    let keys = |worker: &Worker| worker.cx.shards.iter().skip(1).map(|it| it.store.len()).collect();
     let (mut before, mut has_more): (Vec<_>, _) = (keys(&worker), true);
     while has_more {
-        has_more = worker.expire(Now { wall: WallTime(1), ..Now::default() });
+        has_more =
+            worker.requests.expire(&mut worker.cx, Now { wall: WallTime(1), ..Now::default() });
         let after: Vec<usize> = keys(&worker);
         let deleted = before.iter().sum::<usize>() - after.iter().sum::<usize>();
         assert!(deleted <= 20_000, "one turn deleted {deleted} keys");

@@ -14,7 +14,7 @@ fn uncommitted_work_counts_toward_the_memory_limit() {
     let set = format!("set parcel {}", "x".repeat(1 << 20));
     assert!(rig.ask(1, &set).is_some());
     (2..20).for_each(|number| _ = rig.ask(number, &set));
-    let shard = rig.worker.shards.get(SHARD).unwrap();
+    let shard = rig.worker.cx.shards.get(SHARD).unwrap();
     let bytes = shard.memory_bytes() + shard.uncommitted_bytes();
     assert!(bytes < LIMIT_BYTES + SLACK_BYTES, "the shard holds {bytes} bytes");
 }
@@ -26,7 +26,7 @@ fn one_large_write_takes_no_more_than_the_memory_limit() {
     let mut rig = Rig::limited(1);
     rig.worker.limit_memory(Some(LARGE_LIMIT_BYTES));
     assert!(rig.ask(1, &format!("set parcel {}", "x".repeat(15 << 20))).is_some());
-    let shard = rig.worker.shards.get(SHARD).unwrap();
+    let shard = rig.worker.cx.shards.get(SHARD).unwrap();
     let bytes = shard.memory_bytes() + shard.uncommitted_bytes();
     assert!(
         bytes < LARGE_LIMIT_BYTES + SLACK_BYTES,
@@ -78,7 +78,7 @@ impl Rig {
     fn commit(&mut self) {
         self.worker.tend(tidemark_dpr::Now::default());
         for shard in ShardId::all(self.view.settings.shards) {
-            self.view.frontier.cut[shard] = Version(self.worker.highest.0 - 1);
+            self.view.frontier.cut[shard] = Version(self.worker.cx.highest.0 - 1);
         }
         self.announce();
     }
@@ -94,7 +94,7 @@ fn writes_of_any_size_on_many_shards_wait_for_a_commit_that_needs_no_timer() {
                 runs(&mut rig, &format!("del {key}"));
             }
         }
-        let bytes: usize = rig.worker.shards.iter().map(Shard::uncommitted_bytes).sum();
+        let bytes: usize = rig.worker.cx.shards.iter().map(Shard::uncommitted_bytes).sum();
         assert!((1 << 20..5 << 20).contains(&bytes), "{bytes} bytes are uncommitted");
         assert!((0..100).all(|key| runs(&mut rig, &format!("exists {key}"))));
         rig.commit();
@@ -112,9 +112,9 @@ fn a_shard_that_cannot_commit_keeps_no_write_from_the_others() {
     assert!(rig.runs(Time(0), 4, "incr {a}") && rig.runs(Time(0), 5, "del {a}"));
     let set = format!("set {{a}} {value}");
     assert!(!rig.runs(Time(0), 6, &set));
-    rig.worker.shards.get_mut(ShardId(1)).unwrap().seal(Time(0));
+    rig.worker.cx.shards.get_mut(ShardId(1)).unwrap().seal(Time(0));
     rig.view.frontier.cut[ShardId(1)] =
-        Version(rig.worker.shards.get(ShardId(1)).unwrap().versions.open().0 - 1);
+        Version(rig.worker.cx.shards.get(ShardId(1)).unwrap().versions.open().0 - 1);
     rig.announce();
     assert!(rig.runs(Time(0) + rig.view.settings.max_loss, 6, &set));
 }
@@ -134,7 +134,7 @@ fn overdue_writes_pass_those_that_take_all_the_room_after_each_commit_but_not_by
             rig.versions_waited = Request::MAX_VERSIONS_WAITED;
             let ran = (0..100).filter(|&key| set(&mut rig, key, value)).count();
             assert!((1..=most).contains(&ran), "{ran} writes of {} bytes ran", value.len());
-            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.highest.next()));
+            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.cx.highest.next()));
             rig.commit();
         }
     }
@@ -155,7 +155,7 @@ fn a_client_that_keeps_changing_its_id_is_held_to_the_memory_limit() {
             // This is a write, so its reply stays in a receipt.
             rig.ask(number, "getex parcel");
         }
-        rig.worker.shards.get(SHARD).unwrap().memory_bytes()
+        rig.worker.cx.shards.get(SHARD).unwrap().memory_bytes()
     };
     assert!(bytes_with_ids(1) < LIMIT_BYTES);
     let bytes = bytes_with_ids(300);
@@ -181,10 +181,13 @@ impl Rig {
         for id in 1000..1600 {
             self.become_client(id);
             self.in_last_slot(attempt, 1, line);
-            self.tell(self.coordinator, Message::Highest(WorldLine(1), self.worker.highest.next()));
+            self.tell(
+                self.coordinator,
+                Message::Highest(WorldLine(1), self.worker.cx.highest.next()),
+            );
             self.commit();
         }
-        self.worker.shards.get(SHARD).unwrap().memory_bytes()
+        self.worker.cx.shards.get(SHARD).unwrap().memory_bytes()
     }
 }
 
@@ -265,7 +268,7 @@ fn attempts_in_any_order_agree_while_the_room_for_slots_comes_and_goes() {
                 Outcome::OutOfMemory => 2,
                 other => panic!("{other:?}"),
             }] += 1;
-            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.highest.next()));
+            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.cx.highest.next()));
             rig.commit();
         }
     }
@@ -279,7 +282,7 @@ fn a_restore_goes_on_in_shards_that_were_loaded_with_what_earlier_releases_did_n
     rig.announce();
     rig.tell(rig.visitor, Message::Restoring(RestoreId(1)));
     let fill = |rig: &mut Rig, effect: &[u8]| {
-        let store = &mut rig.worker.shards.get_mut(SHARD).unwrap().store;
+        let store = &mut rig.worker.cx.shards.get_mut(SHARD).unwrap().store;
         store.apply(b"\x15\x00").expect("it is cleared");
         let mut keys = 0u32..;
         while store.memory_bytes() <= import::memory_limit(LIMIT_BYTES) {
@@ -319,7 +322,7 @@ fn commands_that_are_allowed_at_the_limit_add_no_more_than_the_slack() {
         let mut ask = |rig: &mut Rig, line: &str| {
             number += 1;
             let reply = rig.ask(number, line);
-            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.highest.next()));
+            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.cx.highest.next()));
             rig.commit();
             reply
         };
@@ -329,7 +332,7 @@ fn commands_that_are_allowed_at_the_limit_add_no_more_than_the_slack() {
                 ask(rig, &lines.collect::<Vec<_>>().join(";"));
             }
         };
-        let bytes = |rig: &Rig| rig.worker.shards.get(SHARD).unwrap().memory_bytes();
+        let bytes = |rig: &Rig| rig.worker.cx.shards.get(SHARD).unwrap().memory_bytes();
         ask_each(&mut rig, &mut |rig, line| _ = ask(rig, line), "set k# v;sadd set #");
         let limit = bytes(&rig);
         rig.worker.limit_memory(Some(limit));

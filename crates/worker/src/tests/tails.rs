@@ -8,6 +8,7 @@ use tidemark_log::{Footprint, SharedMemory};
 use tidemark_store::Store;
 
 use super::*;
+use crate::tail::Tail;
 
 const STALLED: ShardId = ShardId(1);
 
@@ -19,7 +20,7 @@ fn open(file: &File) -> Tail {
 fn a_shard_that_cannot_commit_keeps_no_other_shards_committed_writes_in_the_tail() {
     let file = SharedMemory::create_file().unwrap();
     let mut rig = Rig::without_a_view(usize::MAX);
-    rig.worker.tail = Some(open(&file));
+    rig.worker.ownership.tail = Some(open(&file));
     rig.serve();
     rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
     // A second shard has one version, which never commits.
@@ -29,18 +30,18 @@ fn a_shard_that_cannot_commit_keeps_no_other_shards_committed_writes_in_the_tail
     let mut stalled = Shard::new(STALLED, Epoch(1), empty, versions, writer);
     stalled.tail = Some(Default::default());
     stalled.versions.record(None, Time(0));
-    rig.worker.shards.insert(stalled);
+    rig.worker.cx.shards.insert(stalled);
 
     let write = format!("set text {}", "x".repeat(100_000));
     for number in 1..=1000 {
         assert!(rig.ask(number, &write).is_some());
-        let shard = rig.worker.shards.get_mut(SHARD).unwrap();
+        let shard = rig.worker.cx.shards.get_mut(SHARD).unwrap();
         let version = shard.versions.open();
         shard.seal(Time(0));
         shard.commit(version, &mut Vec::new());
-        rig.worker.shards.note_moved_on();
+        rig.worker.cx.shards.note_moved_on();
     }
-    rig.worker.view.as_mut().unwrap().settings.shards = 2;
+    rig.worker.cx.view.as_mut().unwrap().settings.shards = 2;
     rig.worker.links();
     let taken_mib = file.metadata().unwrap().blocks() >> 11;
     assert!(taken_mib < 20, "{taken_mib} MiB");

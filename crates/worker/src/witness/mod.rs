@@ -17,14 +17,14 @@ use std::mem::discriminant;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_dpr::{ClusterId, Time};
+use tidemark_dpr::ClusterId;
 use tidemark_proto::{Answer, Ask, Edition, Kept, Link, Message, Run, Show, Term, Verdict};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::answers::MarkFile;
 pub use self::records::{RECORD_PREFIX, has_later_bare_mark};
 pub use self::slots::FILE as MARKS_PREFIX;
-use super::Worker;
+use super::context::Context;
 
 /// A [`Show`] that is ready for [`MarkFile::answer`].
 pub struct Question {
@@ -50,7 +50,7 @@ impl Question {
 }
 
 #[derive(Default)]
-pub(super) struct Shows {
+pub(super) struct Witness {
     /// Only the latest of each kind from each coordinator.
     waiting: VecDeque<Question>,
     /// Whether one that only reads is being answered, and whether one that writes is.
@@ -61,7 +61,7 @@ pub(super) struct Shows {
     entries: BTreeMap<Link, BTreeMap<String, Bytes>>,
 }
 
-impl Shows {
+impl Witness {
     pub fn forget(&mut self, link: Link) {
         self.waiting.retain(|question| question.link != link);
         self.entries.remove(&link);
@@ -82,41 +82,42 @@ impl Shows {
         *last = whole.iter().cloned().collect();
         Some(whole)
     }
-}
 
-impl Worker {
-    pub(super) fn handle_show(&mut self, now: Time, link: Link, show: Show) {
+    /// Returns false if the record leaves out a value that was never sent. The link must then be closed.
+    pub fn handle_show(&mut self, cx: &mut Context, link: Link, show: Show) -> bool {
         let Show { cluster, term, round, ask } = show;
         let job = match ask {
             Ask::Confirm => Job::Confirm,
             Ask::Report { known } => Job::Report { known },
             Ask::Promise => Job::Promise,
             Ask::Accept { entries, mark, revision, cleared } => {
-                let Some(entries) = self.shows.complete(link, entries) else {
-                    return self.close(now, link);
+                let Some(entries) = self.complete(link, entries) else {
+                    return false;
                 };
                 let record = Kept { entries, edition: Edition { term, mark }, revision };
                 Job::Accept { record, cleared }
             }
         };
         let question = Question { link, cluster, term, round, job };
-        if self.config.disk.cluster.zip(cluster).is_some_and(|(own, theirs)| own != theirs) {
-            let run = Run { incarnation: self.config.member.incarnation, losses: 0 };
+        if cx.config.disk.cluster.zip(cluster).is_some_and(|(own, theirs)| own != theirs) {
+            let run = Run { incarnation: cx.config.member.incarnation, losses: 0 };
             let answer = Answer::Failed(answers::FOREIGN_DISK.to_owned());
             let (writes, promised) = (question.writes(), Term::default());
             let verdict = Verdict { term, round, writes, run, is_suspect: true, promised, answer };
-            return self.links.send(link, &Message::Verdict(verdict));
+            cx.links.send(link, &Message::Verdict(verdict));
+            return true;
         }
         let kind = (link, discriminant(&question.job));
-        match self.shows.waiting.iter_mut().find(|it| (it.link, discriminant(&it.job)) == kind) {
+        match self.waiting.iter_mut().find(|it| (it.link, discriminant(&it.job)) == kind) {
             Some(earlier) => *earlier = question,
-            None => self.shows.waiting.push_back(question),
+            None => self.waiting.push_back(question),
         }
+        true
     }
 
     #[inline]
     pub fn poll_question(&mut self) -> Option<Question> {
-        let Shows { waiting, is_out, offered, .. } = &mut self.shows;
+        let Witness { waiting, is_out, offered, .. } = self;
         let next = waiting.iter().position(|it| !is_out[usize::from(it.writes())])?;
         let question = waiting.remove(next)?;
         is_out[usize::from(question.writes())] = true;
@@ -128,15 +129,15 @@ impl Worker {
 
     #[inline]
     pub fn awaits_verdict(&self) -> bool {
-        self.shows.is_out != [false; 2]
+        self.is_out != [false; 2]
     }
 
-    pub fn handle_verdict(&mut self, link: Link, verdict: Verdict) {
-        self.shows.is_out[usize::from(verdict.writes)] = false;
+    pub fn handle_verdict(&mut self, cx: &mut Context, link: Link, verdict: Verdict) {
+        self.is_out[usize::from(verdict.writes)] = false;
         if let Answer::Accepted(_) = verdict.answer {
-            self.config.mark = self.shows.offered;
+            cx.config.mark = self.offered;
         }
-        self.links.send(link, &Message::Verdict(verdict));
+        cx.links.send(link, &Message::Verdict(verdict));
     }
 }
 

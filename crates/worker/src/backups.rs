@@ -12,7 +12,8 @@ use tidemark_dpr::{Epoch, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{BackupAsk, BackupPart, Link, Message};
 use tidemark_store::SnapshotCursor;
 
-use super::Worker;
+use super::context::Context;
+use super::shard::Tap;
 
 /// A longer chunk or block goes in pieces, so neither has a limit on its size.
 const PIECE_BYTES: usize = 4 << 20;
@@ -25,38 +26,13 @@ const MAX_STALL: Duration = Duration::from_secs(2);
 const MAX_WAITING_BYTES: usize = 256 << 20;
 const INTERRUPTED: &str = "a shard has moved, or its worker has been replaced";
 
-/// It goes with its shard.
-pub(super) struct Tap {
-    link: Link,
-    /// `None` once the snapshot has ended.
-    cursor: Option<SnapshotCursor>,
-    /// The cursor before the first step that could show each version, until that is committed.
-    earlier: VecDeque<(Version, SnapshotCursor)>,
-    /// Since the worker was last tended.
-    parts: Vec<BackupPart>,
-}
-
-impl Tap {
-    pub fn note_sealed(&mut self, version: Version, effects: &[u8]) {
-        if !effects.is_empty() {
-            self.parts.push(BackupPart::Block(version, effects.to_vec().into()));
-        }
-    }
-
-    pub fn roll_back(&mut self, worldline: WorldLine, kept: Version) {
-        if let Some((_, cursor)) = self.earlier.drain(..).find(|(shown, _)| *shown > kept) {
-            self.cursor = Some(cursor);
-        }
-        self.parts.push(BackupPart::RolledBack(worldline, kept));
-    }
-}
-
-/// By the links that they have come on.
-pub(super) type Backups = BTreeMap<Link, Outbox>;
+/// The backups that are being taken, by their links.
+#[derive(Default)]
+pub(super) struct Backups(BTreeMap<Link, Outbox>);
 
 /// What one backup is yet to be sent.
 #[derive(Default)]
-pub(super) struct Outbox {
+struct Outbox {
     parts: VecDeque<(ShardId, BackupPart)>,
     /// Of the blocks among them. Chunks come only on request, so they cannot pile up.
     block_bytes: usize,
@@ -102,49 +78,27 @@ impl Outbox {
     }
 }
 
-impl Worker {
-    pub(super) fn handle_backup(&mut self, now: Time, link: Link, ask: BackupAsk) {
-        let outbox = self.backups.entry(link).or_default();
+impl Backups {
+    pub fn handle_ask(&mut self, cx: &mut Context, now: Time, link: Link, ask: BackupAsk) {
+        let outbox = self.0.entry(link).or_default();
         match ask {
             BackupAsk::Received(bytes) => {
                 outbox.unacknowledged_bytes = outbox.unacknowledged_bytes.saturating_sub(bytes);
             }
             BackupAsk::Begin(shard, worldline, epoch) => {
-                if let Err(reason) = self.tap(link, shard, worldline, epoch) {
-                    self.links.send(link, &Message::Refused(reason.to_owned()));
+                if let Err(reason) = tap(cx, link, shard, worldline, epoch) {
+                    cx.links.send(link, &Message::Refused(reason.to_owned()));
                 }
             }
-            BackupAsk::Next(shard, steps) => self.step_tap(link, shard, steps),
-            BackupAsk::Finish(shard) => self.finish_tap(link, shard),
+            BackupAsk::Next(shard, steps) => self.step_tap(cx, link, shard, steps),
+            BackupAsk::Finish(shard) => self.finish_tap(cx, link, shard),
         }
-        self.send_parts(now);
-    }
-
-    fn tap(
-        &mut self,
-        link: Link,
-        shard: ShardId,
-        worldline: WorldLine,
-        epoch: Epoch,
-    ) -> Result<(), &'static str> {
-        let current = self.view.as_ref().ok_or(INTERRUPTED)?.frontier.worldline;
-        let shard = self.shards.get_mut(shard).filter(|s| s.epoch == epoch && s.adoption.is_none());
-        let shard = shard.ok_or(INTERRUPTED)?;
-        if shard.tap.is_some() {
-            return Err("another backup is running");
-        }
-        let (earlier, parts) = Default::default();
-        let tap =
-            shard.tap.insert(Tap { link, cursor: Some(SnapshotCursor::default()), earlier, parts });
-        if current != worldline {
-            tap.roll_back(current, Version(0));
-        }
-        Ok(())
+        self.send_parts(cx, now);
     }
 
     /// If the shard has gone, the backup learns that from the view.
-    fn step_tap(&mut self, link: Link, id: ShardId, steps: u8) {
-        let Some(shard) = self.shards.get_mut(id) else { return };
+    fn step_tap(&mut self, cx: &mut Context, link: Link, id: ShardId, steps: u8) {
+        let Some(shard) = cx.shards.get_mut(id) else { return };
         let Some(tap) = shard.tap.as_mut().filter(|tap| tap.link == link) else { return };
         // Several steps are asked for at once, so some come after the last.
         let Some(cursor) = &mut tap.cursor else { return };
@@ -155,54 +109,77 @@ impl Worker {
             tap.earlier.push_back((shown, cursor.clone()));
         }
         let (mut chunk, budget) =
-            (Vec::new(), self.config.tuning.snapshot_step_bytes * usize::from(steps));
+            (Vec::new(), cx.config.tuning.snapshot_step_bytes * usize::from(steps));
         let has_ended = shard.store.snapshot_step(cursor, &mut chunk, budget);
         tap.parts.push(BackupPart::Chunk(shown, chunk.into()));
         if has_ended {
             tap.cursor = None;
             tap.parts.push(BackupPart::Ended(shown));
         }
-        let outbox = self.backups.entry(link).or_default();
+        let outbox = self.0.entry(link).or_default();
         tap.parts.drain(..).for_each(|part| outbox.push(id, part));
     }
 
-    fn finish_tap(&mut self, link: Link, id: ShardId) {
-        let tap = self.shards.get_mut(id).and_then(|shard| shard.tap.as_mut());
+    fn finish_tap(&mut self, cx: &mut Context, link: Link, id: ShardId) {
+        let tap = cx.shards.get_mut(id).and_then(|shard| shard.tap.as_mut());
         let Some(tap) = tap.filter(|tap| tap.link == link) else { return };
-        let outbox = self.backups.entry(link).or_default();
+        let outbox = self.0.entry(link).or_default();
         tap.parts.drain(..).chain([BackupPart::Finished]).for_each(|part| outbox.push(id, part));
     }
 
-    pub(super) fn drain_taps(&mut self, now: Time) {
-        if self.backups.is_empty() {
+    pub fn drain_taps(&mut self, cx: &mut Context, now: Time) {
+        if self.0.is_empty() {
             return;
         }
-        for shard in self.shards.iter_mut() {
+        for shard in cx.shards.iter_mut() {
             if let Some(Tap { link, parts, .. }) = &mut shard.tap {
-                let outbox = self.backups.entry(*link).or_default();
+                let outbox = self.0.entry(*link).or_default();
                 parts.drain(..).for_each(|part| outbox.push(shard.id, part));
             }
         }
-        self.send_parts(now);
+        self.send_parts(cx, now);
     }
 
-    pub(super) fn remove_taps(&mut self, link: Link) {
-        if self.backups.remove(&link).is_some() {
-            self.shards.iter_mut().for_each(|s| drop(s.tap.take_if(|tap| tap.link == link)));
+    pub fn forget(&mut self, cx: &mut Context, link: Link) {
+        if self.0.remove(&link).is_some() {
+            cx.shards.iter_mut().for_each(|s| drop(s.tap.take_if(|tap| tap.link == link)));
         }
     }
 
-    fn send_parts(&mut self, now: Time) {
-        for (&link, outbox) in &mut self.backups {
+    fn send_parts(&mut self, cx: &mut Context, now: Time) {
+        for (&link, outbox) in &mut self.0 {
             while let Some(message) = outbox.poll(now) {
-                self.links.send(link, &message);
+                cx.links.send(link, &message);
             }
         }
-        if let Some((&link, _)) = self.backups.iter().find(|(_, it)| it.is_too_far_behind(now)) {
-            tracing::warn!("cutting off a backup that cannot keep up with the writes");
-            self.close(now, link);
-        }
     }
+
+    /// The link of a backup that must be cut off.
+    pub fn too_far_behind(&self, now: Time) -> Option<Link> {
+        self.0.iter().find(|(_, it)| it.is_too_far_behind(now)).map(|(&link, _)| link)
+    }
+}
+
+fn tap(
+    cx: &mut Context,
+    link: Link,
+    shard: ShardId,
+    worldline: WorldLine,
+    epoch: Epoch,
+) -> Result<(), &'static str> {
+    let current = cx.view.as_ref().ok_or(INTERRUPTED)?.frontier.worldline;
+    let shard = cx.shards.get_mut(shard).filter(|s| s.epoch == epoch && s.adoption.is_none());
+    let shard = shard.ok_or(INTERRUPTED)?;
+    if shard.tap.is_some() {
+        return Err("another backup is running");
+    }
+    let (earlier, parts) = Default::default();
+    let tap =
+        shard.tap.insert(Tap { link, cursor: Some(SnapshotCursor::default()), earlier, parts });
+    if current != worldline {
+        tap.roll_back(current, Version(0));
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Which of this node's files are no longer wanted. None is deleted on the view's word alone: the
+//! Which of this node's files are no longer wanted. The view alone is not enough to delete one: the
 //! worker asks the leader, which answers once it has fresh proof that they are not needed.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Sharing a full shard's room fairly among clients.
+//! A shard's bound on uncommitted bytes, and how the room under it is shared fairly among clients.
 //!
 //! A worker queues nothing, so the room that a commit makes goes to whoever hears of it first. A
 //! client that is a little further away could lose that race every time. So once a request has lost
@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 
+use crate::budget::Budget;
+
 /// Longer than a refused client pauses.
 const KEPT_FOR: Duration = Duration::from_millis(25);
 /// Newer requests may fill one part in this many, so a shard that is not overloaded refuses none.
@@ -19,9 +21,14 @@ const OPEN_SHARE_DIVISOR: usize = 4;
 /// A request is overdue once it has waited this many versions.
 const OVERDUE_VERSIONS: u8 = 3;
 const OVERDUE_BYTES: usize = 64 << 10;
+/// Behind a large write, short ones may add this fraction of the bound on uncommitted bytes.
+const SHORT_SHARE_DIVISOR: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Reserve {
+pub(crate) struct Bound {
+    /// Set while one large write has taken the shard far past the bound. Short requests may go on up
+    /// to this, or a client of large writes would keep them out for ever.
+    raised: Option<usize>,
     /// The most versions that a request refused since the last commit had waited.
     longest_refused: u8,
     /// The versions that a request must have waited to use the reserve. With 0 there is none.
@@ -30,7 +37,26 @@ pub(super) struct Reserve {
     until: Option<Time>,
 }
 
-impl Reserve {
+impl Bound {
+    /// Raises the bound or puts it back, and returns whether it is raised.
+    pub fn review(&mut self, uncommitted_bytes: usize, max_bytes: usize) -> bool {
+        self.raised.take_if(|_| uncommitted_bytes < max_bytes);
+        if Budget::is_long_to_read(uncommitted_bytes.saturating_sub(max_bytes)) {
+            self.raised.get_or_insert(uncommitted_bytes + max_bytes / SHORT_SHARE_DIVISOR);
+        }
+        self.is_raised()
+    }
+
+    #[inline]
+    pub fn is_raised(&self) -> bool {
+        self.raised.is_some()
+    }
+
+    #[inline]
+    pub fn raised_or(&self, max_bytes: usize) -> usize {
+        self.raised.unwrap_or(max_bytes)
+    }
+
     /// How much may be uncommitted when this request runs.
     #[inline]
     pub fn limit_for(&mut self, now: Time, versions_waited: u8, max_bytes: usize) -> usize {

@@ -14,7 +14,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time, Version};
 use tidemark_proto::{Detour, LastReports, Message, ShardReport};
 
-use crate::Worker;
+use crate::context::{Context, Timer};
 
 /// No leader is at work if none has renewed the lease for this long. A lease may outlast a whole stop.
 const LAST_REPORTS_WITHIN: Duration = Duration::from_secs(2);
@@ -34,12 +34,12 @@ pub(super) struct Detoured {
     highest: (Version, Time),
 }
 
-impl Worker {
-    pub(crate) fn send_detour(&mut self, now: Time) {
-        let (Some(since), Some(view)) = (self.uplink.unanswered_since, &self.view) else {
-            return self.uplink.detoured = Detoured::default();
+impl Detoured {
+    pub fn send(&mut self, cx: &mut Context, now: Time) {
+        let (Some(since), Some(view)) = (cx.uplink.unanswered_since(), &cx.view) else {
+            return *self = Detoured::default();
         };
-        if self.uplink.routes.len() == 1 {
+        if !cx.uplink.has_standbys() {
             return;
         }
         let mut due = since + TIMEOUT;
@@ -48,12 +48,12 @@ impl Worker {
             due = since + (TIMEOUT + TIMEOUT_PER_WORKER * workers).min(MAX_TIMEOUT);
         }
         if now < due {
-            return self.tend_at = self.tend_at.min(due);
+            return cx.timers.set_by(Timer::Tend, due);
         }
         let may_be_awaited = now - since < view.settings.max_loss * 2;
-        let (detoured, mut reports) = (&mut self.uplink.detoured, Vec::new());
-        for shard in self.shards.iter_mut().filter(|shard| shard.is_in_service()) {
-            let sent = detoured.through.entry(shard.id).or_default();
+        let mut reports = Vec::new();
+        for shard in cx.shards.iter_mut().filter(|shard| shard.is_in_service()) {
+            let sent = self.through.entry(shard.id).or_default();
             for report in shard.versions.all_reports(|at| shard.writer.may_commit(at)) {
                 if report.through > *sent {
                     *sent = report.through;
@@ -61,49 +61,50 @@ impl Worker {
                 }
             }
         }
-        if !reports.is_empty() || now >= detoured.sign_at {
+        if !reports.is_empty() || now >= self.sign_at {
             reached("worker: sends its reports by a detour");
-            detoured.sign_at = now + SIGN_EVERY;
-            let (worker, incarnation) = (self.config.worker, self.config.member.incarnation);
-            let (worldline, highest) = (view.frontier.worldline, self.highest);
+            self.sign_at = now + SIGN_EVERY;
+            let (worker, incarnation) = (cx.config.worker, cx.config.member.incarnation);
+            let (worldline, highest) = (view.frontier.worldline, cx.highest);
             let detour = Detour { worker, incarnation, worldline, highest, reports };
-            self.links.broadcast(self.uplink.other_links(), &Message::Detour(detour));
+            cx.links.broadcast(cx.uplink.other_links(), &Message::Detour(detour));
         }
         if may_be_awaited {
-            self.keep_pace(now);
+            self.keep_pace(cx, now);
         }
-    }
-
-    /// With these, whoever leads next can commit what this worker ran before it has been started again.
-    pub(crate) fn send_last_reports(&mut self, now: Time) {
-        let Some(view) = self.admitted_view() else { return };
-        let excess = view.settings.lease.saturating_sub(LAST_REPORTS_WITHIN);
-        let excess = if planted("wait out a long lease") { Duration::ZERO } else { excess };
-        if now + excess < self.uplink.lease.until || planted("leave no last reports") {
-            return;
-        }
-        let (worldline, highest) = (view.frontier.worldline, self.highest);
-        let (mut reports, mut ends) = (Vec::new(), Vec::new());
-        for shard in self.shards.iter_mut() {
-            let (id, epoch) = (shard.id, shard.epoch);
-            let all = shard.versions.all_reports(|at| shard.writer.may_commit(at));
-            reports.extend(all.into_iter().map(|report| ShardReport { shard: id, epoch, report }));
-            ends.push((id, epoch, shard.versions.newest_used()));
-        }
-        let (worker, incarnation) = (self.config.worker, self.config.member.incarnation);
-        let detour = Detour { worker, incarnation, worldline, highest, reports };
-        let links = self.uplink.routes.iter().filter_map(|route| route.link);
-        self.links.broadcast(links, &Message::LastReports(LastReports { detour, ends }));
     }
 
     /// A version that depends on this worker commits only once this worker has passed its number.
     /// Word of the highest cannot get here, so without requests it moves on at the usual pace.
-    fn keep_pace(&mut self, now: Time) {
-        let (version, since) = &mut self.uplink.detoured.highest;
-        if *version != self.highest {
-            (*version, *since) = (self.highest, now);
-        } else if now - *since > self.config.tuning.checkpoint {
-            (self.highest, self.tend_at) = (self.highest.next(), now);
+    fn keep_pace(&mut self, cx: &mut Context, now: Time) {
+        let (version, since) = &mut self.highest;
+        if *version != cx.highest {
+            (*version, *since) = (cx.highest, now);
+        } else if now - *since > cx.config.tuning.checkpoint {
+            cx.highest = cx.highest.next();
+            cx.timers.set_by(Timer::Tend, now);
         }
     }
+}
+
+/// With these, whoever leads next can commit what this worker ran before it has been started again.
+pub(crate) fn send_last_reports(cx: &mut Context, now: Time) {
+    let Some(view) = cx.view.as_ref().filter(|_| cx.is_admitted()) else { return };
+    let excess = view.settings.lease.saturating_sub(LAST_REPORTS_WITHIN);
+    let excess = if planted("wait out a long lease") { Duration::ZERO } else { excess };
+    if now + excess < cx.uplink.lease_until() || planted("leave no last reports") {
+        return;
+    }
+    let (worldline, highest) = (view.frontier.worldline, cx.highest);
+    let (mut reports, mut ends) = (Vec::new(), Vec::new());
+    for shard in cx.shards.iter_mut() {
+        let (id, epoch) = (shard.id, shard.epoch);
+        let all = shard.versions.all_reports(|at| shard.writer.may_commit(at));
+        reports.extend(all.into_iter().map(|report| ShardReport { shard: id, epoch, report }));
+        ends.push((id, epoch, shard.versions.newest_used()));
+    }
+    let (worker, incarnation) = (cx.config.worker, cx.config.member.incarnation);
+    let detour = Detour { worker, incarnation, worldline, highest, reports };
+    let links = cx.uplink.links();
+    cx.links.broadcast(links, &Message::LastReports(LastReports { detour, ends }));
 }

@@ -1,0 +1,102 @@
+//! An owner's jobs go out to the hosts of its replicas, and their acks come back. The owner's own
+//! disk holds one of the replicas, and differs only in needing no link.
+
+use std::collections::BTreeMap;
+
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_proto::{Ack, Job, Link, Member, Message, WorkerId};
+
+use crate::context::Context;
+use crate::disk::Work;
+
+#[derive(Default)]
+pub(crate) struct Replication {
+    /// The links that this worker has opened to replica hosts.
+    hosts: BTreeMap<WorkerId, (Link, Member)>,
+}
+
+impl Replication {
+    fn host_on(&self, link: Link) -> Option<WorkerId> {
+        self.hosts.iter().find(|(_, (open, _))| *open == link).map(|(&worker, _)| worker)
+    }
+
+    pub fn send_jobs(&mut self, cx: &mut Context, now: Time) {
+        let mut jobs = Vec::new();
+        for shard in cx.shards.iter_mut().filter(|shard| shard.may_use_files()) {
+            let id = shard.id;
+            jobs.extend(std::iter::from_fn(|| shard.writer.poll_job()).map(|job| (id, job)));
+        }
+        for (shard, (node, job)) in jobs {
+            self.send_job(cx, now, shard, node, job);
+        }
+    }
+
+    fn send_job(&mut self, cx: &mut Context, now: Time, shard: ShardId, node: NodeId, job: Job) {
+        let view = cx.view.as_ref().expect("a shard is loaded only under a view");
+        if node == cx.config.worker.node {
+            for ack in cx.disk.interim_acks(now, &job).into_iter().flatten() {
+                let owned = cx.shards.get_mut(shard).expect("it has just made a job");
+                owned.writer.handle_ack(node, ack, now);
+            }
+            let work = Work::Job { origin: None, job };
+            return cx.disk.push(view, shard, work);
+        }
+        let (host, revision) = (view.layout.worker_on(node, shard), view.revision);
+        let link = match (self.hosts.get(&host), view.layout.member(host)) {
+            (Some(&(link, _)), _) => link,
+            (None, Some(member)) => {
+                let link = cx.links.connect(member.address);
+                cx.links.send(link, &Message::JobsFor(view.cluster, member.incarnation));
+                self.hosts.insert(host, (link, member));
+                link
+            }
+            (None, None) => {
+                let shard = cx.shards.get_mut(shard).expect("it has just made a job");
+                return shard.writer.handle_link_down(node, now);
+            }
+        };
+        cx.links.send(link, &Message::Job(shard, revision, job));
+    }
+
+    pub fn handle_ack(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        link: Link,
+        shard: ShardId,
+        ack: Ack,
+    ) {
+        if let Some((host, shard)) = self.host_on(link).zip(cx.shards.get_mut(shard)) {
+            shard.writer.handle_ack(host.node, ack, now);
+            cx.tend_by(now);
+        }
+    }
+
+    /// The host may come back with any disk, so its copies count for nothing until reopened.
+    pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {
+        let Some((host, view)) = self.host_on(link).zip(cx.view.as_ref()) else {
+            return;
+        };
+        self.hosts.remove(&host);
+        // A node that restarted with more or fewer workers has dealt its shards out afresh.
+        let is_replaced = !self.hosts.keys().any(|other| other.node == host.node)
+            || view.layout.member(host).is_none();
+        for shard in cx.shards.iter_mut() {
+            if is_replaced || view.layout.worker_on(host.node, shard.id) == host {
+                shard.writer.handle_link_down(host.node, now);
+            }
+        }
+        cx.uplink.send_states_soon();
+    }
+
+    /// After a change of layout: drops links to replaced hosts.
+    pub fn follow_layout(&mut self, cx: &mut Context, now: Time) {
+        let Some(view) = &cx.view else { return };
+        let hosts = self.hosts.iter();
+        let replaced = hosts.filter(|(id, (_, member))| view.layout.member(**id) != Some(*member));
+        for link in replaced.map(|(_, (link, _))| *link).collect::<Vec<_>>() {
+            cx.close(now, link);
+            self.handle_closed(cx, now, link);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Gives each message from a client, a worker or a coordinator to the component that it concerns.
+//!
+//! What a peer may send depends on how far it is trusted. Anything else closes its link.
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Caller, ClientId, ClusterId, Now, Time};
+use tidemark_proto::{Feed, Link, Message, Trust, View};
+
+use super::context::{Context, Timer, Visitor};
+use super::{Worker, ownership, requests};
+
+impl Worker {
+    /// Forgets a link, whether it broke or must be broken.
+    pub(super) fn close(&mut self, now: Time, link: Link) {
+        self.cx.close(now, link);
+        self.cx.uplink.handle_closed(now, link);
+        self.subscribers.remove(link);
+        self.early_hellos.remove(&link);
+        self.witness.forget(link);
+        self.backups.forget(&mut self.cx, link);
+        self.replication.handle_closed(&mut self.cx, now, link);
+    }
+
+    pub(super) fn handle_message(&mut self, now: Now, link: Link, message: Message) {
+        match (self.cx.visitor(link), message) {
+            (Some(visitor), message) => self.handle_visitor(now.time, link, visitor, message),
+            (None, Message::Ack(shard, ack)) => {
+                self.replication.handle_ack(&mut self.cx, now.time, link, shard, ack)
+            }
+            (None, message) => self.handle_coordinator(now, link, message),
+        }
+    }
+
+    /// From a client, or from the owner of a shard that has a copy here.
+    fn handle_visitor(&mut self, now: Time, link: Link, visitor: Visitor, message: Message) {
+        let (cx, is_peer) = (&mut self.cx, visitor.trust == Trust::Peer);
+        match message {
+            Message::Hello { client, cluster } => self.handle_hello(link, client, cluster),
+            Message::Subscribe if !cx.links.is_carried(link) => {
+                self.subscribers.add(now, link, visitor.trust, cx.view.as_ref(), &mut cx.links);
+            }
+            Message::Awaited(worldline, version) => {
+                self.reporter.handle_awaited(cx, now, worldline, version)
+            }
+            Message::Lost(ended, lost) => self.reporter.handle_lost(cx, ended, lost),
+            Message::Readings(readings) => self.subscribers.readings.add(&readings),
+            Message::Unreachable(process, nearest) if is_peer => {
+                // A gateway keeps to whichever worker last fed it, which may be another node's.
+                let mut members = cx.view.iter().flat_map(|view| view.layout.members());
+                let home = members.find(|(_, member)| member.address == nearest);
+                let node = home.map_or(cx.config.worker.node, |(worker, _)| worker.node);
+                self.subscribers.unreachable.insert((node, process));
+            }
+            Message::Unreachable(..) => {}
+            Message::Confirm(number) => {
+                self.subscribers.await_grant(link, number, cx.uplink.request_renewal());
+                cx.tend_by(now);
+            }
+            Message::Release(releases) if is_peer => {
+                requests::release_receipts(cx, now, &releases);
+            }
+            Message::Received { shard, slot, serial } => {
+                if let Some(client) = visitor.client {
+                    requests::release_receipt(cx, now, shard, Caller::Slot(client, slot), serial);
+                }
+            }
+            Message::RequestsFor(worker) => {
+                let is_misdirected = worker != cx.config.member.incarnation;
+                cx.set_visitor(link, Visitor { is_misdirected, ..visitor });
+            }
+            Message::Restoring(id) if is_peer => {
+                cx.set_visitor(link, Visitor { restore: Some(id), ..visitor });
+            }
+            Message::JobsFor(cluster, replica_host)
+                if is_peer
+                    && (replica_host == cx.config.member.incarnation
+                        || planted("take another node's jobs")) =>
+            {
+                cx.set_visitor(link, Visitor { owner_in: Some(cluster), ..visitor });
+            }
+            Message::Job(shard, revision, job) if is_peer => {
+                if !self.host.handle_job(cx, now, link, shard, revision, job) {
+                    self.close(now, link);
+                }
+            }
+            Message::BackupAsk(ask) if is_peer => {
+                self.backups.handle_ask(cx, now, link, ask);
+                self.cut_off_slow_backup(now);
+            }
+            _ => self.close(now, link),
+        }
+    }
+
+    fn handle_hello(&mut self, link: Link, client: ClientId, cluster: Option<ClusterId>) {
+        let ours = self.cx.view.as_ref().map(|view| view.cluster);
+        if let (Some(theirs), None) = (cluster, ours) {
+            self.early_hellos.insert(link, (client, theirs));
+        }
+        let is_foreign = cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours);
+        if is_foreign {
+            let reason = format!("{} belongs to another cluster", self.cx.config.member.address);
+            self.cx.links.send(link, &Message::Refused(reason));
+        }
+        if let Some(visitor) = self.cx.visitor(link) {
+            let client = (!is_foreign).then(|| receipt_id(client, visitor.trust));
+            self.cx.set_visitor(link, Visitor { client, ..visitor });
+        }
+    }
+
+    /// A worker listens before it has a view, and serves nobody until then.
+    fn check_early_hellos(&mut self) {
+        for (link, (client, cluster)) in std::mem::take(&mut self.early_hellos) {
+            if self.cx.links.is_open(link) {
+                self.handle_hello(link, client, Some(cluster));
+            }
+        }
+    }
+
+    fn handle_coordinator(&mut self, both_clocks: Now, link: Link, message: Message) {
+        let (cx, now) = (&mut self.cx, both_clocks.time);
+        match cx.uplink.handle_message(now, link, message, cx.view.as_ref(), &mut cx.links) {
+            Some(Message::Show(show)) => {
+                if !self.witness.handle_show(cx, link, show) {
+                    self.close(now, link);
+                }
+                return;
+            }
+            Some(Message::CheckLog(check)) => self.log_checks.push((link, check)),
+            Some(Message::Feed(feed)) => self.handle_feed(now, feed),
+            Some(Message::Grant(renewal)) => {
+                self.subscribers.handle_grant(now, renewal, &mut cx.links)
+            }
+            Some(Message::Clock(told)) => {
+                if let Some(own) = self.subscribers.set_clock(both_clocks, told, &mut cx.links) {
+                    cx.links.send(link, &Message::Clock(own));
+                }
+            }
+            Some(Message::MayDelete(allowed)) => self.host.handle_may_delete(cx, allowed),
+            Some(Message::ReleaseShards(shards)) => ownership::pause_for_release(cx, &shards),
+            Some(Message::RemotePreload(shard, committed)) => {
+                self.ownership.remote_preloads.handle_ask(cx, now, shard, committed)
+            }
+            Some(Message::StillNeeded) => self.shutdown.handle_still_needed(now),
+            Some(Message::MayExit) => self.shutdown.handle_may_exit(),
+            Some(Message::KeepRoomFor(bytes)) => self.space.keep_room_for(bytes, now),
+            Some(Message::OthersMayLog(bytes)) => self.space.expect_from_others(bytes, now),
+            Some(Message::Highest(_, version)) => cx.highest = cx.highest.max(version),
+            _ => {}
+        }
+        self.serve_uplink(now);
+        self.cx.tend_by(now);
+    }
+
+    fn handle_feed(&mut self, now: Time, feed: Feed) {
+        let was_admitted = self.cx.is_admitted();
+        self.follow(now, &feed);
+        let cx = &mut self.cx;
+        if !was_admitted && cx.is_admitted() {
+            cx.uplink.handle_admitted(now);
+        }
+        if let Feed::Whole(_) = feed {
+            cx.uplink.handle_whole_view();
+            self.reporter.handle_whole_view(cx);
+            // A leader that still wants a shard released asks again.
+            cx.shards.iter_mut().for_each(|shard| shard.is_paused = false);
+            // What gateways said while there was no leader may be long out of date.
+            self.subscribers.unreachable.clear();
+        }
+        self.subscribers.relay(now, feed, &mut cx.links);
+    }
+
+    fn follow(&mut self, now: Time, feed: &Feed) {
+        let worldline_of = |cx: &Context| cx.view.as_ref().map(|view| view.frontier.worldline);
+        let earlier = worldline_of(&self.cx);
+        match (&mut self.cx.view, feed) {
+            (Some(view), _) => view.follow(feed),
+            (None, Feed::Whole(view)) => {
+                self.cx.view = Some(View::clone(view));
+                self.check_early_hellos();
+            }
+            (None, Feed::Step(_)) => return,
+        }
+        let cx = &mut self.cx;
+        if let Some(worldline) = earlier {
+            self.reporter.count_undone(cx, worldline);
+        }
+        // First, because the cut of a shard that has changed hands is another owner's.
+        if !matches!(feed, Feed::Step(step) if !step.changes_layout()) {
+            self.ownership.follow_layout(cx, now);
+            self.replication.follow_layout(cx, now);
+            self.host.ask_to_delete(cx, false);
+            cx.timers.set_by(Timer::Chores, now);
+        }
+        let is_new_worldline = earlier != worldline_of(cx);
+        if is_new_worldline {
+            if earlier.is_some_and(|old| Some(old.next()) < worldline_of(cx)) {
+                reached("worker: sleeps through several rollbacks");
+            }
+            cx.uplink.handle_new_worldline();
+            self.reporter.handle_new_worldline();
+        }
+        self.ownership.follow_cut(cx, now, is_new_worldline);
+        if is_new_worldline {
+            self.compactor.handle_rollback(cx);
+        }
+    }
+}
+
+/// The id under which a link's receipts are kept. A mere client's is hashed, so that it cannot be a peer's.
+fn receipt_id(given: ClientId, trust: Trust) -> ClientId {
+    if trust == Trust::Peer {
+        return given;
+    }
+    let hash = blake3::derive_key("tidemark native client's receipts", &given.0.to_le_bytes());
+    ClientId(u128::from_le_bytes(*hash.first_chunk().expect("a hash is longer")))
+}

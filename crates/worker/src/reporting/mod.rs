@@ -1,0 +1,187 @@
+//! What a worker tells the leader: the versions that it has persisted, and how its shards are
+//! doing. The [`Uplink`](tidemark_membership::Uplink) keeps the links and the lease, and decides
+//! when to speak.
+
+mod demand;
+mod detour;
+
+use std::collections::BTreeMap;
+
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Now, ShardId, Time, Version, WorldLine};
+use tidemark_membership::{LARGE_CLUSTER_WORKERS, Progress};
+use tidemark_proto::{Lost, LostCounts, ProgressReport, ShardReport, View};
+
+use self::demand::{Demand, Load};
+use self::detour::Detoured;
+pub(super) use self::detour::send_last_reports;
+use super::backlog::Backlog;
+use super::context::Context;
+use super::ownership::Ownership;
+use super::shard::Duty;
+use super::subscribers::Subscribers;
+
+/// The other components that a report describes.
+pub(super) struct Sources<'a> {
+    pub ownership: &'a Ownership,
+    pub subscribers: &'a mut Subscribers,
+    pub requests: u64,
+    /// The shard whose snapshot is being taken.
+    pub compacting: Option<ShardId>,
+}
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    backlog: Backlog,
+    demand: Demand,
+    load: Load,
+    detoured: Detoured,
+    /// What the worker's shards and the clients that it feeds have lost, by the world-line that ended.
+    lost: BTreeMap<WorldLine, LostCounts>,
+}
+
+impl Reporter {
+    pub fn handle_new_worldline(&mut self) {
+        (self.demand, self.detoured) = Default::default();
+    }
+
+    /// A leader that sends a whole view may have had none of the reports so far.
+    pub fn handle_whole_view(&mut self, cx: &mut Context) {
+        self.detoured = Detoured::default();
+        if !planted("never resend reports") {
+            cx.shards.iter_mut().for_each(|shard| shard.versions.report_again());
+        }
+    }
+
+    pub fn handle_awaited(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        worldline: WorldLine,
+        version: Version,
+    ) {
+        if let Some(view) = cx.view.as_ref().filter(|it| it.frontier.worldline == worldline) {
+            // A large cluster's leader could not carry one more message from every worker.
+            let is_small = || view.layout.members().nth(LARGE_CLUSTER_WORKERS).is_none();
+            self.demand.note(version, cx.highest, is_small);
+            if self.demand.is_news {
+                cx.tend_by(now);
+            }
+        }
+    }
+
+    /// If the view has ended this world-line, counts what is about to be undone or given up.
+    pub fn count_undone(&mut self, cx: &mut Context, worldline: WorldLine) {
+        let Some(View { frontier, .. }) = &cx.view else { return };
+        let Some(recovery) = frontier.recoveries.get(&worldline) else { return };
+        let mut lost = Lost::default();
+        for shard in cx.shards.iter_mut() {
+            lost.count(recovery.has_failed(shard.id), shard.answered_after(recovery.cut[shard.id]));
+        }
+        self.lost.retain(|&ended, _| LostCounts::is_recent(ended, frontier.worldline));
+        if lost != Lost::default() {
+            self.lost.entry(worldline).or_default().by_shards = lost;
+            cx.uplink.send_states_soon();
+        }
+    }
+
+    /// The client may have heard of the rollback before this worker.
+    pub fn handle_lost(&mut self, cx: &Context, ended: WorldLine, lost: Lost) {
+        if cx.view.as_ref().is_some_and(|it| LostCounts::is_recent(ended, it.frontier.worldline)) {
+            self.lost.entry(ended).or_default().by_clients.add(lost);
+        }
+    }
+
+    /// Tells the leader whatever is new or due, and by a detour too if it does not answer.
+    pub fn report(&mut self, cx: &mut Context, now: Now, sources: Sources) {
+        if cx.uplink.leader().is_some() {
+            self.report_directly(cx, now, sources);
+        }
+        self.detoured.send(cx, now.time);
+    }
+
+    fn report_directly(&mut self, cx: &mut Context, now: Now, sources: Sources) {
+        // A tail that has yet to be adopted holds unreported versions. The leader may have admitted
+        // this process already, and must not be told that everything has been reported.
+        let is_all_reported = collect_reports(cx, now.time)
+            && (!sources.ownership.is_yet_to_adopt() || planted("flush without the tail"));
+        let Some(view) = &cx.view else { return };
+        let logged_bytes = || cx.shards.iter().map(|shard| shard.counts.logged_bytes).sum();
+        self.load.follow(now.time, cx.highest, || (sources.requests, logged_bytes()));
+        let is_urgent = std::mem::take(&mut self.demand.is_news);
+        let progress = Progress { highest: cx.highest, is_all_reported, is_urgent };
+        if let Some((message, needs_states)) = cx.uplink.poll_progress_report(now, view, progress) {
+            let mut message = ProgressReport {
+                // It cannot go while a shard is only in its memory, and may have to be given that shard back.
+                is_stopping: cx.is_stopping && sources.ownership.only_in_memory(cx).is_none(),
+                awaited: self.demand.awaited,
+                load_per_s: self.load.per_s,
+                is_copy_behind: is_all_reported
+                    && cx.shards.iter().any(|shard| shard.writer.is_copy_behind()),
+                wall: message.renewal.and_then(|_| sources.subscribers.wall_reading(now)),
+                ..message
+            };
+            if needs_states {
+                let full_copies = view.settings.full_copies();
+                self.add_states(cx, now.time, full_copies, sources, &mut message);
+            }
+            cx.uplink.send_progress_report(now.time, message, &mut cx.links);
+        }
+        cx.tend_by(cx.uplink.next_report_at());
+    }
+
+    fn add_states(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        full_copies: usize,
+        Sources { ownership, subscribers, compacting, .. }: Sources,
+        message: &mut ProgressReport,
+    ) {
+        cx.shards.iter_mut().for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
+        let kept = ownership.loads.in_memory().map(|(shard, position, _)| (shard, Some(position)));
+        let preloaded =
+            ownership.preloads.outcomes().into_iter().chain(ownership.remote_preloads.outcomes());
+        message.preloaded = Some(preloaded.chain(kept).collect());
+        message.states.extend(cx.shards.iter().map(|shard| shard.state(now, full_copies)));
+        message.states.extend(ownership.loads.states());
+        message.work_done = Some(work_done(cx, compacting));
+        message.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
+        message.readings = subscribers.readings.take();
+        message.unreachable.extend(std::mem::take(&mut subscribers.unreachable));
+        let unpersisted_bytes = cx.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
+        let longest = message.states.iter().map(|state| state.stalled_for).max();
+        let allowance = self.backlog.allowance(unpersisted_bytes, longest.unwrap_or_default());
+        for state in &mut message.states {
+            let waited = state.stalled_for.min(now - cx.uplink.resumed_at());
+            state.stalled_for = waited.saturating_sub(allowance);
+        }
+    }
+}
+
+/// A number that changes while this worker brings shards closer to service: it reads their
+/// files, their copies read theirs or are refilled, or it ends a snapshot that a refill waits for.
+fn work_done(cx: &Context, compacting: Option<ShardId>) -> u64 {
+    let waiting = cx.shards.iter().filter(|shard| shard.duty == Duty::AwaitingCopies);
+    let is_refill_queued = waiting.clone().any(|shard| shard.writer.needs_refill());
+    let ahead = compacting.filter(|_| is_refill_queued);
+    let shards = waiting.chain(ahead.and_then(|id| cx.shards.get(id)));
+    cx.disk.bytes_read + shards.map(|shard| shard.writer.work_done()).sum::<u64>()
+}
+
+/// Returns whether every sealed version has now been reported. During a flush, all are sealed.
+fn collect_reports(cx: &mut Context, now: Time) -> bool {
+    let mut is_all_reported = true;
+    for shard in cx.shards.iter_mut().filter(|shard| shard.is_in_service()) {
+        while let Some(report) = shard.versions.poll_report(|at| shard.writer.may_commit(at)) {
+            if report.position != shard.reported.0 {
+                shard.reported = (report.position, now);
+            }
+            let report = ShardReport { shard: shard.id, epoch: shard.epoch, report };
+            cx.uplink.add_report(now, report);
+        }
+        is_all_reported &= shard.versions.oldest_unpersisted().is_none()
+            && !(cx.uplink.is_flushing() && shard.versions.is_used());
+    }
+    is_all_reported
+}

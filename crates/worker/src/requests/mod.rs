@@ -1,0 +1,363 @@
+//! The hot path: from the bytes that arrived to the replies that leave.
+//!
+//! Requests are checked and gathered into a [`Batch`], and then each is admitted and given to its
+//! shard.
+
+mod batch;
+
+use std::collections::BTreeMap;
+
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Caller, Now, ShardId, Sweep, Time, Version};
+use tidemark_proto::{Link, Outcome, Release, Request, Trust};
+use tidemark_store::reply::{Item, Reader};
+
+pub(super) use self::batch::Batch;
+use self::batch::{MAX_BATCH, touch_receipts};
+use super::budget::Budget;
+use super::context::{CHORES_EVERY, Context, Timer, Visitor};
+use super::import::{Piece, memory_limit};
+use super::run::{Pending, Run};
+use super::shard::Shard;
+
+/// A link's requests are `Busy` while this much of its replies waits to be sent.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// The channels of a trunk share that bound. Smaller replies than this are not added up for it:
+/// one read cannot ask for enough of them to matter.
+const LARGE_REPLY_BYTES: usize = 4 << 10;
+/// No honest session is this far ahead: at the default interval it is half a day of versions.
+const MAX_JUMP: u64 = 1 << 20;
+/// How many keys a shard may expire between two batches of requests.
+const EXPIRY_STEP: usize = 128;
+/// How many shards may take such a step. Thousands of them would hold the loop for seconds.
+const MAX_EXPIRING_SHARDS: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Requests {
+    pub budget: Budget,
+    /// How many have been given to shards.
+    pub count: u64,
+    /// The bytes of large replies that each connection has been given in this turn.
+    large_replies: BTreeMap<u32, usize>,
+    /// The place among the shards at which the last step of expiry was cut short, or else 0.
+    expire_from: usize,
+}
+
+impl Requests {
+    pub fn begin_turn(&mut self, cx: &mut Context, now: Time) {
+        self.large_replies.clear();
+        self.budget.begin_turn(now);
+        // Memory is measured afresh, so that a write is never refused for memory that has since been freed.
+        self.weigh(cx, now);
+    }
+
+    fn weigh(&mut self, cx: &mut Context, now: Time) {
+        if self.budget.needs_backlog() {
+            let bound = cx.config.tuning.max_uncommitted_bytes;
+            let (mut bytes, mut is_any_raised) = (0, false);
+            for shard in cx.shards.iter_mut() {
+                bytes += shard.uncommitted_bytes();
+                is_any_raised |= shard.bound.review(shard.uncommitted_bytes(), bound);
+            }
+            self.budget.note_backlog(bytes, bound, is_any_raised);
+        }
+        let used = || cx.shards.iter().map(|shard| shard.memory_bytes()).sum();
+        let in_slots = || cx.shards.iter().map(|shard| shard.receipts.slot_bytes()).sum();
+        let tuning = &cx.config.tuning;
+        self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, used, in_slots);
+        let uncommitted = || cx.shards.iter().map(Shard::uncommitted_bytes).sum::<usize>();
+        let allowance = self.budget.uncommitted_allowance(tuning.max_uncommitted_bytes);
+        let passed = allowance.filter(|&most| uncommitted() > most);
+        self.budget.shard_share_bytes = passed.and_then(|most| self.throttle(cx, now, most));
+    }
+
+    /// Returns each shard's share, if writes must wait for more than `allowance` to be committed.
+    #[cold]
+    fn throttle(&mut self, cx: &mut Context, now: Time, allowance: usize) -> Option<usize> {
+        let max_age = cx.view.as_ref()?.settings.max_loss;
+        let (mut bytes, mut stalled_bytes, mut unsealed_bytes, mut shards) = (0, 0, 0, 0);
+        let mut overdue_work = 0;
+        for shard in cx.shards.iter() {
+            (bytes, shards) = (bytes + shard.uncommitted_bytes(), shards + 1);
+            if shard.versions.oldest_uncommitted().is_some_and(|oldest| now >= oldest + max_age) {
+                stalled_bytes = stalled_bytes.max(shard.uncommitted_bytes());
+            } else {
+                overdue_work += shard.overdue_work;
+            }
+            if shard.versions.is_used() && shard.versions.open() == cx.highest {
+                unsealed_bytes += shard.unsealed_bytes();
+            }
+        }
+        // One shard that cannot commit must not keep long writes from all the others.
+        if bytes - stalled_bytes <= allowance {
+            return None;
+        }
+        if unsealed_bytes > allowance / 2 {
+            cx.highest = cx.highest.next();
+            cx.timers.set_by(Timer::Tend, now);
+        }
+        if self.budget.shard_share_bytes.is_none() {
+            cx.shards.for_each_untouched(Shard::note_throttled);
+        }
+        self.budget.has_overdue_room = overdue_work < allowance;
+        Some(allowance.div_ceil(2 * shards))
+    }
+
+    /// Takes a request, and runs the batch if that fills it.
+    #[inline]
+    pub fn handle_request<'a>(
+        &mut self,
+        cx: &mut Context,
+        now: Now,
+        link: Link,
+        request: Request<'a>,
+        batch: &mut Batch<'a>,
+    ) {
+        if Budget::is_long_to_read(request.commands.len()) {
+            return self.handle_large(cx, now, link, request, batch);
+        }
+        self.gather(cx, link, request, batch);
+        if batch.is_full() {
+            self.execute(cx, now, batch);
+        }
+    }
+
+    /// Runs it alone, or refuses it without even reading it.
+    #[cold]
+    fn handle_large<'a>(
+        &mut self,
+        cx: &mut Context,
+        now: Now,
+        link: Link,
+        request: Request<'a>,
+        batch: &mut Batch<'a>,
+    ) {
+        self.execute(cx, now, batch);
+        if !self.budget.allows_long() {
+            return request.reply(cx.links.out(link), |_| Outcome::Deferred);
+        }
+        self.gather(cx, link, request, batch);
+        self.execute(cx, now, batch);
+        self.budget.spend(request.commands.len());
+    }
+
+    /// Adds a request to a batch that has room, or refuses it.
+    #[inline]
+    fn gather<'a>(
+        &mut self,
+        cx: &mut Context,
+        link: Link,
+        request: Request<'a>,
+        batch: &mut Batch<'a>,
+    ) {
+        let Some(Visitor { trust, client: Some(client), restore, is_misdirected, .. }) =
+            cx.visitor(link)
+        else {
+            return reject(cx, link, &request, "this connection has not been welcomed");
+        };
+        if request.token.is_some() && trust != Trust::Peer {
+            return reject(cx, link, &request, "only a gateway may speak for a token");
+        }
+        // While a restore is unfinished only it is served, and it is served at no other time.
+        let is_admitted = restore == cx.view.as_ref().and_then(|view| Some(view.restore?.id));
+        let Some(shard) = cx.shards.get(request.shard).filter(|_| is_admitted && !is_misdirected)
+        else {
+            return request.reply(cx.links.out(link), |_| Outcome::Busy);
+        };
+        let is_import = restore.is_some() && Piece::decode(request.commands).is_some();
+        let run = match is_import {
+            true => Ok(Run::import(is_too_full_to_import(cx))),
+            false => Run::parse(request.commands),
+        };
+        let shards = cx.view.as_ref().map_or(1, |view| view.settings.shards);
+        match run {
+            Ok(run) if run.is_misrouted(request.shard, shards) => {
+                reject(cx, link, &request, "ERR the key belongs to another shard");
+            }
+            Ok(mut run) => {
+                if run.is_write && request.token.is_none() {
+                    run.needs_slot_room = trust == Trust::Client && self.budget.limits_slots();
+                    shard.receipts.prefetch(client, request.slot);
+                }
+                let hint = shard.store.hint(run.first);
+                batch.push(Pending { link, client, request, run, hint, prefetches: 0 });
+            }
+            Err(error) => reject(cx, link, &request, &error.to_string()),
+        }
+    }
+
+    pub fn execute(&mut self, cx: &mut Context, now: Now, batch: &mut Batch) {
+        self.count += batch.len() as u64;
+        batch.drain(cx, |cx, pending| self.answer(cx, now, pending));
+    }
+
+    #[inline]
+    fn answer(&mut self, cx: &mut Context, now: Now, pending: &Pending) {
+        let Pending { link, request, run, prefetches, .. } = pending;
+        if self.budget.needs_weighing() {
+            self.weigh(cx, now.time);
+        }
+        let may_answer = cx.is_open_for_work()
+            && self.budget.allows_any()
+            && cx.uplink.has_lease(now)
+            && (self.large_replies.is_empty() || !self.has_reply_backlog(cx, *link));
+        let view = cx.view.as_ref().expect("a shard is loaded only under a view");
+        let (tuning, out) = (&cx.config.tuning, cx.links.out(*link));
+        let is_welcome = may_answer
+            && (request.worldline == view.frontier.worldline
+                || planted("accept another world-line"))
+            && out.len() < MAX_UNSENT_BYTES;
+        let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
+        let mut refusal = Outcome::Busy;
+        let shard = cx.shards.get_mut(request.shard).and_then(|shard| {
+            let is_open = is_welcome && shard.is_serving() && !shard.is_paused;
+            let (bytes, removals) = (request.commands.len(), &mut self.budget.removals);
+            if is_open
+                && !(shard.can_log(run, bytes) && removals.admits(shard, run, bytes, now.time))
+            {
+                // `Busy` would make the client hold back its reads and deletions too.
+                refusal = Outcome::Deferred;
+                return None;
+            }
+            let is_admitted = is_open
+                && (self.budget.shard_share_bytes.is_none_or(|it| shard.has_share_for(run, it))
+                    || self.budget.spares(request.versions_waited))
+                && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
+            if is_open && !is_admitted && shard.versions.open() > cx.highest {
+                cx.highest = shard.versions.open();
+                cx.timers.set_by(Timer::Tend, now.time);
+            }
+            is_admitted.then_some(shard)
+        });
+        let unsent_bytes = out.len();
+        request.reply(out, |out| {
+            let Some(shard) = shard else { return refusal };
+            if request.after.is_some_and(|after| {
+                after.shard.index() >= view.settings.shards
+                    || after.version.0 > cx.highest.0 + MAX_JUMP
+            }) {
+                out.extend_from_slice(b"the request depends on a version that cannot exist");
+                return Outcome::Invalid;
+            }
+            // A receipt whose stamp is ahead of the cut would not expire until the cut got there.
+            if run.is_write && request.stamp.version() > shard.versions.open() {
+                if request.stamp.version().0 > cx.highest.0 + MAX_JUMP {
+                    out.extend_from_slice(b"the request's stamp names a version that cannot exist");
+                    return Outcome::Invalid;
+                }
+                shard.advance_to(request.stamp.version(), now.time);
+            }
+            let start = out.len();
+            let aside = (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request));
+            let mut outcome = shard.execute(now, pending, &mut self.budget, out);
+            if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
+                out.truncate(start);
+                outcome = Outcome::Deferred;
+            }
+            // Only now, since the open version's changes may have been set aside.
+            if request.asks_last_change && !run.is_write && matches!(outcome, Outcome::Ran(_)) {
+                shard.counts.final_reads += u64::from(run.count);
+                let is_spared = planted("overlook a deletion")
+                    && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
+                outcome = Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });
+            }
+            shard.load_meter.add(*prefetches, request.commands.len() + out.len() - start);
+            if shard.versions.open() > cx.highest {
+                cx.highest = shard.versions.open();
+                cx.timers.set_by(Timer::Tend, now.time);
+            } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {
+                cx.timers.set_by(Timer::Tend, due);
+            }
+            outcome
+        });
+        let reply_bytes = out.len() - unsent_bytes;
+        if reply_bytes > LARGE_REPLY_BYTES {
+            *self.large_replies.entry(cx.links.connection_of(*link)).or_default() += reply_bytes;
+        }
+    }
+
+    #[cold]
+    fn has_reply_backlog(&self, cx: &Context, link: Link) -> bool {
+        let bytes = self.large_replies.get(&cx.links.connection_of(link));
+        bytes.is_some_and(|&bytes| bytes >= MAX_UNSENT_BYTES)
+    }
+
+    /// Returns whether more keys or receipts may be due.
+    pub fn expire(&mut self, cx: &mut Context, now: Now) -> bool {
+        let Some(view) = cx.view.as_ref().filter(|_| cx.is_open_for_work()) else {
+            return false;
+        };
+        let max_bytes = cx.config.tuning.max_uncommitted_bytes;
+        let sweep = Sweep {
+            now: now.time,
+            stamp: view.frontier.stamp(),
+            retention: view.settings.retention(),
+            is_short_of_memory: self.budget.is_out_of_memory(),
+            tombstones: cx.config.tuning.tombstones,
+        };
+        let first = std::mem::take(&mut self.expire_from);
+        let (mut has_more, mut steps) = (first > 0, 0);
+        for (place, shard) in cx.shards.iter_mut().enumerate().skip(first) {
+            if steps == MAX_EXPIRING_SHARDS {
+                self.expire_from = place;
+                return true;
+            }
+            shard.import.take_if(|_| view.restore.is_none());
+            if shard.may_log()
+                && shard.has_room(now.time, view.settings.max_loss, max_bytes)
+                && self.budget.removals.admits_expiry(shard, now)
+            {
+                let (bytes, unwritten_bytes) = (shard.unsealed_bytes(), shard.unwritten_bytes());
+                let is_unfinished = shard.expire(now, sweep, EXPIRY_STEP);
+                let logged_bytes = shard.unwritten_bytes() - unwritten_bytes;
+                self.budget.removals.note_expiry(shard, logged_bytes, now.time);
+                steps += usize::from(is_unfinished || shard.unsealed_bytes() > bytes);
+                has_more |= is_unfinished;
+            }
+        }
+        has_more
+    }
+}
+
+#[cold]
+fn is_too_full_to_import(cx: &Context) -> bool {
+    // So that an earlier release's full cluster still fits a like one.
+    let excused = |shard: &Shard| shard.store.once_uncounted_bytes();
+    let used: usize =
+        cx.shards.iter().map(|it| it.memory_bytes().saturating_sub(excused(it))).sum();
+    cx.config.tuning.max_memory_bytes.is_some_and(|limit| used > memory_limit(limit))
+}
+
+#[cold]
+fn reject(cx: &mut Context, link: Link, request: &Request, reason: &str) {
+    request.reply(cx.links.out(link), |out| {
+        out.extend_from_slice(reason.as_bytes());
+        Outcome::Invalid
+    });
+}
+
+/// A hint from before a rollback could name a request number that has since been reused.
+pub(super) fn release_receipts(cx: &mut Context, now: Time, releases: &[Release]) {
+    let worldline = cx.view.as_ref().map(|view| view.frontier.worldline);
+    for batch in releases.chunks(MAX_BATCH) {
+        touch_receipts(&cx.shards, batch.iter().map(|hint| (hint.shard, hint.session)));
+        for hint in batch.iter().filter(|hint| Some(hint.worldline) == worldline) {
+            release_receipt(cx, now, hint.shard, Caller::Session(hint.session), hint.number);
+        }
+    }
+}
+
+pub(super) fn release_receipt(
+    cx: &mut Context,
+    now: Time,
+    id: ShardId,
+    caller: Caller,
+    number: u64,
+) {
+    let is_open = cx.is_open_for_work();
+    if let Some(shard) = cx.shards.get_mut(id).filter(|it| is_open && it.may_log()) {
+        shard.receipts.release(caller, number, shard.versions.open());
+        shard.note_changes(now);
+        cx.timers.set_by(Timer::Tend, now + CHORES_EVERY);
+    }
+}

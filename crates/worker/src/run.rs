@@ -1,0 +1,90 @@
+//! A request whose commands have been parsed and checked, as a shard is given it.
+
+use tidemark_dpr::{ClientId, ShardId};
+use tidemark_proto::{Link, Request};
+use tidemark_store::{Command, CommandError, Hint, Route, shard_of};
+
+/// Every command gets a reply, if only an error, and one frame must hold them all.
+const MAX_RUN_COMMANDS: usize = 1 << 20;
+
+/// A request's commands, all checked, so that it can be run whole or not at all.
+pub(crate) struct Run<'a> {
+    pub first: Command<'a>,
+    rest: &'a [u8],
+    pub is_write: bool,
+    pub may_grow: bool,
+    pub count: u32,
+    /// The request holds a piece of a restore instead of commands.
+    pub is_import: bool,
+    /// It is a native client's write, and memory is limited, so its receipt needs room too.
+    pub needs_slot_room: bool,
+}
+
+impl<'a> Run<'a> {
+    #[inline]
+    pub fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
+        let (first, rest) = Command::parse(commands)?;
+        let (is_write, may_grow) = (first.is_write(), first.may_grow());
+        let (mut run, mut unread) = (
+            Run {
+                first,
+                rest,
+                is_write,
+                may_grow,
+                count: 1,
+                is_import: false,
+                needs_slot_room: false,
+            },
+            rest,
+        );
+        while !unread.is_empty() {
+            run.count += 1;
+            if run.count as usize > MAX_RUN_COMMANDS {
+                return Err(CommandError::TooMany(MAX_RUN_COMMANDS));
+            }
+            let (command, after) = Command::parse(unread)?;
+            run.is_write |= command.is_write();
+            run.may_grow |= command.may_grow();
+            unread = after;
+        }
+        Ok(run)
+    }
+
+    /// It is admitted as any write is, and held to the memory limit if `may_grow`. Its one command
+    /// is never run.
+    #[cold]
+    pub fn import(may_grow: bool) -> Run<'a> {
+        let run = Run::parse(b"\x01\x04ping").expect("that is a command");
+        Run { is_write: true, may_grow, is_import: true, ..run }
+    }
+
+    /// Whether a key is another shard's, where nobody else would look for it. Keys in several slots
+    /// are not checked: only a gateway sends those, once it has divided them by shard.
+    #[inline]
+    pub fn is_misrouted(&self, shard: ShardId, shards: usize) -> bool {
+        self.commands().any(|command| {
+            matches!(command.route(), Ok(Route::Slot(slot)) if shard_of(slot, shards) != shard)
+        })
+    }
+
+    #[inline]
+    pub fn commands(&self) -> impl Iterator<Item = Command<'a>> {
+        let mut rest = self.rest;
+        std::iter::once(self.first).chain(std::iter::from_fn(move || {
+            let unread = Some(rest).filter(|bytes| !bytes.is_empty())?;
+            let (command, after) = Command::parse(unread).expect("the whole run has been checked");
+            rest = after;
+            Some(command)
+        }))
+    }
+}
+
+pub(crate) struct Pending<'a> {
+    pub link: Link,
+    pub client: ClientId,
+    pub request: Request<'a>,
+    pub run: Run<'a>,
+    /// The next stage of prefetching.
+    pub hint: Hint,
+    pub prefetches: u8,
+}

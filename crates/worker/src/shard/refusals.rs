@@ -1,0 +1,165 @@
+//! Refusing a request so that no other attempt at it can run later, or be told something else.
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Attempt, Caller, Claim, Time};
+use tidemark_proto::{Outcome, Request};
+use tidemark_store::Reply;
+
+use super::Shard;
+use crate::budget::Budget;
+use crate::run::Run;
+
+const RUN_TOO_LARGE: &str =
+    "ERR too much for one request, so none of it ran; send fewer commands at once";
+const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+/// About what a receipt of that takes. It is spent as work, so that a turn of them is weighed.
+const REFUSAL_RECEIPT_BYTES: usize = 256;
+/// However little data a shard has, its receipts may take this much while memory is short.
+const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
+
+impl Shard {
+    /// Whether a new write must be refused while memory is short. One that cannot grow the data
+    /// still leaves a receipt, and tokens could leave those without end. A gateway reuses its slots,
+    /// so a connection's session can always delete. [`Budget::allows_receipt`] bounds other slots.
+    #[cold]
+    pub(super) fn needs_memory(&self, request: &Request, run: &Run) -> bool {
+        run.may_grow || (run.is_write && request.token.is_some() && self.has_too_many_receipts())
+    }
+
+    fn has_too_many_receipts(&self) -> bool {
+        self.receipts.memory_bytes() > self.store.memory_bytes().max(MIN_RECEIPT_ROOM_BYTES)
+    }
+
+    /// Refuses a new write while the worker is past its memory limit. Any attempt with a token may be
+    /// a repeat, so there the refusal is the command's own error, which every attempt gets.
+    #[cold]
+    pub(super) fn refuse_at_limit(
+        &mut self,
+        now: Time,
+        claim: Option<Claim>,
+        request: &Request,
+        run: &Run,
+        budget: &mut Budget,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        let Some(claim) = claim.filter(|_| request.token.is_some()) else {
+            return self.refuse_run(now, claim, RunRefusal::OutOfMemory, out);
+        };
+        if !budget.has_reserve() || self.has_too_many_receipts() {
+            return self.close(now, &claim, request, run, out);
+        }
+        let start = out.len();
+        fail_each(run, OUT_OF_MEMORY, out);
+        budget.spend(REFUSAL_RECEIPT_BYTES);
+        self.versions.record(request.after, now);
+        self.counts.operations += u64::from(run.count);
+        if !planted("keep no receipt of a token's OOM") {
+            self.keep_receipt(&claim, &out[start..]);
+        }
+        Outcome::Ran(self.versions.open())
+    }
+
+    /// Refuses a token's write with no receipt, and with it every like write whose token is no newer.
+    #[cold]
+    pub(super) fn close(
+        &mut self,
+        now: Time,
+        claim: &Claim,
+        request: &Request,
+        run: &Run,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        reached("worker: refuses a token's write by its stamp");
+        self.receipts.release_before(claim);
+        self.receipts.close(claim.stamp, run.may_grow);
+        self.tail.iter_mut().for_each(|tail| self.receipts.note_closed(&mut tail.receipts));
+        fail_each(run, OUT_OF_MEMORY, out);
+        self.versions.record(request.after, now);
+        self.counts.operations += u64::from(run.count);
+        Outcome::Ran(self.versions.open())
+    }
+
+    /// Refuses a request in a slot, which then takes no number. A first attempt that finds no memory
+    /// leaves no trace, since its sender knows whether it has sent another.
+    #[cold]
+    pub(super) fn refuse_run(
+        &mut self,
+        now: Time,
+        claim: Option<Claim>,
+        refusal: RunRefusal,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        if let Some(claim) = claim.filter(|_| !planted("keep no receipt of a refused repeat")) {
+            if claim.attempt == Attempt::First && refusal == RunRefusal::OutOfMemory {
+                return Outcome::OutOfMemory;
+            }
+            reached("worker: records a refusal in a slot");
+            self.versions.record(None, now);
+            self.keep_receipt(&claim, &[refusal as u8]);
+        }
+        refusal.answer(out)
+    }
+
+    /// Refuses a request whose sender has no room for its replies. It will send the commands again,
+    /// a token's under the same number, and a slot's as a new request.
+    #[cold]
+    pub(super) fn refuse_long(
+        &mut self,
+        now: Time,
+        claim: Option<Claim>,
+        reply_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        let in_slot = claim.filter(|claim| matches!(claim.caller, Caller::Slot(..)));
+        self.refuse_run(now, in_slot, RunRefusal::TooLong, out);
+        self.not_run(now, claim, Outcome::TooLong(reply_bytes as u32))
+    }
+
+    /// A request that is refused still lets its session's last receipt go.
+    #[cold]
+    pub(super) fn not_run(&mut self, now: Time, claim: Option<Claim>, outcome: Outcome) -> Outcome {
+        claim.inspect(|claim| self.receipts.release_before(claim));
+        self.note_changes(now);
+        outcome
+    }
+}
+
+/// Why a request as a whole did not run. A slot keeps this in place of replies, so that every other
+/// attempt at the request is refused alike. No reply starts with any of these bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub(super) enum RunRefusal {
+    /// Its replies would pass the limit that its sender gave.
+    TooLong = 0xFD,
+    OutOfMemory = 0xFE,
+    /// Its commands are too much together, and each of them may be fine alone.
+    TooLarge = 0xFF,
+}
+
+impl RunRefusal {
+    #[inline]
+    pub fn in_place_of(replies: &[u8]) -> Option<RunRefusal> {
+        [RunRefusal::TooLong, RunRefusal::OutOfMemory, RunRefusal::TooLarge]
+            .into_iter()
+            .find(|&it| replies == [it as u8])
+    }
+
+    #[cold]
+    pub fn answer(self, out: &mut Vec<u8>) -> Outcome {
+        match self {
+            RunRefusal::TooLong => Outcome::TooLong(0),
+            RunRefusal::OutOfMemory => Outcome::Refused,
+            RunRefusal::TooLarge => {
+                out.extend_from_slice(RUN_TOO_LARGE.as_bytes());
+                Outcome::Invalid
+            }
+        }
+    }
+}
+
+/// Gives each command an error of its own, which takes a number.
+#[cold]
+pub(super) fn fail_each(run: &Run, error: &str, out: &mut Vec<u8>) {
+    let error = Reply::Error(error.into());
+    (0..run.count).for_each(|_| error.encode(out));
+}
