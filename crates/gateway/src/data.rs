@@ -44,8 +44,8 @@ pub struct Run {
     shard: ShardId,
     operations: u32,
     limit: u32,
-    /// Whether its first command is refused at the memory limit. If not, no such command may
-    /// join, so that `OOM` is always the right answer to the first.
+    /// Whether its first command waits for room on a full disk. If not, no such command may join,
+    /// and make it wait too.
     may_grow: bool,
     has_write: bool,
 }
@@ -74,8 +74,8 @@ impl Run {
     }
 }
 
-/// A run that has been sent. A shard refuses one whose commands are too much work together, and
-/// they are then sent again one by one, so that none fails for its neighbours' sake.
+/// A run that has been sent. If a shard refuses it, for its work, its memory or its replies, its
+/// commands are sent again one by one, so that none fails for its neighbours' sake.
 pub struct SentRun {
     shard: ShardId,
     deadline: Time,
@@ -231,7 +231,11 @@ impl Conversation {
                 self.withhold(turn, run.sent, run.deadline);
                 self.relay(&replies, run.sent);
             }
-            Err(Failure::Invalid(_) | Failure::TooLong(_)) if run.sent > 1 => run.unsent = run.sent,
+            Err(Failure::Invalid(_) | Failure::OutOfMemory | Failure::TooLong(_))
+                if run.sent > 1 =>
+            {
+                run.unsent = run.sent;
+            }
             Err(failure) => {
                 self.withhold(turn, run.sent + run.unsent, run.deadline);
                 return self.fail_run(failure, run.sent, run.unsent, run.has_write);

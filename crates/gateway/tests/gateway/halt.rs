@@ -1,6 +1,6 @@
 //! A connection's own session, after one of its commands has failed.
 
-use tidemark_gateway::ConnectionId;
+use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
 use tidemark_store::Reply;
 
@@ -12,7 +12,7 @@ type Fault = fn(&mut Rig);
 /// Each with the error that it gives.
 const FAULTS: [(Fault, &str); 4] = [
     (|rig| rig.pass_ms(OP_TIMEOUT_MS), "INDOUBT"),
-    (|rig| rig.respond(Outcome::OutOfMemory, &Reply::Nil), "OOM"),
+    (refuse_for_memory, "OOM"),
     (
         |rig| {
             rig.respond(Outcome::Stale, &Reply::Nil);
@@ -28,6 +28,16 @@ const FAULTS: [(Fault, &str); 4] = [
         "TRYAGAIN",
     ),
 ];
+
+/// Refuses a request, and if that was a run, its first command when it comes alone.
+fn refuse_for_memory(rig: &mut Rig) {
+    let run = rig.requests().remove(0);
+    rig.respond(Outcome::OutOfMemory, &Reply::Nil);
+    if run.len() > 1 {
+        assert_eq!(rig.requests(), [[run[0]]]);
+        rig.respond(Outcome::OutOfMemory, &Reply::Nil);
+    }
+}
 
 /// One operation has been answered and is not committed, and the next has got `OOM`.
 fn halted() -> (Rig, ConnectionId) {
@@ -107,4 +117,24 @@ fn a_halted_connection_still_serves_tokens() {
     rig.commit();
     rig.publish();
     assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), ":2");
+}
+
+#[test]
+fn a_command_never_gets_the_oom_of_its_neighbour() {
+    for port in Port::ALL {
+        for first in ["GET {a}", "DEL {a}", "INCR {a}"] {
+            let mut rig = Rig::new();
+            let id = rig.connect_to(port);
+            rig.send(id, &format!("GET {{a}}; {first}; EXPIRE {{a}} 9"));
+            while let Some(request) = rig.requests().first() {
+                match request.contains(&"expire") {
+                    true => rig.respond(Outcome::OutOfMemory, &Reply::Nil),
+                    false => rig.serve(),
+                }
+            }
+            rig.commit();
+            rig.publish();
+            assert_eq!(rig.hear_codes(id), ":1 :1 -OOM", "{first} on {port:?}");
+        }
+    }
 }
