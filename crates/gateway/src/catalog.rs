@@ -19,6 +19,7 @@ pub enum Verb {
     Multi,
     Exec,
     Discard,
+    Unwatch,
     WaitAof,
     Ping,
     Echo,
@@ -57,6 +58,7 @@ impl Verb {
             b"MULTI" => Verb::Multi,
             b"EXEC" => Verb::Exec,
             b"DISCARD" => Verb::Discard,
+            b"UNWATCH" => Verb::Unwatch,
             b"WAITAOF" => Verb::WaitAof,
             b"PING" => Verb::Ping,
             b"ECHO" => Verb::Echo,
@@ -89,7 +91,7 @@ impl Feature {
     #[inline]
     fn of(name: &[u8]) -> Option<Feature> {
         Some(match name {
-            b"WATCH" | b"UNWATCH" => Feature::Watch,
+            b"WATCH" => Feature::Watch,
             b"WAIT" => Feature::Wait,
             b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
             | b"BZPOPMAX" | b"BZMPOP" => Feature::Blocking,
@@ -124,6 +126,7 @@ const OWN: &[(&str, i32, &str)] = &[
     ("multi", 1, "Starts a transaction on one slot"),
     ("exec", 1, "Runs the transaction as one operation"),
     ("discard", 1, "Drops the transaction"),
+    ("unwatch", 1, "Lets the next transaction run though a WATCH was refused"),
     ("waitaof", 4, "On the fast and durable ports, waits for this connection's writes to commit"),
     ("ping", -1, "Checks that the gateway answers"),
     ("echo", 2, "Returns its argument"),

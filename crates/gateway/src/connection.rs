@@ -432,10 +432,13 @@ impl Connection {
         };
         let is_stranger = self.conversation.is_stranger();
         let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
-        let step = match self.parser.parse(self.input.bytes(), limits) {
-            Ok(Some(args)) => Some(self.conversation.execute(turn, &args)),
-            Ok(None) => None,
-            Err(ProtocolError::TooLarge) if !is_stranger => Some(self.conversation.refuse_large()),
+        let parsed = self.parser.parse(self.input.bytes(), limits);
+        let step = match parsed.map(|it| it.map(|args| self.conversation.execute(turn, &args))) {
+            Ok(step) => step,
+            Err(ProtocolError::TooLarge) if !is_stranger => {
+                let args = self.parser.first_args(self.input.bytes()).unwrap_or_default();
+                Some(self.conversation.refuse_large(&args))
+            }
             Err(error) => return Err(error),
         };
         match step {

@@ -23,6 +23,7 @@ use super::refusal::{Halt, Refusal};
 use super::repeat::FirstPipeline;
 use super::resp::{Limits, Protocol, Writer};
 use super::session::{Confirming, Inquiry, TokenCall};
+use super::setup::{RefusedSetups, Setup};
 use super::silence::Silence;
 use super::sweep::Sweep;
 use super::withheld::{Answering, Withheld};
@@ -170,6 +171,7 @@ pub struct Conversation {
     /// The current command's reply, if it must wait for earlier ones.
     draft: Vec<u8>,
     pub transaction: Option<Box<Transaction>>,
+    pub refused_setups: RefusedSetups,
     pub confirming: Option<Confirming>,
     /// How many commands the next run may hold.
     pub run_limit: u32,
@@ -221,6 +223,7 @@ impl Conversation {
             resumed: None,
             draft: Vec::new(),
             transaction: None,
+            refused_setups: RefusedSetups::default(),
             confirming: None,
             run_limit: 1,
             unsent_run: None,
@@ -267,24 +270,40 @@ impl Conversation {
     /// Call [`file_reply`](Self::file_reply) after this, or after any other way to a new reply.
     #[inline]
     pub fn execute(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Step {
-        let Some((name, rest)) = args.split_first() else { return Step::Taken };
-        let outcome = match Verb::named(name) {
-            verb if self.is_stranger() && !verb.is_some_and(Verb::admits_strangers) => {
-                Err(Refusal::NoAuth)
-            }
+        self.dispatch(turn, args).unwrap_or_else(|refusal| self.refuse_command(args, refusal))
+    }
+
+    #[inline]
+    fn dispatch(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        let Some((name, rest)) = args.split_first() else { return Ok(Step::Taken) };
+        let verb = Verb::named(name);
+        if self.is_stranger() && !verb.is_some_and(Verb::admits_strangers) {
+            return Err(Refusal::NoAuth);
+        }
+        if !self.refused_setups.is_empty() {
+            self.check_setups(verb, args)?;
+        }
+        match verb {
             verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
             None if self.port == Port::Session => self.start_data(turn, args),
             None => self.start_plain(turn, args),
             Some(Verb::Session) => self.session_command(turn, rest),
             Some(verb) => self.local_command(turn, verb, args),
-        };
-        outcome.unwrap_or_else(|refusal| self.refuse(refusal))
+        }
     }
 
-    pub fn refuse_large(&mut self) -> Step {
+    pub fn refuse_large(&mut self, first_args: &[&[u8]]) -> Step {
         let (mib, args) = (Limits::TRUSTED.bytes >> 20, Limits::TRUSTED.args);
         let why = format!("a command may have at most {mib} MiB and {args} arguments; split it");
-        self.refuse(Refusal::Other(why))
+        self.refuse_command(first_args, Refusal::Other(why))
+    }
+
+    #[cold]
+    fn refuse_command(&mut self, args: &[&[u8]], refusal: Refusal) -> Step {
+        if let Some(setup) = Setup::of(args) {
+            self.note_refused(setup);
+        }
+        self.refuse(refusal)
     }
 
     pub fn refuse(&mut self, refusal: Refusal) -> Step {

@@ -101,13 +101,15 @@ pub struct Transaction {
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
+    /// A `WATCH` was to guard it, and was refused.
+    is_unguarded: bool,
     /// Its commands were given up for want of room, so all the rest of it is refused too.
     is_shed: bool,
 }
 
 impl Transaction {
-    pub fn new(opened_at: Time) -> Transaction {
-        Transaction { opened_at, ..Transaction::default() }
+    pub fn new(opened_at: Time, is_unguarded: bool) -> Transaction {
+        Transaction { opened_at, is_unguarded, ..Transaction::default() }
     }
 
     /// A command was refused, so `EXEC` will be too.
@@ -140,6 +142,9 @@ impl Transaction {
 
     /// Appends the whole as the one command `EXEC`.
     pub fn encode<'a>(&self, out: &'a mut Vec<u8>) -> Result<Command<'a>, Refusal> {
+        if self.is_unguarded {
+            return Err(Refusal::Unguarded);
+        }
         if self.is_spoiled {
             return Err(Refusal::ExecAbort);
         }

@@ -24,6 +24,7 @@ use super::limits::KEPT_DEPTH;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::resp::ProtocolError;
+use super::setup::Setup;
 
 pub const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
@@ -143,6 +144,7 @@ pub enum Shed {
     /// `SESSION DO` or `RETRY`, which may be a repeat of one that ran.
     Token,
     TokenExec,
+    Setup(Setup),
     Other,
 }
 
@@ -163,7 +165,7 @@ impl Shed {
                 Shed::TokenExec
             }
             (Some(Verb::Session), [word, ..]) if is_token(word) => Shed::Token,
-            (Some(_), _) => Shed::Other,
+            (Some(_), _) => Setup::of(args).map_or(Shed::Other, Shed::Setup),
             (None, _) if may_be_repeat && is_write(name) => Shed::RepeatedWrite,
             (None, _) => Shed::Data,
         }
@@ -177,7 +179,7 @@ impl Shed {
             Shed::Reset => Some(b"RESET"),
             Shed::Quit => Some(b"QUIT"),
             Shed::Data | Shed::RepeatedWrite | Shed::Exec | Shed::Other => None,
-            Shed::Token | Shed::TokenExec => None,
+            Shed::Token | Shed::TokenExec | Shed::Setup(_) => None,
         }
     }
 }
@@ -272,6 +274,9 @@ impl Conversation {
         if let Some(name) = shed.name() {
             self.execute(turn, &[name]);
             return;
+        }
+        if let Shed::Setup(setup) = shed {
+            self.note_refused(setup);
         }
         let is_data =
             matches!(shed, Shed::Data | Shed::RepeatedWrite) || self.transaction.is_some();

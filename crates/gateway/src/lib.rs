@@ -17,6 +17,7 @@
 //!
 //! Whatever its commands, a library is not kept waiting until it sends a write again (`silence`).
 //! Nor is a fault said to have kept a write from running, if it may have been sent before (`repeat`).
+//! No command runs behind a refused one that was to change its meaning (`setup`).
 
 mod buffer;
 mod catalog;
@@ -35,6 +36,7 @@ mod refusal;
 mod repeat;
 pub mod resp;
 mod session;
+mod setup;
 mod silence;
 mod sweep;
 mod withheld;

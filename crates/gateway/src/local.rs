@@ -12,6 +12,7 @@ use super::plain::Wait;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::resp::Protocol;
+use super::setup::Setup;
 
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -30,7 +31,7 @@ impl Conversation {
             (Verb::Auth, [password]) => self.auth(turn, None, password)?,
             (Verb::Auth, [user, password]) => self.auth(turn, Some(user), password)?,
             (Verb::Select, [index]) => match i32::try_from(integer::<i64>(index)?) {
-                Ok(0) => _ = self.reply().ok(),
+                Ok(0) => self.withdraw(Setup::Database),
                 Ok(_) => return Err(Refusal::other("DB index is out of range")),
                 Err(_) => {
                     return Err(Refusal::other(
@@ -49,11 +50,19 @@ impl Conversation {
             }
             (Verb::Multi, []) => {
                 self.has_sent_multi_or_exec = true;
-                self.transaction = Some(Box::new(Transaction::new(turn.now.time)));
-                self.reply().ok();
+                let is_unguarded = self.refused_setups.withdraw(Setup::Watch);
+                self.transaction = Some(Box::new(Transaction::new(turn.now.time, is_unguarded)));
+                self.withdraw(Setup::Multi);
             }
             (Verb::Exec, []) => return Err(self.refuse_lone_exec()),
+            (Verb::Discard, []) if self.refused_setups.withdraw(Setup::Multi) => {
+                self.reply().ok();
+            }
             (Verb::Discard, []) => return Err(Refusal::other("DISCARD without MULTI")),
+            (Verb::Unwatch, []) => self.withdraw(Setup::Watch),
+            (Verb::Client, [tracking, off]) if is(tracking, "TRACKING") && is(off, "OFF") => {
+                self.withdraw(Setup::Tracking);
+            }
             (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
             (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
             (Verb::Info, sections) => {
@@ -97,6 +106,11 @@ impl Conversation {
             _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
         }
         Ok(Step::Taken)
+    }
+
+    fn withdraw(&mut self, setup: Setup) {
+        self.refused_setups.withdraw(setup);
+        self.reply().ok();
     }
 
     /// A library repeats only what was unanswered when its connection broke, so its first `EXEC`
@@ -173,7 +187,8 @@ impl Conversation {
 
     /// The session stays, or this would be a way round a rollback.
     fn reset(&mut self, turn: &Turn) {
-        (self.transaction, self.client_name, self.protocol) = Default::default();
+        (self.transaction, self.refused_setups, self.client_name, self.protocol) =
+            Default::default();
         if !self.is_stranger() {
             self.require_password(turn.config, turn.now.time);
         }

@@ -110,6 +110,11 @@ pub enum Refusal {
     NoProtocol,
     #[error("EXECABORT Transaction discarded because of previous errors.")]
     ExecAbort,
+    #[error(
+        "EXECABORT Transaction discarded because its WATCH was refused. \
+         Use SET with IFEQ, DEBIT or HDEBIT."
+    )]
+    Unguarded,
     #[error(transparent)]
     Command(#[from] CommandError),
     #[error(transparent)]

@@ -44,7 +44,9 @@ impl Client {
         connection.set_read_timeout(Some(TIMEOUT)).unwrap();
         // The library names itself, and would be answered only after each commit. The other two
         // ports refuse this.
-        let _ = uninterrupted(|| redis::cmd("SESSION").arg("BEGIN").exec(&mut connection));
+        if uninterrupted(|| redis::cmd("SESSION").arg("BEGIN").exec(&mut connection)).is_err() {
+            let _ = uninterrupted(|| redis::cmd("RESET").exec(&mut connection));
+        }
         Client(connection)
     }
 

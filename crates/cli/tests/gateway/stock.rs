@@ -16,6 +16,8 @@ fn the_commands_that_clients_send_unasked_are_understood() {
         ("ping hi; ECHO there; SELECT 0", "hi; there; +OK"),
         ("SELECT 1", "-ERR DB index is out of range"),
         ("SELECT 4294967296", "-ERR value is out of range"),
+        ("SET k v", "-ERR not executed, because this connection's SELECT was refused"),
+        ("SELECT 0; GET k", "+OK; $-1"),
         ("CLIENT SETINFO lib-name x; CLIENT SETNAME me; CLIENT GETNAME", "+OK; +OK; me"),
         ("CONFIG GET save appendonly nosuch", "[save  appendonly yes]"),
         ("COMMAND INFO get nosuch", "[[get :2 [+readonly] :1 :1 :1 [] [] [] []] $-1]"),

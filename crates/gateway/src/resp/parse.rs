@@ -160,7 +160,10 @@ impl Parser {
         let count = self.count.unwrap_or_default();
         while self.spans.len() < count {
             let arg = bulk_at(input, self.at)?;
-            if count > limits.args || arg.as_ref().is_some_and(|arg| arg.end > limits.bytes) {
+            // The name is read if it has come, since a refusal may bear on later commands.
+            let is_name = |arg: &Range<usize>| self.spans.is_empty() && arg.end + 2 <= input.len();
+            let has_too_many = count > limits.args && !arg.as_ref().is_some_and(is_name);
+            if has_too_many || arg.as_ref().is_some_and(|arg| arg.end > limits.bytes) {
                 return Err(ProtocolError::TooLarge);
             }
             let Some(Range { start, end }) = arg else { return Ok(false) };

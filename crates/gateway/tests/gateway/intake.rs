@@ -114,6 +114,19 @@ fn a_transaction_that_is_refused_in_part_runs_none_of_its_commands() {
 }
 
 #[test]
+fn a_select_that_was_shed_still_stops_the_commands_behind_it() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(port);
+        let echo = encode(&["ECHO", &"x".repeat(100_000)]);
+        let pipeline = [echo.repeat(200), encode(&["SELECT", "1"]), echo.repeat(1000)].concat();
+        write(&mut rig, id, &pipeline, None);
+        assert_eq!(read(&mut rig, id, 1201, None)[200], "-TRYAGAIN");
+        assert_eq!(rig.say_codes(id, "FLUSHDB"), "-ERR");
+    }
+}
+
+#[test]
 fn in_an_outage_every_pipeline_can_be_written_and_is_soon_answered() {
     let mut rig = Rig::new();
     rig.stop_serving();

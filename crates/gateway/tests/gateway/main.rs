@@ -10,6 +10,7 @@ mod plain;
 mod repeat;
 mod replies;
 mod rig;
+mod setup;
 mod silence;
 mod tokens;
 mod withheld;

@@ -1,0 +1,115 @@
+//! What follows from refusing a command that sets up those behind it.
+//!
+//! A client may pipeline past such a command, or never read its reply. The commands behind it would
+//! then run with another meaning: unguarded, one by one, or in the wrong database. So the connection
+//! remembers each refused setup, and refuses what rests on it until the client withdraws it.
+//!
+//! Other refusals change no meaning, and stock clients count on going on after them. There is only
+//! one user, and a connection without the password runs nothing (`AUTH`). A reply shows its own
+//! protocol (`HELLO`). On the session port, a refused `SESSION BEGIN` only leaves replies waiting for
+//! their commit.
+
+use super::catalog::{Feature, Verb};
+use super::conversation::{Conversation, Keyword, integer};
+use super::port::Port;
+use super::refusal::Refusal;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setup {
+    /// Only the next transaction rests on this one. Every data command rests on the others.
+    Watch,
+    Multi,
+    Database,
+    /// The client would cache what it reads, and never hear that it had changed.
+    Tracking,
+    /// The client would pair each later reply with the wrong command, even after `CLIENT REPLY ON`.
+    NoReplies,
+    BeginSession,
+    ResumeSession,
+}
+
+impl Setup {
+    /// What a command asks for that a new connection lacks. `args` may be only the first of its own.
+    pub fn of(args: &[&[u8]]) -> Option<Setup> {
+        let word = |index| Keyword::of(args.get(index).copied().unwrap_or_default());
+        let is_zero = |arg: &&[u8]| integer::<i64>(arg) == Ok(0);
+        Some(match (Verb::named(args.first()?)?, word(1).bytes(), word(2).bytes()) {
+            (Verb::Unsupported(Feature::Watch), ..) => Setup::Watch,
+            (Verb::Multi, ..) => Setup::Multi,
+            (Verb::Select, ..) if !args.get(1).is_none_or(is_zero) => Setup::Database,
+            (Verb::Client, b"TRACKING", b"ON") => Setup::Tracking,
+            (Verb::Client, b"REPLY", b"OFF" | b"SKIP") => Setup::NoReplies,
+            (Verb::Session, b"BEGIN", _) => Setup::BeginSession,
+            (Verb::Session, b"RESUME", _) => Setup::ResumeSession,
+            _ => return None,
+        })
+    }
+
+    /// What a data command gets while this is refused.
+    fn refusal(self) -> Option<Refusal> {
+        let (command, withdrawal) = match self {
+            Setup::Watch => return None,
+            Setup::Multi => ("MULTI", "DISCARD"),
+            Setup::Database => ("SELECT", "SELECT 0"),
+            Setup::Tracking => ("CLIENT TRACKING", "CLIENT TRACKING OFF"),
+            Setup::NoReplies => ("CLIENT REPLY", "RESET"),
+            Setup::BeginSession => ("SESSION BEGIN", "RESET"),
+            Setup::ResumeSession => ("SESSION RESUME", "RESET"),
+        };
+        Some(Refusal::Other(format!(
+            "not executed, because this connection's {command} was refused; \
+             send {withdrawal} to go on without it"
+        )))
+    }
+}
+
+/// Oldest first, and each at most once.
+#[derive(Default)]
+pub struct RefusedSetups(Vec<Setup>);
+
+impl RefusedSetups {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The client no longer counts on it. Returns whether it had been refused.
+    pub fn withdraw(&mut self, setup: Setup) -> bool {
+        self.0.extract_if(.., |refused| *refused == setup).next().is_some()
+    }
+}
+
+impl Conversation {
+    #[cold]
+    pub fn note_refused(&mut self, setup: Setup) {
+        let is_harmless = match setup {
+            // It has spoiled the transaction that it is in.
+            Setup::Watch => self.transaction.is_some(),
+            // The rest of its transaction gets `NOAUTH` too.
+            Setup::Multi => self.is_stranger(),
+            Setup::BeginSession => self.port == Port::Session,
+            _ => false,
+        };
+        if !is_harmless && !self.refused_setups.0.contains(&setup) {
+            self.refused_setups.0.push(setup);
+        }
+    }
+
+    /// Refuses a command that rests on a refused setup.
+    #[cold]
+    pub fn check_setups(&mut self, verb: Option<Verb>, args: &[&[u8]]) -> Result<(), Refusal> {
+        let runs_with_token = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
+        let verb = match (verb, args) {
+            (Some(Verb::Session), [_, word, _, name, ..]) if runs_with_token(word) => {
+                Verb::named(name)
+            }
+            _ => verb,
+        };
+        let refused = &mut self.refused_setups;
+        match verb {
+            None => refused.0.iter().find_map(|setup| setup.refusal()).map_or(Ok(()), Err),
+            Some(Verb::Exec) if refused.withdraw(Setup::Multi) => Err(Refusal::ExecAbort),
+            Some(_) => Ok(()),
+        }
+    }
+}
