@@ -1,5 +1,5 @@
 //! A worker with no data. It keeps real [`Versions`], and talks to the coordinator when and as a
-//! real worker does: compare `worker/uplink/mod.rs` in the server.
+//! real worker does: compare the `uplink` of the membership crate.
 
 use std::collections::VecDeque;
 use std::time::Duration;
