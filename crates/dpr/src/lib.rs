@@ -7,6 +7,7 @@
 //! what it kept by holding its own few versions against the [`Frontier`], and [`Receipts`] make a
 //! request that was sent twice take effect once.
 
+pub mod append;
 pub mod cache;
 mod cut;
 mod deps;

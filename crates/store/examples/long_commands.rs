@@ -9,8 +9,9 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+use tidemark_command::{Command, encode_command};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Command, Limits, MAX_WORK, Store, encode_command};
+use tidemark_store::{Changes, Hint, Limits, MAX_WORK, Store};
 
 #[path = "../../cli/src/heap/allocator.rs"]
 mod allocator;
@@ -26,7 +27,9 @@ sadd a 1000000^a; rpush l1 1000000*m#; rpush l5 5000000*m#; hset h1 1000000*f#,v
 zadd z1 1000000*#.5,m#; zadd z5 2500000*#,m#; zadd z5 2500000*#,n#
 zadd tied 300000*0,a-long-common-prefix-#
 mset 1000000*k#,v; set big 60000000^x; 1000000@set t# v ex 1000
-sadd sparse 3000000*m#; srem sparse 2999000*m#";
+sadd sparse 3000000*m#; srem sparse 2999000*m#
+1000000@xadd x * f# v; xgroup create x new 0; xgroup create x read 0; xreadgroup group read c streams x >
+geoadd geo 500000*1.#,2.#,m#; rpush numbers 500000*#7; set short 7000^x";
 
 const ROWS: &str = "\
 smembers s1; smembers s5; lrange l1 0 -1; lrange l5 0 -1; hgetall h1; zrange z1 0 -1 withscores
@@ -46,7 +49,18 @@ sscan a 0 match *500000^ab; 50@setrange n# 67000000 x; 50@setrange n 67000000 x|
 9999@expire big 99|persist big; 1000000@incr n#; 1000000@zincrby z5 # m#; 1000000@zrank z5 m#7
 1000000@incrbyfloat n 0.1; 1000000@hincrby h1 f#x 1; 1000000@lindex l5 #7; 300000@sadd n# m
 300000@zadd n# 1 m; 1000000@zcount z5 #7 +inf; 1000000@expire k# #7
-99999@smembers sparse; 999999@srandmember sparse; rpush 1000000^k 9999*m#";
+99999@smembers sparse; 999999@srandmember sparse; rpush 1000000^k 9999*m#
+xrange x - +; xtrim x maxlen 500000; 500000@xadd x * f v; xreadgroup group new c streams x >
+xautoclaim x read d 0 0 count 999999; xgroup destroy x read; xpending x read - + 999999
+bitcount big; bitpos big 0; bitop xor new big big; 99999@pfadd new #; 99999@pfadd n# a
+99999@pfcount new; sort numbers; sort l1 alpha; georadius geo 1 2 999 km asc withcoord; lcs short short";
+
+/// Each is run for ever, with `s` a string of 8 MB and `t` a table of 100,000 numbers.
+const SCRIPTS: &str = "\
+n = n + 1; redis.call('incr', KEYS[1]); redis.call('ping'); n = {n}; n = tostring(#t); pcall(error)
+pcall(redis.call, 'no'); cjson.decode(cjson.encode(t)); cmsgpack.unpack(cmsgpack.pack(t)); bit.bxor(1, 2)
+table.sort(t); table.insert(t, 1, 1); s:find('a-b'); s:gsub('x', 'y'); s:upper(); n = s .. 'a'; n = s < s
+table.concat(t); table.maxn(t); tonumber(s); coroutine.wrap(function() end)(); loadstring('return 1')";
 
 fn encode(line: &str, round: usize) -> Vec<u8> {
     let mut args: Vec<Vec<u8>> = Vec::new();
@@ -75,6 +89,20 @@ fn encode(line: &str, round: usize) -> Vec<u8> {
     encoded
 }
 
+fn encode_script(step: &str) -> Vec<u8> {
+    let script = format!(
+        "local n, s, t = 0, ('x'):rep(8e6), {{}} for n = 1, 1e5 do t[n] = n end while true do {step} end"
+    );
+    let mut encoded = Vec::new();
+    encode_command(&mut encoded, &[b"eval", script.as_bytes(), b"1", b"k"]);
+    encoded
+}
+
+/// As cheap to read as a worker's clock for scripts, and the same on an idle machine.
+fn coarse_time() -> Duration {
+    clock_gettime(ClockId::MonotonicCoarse).try_into().unwrap()
+}
+
 fn lines(text: &str) -> impl Iterator<Item = &str> {
     text.split([';', '\n']).map(str::trim)
 }
@@ -94,12 +122,24 @@ fn main() {
     }
     let limits = Limits { work: MAX_WORK, reply_bytes: 128 << 20, ..Limits::NONE };
     println!("{:48} {:>8} {:>6} {:>8} {:>6}", "", "millions", "ms", "undo ms", "MiB");
-    for line in lines(ROWS).filter(|line| line.contains(&word)) {
-        let (encoded, mut changes, mut reply) = (encode(line, 0), Changes::default(), Vec::new());
+    tidemark_store::time_scripts_by(coarse_time);
+    let scripts = lines(SCRIPTS).map(|line| (format!("eval {line}"), encode_script(line)));
+    let chosen = lines(ROWS).filter(|line| line.contains(&word));
+    let commands = chosen.map(|line| (line.to_owned(), encode(line, 0)));
+    for (line, encoded) in commands.chain(scripts.filter(|(line, _)| line.contains(&word))) {
+        let (mut changes, mut reply) = (Changes::default(), Vec::new());
         let command = Command::parse(&encoded).unwrap().0;
         let before = store.memory_bytes();
-        let (execution, ms) =
-            time(|| store.execute_within([command], WallTime(1), &mut changes, &mut reply, limits));
+        let (execution, ms) = time(|| {
+            store.execute_within(
+                (command, []),
+                &Hint::NONE,
+                WallTime(1),
+                &mut changes,
+                &mut reply,
+                limits,
+            )
+        });
         let grown = (store.memory_bytes() + changes.bytes()).saturating_sub(before) >> 20;
         let ((), undo_ms) = time(|| store.undo(changes.seal().1));
         while store.take_garbage().is_some() {}

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tidemark_command::{Command, encode_command};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Command, Loader, SnapshotCursor, Store, encode_command};
+use tidemark_store::{Changes, Limits, Loader, MAX_BATCH, SnapshotCursor, Store};
 
 #[path = "../../cli/src/heap/allocator.rs"]
 mod allocator;
@@ -26,7 +27,6 @@ const PLAYERS: usize = 12_000_000;
 const ROUNDS: usize = 8000;
 /// Commands between seals: few enough that the scheduler interrupts few rounds.
 const ROUND: usize = 256;
-const BATCH: usize = 32;
 
 /// Each command with its weight. This worker's boards get 2.9 times the average share.
 const MIX: [(&str, f64); 10] = [
@@ -111,21 +111,29 @@ impl Worker {
     fn run(&mut self, requests: &Requests, prefetch: bool) -> Duration {
         let started = Instant::now();
         let (mut rest, mut replies) = (&requests.bytes[..], Vec::new());
-        let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
-        for shards in requests.shards.chunks(BATCH) {
+        let (mut batch, mut hints) = (Vec::new(), Vec::new());
+        for shards in requests.shards.chunks(MAX_BATCH) {
             for &shard in shards {
                 let command;
                 (command, rest) = Command::parse(rest).unwrap();
-                hints.extend(prefetch.then(|| (shard, self.stores[shard].0.hint(command))));
+                hints.push(self.stores[shard].0.hint(command));
                 batch.push((shard, command));
             }
-            while !hints.is_empty() {
-                hints.retain_mut(|(shard, hint)| self.stores[*shard].0.prefetch(hint));
+            if prefetch {
+                Store::prefetch(shards.iter().map(|&shard| &self.stores[shard].0), &mut hints);
             }
             replies.clear();
-            for (shard, command) in batch.drain(..) {
-                let (store, changes) = &mut self.stores[shard];
-                store.execute(command, WallTime(1_800_000_000_000), changes, &mut replies);
+            for ((shard, command), hint) in batch.drain(..).zip(hints.drain(..)) {
+                let ((store, changes), now) =
+                    (&mut self.stores[shard], WallTime(1_800_000_000_000));
+                store.execute_within(
+                    (command, []),
+                    &hint,
+                    now,
+                    changes,
+                    &mut replies,
+                    Limits::NONE,
+                );
             }
         }
         for ((_, changes), log) in self.stores.iter_mut().zip(&mut self.logs) {

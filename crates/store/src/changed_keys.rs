@@ -6,16 +6,17 @@
 use std::hash::{BuildHasher, RandomState};
 
 use hashbrown::HashTable;
+use tidemark_command::{Command, Keys};
+use tidemark_dpr::probe::planted;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::command::{Command, Keys};
 use crate::effect::{Effect, Reader};
 use crate::keyspace::Displaced;
 
 pub(crate) struct ChangedKeys {
     /// Random, or a client could choose names that collide. No answer depends on it.
     seed: u64,
-    /// Two names with one hash only make a read wait when it need not.
+    /// Two names with one hash, or one name in two databases, only make a read wait when it need not.
     hashes: HashTable<u64>,
     has_all: bool,
     /// How much of the undo has been indexed.
@@ -59,15 +60,13 @@ impl ChangedKeys {
             let hash = xxh3_64_with_seed(key, self.seed);
             self.has_all || self.hashes.find(hash, |&other| other == hash).is_some()
         };
-        let mut args = command.args();
         match command.spec().keys {
-            Keys::None => false,
-            Keys::First(count) => args.take(count).any(has),
-            Keys::Every(step) => args.step_by(step).any(has),
-            // Taking an option for a key does no harm.
-            Keys::CountedAt(_) => args.any(has),
-            Keys::Shard => self.has_all || !self.hashes.is_empty(),
+            Keys::Script if planted("scripts: a read waits for nothing") => false,
+            Keys::Shard | Keys::Everything | Keys::Script | Keys::FirstAndOthers => {
+                self.has_all || !self.hashes.is_empty()
+            }
             Keys::Nested => command.nested().any(|inner| self.has_any_of(inner)),
+            _ => command.keys().any(has),
         }
     }
 }

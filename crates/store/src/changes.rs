@@ -1,11 +1,13 @@
 //! What a run of commands changed, both ways: redo for the log, and undo for a rollback.
 
+use bumpalo::Bump;
+use tidemark_command::{Command, Database};
 use tidemark_dpr::cache::prefetch_bytes;
 
 use crate::changed_keys::ChangedKeys;
-use crate::command::Command;
-use crate::effect::{Corrupt, Effect, Reader, Writer, check_effects};
+use crate::effect::{CompactWriter, Corrupt, Effect, Reader, Writer, check_effects};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
+use crate::messages::{Audience, Message};
 use crate::replay::Replay;
 
 /// Freeing more than this many bytes of moved values is work for another thread.
@@ -26,9 +28,12 @@ const AHEAD_BYTES: usize = 128;
 #[derive(Default)]
 pub struct Changes {
     redo: Vec<u8>,
-    writer: Writer,
+    writer: CompactWriter,
     undo: Undo,
     effects: u64,
+    audience: Audience,
+    /// The gateway whose request is running, as [`ListenerId::process`](crate::ListenerId) names it.
+    pub publisher: u32,
 }
 
 /// A point between two requests, to which [`Changes::revert`] can return.
@@ -36,10 +41,38 @@ pub struct Changes {
 pub(crate) struct Savepoint {
     redo_len: usize,
     inverses_len: usize,
+    messages: usize,
     effects: u64,
 }
 
+/// A stay in another database, which [`Changes::leave`] must end.
+pub(crate) struct Visit {
+    from: Database,
+    /// The lengths of the redo and of the inverses before it, and of the redo once it had begun.
+    before: (usize, usize),
+    begun_redo_len: usize,
+}
+
 impl Changes {
+    /// Otherwise nobody is subscribed to what its commands publish.
+    pub fn with_audience(audience: Audience) -> Changes {
+        Changes { audience, ..Changes::default() }
+    }
+
+    pub fn audience(&self) -> &Audience {
+        &self.audience
+    }
+
+    /// As [`Undo::take_messages`].
+    pub fn take_messages(&mut self) -> Vec<Message> {
+        self.undo.take_messages()
+    }
+
+    pub(crate) fn publish(&mut self, message: Message) {
+        self.undo.message_bytes += message.memory_bytes();
+        self.undo.messages.push(message);
+    }
+
     #[inline]
     pub fn redo_len(&self) -> usize {
         self.redo.len()
@@ -67,10 +100,10 @@ impl Changes {
     pub(crate) fn import(&mut self, keyspace: &mut Keyspace, bytes: &[u8]) -> Result<(), Corrupt> {
         self.effects += check_effects(bytes)? as u64;
         self.redo.extend_from_slice(bytes);
-        self.writer = Writer::default();
-        let mut replay = Replay::default();
+        self.writer.restart();
+        let (names, mut replay) = (Bump::new(), Replay::default());
         let mut past = ImportUndo { undo: &mut self.undo, name: &[], is_named: false };
-        for (name, effect) in Reader::new(bytes).flatten() {
+        for (name, effect) in Reader::with_names(bytes, &names).flatten() {
             past.is_named &= std::ptr::eq(past.name, name);
             past.name = name;
             let key = replay.key(keyspace, name);
@@ -89,9 +122,10 @@ impl Changes {
     pub fn seal(&mut self) -> (Vec<u8>, Undo) {
         let like = |old: &[u8]| Vec::with_capacity((old.len() * 5 / 4).min(MAX_RESERVED_BYTES));
         let undo = Undo { inverses: like(&self.undo.inverses), ..Undo::default() };
-        let fresh = Changes { redo: like(&self.redo), undo, ..Changes::default() };
-        let sealed = std::mem::replace(self, fresh);
-        (sealed.redo, sealed.undo)
+        let redo = like(&self.redo);
+        self.writer.restart();
+        self.effects = 0;
+        (std::mem::replace(&mut self.redo, redo), std::mem::replace(&mut self.undo, undo))
     }
 
     /// Gives back the room that [`seal`](Self::seal) reserved, when no more changes have followed.
@@ -105,13 +139,18 @@ impl Changes {
         // The next inverse names its key, so that reading can start there.
         self.undo.writer = Writer::default();
         let (redo_len, inverses_len) = (self.redo.len(), self.undo.inverses.len());
-        Savepoint { redo_len, inverses_len, effects: self.effects }
+        Savepoint {
+            redo_len,
+            inverses_len,
+            messages: self.undo.messages.len(),
+            effects: self.effects,
+        }
     }
 
     /// Whether anything but deadlines has changed since the savepoint.
     pub(crate) fn has_changed_data(&self, since: &Savepoint) -> bool {
         let mut inverses = Reader::new(&self.undo.inverses[since.inverses_len..]).flatten();
-        inverses.any(|(_, inverse)| !matches!(inverse, Effect::Expire(_)))
+        inverses.any(|(_, inverse)| !matches!(inverse, Effect::Expire(_) | Effect::Select(_)))
     }
 
     /// Takes back all that was made since the savepoint, and returns whether there was anything.
@@ -125,11 +164,37 @@ impl Changes {
     ) -> bool {
         self.undo.reverse_from(to.inverses_len, keyspace, garbage);
         self.redo.truncate(to.redo_len);
+        let unsaid = self.undo.messages.drain(to.messages..);
+        self.undo.message_bytes -= unsaid.map(|it| it.memory_bytes()).sum::<usize>();
         for buffer in [&mut self.redo, &mut self.undo.inverses] {
             buffer.shrink_to(MAX_RESERVED_BYTES.max(2 * buffer.len()));
         }
-        self.writer = Writer::default();
+        self.writer.restart();
         std::mem::replace(&mut self.effects, to.effects) != to.effects
+    }
+
+    pub(crate) fn enter(&mut self, keyspace: &mut Keyspace, database: Database) -> Visit {
+        let before = (self.redo.len(), self.undo.inverses.len());
+        let from = self.select(keyspace, database);
+        Visit { from, before, begun_redo_len: self.redo.len() }
+    }
+
+    /// A visit that changed nothing leaves no trace, so that a read is never logged.
+    pub(crate) fn leave(&mut self, keyspace: &mut Keyspace, visit: Visit) {
+        let is_unchanged = self.redo.len() == visit.begun_redo_len;
+        self.select(keyspace, visit.from);
+        if is_unchanged {
+            self.redo.truncate(visit.before.0);
+            self.undo.inverses.truncate(visit.before.1);
+        }
+    }
+
+    fn select(&mut self, keyspace: &mut Keyspace, database: Database) -> Database {
+        let previous = keyspace.select(database);
+        self.writer.select(&mut self.redo, database);
+        self.undo.record(&[], Effect::Select(previous));
+        self.undo.writer = Writer::default();
+        previous
     }
 
     /// Counts the next effect as this many more.
@@ -144,13 +209,13 @@ impl Changes {
         let taken = |changes: &Changes| 2 * changes.redo.len() + changes.undo.inverses.len();
         let before = taken(self);
         self.effects += 1;
-        self.writer.write(&mut self.redo, at.key.name, effect);
+        let saved_bytes = self.writer.write(&mut self.redo, at.key.name, effect);
         keyspace.apply(at, effect, &mut self.undo);
         // Both buffers are new with each version, so every line of them is a miss.
         for buffer in [&self.redo, &self.undo.inverses] {
             prefetch_bytes(buffer.as_ptr_range().end.wrapping_add(AHEAD_BYTES), AHEAD_BYTES);
         }
-        taken(self) - before
+        taken(self) - before + saved_bytes
     }
 }
 
@@ -163,6 +228,9 @@ pub struct Undo {
     /// One for each [`Effect::Restore`] among the inverses.
     moved: Vec<Displaced>,
     moved_bytes: usize,
+    /// What was published among the changes, oldest first.
+    messages: Vec<Message>,
+    message_bytes: usize,
     /// Made when first asked for.
     changed_keys: Option<Box<ChangedKeys>>,
 }
@@ -170,7 +238,13 @@ pub struct Undo {
 impl Undo {
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.inverses.len() + self.moved_bytes
+        self.inverses.len() + self.moved_bytes + self.message_bytes
+    }
+
+    /// The messages that these changes published, which an undo would drop.
+    pub fn take_messages(&mut self) -> Vec<Message> {
+        self.message_bytes = 0;
+        std::mem::take(&mut self.messages)
     }
 
     /// As [`Changes::has_changed`].

@@ -2,21 +2,30 @@
 
 use std::cell::Cell;
 
+use tidemark_command::args::Fail;
+use tidemark_command::{CrossSlot, Database, slot_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{WallTime, long_turn};
+use tidemark_script::Engine;
 
 use crate::changes::Changes;
-use crate::commands::{Fail, WRONG_TYPE};
+use crate::commands::WRONG_TYPE;
 use crate::data::{
-    Collection, Deadline, Entry, Fields, Key, Kind, List, Packed, Scalar, Table, Value, Zset,
+    Collection, Deadline, Entry, Fields, Key, Kind, List, MemberKey, Packed, Scalar, Table, Timers,
+    Value, Zset,
 };
 use crate::dice::Dice;
 use crate::effect::Effect;
+use crate::hint::Hint;
 use crate::keyspace::{Keyspace, Located};
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, cost};
+use crate::messages::{Audience, Message};
+use crate::observers::{KeyId, Observers};
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
 const REVIEW_EVERY: usize = if cfg!(test) { 500 } else { 64 << 10 };
+/// An expiry is not published if matching it against the patterns would take more than this.
+const MAX_NOTIFICATION_WORK: usize = 20_000_000;
 /// A request may write as much in all as its store may hold, or this if that is more.
 const ALWAYS_WRITABLE_BYTES: usize = if cfg!(test) { 100_000 } else { 32 << 20 };
 
@@ -26,6 +35,8 @@ pub struct Db<'s> {
     keyspace: &'s mut Keyspace,
     changes: &'s mut Changes,
     pub dice: &'s Dice,
+    pub engine: &'s mut Option<Box<Engine>>,
+    hint: &'s Hint<'s>,
     pub now_ms: i64,
     /// Whether a command has begun that is held to the limit on memory.
     pub may_grow: bool,
@@ -43,11 +54,13 @@ pub struct Db<'s> {
 }
 
 impl<'s> Db<'s> {
-    #[inline]
+    #[inline(always)]
     pub fn new(
         keyspace: &'s mut Keyspace,
         changes: &'s mut Changes,
         dice: &'s Dice,
+        engine: &'s mut Option<Box<Engine>>,
+        hint: &'s Hint<'s>,
         now: WallTime,
         limits: Limits,
     ) -> Self {
@@ -55,9 +68,11 @@ impl<'s> Db<'s> {
             redo_start: changes.redo_len(),
             padded_bytes: 0,
             omitted_bytes: 0,
+            hint: hint.for_seed(keyspace.table().seed()),
             keyspace,
             changes,
             dice,
+            engine,
             now_ms: now.0.try_into().unwrap_or(i64::MAX),
             may_grow: false,
             limits,
@@ -77,6 +92,11 @@ impl<'s> Db<'s> {
     #[inline]
     pub fn is_refused(&self) -> bool {
         self.refusal.get().is_some()
+    }
+
+    /// So far.
+    pub fn work(&self) -> usize {
+        self.work.get()
     }
 
     /// Counts work, and fails if the request may not go on.
@@ -134,8 +154,11 @@ impl<'s> Db<'s> {
 
     /// Fails if the data may not grow by this much.
     pub fn expect_growth(&self, bytes: usize) -> Result<(), Refusal> {
-        let is_too_much = self.keyspace.memory_bytes() + bytes > self.limits.memory_bytes;
-        if is_too_much { Err(self.refuse(Refusal::Memory)) } else { Ok(()) }
+        if self.has_room_for(bytes) { Ok(()) } else { Err(self.refuse(Refusal::Memory)) }
+    }
+
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.keyspace.memory_bytes() + bytes <= self.limits.memory_bytes
     }
 
     /// Makes a change that is allowed at the memory limit, but that can add bytes on balance, as a
@@ -201,11 +224,34 @@ impl<'s> Db<'s> {
     /// here, so no command sees an expired one.
     #[inline(always)]
     pub fn key<'k>(&mut self, name: &'k [u8]) -> Key<'k> {
-        let key = self.table().key(name);
+        let key = match self.hint.key(name) {
+            Some(Key { hash, guess, .. }) => Key { name, hash, guess },
+            None => self.hash(name),
+        };
         if self.alarm_is_due() && !planted("read a key past its deadline") {
             self.delete_if_expired(key);
         }
         key
+    }
+
+    /// Like [`key`](Self::key), for one that did not help to choose the shard.
+    pub fn key_beside<'k>(&mut self, first: Key, name: &'k [u8]) -> Result<Key<'k>, Fail> {
+        if self.database().is_sharded() && slot_of(name) != slot_of(first.name) {
+            return Err(CrossSlot.to_string().into());
+        }
+        Ok(self.key(name))
+    }
+
+    #[inline(never)]
+    fn hash<'k>(&self, name: &'k [u8]) -> Key<'k> {
+        self.table().key(name)
+    }
+
+    /// Hashes a member of a sorted set.
+    #[inline(always)]
+    pub fn member<'k>(&self, name: &'k [u8]) -> Key<'k> {
+        let key = self.hint.member().or_hashing(name, self.table().seed()).key;
+        Key { name, hash: key.hash, guess: key.guess }
     }
 
     #[inline(never)]
@@ -213,6 +259,80 @@ impl<'s> Db<'s> {
         if self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms) {
             // The key goes even if that is too much work. The next charge then fails too.
             _ = self.write(key, Effect::Delete);
+            if self.are_expiries_published() {
+                self.publish_expiry(key.name);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn database(&self) -> Database {
+        self.keyspace.selected()
+    }
+
+    /// Does something in another database.
+    #[cold]
+    pub fn in_database<R>(&mut self, database: Database, action: impl FnOnce(&mut Self) -> R) -> R {
+        let visit = self.changes.enter(self.keyspace, database);
+        let result = action(self);
+        self.changes.leave(self.keyspace, visit);
+        result
+    }
+
+    /// The databases that have keys on this shard.
+    pub fn used_databases(&self) -> Vec<Database> {
+        let used = self.keyspace.databases().filter(|(_, table, _)| table.len() > 0);
+        used.map(|(database, ..)| database).filter(|&it| it != Database::SCRIPTS).collect()
+    }
+
+    /// The entries of [`Database::SCRIPTS`], if it has been used.
+    pub fn scripts(&self) -> Option<&Table<Entry>> {
+        self.keyspace.databases().find(|it| it.0 == Database::SCRIPTS).map(|(_, table, _)| table)
+    }
+
+    /// A numbered database that has an alarm due.
+    pub fn due_database(&self) -> Option<Database> {
+        let is_due = |timers: &Timers| timers.first().is_some_and(|(at, _)| at <= self.now_ms);
+        let mut others = self.keyspace.databases().skip(1);
+        others.find(|(.., timers)| is_due(timers)).map(|(database, ..)| database)
+    }
+
+    /// The observers, and what they call this key. It is deleted first if it has expired.
+    pub fn observe(&mut self, name: &[u8]) -> (&mut Observers, KeyId) {
+        let key = self.key(name);
+        let id = self.keyspace.id_of(key);
+        (&mut self.keyspace.observers, id)
+    }
+
+    pub fn audience(&self) -> &Audience {
+        self.changes.audience()
+    }
+
+    /// Returns how many subscribers the message has at the gateway that sent it.
+    pub fn publish(&mut self, mut message: Message) -> Result<usize, Refusal> {
+        let (publisher, charge) = (self.changes.publisher, |work| self.charge(work));
+        let count = self.audience().get().publish(publisher, &mut message, charge)?;
+        self.changes.publish(message);
+        self.charge(cost::WRITE).map(|()| count)
+    }
+
+    fn are_expiries_published(&self) -> bool {
+        self.database() != Database::SCRIPTS && self.audience().get().wants_notifications()
+    }
+
+    /// The key has gone whatever this costs, so only the next charge can be refused.
+    #[cold]
+    fn publish_expiry(&mut self, name: &[u8]) {
+        for mut message in Message::of_expiry(self.database(), name) {
+            let spent = Cell::new(cost::WRITE);
+            let charge = |work| {
+                spent.set(spent.get() + work);
+                if spent.get() <= MAX_NOTIFICATION_WORK { Ok(()) } else { Err(Refusal::Work) }
+            };
+            if self.audience().get().publish(0, &mut message, charge).is_ok() {
+                self.changes.publish(message);
+            }
+            self.count(spent.get());
         }
     }
 
@@ -266,7 +386,7 @@ impl<'s> Db<'s> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn zset(&self, key: Key) -> Result<Option<&Zset>, Fail> {
         as_zset(self.entry(key))
     }
@@ -287,7 +407,7 @@ impl<'s> Db<'s> {
     #[inline(always)]
     fn make(&mut self, at: Located, effect: Effect) -> Result<(), Refusal> {
         let extra = match (effect, at.place) {
-            (Effect::Score(..) | Effect::Put(_, Some(_)), _) => cost::REORDER,
+            (Effect::Score(..) | Effect::Cell(..) | Effect::Put(_, Some(_)), _) => cost::REORDER,
             (Effect::Delete, Some(place)) if self.table().item(place).timer().is_some() => {
                 2 * cost::REORDER
             }
@@ -303,6 +423,7 @@ impl<'s> Db<'s> {
             }
             _ => 0,
         };
+        let at = Located { member: self.hint.member(), ..at };
         // What an undo or a replay has left there is not this request's.
         self.keyspace.unpaid_work = 0;
         let bytes = self.changes.make(self.keyspace, at, effect);
@@ -353,7 +474,7 @@ impl<'s> Db<'s> {
         self.within_memory(|db| db.write(key, Effect::Expire(Some(deadline))))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn alarm_is_due(&self) -> bool {
         self.keyspace.timers().first().is_some_and(|(alarm, _)| alarm <= self.now_ms)
     }
@@ -363,9 +484,9 @@ impl<'s> Db<'s> {
     pub fn ring_alarms(&mut self, most: usize) {
         let due = self.keyspace.timers().iter().take_while(|&(alarm, _)| alarm <= self.now_ms);
         let due: Vec<_> = due.take(most).collect();
-        due.iter().for_each(|&(_, hash)| self.table().prefetch_slot(hash));
+        due.iter().for_each(|&(_, hash)| self.table().prefetch_bucket(hash));
         due.iter().for_each(|&(_, hash)| self.table().prefetch_item(hash));
-        let mut name = Vec::new();
+        let (mut name, are_published) = (Vec::new(), self.are_expiries_published());
         for (alarm, hash) in due {
             let rings = |entry: &Entry| {
                 entry.timer().is_some_and(|timer| timer.alarm == alarm)
@@ -380,8 +501,12 @@ impl<'s> Db<'s> {
                 let mut unlogged =
                     planted("expire a key without logging it").then(Changes::default);
                 let changes = unlogged.as_mut().unwrap_or(self.changes);
-                let at = Located { key: Key { name: &name, hash }, place: Some(place) };
+                let (key, member) = (Key::hashed(&name, hash), &MemberKey::NONE);
+                let at = Located { key, place: Some(place), member };
                 changes.make(self.keyspace, at, Effect::Delete);
+                if are_published {
+                    self.publish_expiry(&name);
+                }
             }
             if self.charge(work).is_err() {
                 return;

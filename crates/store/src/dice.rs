@@ -5,10 +5,9 @@
 
 use std::cell::Cell;
 
+use tidemark_command::Command;
 use tidemark_dpr::WallTime;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-use crate::command::Command;
 
 const MAX_UNDONE_DRAWS: usize = 64;
 const UNDONE_DRAW_LIFE_MS: u64 = 10_000;

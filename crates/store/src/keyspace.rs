@@ -4,13 +4,22 @@
 //! snapshot, a key may be missing or of another kind. Then setting a cell starts the key afresh,
 //! and removing one does nothing. Nor does removing a collection's last cell delete the key, for
 //! the collection may only look empty; a command that really empties one says `Delete` as well.
+//!
+//! Effects and reads go to the *selected* database, which is database 0 between two requests. The
+//! shard's numbered databases are set aside meanwhile, so they cost the others' commands nothing.
+
+use std::mem::swap;
+
+use tidemark_command::Database;
+use tidemark_dpr::probe::planted;
 
 use crate::changes::Forgotten;
 use crate::data::{
-    Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, Leads, Packed, Place,
-    Region, Scalar, Score, Table, Timers, Value, Zset,
+    Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, MemberKey, Packed,
+    Place, Region, Scalar, Score, Table, Timers, Value,
 };
 use crate::effect::Effect;
+use crate::observers::{KeyId, Observers};
 
 /// An entry up to this size is copied into the undo and freed at once, so that dropping an undo is
 /// nearly always one `free`. A larger one is moved there.
@@ -43,16 +52,21 @@ impl Displaced {
 pub struct Located<'k> {
     pub key: Key<'k>,
     pub place: Option<Place>,
+    /// The member that an [`Effect::Score`] is likely to name.
+    pub member: &'k MemberKey<'k>,
 }
 
 /// A member, and its score unless it goes.
 pub type NewScore<'a> = (&'a [u8], Option<Score>);
 
 pub struct Keyspace {
+    selected: Database,
     entries: Entries,
     timers: Timers,
-    leads: Leads,
-    lists_and_zsets: usize,
+    /// The other databases that have been used, and the memory that they take.
+    unselected: Vec<(Database, Entries, Timers)>,
+    unselected_bytes: usize,
+    pub observers: Observers,
     /// What sorted sets have spent on changes, beyond the usual price.
     pub unpaid_work: usize,
 }
@@ -60,12 +74,49 @@ pub struct Keyspace {
 impl Keyspace {
     pub fn new(seed: u64) -> Self {
         Keyspace {
+            selected: Database::SHARDED,
             entries: Entries::new(seed),
             timers: Timers::default(),
-            leads: Leads::default(),
-            lists_and_zsets: 0,
+            unselected: Vec::new(),
+            unselected_bytes: 0,
+            observers: Observers::default(),
             unpaid_work: 0,
         }
+    }
+
+    #[inline]
+    pub fn selected(&self) -> Database {
+        self.selected
+    }
+
+    /// Returns the database that was selected.
+    #[inline(never)]
+    pub fn select(&mut self, database: Database) -> Database {
+        let previous = self.selected;
+        if database == previous {
+            return previous;
+        }
+        let (total_bytes, seed) = (self.memory_bytes(), self.table().seed());
+        let known = self.unselected.iter().position(|(other, ..)| *other == database);
+        let place = known.unwrap_or_else(|| {
+            self.unselected.push((database, Entries::new(seed), Timers::default()));
+            self.unselected.len() - 1
+        });
+        let (other, entries, timers) = &mut self.unselected[place];
+        let new_bytes = known.map_or(entries.memory_bytes(), |_| 0);
+        swap(other, &mut self.selected);
+        swap(entries, &mut self.entries);
+        swap(timers, &mut self.timers);
+        self.unselected_bytes = total_bytes + new_bytes - self.selected_bytes();
+        previous
+    }
+
+    /// Every database that has been used, in no particular order.
+    #[inline]
+    pub fn databases(&self) -> impl Iterator<Item = (Database, &Table<Entry>, &Timers)> {
+        let others =
+            self.unselected.iter().map(|(id, entries, timers)| (*id, entries.table(), timers));
+        std::iter::once((self.selected, self.table(), &self.timers)).chain(others)
     }
 
     #[inline]
@@ -78,27 +129,42 @@ impl Keyspace {
         &self.timers
     }
 
-    #[inline]
-    pub fn leads(&self) -> &Leads {
-        &self.leads
-    }
-
-    pub fn lists_and_zsets(&self) -> usize {
-        self.lists_and_zsets
-    }
-
+    /// Of all its databases.
     pub fn memory_bytes(&self) -> usize {
+        self.selected_bytes() + self.unselected_bytes
+    }
+
+    /// In the selected database.
+    pub fn lists_and_zsets(&self) -> usize {
+        self.entries.lists_and_zsets
+    }
+
+    /// One for each database that has been used.
+    pub fn regions(&self) -> impl Iterator<Item = &Region> {
+        let others = self.unselected.iter().map(|(_, entries, _)| entries.region());
+        others.chain([self.entries.region()])
+    }
+
+    fn selected_bytes(&self) -> usize {
         self.entries.memory_bytes() + self.timers.memory_bytes()
     }
 
     #[inline(always)]
+    pub fn id_of(&self, key: Key) -> KeyId {
+        KeyId { database: self.selected, hash: key.hash }
+    }
+
+    #[inline(always)]
     pub fn locate<'k>(&self, key: Key<'k>) -> Located<'k> {
-        Located { key, place: self.table().place(key) }
+        Located { key, place: self.table().place(key), member: &MemberKey::NONE }
     }
 
     /// Inlined, so that a command, whose effect is known, goes straight to the right arm.
     #[inline(always)]
     pub fn apply(&mut self, at: Located, effect: Effect, past: &mut impl Past) {
+        if !self.observers.is_empty() && !matches!(effect, Effect::Clear | Effect::Select(_)) {
+            self.observers.note_change(self.id_of(at.key));
+        }
         match effect {
             Effect::Put(value, deadline) => self.put(at, Value::String(value), deadline, past),
             Effect::PutPacked(kind, packed, deadline) => {
@@ -125,7 +191,9 @@ impl Keyspace {
                     }
                 });
             }
+            Effect::Cell(name, value) => self.cell(at, name, value, past),
             Effect::Clear => self.restore_all(Keyspace::new(self.table().seed()), past),
+            Effect::Select(database) => past.record(&[], Effect::Select(self.select(database))),
             Effect::Restore => panic!("only an undo restores, and it does so itself"),
         }
     }
@@ -136,18 +204,31 @@ impl Keyspace {
             Displaced::Everything(keyspace) => self.restore_all(*keyspace, past),
             Displaced::Entry(entry) => {
                 let key = self.table().key(entry.key());
+                self.observers.note_change(self.id_of(key));
                 self.delete(self.locate(key), past);
                 let hash = key.hash;
                 let timer = self.timers.change(hash, None, entry.deadline());
-                self.lists_and_zsets += usize::from(is_list_or_zset(&entry));
+                self.entries.lists_and_zsets += usize::from(is_list_or_zset(&entry));
                 let place = self.entries.adopt(hash, entry);
                 self.entries.edit(place, |entry| entry.set_timer(timer));
             }
         }
     }
 
-    fn restore_all(&mut self, keyspace: Keyspace, past: &mut impl Past) {
-        past.keep(Displaced::Everything(Box::new(std::mem::replace(self, keyspace))));
+    /// Replaces the keys of the selected database.
+    fn restore_all(&mut self, mut keyspace: Keyspace, past: &mut impl Past) {
+        for id in self.observers.keys_in(self.selected) {
+            let is_it = |entry: &Entry| self.table().key(entry.key()).hash == id.hash;
+            if [self.table(), keyspace.table()]
+                .iter()
+                .any(|it| it.find_by(id.hash, is_it).is_some())
+            {
+                self.observers.note_change(id);
+            }
+        }
+        swap(&mut self.entries, &mut keyspace.entries);
+        swap(&mut self.timers, &mut keyspace.timers);
+        past.keep(Displaced::Everything(Box::new(keyspace)));
     }
 
     /// Moves an alarm that rang early to its key's deadline. The data does not change.
@@ -165,6 +246,7 @@ impl Keyspace {
             self.entries.insert(key, self.timers.change(key.hash, None, deadline), value);
             return;
         };
+        let mut was_list_or_zset = false;
         self.entries.edit(
             place,
             #[inline(always)]
@@ -172,26 +254,27 @@ impl Keyspace {
                 let timer = self.timers.change(key.hash, entry.timer(), deadline);
                 let is_copied = copy_to_past(entry, past);
                 if let Some(old) = entry.overwrite(timer, value).filter(|_| !is_copied) {
-                    self.lists_and_zsets -= usize::from(is_list_or_zset(&old));
+                    was_list_or_zset = is_list_or_zset(&old);
                     past.keep(Displaced::Entry(old));
                 }
             },
         );
+        self.entries.lists_and_zsets -= usize::from(was_list_or_zset);
     }
 
     fn delete(&mut self, at: Located, past: &mut impl Past) {
-        let Located { key, place: Some(place) } = at else { return };
+        let Located { key, place: Some(place), .. } = at else { return };
         let entry = self.entries.table().item(place);
         self.timers.change(key.hash, entry.timer(), None);
         let is_copied = copy_to_past(entry, past);
         if let Some(entry) = self.entries.remove(place).filter(|_| !is_copied) {
-            self.lists_and_zsets -= usize::from(is_list_or_zset(&entry));
+            self.entries.lists_and_zsets -= usize::from(is_list_or_zset(&entry));
             past.keep(Displaced::Entry(entry));
         }
     }
 
     fn expire(&mut self, at: Located, deadline: Option<Deadline>, past: &mut impl Past) {
-        let Located { key, place: Some(place) } = at else { return };
+        let Located { key, place: Some(place), .. } = at else { return };
         self.entries.edit(place, |entry| {
             past.record(key.name, Effect::Expire(entry.deadline()));
             entry.set_timer(self.timers.change(key.hash, entry.timer(), deadline));
@@ -229,11 +312,26 @@ impl Keyspace {
     #[inline(always)]
     fn score(&mut self, at: Located, member: &[u8], score: Option<Score>, past: &mut impl Past) {
         let Some(place) = self.open(at, Kind::Zset, score.is_some(), past) else { return };
-        let assign =
-            |zset: &mut Zset| (zset.assign(member, score, &self.leads), zset.take_unpaid_work());
-        let (old, work) = self.entries.edit_zset(place, assign);
-        self.unpaid_work += work;
+        let old = self.assign_score(place, at.member, member, score);
         past.record(at.key.name, Effect::Score(member, old));
+    }
+
+    #[inline(never)]
+    fn assign_score(
+        &mut self,
+        place: Place,
+        likely: &MemberKey,
+        member: &[u8],
+        score: Option<Score>,
+    ) -> Option<Score> {
+        let member = likely.or_hashing(member, self.table().seed());
+        let (old, work) = self.entries.edit_zset(
+            place,
+            #[inline(always)]
+            |zset| (zset.assign(member, score), zset.take_unpaid_work()),
+        );
+        self.unpaid_work += work;
+        old
     }
 
     /// A run of [`Effect::Score`]s during a load, which must end with a [`sort`](Self::sort).
@@ -248,6 +346,11 @@ impl Keyspace {
 
     pub fn sort(&mut self) {
         self.entries.sort_zsets();
+        self.unselected_bytes = 0;
+        for (_, entries, timers) in &mut self.unselected {
+            entries.sort_zsets();
+            self.unselected_bytes += entries.memory_bytes() + timers.memory_bytes();
+        }
     }
 
     #[inline(never)]
@@ -258,14 +361,25 @@ impl Keyspace {
         let empty = match kind {
             Kind::String => Value::String(Scalar::Bytes(&[])),
             Kind::Hash | Kind::Set => Value::Packed(kind, Packed::EMPTY),
-            Kind::List | Kind::Zset => {
+            Kind::List | Kind::Zset | Kind::Stream => {
                 let collection = Collection::new(kind, self.table().seed(), self.table().region());
                 let entry = Entry::boxed(key.tag(), key.name, None, collection);
-                self.lists_and_zsets += 1;
+                self.entries.lists_and_zsets += usize::from(is_list_or_zset(&entry));
                 return self.entries.adopt(key.hash, entry);
             }
         };
         self.entries.insert(key, None, empty)
+    }
+
+    fn cell(&mut self, at: Located, name: &[u8], value: Option<&[u8]>, past: &mut impl Past) {
+        self.edit(at, Kind::Stream, value.is_some(), past, |entry, past| {
+            if let Some(Collection::Stream(cells)) = entry.collection_mut() {
+                let old = cells.assign(name, value);
+                if !planted("streams: record no inverse") {
+                    past.record(at.key.name, Effect::Cell(name, old.as_deref()));
+                }
+            }
+        });
     }
 
     fn splice(

@@ -5,17 +5,17 @@
 //! idempotent assignments such as "this field is now 7". One function applies them, whether they
 //! come from a command, a log, a snapshot or an undo, so those four cannot disagree.
 //!
-//! In reading order: [`command`] and [`reply`] are the encodings; `commands` has a file for each
+//! In reading order: `commands` has a file for each
 //! family; `db` is what a command sees, and `limits` what it may take;
 //! `effect` and `keyspace` define and apply effects;
-//! `changes` and `snapshot` record them; `loader` builds a store from them; and `data` has the
+//! `changes` and `snapshot` record them, shortened by `patterns`; `loader` builds a store from them; and `data` has the
 //! structures underneath.
 
 #![deny(unsafe_code)]
 
+mod chain;
 mod changed_keys;
 mod changes;
-pub mod command;
 mod commands;
 mod data;
 mod db;
@@ -27,22 +27,22 @@ mod limits;
 mod loader;
 #[cfg(test)]
 mod manual;
+mod messages;
+mod observers;
+mod patterns;
 mod replay;
-pub mod reply;
-mod slot;
 mod snapshot;
 mod store;
 #[cfg(test)]
 mod tests;
-mod varint;
 
+pub use chain::StepRunner;
 pub use changes::{Changes, Undo};
-pub use command::{Command, CommandError, CrossSlot, Route, Spec, commands, encode_command};
 pub use effect::{Corrupt, check_effects};
-pub use hint::Hint;
-pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
+pub use hint::{Hint, MAX_BATCH, set_bits};
+pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial, time_scripts_by};
 pub use loader::Loader;
-pub use reply::{Reply, format_double};
-pub use slot::{SLOTS, shard_of, slot_of};
+pub use messages::{Audience, ListenerId, Message};
+pub use observers::KeyId;
 pub use snapshot::{ExportedKey, SnapshotCursor};
 pub use store::Store;

@@ -7,10 +7,27 @@
 //! unit too, so the same count bounds its memory. The example `long_commands` holds these
 //! prices against the processor.
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use thiserror::Error;
 
 /// The most work that a worker lets one request do.
 pub const MAX_WORK: usize = 300_000_000;
+
+thread_local! {
+    static CLOCK: Cell<fn() -> Duration> = const { Cell::new(|| Duration::ZERO) };
+}
+
+/// Has this thread's scripts pay for their time where that is far more than their counted work.
+/// `clock` gives the processor time that the thread has used, and is called very often.
+pub fn time_scripts_by(clock: fn() -> Duration) {
+    CLOCK.set(clock);
+}
+
+pub(crate) fn processor_time() -> Duration {
+    CLOCK.get()()
+}
 
 /// Prices, in units of work.
 pub(crate) mod cost {
@@ -38,7 +55,7 @@ pub(crate) mod cost {
     /// A transaction turns to another key, or member of a sorted set. Nothing was prefetched, and
     /// since its work cannot be foreseen, it is also the likeliest kind of request to be undone.
     pub const NEXT_KEY: usize = 280;
-    /// What an effect costs besides, if it changes a sorted set or the index of deadlines.
+    /// What an effect costs besides, if it changes a sorted set, a stream or the index of deadlines.
     pub const REORDER: usize = 250;
     /// One step of matching a pattern.
     pub const MATCH_STEP: usize = 4;
@@ -113,6 +130,11 @@ pub enum Refusal {
         "ERR the reply is too long, so the command or transaction changed nothing; ask for less"
     )]
     Reply,
+    #[error(
+        "ERR the script used more than 128 MiB of memory, so it changed nothing; have it handle \
+         less at once"
+    )]
+    ScriptMemory,
 }
 
 /// What became of a request.

@@ -1,5 +1,8 @@
 //! Building a store from a snapshot and redo, while nobody reads it yet.
 
+use bumpalo::Bump;
+use tidemark_command::Database;
+
 use crate::changes::Forgotten;
 use crate::data::{Key, Kind};
 use crate::effect::{Corrupt, Effect, Reader};
@@ -30,7 +33,8 @@ impl Loader {
 
     /// Takes what [`Store::apply`] does, and frees at once whatever an effect displaces.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let mut reader = Reader::new(bytes);
+        let names = Bump::new();
+        let mut reader = Reader::with_names(bytes, &names);
         let (mut steps, mut scores) = (Vec::with_capacity(BATCH), Vec::new());
         let mut replay = Replay::default();
         while self.read_batch(&mut reader, &mut replay, &mut steps, &mut scores)? {
@@ -80,13 +84,14 @@ impl Loader {
                 _ => Step::Effect(effect),
             };
             let key = replay.key(&self.keyspace, name);
-            self.keyspace.table().prefetch_slot(key.hash);
+            self.keyspace.table().prefetch_bucket(key.hash);
             steps.push((key, step));
         }
         Ok(!steps.is_empty())
     }
 
     pub fn finish(mut self) -> Store {
+        self.keyspace.select(Database::SHARDED);
         self.keyspace.sort();
         Store::holding(self.keyspace)
     }

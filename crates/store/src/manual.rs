@@ -1,7 +1,8 @@
-//! Writes `docs/commands.md` from the command table.
+//! Writes `docs/commands.md`, and the clients' table of commands, from the families' tables.
 
-use crate::command::{Access, Keys, Spec};
-use crate::commands::FAMILIES;
+use tidemark_command::{Access, Keys};
+
+use crate::commands::{Definition, FAMILIES};
 
 const PREAMBLE: &str = "\
 # Commands
@@ -15,11 +16,13 @@ connection, such as `HELLO`, `AUTH` and `MULTI`, are answered by the gateway.
 
 For all of them:
 
-- The keys of one command must be in one slot, as in Redis Cluster. Use `{tags}`.
+- In database 0, the keys of one command must be in one slot, as in Redis Cluster. Use `{tags}`.
+  In databases 1 to 15 any keys can be used together, and a command marked *every shard* runs on one.
 - A command marked *grows* is refused with `OOM` at the memory limit, and also if it would end more
   than 2 MiB past that limit. So is any other that would add a deadline, a longer name or a set
   beyond those 2 MiB. Nothing is evicted.
 - A command marked *every shard* has no key, and cannot share a transaction with one that has.
+- A command marked *own connection* is for a stock client. Our session libraries share their connections, and have no method for it.
 - A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
   a key that has been seen to expire does not come back when a clock does.
 - A string holds at most 64 MiB, and the reply to one command or transaction 128 MiB. One whose reply
@@ -32,9 +35,7 @@ For all of them:
   of `SCAN` or its relatives stays good across both, and across a move of its shard. It means
   nothing to a cluster that was restored, copied or rewound, or that has a new key for tokens.
 
-Not supported: blocking commands, scripts and functions, `WATCH` (use `SET … IFEQ` or `DEBIT`),
-streams, pub/sub, bitmaps, HyperLogLog, geo commands, `SORT`, `LCS`, `OBJECT`, `DUMP` and
-`RESTORE`, and databases other than 0.
+Not supported: `DUMP`, `RESTORE`, `MOVE` and `SWAPDB`.
 
 ## Too much work
 
@@ -53,10 +54,53 @@ own error: it takes one number in its session, and `SESSION RETRY` of a write gi
 | Combine sets or sorted sets | 1,000,000 members read, or half that if stored | Combine in the application, with `SSCAN` |
 | `KEYS` | 2,000,000 keys on a shard | `SCAN`, which looks at 262,144 keys at most, whatever its `COUNT` |
 | Match a pattern | 30,000,000 characters compared | Use a shorter pattern, or fewer `*` |
+| Add or trim a stream's entries | 500,000, or 100,000 delivered or claimed | Use `COUNT` or `LIMIT` |
+| Run a script | 60,000,000 instructions, or 200,000 simple commands | Split it |
 | Run a transaction | 500,000 simple writes, or 100 MiB written | Split it |
 
 Long names and values count by their bytes, and a long key name counts again for each element that
 is written. Pipelined commands are judged one by one.
+
+## Lua
+
+Scripts are Lua 5.1 with `redis`, `cjson`, `cmsgpack`, `struct` and `bit`, as in Redis. A script is one
+operation: it commits or rolls back whole.
+
+- In database 0 it may use any key in the slot of the keys that it declares, and must declare one. In
+  databases 1 to 15 it may use any key. It cannot `SELECT`, `FLUSHALL`, or ask the gateway for `INFO` and the like.
+- One that does too much work, or takes more than 128 MiB of Lua's memory, is undone and refused. Work
+  includes half of its processor time, if that is more than was counted. Its source may have 1 MiB.
+- One that fails by its own error keeps what it had done, as in Redis.
+- At the memory limit a script may read and delete. One that then adds is undone and gets `OOM`, whatever its flags.
+- `SCRIPT LOAD` and `FUNCTION LOAD` reach every shard. What they load commits like data, is in backups,
+  and outlives restarts and `FLUSHALL`. `EVAL` keeps its script only on its own shard, until it has
+  been unused for a week or two, and only while that shard has fewer than 4,096.
+- `pairs` finds nothing in `_G` or a library's table, and the settings of `cjson` last for one script.
+  `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, and there is no debugger.
+- A reply nests at most 28 deep. RESP3's booleans, big numbers and verbatim strings become integers and strings.
+";
+
+/// What follows the tables.
+const EPILOGUE: &str = "
+## Redis's own tests
+
+[`scripts/redis-suite.py`](../scripts/redis-suite.py) runs Redis 7.0.15's tests of its data types, keys,
+expiry, transactions, scripts and messages against database 9 on the fast port. It leaves out those that
+the suite marks as needing `DEBUG` or replication, and ignores encodings. Of the 1,473 that Redis passed in the last run,
+1,391 passed here (94.4%), with a development build on a busy machine. These are the other 82.
+
+| Why | Tests | Which |
+| --- | --- | --- |
+| The only keyspace notification is `expired`, and the pattern `*` [does not get it](gateway.md#messages) | 15 | Every *Keyspace notifications* test |
+| Nothing spans two databases | 15 | *MOVE* (5), *COPY* of a string to another database (4), *SWAPDB* (3), *SELECT inside Lua* (2), *Flushall while watching several keys* |
+| Settings cannot be changed by a command | 14 | Those that set `maxmemory` (8), *not enough good replicas*, *MULTI with config error*, and four that use `CONFIG RESETSTAT`: *LUA redis.error_reply API* (2), *LUA redis.status_reply API*, *XGROUP DESTROY should unblock XREADGROUP* |
+| A script that runs too long is undone, so nobody gets `BUSY` or kills one | 10 | *Timedout…* (6), *…and script timeout* (4) |
+| Other commands that are missing | 5 | `CLIENT UNBLOCK … ERROR` in *client unblock tests* (2), *PubSub messages with CLIENT REPLY OFF*, *MULTI with SAVE*, *MULTI with SHUTDOWN* |
+| They look at how Redis is built | 7 | *XADD* and *XTRIM with LIMIT* (the size of a node), *SETBIT/BITFIELD only increase dirty* and *SCRIPTING FLUSH ASYNC* (fields of `INFO`), *trim on SET with big value* (runs only with jemalloc), *PFADD / PFCOUNT cache invalidation*, *GEORADIUSBYMEMBER crossing pole search* (an unsorted order) |
+| One of the above left a client blocked, watching, or in another database | 6 | *BLPOP: with 0.001 timeout*, *WATCH is able to remember the DB*, *WATCH will consider touched expired keys*, *EVAL does not leak in the Lua stack* (2), *SCRIPTING FLUSH* |
+| There is no `DUMP` or `RESTORE` | 5 | *Hash* and *List ziplist of various encodings* (4), *Loading from legacy persistence* |
+| They send on two connections without waiting, and expect one thread's order. Which of them fail varies | 3 | *BRPOPLPUSH with multiple blocked clients*, *Blocking XREADGROUP: flushed DB*, *PUBLISH/SUBSCRIBE after UNSUBSCRIBE without arguments* |
+| A script's work includes its processor time, and on that machine this one's was too much | 2 | *cmsgpack pack/unpack smoke test* (2) |
 ";
 
 /// The reference for users, in Markdown.
@@ -67,29 +111,47 @@ fn manual() -> String {
         text += "| Command | Kind | What it does | Unlike Redis |\n| --- | --- | --- | --- |\n";
         text.extend(family.commands.iter().map(row));
     }
-    text
+    text + EPILOGUE
 }
 
-fn row(spec: &Spec) -> String {
-    let usage = format!("{} {}", spec.name.to_uppercase(), spec.syntax.replace('|', "\\|"));
+fn row(Definition { spec, syntax, difference, .. }: &Definition) -> String {
+    let usage = format!("{} {}", spec.name.to_uppercase(), syntax.replace('|', "\\|"));
     let access = match spec.access {
         _ if spec.keys == Keys::Nested => "as its commands",
         Access::Read => "reads",
         Access::Write => "writes",
         Access::Grow => "grows",
     };
-    let reach = if spec.keys == Keys::Shard { ", every shard" } else { "" };
-    format!("| `{}` | {access}{reach} | {} | {} |\n", usage.trim(), spec.summary, spec.difference)
+    let reach =
+        if matches!(spec.keys, Keys::Shard | Keys::Everything) { ", every shard" } else { "" };
+    let reach = if spec.needs_own_connection() { ", own connection" } else { reach };
+    format!("| `{}` | {access}{reach} | {} | {} |\n", usage.trim(), spec.summary, difference)
+}
+
+/// The source of `tidemark_command::SPECS`.
+fn specs() -> String {
+    let mut text = String::from(
+        "//! Generated from the store's tables: UPDATE_DOCS=1 cargo test -p tidemark-store manual\n\n\
+         use crate::Access::*;\nuse crate::Keys::*;\nuse crate::Spec;\n\n\
+         /// Every command that a shard executes, family by family.\n\
+         pub static SPECS: &[Spec] = &[\n",
+    );
+    for command in FAMILIES.iter().flat_map(|family| family.commands) {
+        text += &format!("    {:?},\n", command.spec);
+    }
+    text + "];\n"
 }
 
 #[test]
-fn the_manual_in_docs_is_current() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
-    // `UPDATE_DOCS` writes the manual afresh. It is off so that a stale one fails this test. Set it
-    // after changing a command's description. No journal entry covers it, and no gain was measured.
-    if std::env::var_os("UPDATE_DOCS").is_some() {
-        std::fs::write(path, manual()).unwrap();
+fn the_manual_and_the_table_for_clients_are_current() {
+    for (path, text) in [("docs/commands.md", manual()), ("crates/command/src/specs.rs", specs())] {
+        let path = format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"));
+        // `UPDATE_DOCS` writes the manual afresh. It is off so that a stale one fails this test. Set it
+        // after changing a command's description. No journal entry covers it, and no gain was measured.
+        if std::env::var_os("UPDATE_DOCS").is_some() {
+            std::fs::write(&path, &text).unwrap();
+        }
+        let is_current = std::fs::read_to_string(path).unwrap() == text;
+        assert!(is_current, "run: UPDATE_DOCS=1 cargo test -p tidemark-store manual");
     }
-    let current = std::fs::read_to_string(path).unwrap() == manual();
-    assert!(current, "run: UPDATE_DOCS=1 cargo test -p tidemark-store manual");
 }

@@ -47,6 +47,7 @@ impl<'k> Replay<'k> {
             Effect::Field(kind, ..) => Some(kind),
             Effect::Score(..) => Some(Kind::Zset),
             Effect::Element(..) => Some(Kind::List),
+            Effect::Cell(..) => Some(Kind::Stream),
             _ => None,
         };
         let at = self.locate(keyspace, key, kind);

@@ -9,26 +9,30 @@
 //!   cannot miss a cell that stays put.
 //!
 //! A snapshot ends, because every walk is in an order that no write can change: keys, fields and
-//! members by the hash of their name, and a list by the indexes that it had when the walk reached
-//! it. So no name is written twice. A new name lands at a random place, and the walk meets its
+//! members by the hash of their name, and a list or a stream in order, up to what was its end when
+//! the walk reached it. So no name is written twice. A new name lands at a random place, and the walk meets its
 //! share of whatever the store holds as it passes.
 //!
 //! An undo is not in the redo, so a snapshot that was under way during one must be abandoned, or go
 //! back to a copy of its cursor from before any step that saw what was undone. An undo puts back the
 //! very tables that were displaced, so that cursor is still good.
 
-use std::ops::Range;
+use std::ops::{Bound, Range};
+use tidemark_command::{Database, slot_of};
 
-use crate::data::{Collection, Entry, Key, Slot, Walk};
-use crate::effect::{Effect, Writer};
+use crate::data::{Bucket, CellName, Collection, Entry, Key, Table, Walk};
+use crate::effect::{CompactWriter, Effect, Writer};
 use crate::keyspace::Keyspace;
 
 /// How far a snapshot has come. The default is the start.
 #[derive(Clone, Default)]
 pub struct SnapshotCursor {
+    /// Databases are walked in the order of their numbers.
+    database: Database,
     keys: Walk,
     /// Collections that the walk over keys has reached. It goes no further until they are written.
     reached: Vec<Reached>,
+    writer: CompactWriter,
 }
 
 #[derive(Clone)]
@@ -40,19 +44,35 @@ struct Reached {
 
 impl SnapshotCursor {
     pub(crate) fn step(&mut self, keyspace: &Keyspace, out: &mut Vec<u8>, budget: usize) -> bool {
-        let (table, end) = (keyspace.table(), out.len().saturating_add(budget));
+        let end = out.len().saturating_add(budget);
+        // Each step can be applied by itself.
+        self.writer.restart();
+        loop {
+            let from = |first| keyspace.databases().filter(move |(other, ..)| *other >= first);
+            let (_, table, _) = from(self.database).min_by_key(|it| it.0).expect("none goes");
+            let is_done = in_database(self.database, out, |out| self.walk(table, out, end));
+            let next = from(self.database).map(|it| it.0).filter(|&it| it != self.database).min();
+            match next.filter(|_| is_done) {
+                Some(database) => *self = SnapshotCursor { database, ..Default::default() },
+                None => return is_done,
+            }
+        }
+    }
+
+    fn walk(&mut self, table: &Table<Entry>, out: &mut Vec<u8>, end: usize) -> bool {
         loop {
             if let Some(Reached { name, hash, progress }) = self.reached.last_mut() {
-                let entry = table.get(Key { name, hash: *hash });
-                if entry.is_none_or(|entry| progress.write(entry, out, end)) {
+                let entry = table.get(Key::hashed(name, *hash));
+                if entry.is_none_or(|entry| progress.write(entry, &mut self.writer, out, end)) {
                     self.reached.pop();
                 }
             } else {
-                table.walk(&mut self.keys, Slot::prefetch, |entry| {
+                table.walk(&mut self.keys, Bucket::prefetch, |entry| {
                     if let Some(whole) = Effect::recreating(entry) {
-                        Writer::default().write(out, entry.key(), whole);
+                        self.writer.write(out, entry.key(), whole);
                     } else {
-                        let (Key { name, hash }, progress) = (table.key(entry.key()), start(entry));
+                        let (Key { name, hash, .. }, progress) =
+                            (table.key(entry.key()), start(entry));
                         self.reached.push(Reached { name: name.into(), hash, progress });
                     }
                     out.len() < end && self.reached.is_empty()
@@ -66,15 +86,45 @@ impl SnapshotCursor {
     }
 }
 
+/// Marks what `write` appends as being for `database`. It must start by naming a key.
+fn in_database<R>(
+    database: Database,
+    out: &mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>) -> R,
+) -> R {
+    if database.is_sharded() {
+        return write(out);
+    }
+    Writer::default().write(out, &[], Effect::Select(database));
+    let result = write(out);
+    Writer::default().write(out, &[], Effect::Select(Database::SHARDED));
+    result
+}
+
 /// One key of a store that nobody changes, to be written as effects for another store.
 pub struct ExportedKey<'a> {
+    database: Database,
     entry: &'a Entry,
     progress: Progress,
 }
 
 impl<'a> ExportedKey<'a> {
-    pub(crate) fn new(entry: &'a Entry) -> Self {
-        ExportedKey { entry, progress: start(entry) }
+    pub(crate) fn new(database: Database, entry: &'a Entry) -> Self {
+        ExportedKey { database, entry, progress: start(entry) }
+    }
+
+    /// The same key, to be written from its start.
+    pub fn again(&self) -> Self {
+        ExportedKey::new(self.database, self.entry)
+    }
+
+    /// The slot whose shard is to hold it.
+    pub fn slot(&self) -> u16 {
+        self.database.slot().unwrap_or_else(|| slot_of(self.name()))
+    }
+
+    pub fn database(&self) -> Database {
+        self.database
     }
 
     pub fn name(&self) -> &'a [u8] {
@@ -84,11 +134,13 @@ impl<'a> ExportedKey<'a> {
     /// Appends whole effects until the key is complete, and returns true, or until `out` holds at
     /// least `full_bytes`.
     pub fn write(&mut self, out: &mut Vec<u8>, full_bytes: usize) -> bool {
-        match Effect::recreating(self.entry) {
-            Some(whole) => Writer::default().write(out, self.name(), whole),
-            None => return self.progress.write(self.entry, out, full_bytes),
-        }
-        true
+        in_database(self.database, out, |out| match Effect::recreating(self.entry) {
+            Some(whole) => {
+                Writer::default().write(out, self.entry.key(), whole);
+                true
+            }
+            None => self.progress.write(self.entry, &mut CompactWriter::default(), out, full_bytes),
+        })
     }
 }
 
@@ -128,11 +180,17 @@ enum Progress {
     Names(Walk),
     /// What is left of the indexes that a list had at first. Later pushes are in the redo.
     Indexes(Range<i64>),
+    /// A stream's next cell, and the one that was its last at first. Later entries are in the redo.
+    Cells(CellName, CellName),
 }
 
 fn start(entry: &Entry) -> Progress {
     match entry.collection() {
         Some(Collection::List(list)) => Progress::Indexes(list.span()),
+        Some(Collection::Stream(cells)) => {
+            let last = cells.iter().next_back().map(|(name, _)| name.into());
+            Progress::Cells(CellName::new(), last.unwrap_or_default())
+        }
         _ => Progress::Names(Walk::default()),
     }
 }
@@ -145,10 +203,15 @@ fn min_run_bytes(name: &[u8]) -> usize {
 
 impl Progress {
     /// Writes a run of cells, until `out` reaches `end`. Returns whether none are left.
-    fn write(&mut self, entry: &Entry, out: &mut Vec<u8>, end: usize) -> bool {
+    fn write(
+        &mut self,
+        entry: &Entry,
+        writer: &mut CompactWriter,
+        out: &mut Vec<u8>,
+        end: usize,
+    ) -> bool {
         // Otherwise the key was deleted and made again, so the redo has all of it.
         let Some(collection) = entry.collection() else { return true };
-        let mut writer = Writer::default();
         writer.write(out, entry.key(), Effect::Open(collection.kind()));
         let end = end.max(out.len() + min_run_bytes(entry.key()));
         let is_done = self.advance(collection, |effect| {
@@ -182,6 +245,11 @@ impl Progress {
                     emit(Effect::Element(index, Some(element)))
                 });
                 has_room || left.is_empty()
+            }
+            (Progress::Cells(next, last), Collection::Stream(cells)) => {
+                let mut left = cells.range(Bound::Included(next), Bound::Included(last));
+                left.all(|(name, value)| emit(Effect::Cell(name, Some(value))));
+                left.next().map(|(name, _)| *next = name.into()).is_none()
             }
             // The key was deleted and made again, so the redo has all of it.
             _ => true,

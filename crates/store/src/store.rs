@@ -1,17 +1,21 @@
-//! The crate's front door.
+//! [`Store`], the crate's entry point.
 
+use arrayvec::ArrayVec;
+use bumpalo::Bump;
+use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::{WallTime, long_turn};
+use tidemark_script::Engine;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::{Changes, Garbage, Undo};
-use crate::command::Command;
 use crate::data::{Collection, Entry, Fields, ROOT_BYTES, Value};
 use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
-use crate::hint::{Hint, Reach};
+use crate::hint::{Hint, MAX_BATCH, Reach, prefetch_batch};
 use crate::keyspace::Keyspace;
 use crate::limits::{Execution, Limits, Refusal, Trial};
+use crate::observers::KeyId;
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
 
@@ -26,6 +30,8 @@ pub struct Store {
     garbage: Garbage,
     dice: Dice,
     undone_draws: UndoneDraws,
+    /// Made for the first script.
+    engine: Option<Box<Engine>>,
 }
 
 impl Store {
@@ -38,7 +44,8 @@ impl Store {
 
     pub(crate) fn holding(keyspace: Keyspace) -> Self {
         let (garbage, undone_draws) = Default::default();
-        Store { dice: Dice::new(keyspace.table().seed()), keyspace, garbage, undone_draws }
+        let dice = Dice::new(keyspace.table().seed());
+        Store { keyspace, garbage, dice, undone_draws, engine: None }
     }
 
     /// Gives random commands a seed of their own. They would otherwise repeat their draws after
@@ -60,25 +67,27 @@ impl Store {
         changes: &mut Changes,
         reply: &mut Vec<u8>,
     ) {
-        self.execute_within([command], now, changes, reply, Limits::NONE);
+        self.execute_within((command, []), &Hint::NONE, now, changes, reply, Limits::NONE);
     }
 
-    /// Runs a request's commands, and appends a reply for each. If together they would pass a
-    /// limit, they are all undone and nothing is appended.
-    #[inline]
+    /// Runs a request's first command and any others, and appends a reply for each. If together they would pass a
+    /// limit, they are all undone and nothing is appended. The hint is the first command's.
+    #[inline(always)]
     pub fn execute_within<'a>(
         &mut self,
-        commands: impl IntoIterator<Item = Command<'a>>,
+        (first, others): (Command<'a>, impl IntoIterator<Item = Command<'a>>),
+        hint: &Hint,
         now: WallTime,
         changes: &mut Changes,
         reply: &mut Vec<u8>,
         limits: Limits,
     ) -> Execution {
         let (savepoint, start) = (changes.savepoint(), reply.len());
-        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now, limits);
+        let mut db =
+            Db::new(&mut self.keyspace, changes, &self.dice, &mut self.engine, hint, now, limits);
         let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
-        for command in commands {
-            let run = || crate::commands::run(&mut db, command, reply, end);
+        for command in std::iter::once(first).chain(others) {
+            let run = || crate::commands::run_in_its_database(&mut db, command, reply, end);
             if let Some(first_roll) = self.dice.lend(self.undone_draws.take(command, now), run) {
                 draws.push((command, first_roll));
             }
@@ -103,7 +112,7 @@ impl Store {
     /// The same, but they are also undone, for want of memory, unless `accepts` what they came to.
     pub fn execute_if<'a>(
         &mut self,
-        commands: impl IntoIterator<Item = Command<'a>>,
+        commands: (Command<'a>, impl IntoIterator<Item = Command<'a>>),
         now: WallTime,
         changes: &mut Changes,
         reply: &mut Vec<u8>,
@@ -112,7 +121,7 @@ impl Store {
     ) -> Execution {
         let (savepoint, start, bytes) = (changes.savepoint(), reply.len(), self.memory_bytes());
         let redo_start = changes.redo_len();
-        let mut execution = self.execute_within(commands, now, changes, reply, limits);
+        let mut execution = self.execute_within(commands, &Hint::NONE, now, changes, reply, limits);
         if execution.refusal.is_none()
             && !accepts(Trial {
                 reply_bytes: reply.len() - start,
@@ -129,18 +138,18 @@ impl Store {
         execution
     }
 
-    /// The first stage of prefetching. Call it for a batch of some tens of commands, then
-    /// [`prefetch`](Self::prefetch) for each, then execute them.
-    #[inline]
-    pub fn hint(&self, command: Command) -> Hint {
-        Hint::of_command(self.keyspace.table(), command)
+    /// Hashes what a command names. Take hints for a batch of commands, then
+    /// [`prefetch`](Self::prefetch) them together, then execute each with its hint.
+    #[inline(always)]
+    pub fn hint<'a>(&self, command: Command<'a>) -> Hint<'a> {
+        Hint::of_command(self.keyspace.table().seed(), command)
     }
 
-    /// The next stage of prefetching. Returns whether there is yet another, as for a sorted set, so
-    /// go round the batch again until none is left.
+    /// Prefetches for up to [`MAX_BATCH`] hints, each in the store that `stores` gives for it.
     #[inline]
-    pub fn prefetch(&self, hint: &mut Hint) -> bool {
-        hint.advance(&self.keyspace)
+    pub fn prefetch<'s>(stores: impl Iterator<Item = &'s Store>, hints: &mut [Hint]) {
+        let tables: ArrayVec<_, MAX_BATCH> = stores.map(|store| store.keyspace.table()).collect();
+        prefetch_batch(&tables, hints);
     }
 
     /// Reverses the newest changes that have not been reversed yet. A snapshot that is under way
@@ -153,10 +162,17 @@ impl Store {
     /// error some of the effects may have been applied, so the store should be dropped. A
     /// [`Loader`](crate::Loader) is quicker for a store that is not yet in use.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let (mut reader, mut replay) = (Reader::new(bytes), Replay::default());
+        let result = self.replay(bytes);
+        self.keyspace.select(Database::SHARDED);
+        result
+    }
+
+    fn replay(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
+        let names = Bump::new();
+        let (mut reader, mut replay) = (Reader::with_names(bytes, &names), Replay::default());
         let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         loop {
-            let table = self.keyspace.table();
+            let seed = self.keyspace.table().seed();
             while batch.len() < BATCH {
                 let offset = reader.offset();
                 let Some((name, effect)) = reader.next().transpose()? else { break };
@@ -164,21 +180,20 @@ impl Store {
                 hints.push(match effect {
                     Effect::Restore => return Err(Corrupt { offset }),
                     Effect::Score(member, Some(score)) => {
-                        Hint::of_member(table, key.hash, member, Reach::NewScore, score.get())
+                        Hint::of_member(seed, key, member, Reach::NewScore, score.get() as i64)
                     }
                     Effect::Score(member, None) => {
-                        Hint::of_member(table, key.hash, member, Reach::Member, 0.0)
+                        Hint::of_member(seed, key, member, Reach::Member, 0)
                     }
-                    _ => Hint::of_key(table, key.hash),
+                    _ => Hint::of_key(seed, key),
                 });
                 batch.push((key, effect));
             }
             if batch.is_empty() {
                 return Ok(());
             }
-            while !hints.is_empty() {
-                hints.retain_mut(|hint| hint.advance(&self.keyspace));
-            }
+            prefetch_batch(&[self.keyspace.table(); BATCH], &mut hints);
+            hints.clear();
             for (key, effect) in batch.drain(..) {
                 replay.apply(&mut self.keyspace, key, effect, &mut self.garbage);
             }
@@ -199,7 +214,12 @@ impl Store {
 
     /// Every key, expired or not, for a restore to send to the shard that is to hold it.
     pub fn export(&self) -> impl Iterator<Item = ExportedKey<'_>> {
-        self.keyspace.table().iter().map(ExportedKey::new)
+        self.entries().map(|(database, entry)| ExportedKey::new(database, entry))
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (Database, &Entry)> {
+        let databases = self.keyspace.databases();
+        databases.flat_map(|(database, table, _)| table.iter().map(move |entry| (database, entry)))
     }
 
     /// Makes the changes that another store has [exported](Self::export), or none if they are
@@ -217,22 +237,73 @@ impl Store {
     /// Deletes keys that have expired, looking at no more than `max_keys`. Returns whether more
     /// are due.
     pub fn expire(&mut self, now: WallTime, changes: &mut Changes, max_keys: usize) -> bool {
+        self.keyspace.observers.drop_old_watches(now.0.try_into().unwrap_or(i64::MAX));
         let limits = Limits { work: EXPIRY_STEP_WORK, ..Limits::NONE };
-        let mut db = Db::new(&mut self.keyspace, changes, &self.dice, now, limits);
+        let mut db = Db::new(
+            &mut self.keyspace,
+            changes,
+            &self.dice,
+            &mut self.engine,
+            &Hint::NONE,
+            now,
+            limits,
+        );
         let mut left = max_keys;
-        while left > 0 && db.alarm_is_due() && !db.is_refused() {
+        while left > 0 && !db.is_refused() {
             let batch = left.min(BATCH);
-            db.ring_alarms(batch);
+            match db.due_database() {
+                Some(database) => db.in_database(database, |db| db.ring_alarms(batch)),
+                None if db.alarm_is_due() => db.ring_alarms(batch),
+                None => return false,
+            }
             left -= batch;
         }
-        db.alarm_is_due()
+        db.alarm_is_due() || db.due_database().is_some()
     }
 
     /// When [`expire`](Self::expire) next has work. No key expires earlier; but if a deadline was
     /// extended, the work may be only to notice that.
     #[inline]
     pub fn next_expiry(&self) -> Option<WallTime> {
-        self.keyspace.timers().first().map(|(alarm, _)| WallTime(alarm.max(0) as u64))
+        let alarms = self.keyspace.databases().filter_map(|(.., timers)| timers.first());
+        alarms.min().map(|(alarm, _)| WallTime(alarm.max(0) as u64))
+    }
+
+    /// Names a key for [`set_awaited`](Self::set_awaited).
+    pub fn key_id(&self, database: Database, name: &[u8]) -> KeyId {
+        KeyId { database, hash: self.keyspace.table().key(name).hash }
+    }
+
+    /// Says whether to report the key's changes, an undo's among them.
+    pub fn set_awaited(&mut self, key: KeyId, is_awaited: bool) {
+        self.keyspace.observers.set_awaited(key, is_awaited);
+    }
+
+    #[inline]
+    pub fn has_awaited_changes(&self) -> bool {
+        self.keyspace.observers.has_changed()
+    }
+
+    pub fn take_awaited_changes(&mut self) -> Vec<KeyId> {
+        self.keyspace.observers.take_changed()
+    }
+
+    /// How many commands like this blocking one could now be served from one of its keys. `None` if
+    /// there is no such key, and the command waits for there to be one.
+    pub fn supply(&self, command: Command, name: &[u8], now: WallTime) -> Option<usize> {
+        crate::commands::supply(command, name, self.peek(command.database(), name, now))
+    }
+
+    /// If a blocked command means "newer than now", appends one that will mean the same later.
+    pub fn pin(&self, command: Command, now: WallTime, out: &mut Vec<u8>) {
+        if command.spec().keys == Keys::Streams {
+            crate::commands::pin(command, |name| self.peek(command.database(), name, now), out);
+        }
+    }
+
+    fn peek(&self, database: Database, name: &[u8], now: WallTime) -> Option<&Entry> {
+        let (_, table, _) = self.keyspace.databases().find(|it| it.0 == database)?;
+        table.get(table.key(name)).filter(|it| it.deadline().is_none_or(|at| at as u64 > now.0))
     }
 
     /// A large value that `apply`, `undo` or a refusal displaced, for another thread to drop.
@@ -245,9 +316,22 @@ impl Store {
         self.keyspace.memory_bytes()
     }
 
-    /// The number of keys, counting any that have expired and are not yet deleted.
+    /// Lends large stretches of memory that it holds for future keys. Their contents do not matter.
+    pub fn visit_spare_memory(&self, mut visit: impl FnMut(&mut [std::mem::MaybeUninit<u8>])) {
+        self.keyspace.regions().for_each(|region| region.with_spare_memory(&mut visit));
+    }
+
+    /// The number of keys in all databases, counting any that have expired and are not yet deleted.
     pub fn len(&self) -> usize {
-        self.keyspace.table().len()
+        let databases = self.keyspace.databases().filter(|it| it.0 != Database::SCRIPTS);
+        databases.map(|(_, table, _)| table.len()).sum()
+    }
+
+    /// Each database that has keys, with how many, and how many of those have a deadline.
+    pub fn key_counts(&self) -> impl Iterator<Item = (Database, usize, usize)> {
+        let counts =
+            self.keyspace.databases().map(|(id, table, timers)| (id, table.len(), timers.count()));
+        counts.filter(|&(id, keys, _)| id != Database::SCRIPTS && keys > 0)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -257,7 +341,9 @@ impl Store {
     /// A hash of all that commands can observe, except the order within hashes and sets. It is
     /// the same for equal data whatever the seed or layout. Reads everything: for tests.
     pub fn digest(&self) -> u64 {
-        self.keyspace.table().iter().map(digest).fold(0, u64::wrapping_add)
+        let of =
+            |(database, entry): (Database, _)| digest(entry).rotate_left(database.number().into());
+        self.entries().map(of).fold(0, u64::wrapping_add)
     }
 }
 
@@ -277,6 +363,9 @@ fn digest(entry: &Entry) -> u64 {
             let span = list.span();
             list.range(span.clone())
                 .for_each(|(at, text)| add(&(at - span.start).to_le_bytes(), text));
+        }
+        Value::Boxed(Collection::Stream(cells)) => {
+            cells.iter().for_each(|(name, it)| add(name, it))
         }
         Value::Boxed(Collection::Zset(zset)) => {
             if zset.was_large {

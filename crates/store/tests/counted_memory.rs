@@ -3,8 +3,9 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
+use tidemark_command::{Command, encode_command};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Command, Store, encode_command};
+use tidemark_store::{Changes, Store};
 
 thread_local! {
     static HELD_BYTES: Cell<isize> = const { Cell::new(0) };

@@ -3,20 +3,27 @@
 
 #[path = "../src/tests/generate.rs"]
 mod generate;
+#[path = "redis/lua.rs"]
+mod lua;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{self, Child, Stdio};
 use std::time::{Duration, SystemTime};
 
-use generate::{Generator, TEMPLATES, templates};
+use generate::{CALLING_SCRIPT, Generator, TEMPLATES, templates};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidemark_command::{Command, Database, Reply, encode_command, format_double};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Command, Reply, Store, encode_command, format_double};
+use tidemark_store::{Changes, Store};
 
 /// Nothing is allowed to expire this soon, since the two clocks are not read together.
 const SOON_MS: u64 = 3_600_000;
+
+/// Chance decides the first. Redis has its own errors for the others' subcommands in a script, and
+/// `FLUSHALL` is for every shard.
+const NOT_SCRIPTED: [&str; 4] = ["spop", "xgroup", "xinfo", "flushall"];
 
 /// A RESP value: its type byte, with its text or its elements.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,7 +127,10 @@ fn render(reply: &Reply, resp3: bool) -> Resp {
 }
 
 /// Takes out what Redis leaves open: order where there is none, and which elements chance picks.
-fn canonical(name: &str, reply: Resp) -> Resp {
+fn canonical(args: &[String], reply: Resp) -> Resp {
+    let has = |words: &[&str]| args.iter().any(|arg| words.contains(&arg.as_str()));
+    let name = args[0].as_str();
+    let is_search = name.starts_with("georadius") || name == "geosearch";
     let sorted = |all: &[Resp], width: usize| {
         let mut groups: Vec<_> = all.chunks(width).collect();
         groups.sort();
@@ -131,9 +141,11 @@ fn canonical(name: &str, reply: Resp) -> Resp {
             "spop" | "srandmember" | "hrandfield" | "zrandmember" | "randomkey",
             Resp::Text(kind @ ('=' | ','), _),
         ) => Resp::Text(kind, String::new()),
+        (_, Resp::Text(',', digits)) if name.starts_with("geo") => Resp::Text('=', digits),
         (_, text @ Resp::Text(..)) => text,
-        (_, Resp::Many(kind, all)) => {
-            let all: Vec<_> = all.into_iter().map(|one| canonical(name, one)).collect();
+        (_, Resp::Many(kind, mut all)) => {
+            without_timings(name, &mut all);
+            let all: Vec<_> = all.into_iter().map(|one| canonical(args, one)).collect();
             let is_page = name.ends_with("scan") && !matches!(all[..], [_, Resp::Many(..)]);
             Resp::Many(
                 kind,
@@ -144,6 +156,7 @@ fn canonical(name: &str, reply: Resp) -> Resp {
                     "hkeys" | "hvals" | "smembers" | "sinter" | "sunion" | "sdiff" | "keys" => {
                         sorted(&all, 1)
                     }
+                    _ if is_search && !has(&["asc", "desc", "count"]) => sorted(&all, 1),
                     _ => all,
                 },
             )
@@ -151,10 +164,35 @@ fn canonical(name: &str, reply: Resp) -> Resp {
     }
 }
 
+/// Takes out times, and figures about how Redis holds a stream.
+fn without_timings(name: &str, all: &mut Vec<Resp>) {
+    let is_open = |it: &Resp| match it {
+        Resp::Text(_, field) => {
+            ["idle", "seen-time", "radix"].iter().any(|it| field.starts_with(it))
+        }
+        Resp::Many(..) => false,
+    };
+    match (name, &all[..]) {
+        // A pending entry.
+        (
+            "xpending" | "xinfo",
+            [Resp::Text('=', id), .., Resp::Text(':', _), Resp::Text(':', _)],
+        ) if id.contains('-') => {
+            all.remove(all.len() - 2);
+        }
+        ("xinfo", _) => {
+            *all = all.chunks(2).filter(|it| !is_open(&it[0])).collect::<Vec<_>>().concat()
+        }
+        _ => {}
+    }
+}
+
 /// The store's reply, or `None`, with the command undone, if it made something expire soon.
 fn run(store: &mut Store, args: &[String]) -> Option<Reply> {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let (mut encoded, mut reply, mut changes) = (Vec::new(), Vec::new(), Changes::default());
+    // A numbered database lets a command use any keys, as Redis does.
+    Database::new(1).unwrap().write_prefix(&mut encoded);
     encode_command(&mut encoded, &args.iter().map(String::as_bytes).collect::<Vec<_>>());
     match Command::parse(&encoded) {
         Ok((command, _)) => store.execute(command, WallTime(now), &mut changes, &mut reply),
@@ -172,7 +210,13 @@ fn follow(redis: &mut Redis, args: &[String], ours: &Reply) -> Resp {
     let taken = match ours {
         Reply::Set(members) if args[0] == "spop" && !members.is_empty() => &members[..],
         Reply::Bulk(_) if args[0] == "spop" => std::slice::from_ref(ours),
-        _ => return redis.ask(args),
+        _ if !is_blocking(args) => return redis.ask(args),
+        // The store never waits, and inside a transaction nor does Redis.
+        _ => {
+            _ = [redis.ask(&["multi"]), redis.ask(args)];
+            let Resp::Many(_, mut replies) = redis.ask(&["exec"]) else { panic!("{args:?}") };
+            return replies.remove(0);
+        }
     };
     redis.ask(&["copy", &args[1], "spare"]);
     let reply = redis.ask(&[&["spop".into(), "spare".into()], &args[2..]].concat());
@@ -182,6 +226,12 @@ fn follow(redis: &mut Redis, args: &[String], ours: &Reply) -> Resp {
         assert_eq!(redis.ask(&["srem", &args[1], &member]), Resp::Text(':', "1".into()));
     }
     reply
+}
+
+fn is_blocking(args: &[String]) -> bool {
+    let mut encoded = Vec::new();
+    encode_command(&mut encoded, &args.iter().map(String::as_bytes).collect::<Vec<_>>());
+    Command::parse(&encoded).is_ok_and(|(command, _)| command.timeout().is_some())
 }
 
 fn same_time(name: &str, ours: &Resp, theirs: &Resp) -> bool {
@@ -212,13 +262,20 @@ fn compare(resp3: bool, seed: u64, members: usize, extra: &'static str) {
         if args[0].ends_with("scan") && (args.iter().any(paged) || !args.contains(&"1000".into())) {
             continue;
         }
-        let Some(reply) = run(&mut store, &args) else { continue };
-        let theirs = canonical(&args[0], follow(&mut redis, &args, &reply));
+        let is_scripted = rng.random_ratio(1, 8) && !NOT_SCRIPTED.contains(&args[0].as_str());
+        let script = CALLING_SCRIPT.map(String::from).into_iter().filter(|_| is_scripted);
+        let sent: Vec<_> = script.chain(args.clone()).collect();
+        let Some(mut reply) = run(&mut store, &sent) else { continue };
+        if let (Reply::Map(streams), true) = (&reply, args[0].starts_with("xread") && !resp3) {
+            let pair = |(key, entries)| Reply::Array(vec![key, entries]);
+            reply = Reply::Array(streams.iter().cloned().map(pair).collect());
+        }
+        let theirs = canonical(&args, follow(&mut redis, &sent, &reply));
         if args[0] == "set" && args.len() > 3 {
             // Redis counts a key that was set with a deadline in the past until it is touched.
             redis.ask(&["exists", &args[1]]);
         }
-        let ours = canonical(&args[0], render(&reply, resp3));
+        let ours = canonical(&args, render(&reply, resp3));
         if ours != theirs && !same_time(&args[0], &ours, &theirs) {
             differences.push(format!("{args:?}\n   ours: {ours:?}\n  Redis: {theirs:?}"));
             store = Store::new(seed);
@@ -239,8 +296,17 @@ fn replies_are_those_of_redis_in_resp3() {
 }
 
 #[test]
+fn replies_are_those_of_redis_for_busy_streams() {
+    let streams =
+        templates(TEMPLATES).into_iter().filter(|it| it.trim_matches('!').starts_with('x'));
+    let streams: Vec<_> = streams.chain(["!del x0|x1:longer|none|none|none"]).collect();
+    compare(false, 4, 14, vec![streams.join(";"); 30].join(";").leak());
+}
+
+#[test]
 fn replies_are_those_of_redis_for_large_collections() {
-    let grow = "hset K *M,V *M,V *M,V M V; sadd K *M *M *M M; zadd K *N,M *N,M *N,M N M";
+    let grow = "hset K *M,V *M,V *M,V M V; sadd K *M *M *M M; zadd K *N,M *N,M *N,M N M
+        !pfadd P *U *U *U *U *U *U *U *U; !geoadd places G M *G,M";
     compare(true, 3, 400, [grow; 40].join(";").leak());
 }
 

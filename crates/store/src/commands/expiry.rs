@@ -1,8 +1,9 @@
 //! Deadlines. They are logged as absolute times, and an expiry as a delete.
 
-use super::args::{self, Word};
+use tidemark_command::args::{self, Word};
+use tidemark_command::{Args, SHOWN_BYTES, shown};
+
 use super::{Fail, Family, Out, Outcome, fail, read, write};
-use crate::command::{Args, SHOWN_BYTES, shown};
 use crate::data::Deadline;
 use crate::db::Db;
 use crate::effect::Effect;

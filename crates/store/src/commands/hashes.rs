@@ -1,14 +1,15 @@
 //! Hashes.
 
-use super::args::{self, Decimal, NOT_FLOAT, OVERFLOW};
+use tidemark_command::Args;
+use tidemark_command::args::{self, Decimal, NOT_FLOAT, OVERFLOW};
+use tidemark_command::reply::Item;
+
 use super::strings::DECIMAL;
 use super::{Fail, Family, Out, Outcome, fail, grow, pick, read, scan, write, wrong_arity};
-use crate::command::Args;
 use crate::data::{Fields, Kind, Scalar};
 use crate::db::{Db, Held};
 use crate::effect::Effect;
 use crate::limits::cost;
-use crate::reply::Item;
 
 pub const FAMILY: Family = Family {
     title: "Hashes",
@@ -113,10 +114,16 @@ fn hmget(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn hgetall(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let hash = whole(db, &mut args, Kind::Hash)?;
     let done = out.item(Item::Map(hash.len()));
-    hash.for_each(|(name, value)| {
-        out.bulk(name);
-        out.string(Some(value));
-    });
+    match hash {
+        Fields::Small(packed) => packed.for_each_scalar(
+            #[inline(always)]
+            |it| _ = out.string(Some(it)),
+        ),
+        Fields::Large(_) => hash.for_each(|(name, value)| {
+            out.bulk(name);
+            out.string(Some(value));
+        }),
+    }
     Ok(done)
 }
 

@@ -1,25 +1,25 @@
-//! Keys of any type, the keyspace as a whole, and transactions.
+//! Keys of any type, and the keyspace as a whole.
 
-use super::args::Word;
+use tidemark_command::args::Word;
+use tidemark_command::reply::Item;
+use tidemark_command::{Args, Database, Keys};
+
 use super::scan::{self, Scan};
 use super::{
     Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, pick, read, write, wrong_arity,
     zsets,
 };
-use crate::command::{Args, Keys};
 use crate::data::{Collection, Entry, Key, Kind};
 use crate::db::Db;
 use crate::effect::{Effect, Reader, Writer};
-use crate::hint::Reach;
 use crate::limits::{Refusal, cost};
-use crate::reply::Item;
 use crate::snapshot;
 
 const COPIES: &str = "Copies the value, so it refuses one of more than about a million elements (half that for a sorted set) or 100 MiB.";
-const EACH_SHARD: &str = "Runs on each shard in turn, so it is not atomic across the cluster.";
+const EACH_SHARD: &str = "In database 0 it runs on each shard in turn, so it is not atomic.";
 
 pub const FAMILY: Family = Family {
-    title: "Keys and transactions",
+    title: "Keys",
     commands: &[
         write("del", -2, del).keys(Keys::Every(1)).doc("key…", "Deletes keys."),
         write("unlink", -2, del).keys(Keys::Every(1)).doc("key…", "The same as `DEL`."),
@@ -47,20 +47,24 @@ pub const FAMILY: Family = Family {
             .keys(Keys::Shard)
             .doc("cursor [MATCH pattern] [COUNT n] [TYPE type]", "Lists keys a few at a time."),
         read("randomkey", 1, randomkey).keys(Keys::Shard).doc("", "Returns some key."),
-        write("flushall", -1, flush)
+        write("flushall", -1, flushall)
+            .keys(Keys::Everything)
+            .doc("[ASYNC|SYNC]", "Deletes every key of every database.")
+            .differs(
+                "Runs on each shard in turn, so it is not atomic, and cannot be in a transaction.",
+            ),
+        write("flushdb", -1, flushdb)
             .keys(Keys::Shard)
-            .doc("[ASYNC|SYNC]", "Deletes every key.")
+            .doc("[ASYNC|SYNC]", "Deletes every key of this database.")
             .differs(EACH_SHARD),
-        write("flushdb", -1, flush)
-            .keys(Keys::Shard)
-            .doc("[ASYNC|SYNC]", "The same as `FLUSHALL`.")
-            .differs(EACH_SHARD),
-        grow("exec", -1, exec)
-            .keys(Keys::Nested)
-            .doc("", "Runs the commands queued since `MULTI` as one operation.")
-            .differs("All their keys must be in one slot. With no `MULTI`, a library's first gets `INDOUBT`."),
         read("ping", -1, ping).keys(Keys::None).doc("[message]", "Answers."),
         read("echo", 2, ping).keys(Keys::None).doc("message", "Returns the message."),
+        read("time", 1, time)
+            .keys(Keys::None)
+            .doc("", "Returns the time, in seconds and microseconds.")
+            .differs(
+                "It is in whole milliseconds, and stands still during a script or transaction.",
+            ),
     ],
 };
 
@@ -104,15 +108,16 @@ fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     while let Some(word) = args.word() {
         match word.get() {
             b"replace" => replace = true,
-            b"db" => match i32::try_from(args.int()?) {
-                Ok(0) => {}
-                Ok(_) => return Err(fail("ERR DB index is out of range")),
-                Err(_) => {
-                    return Err(fail(
-                        "ERR value is out of range, value must between -2147483648 and 2147483647",
-                    ));
+            b"db" => {
+                let number = i32::try_from(args.int()?).map_err(|_| {
+                    fail("ERR value is out of range, value must between -2147483648 and 2147483647")
+                })?;
+                match u8::try_from(number).ok().and_then(Database::new) {
+                    None => return Err(fail("ERR DB index is out of range")),
+                    Some(database) if database == db.database() => {}
+                    Some(_) => return Err(fail("ERR a command cannot span two databases")),
                 }
-            },
+            }
             _ => return Err(SYNTAX),
         }
     }
@@ -217,12 +222,30 @@ fn random_live_entry<'d>(db: &'d Db) -> Result<Option<&'d Entry>, Refusal> {
     Ok((db.dice.roll() as usize).checked_rem(live.len()).map(|at| live[at]))
 }
 
-fn flush(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    if args.len() > 1 || !args.all(|mode| matches!(Word::new(mode).get(), b"sync" | b"async")) {
-        return Err(SYNTAX);
+fn flushdb(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    check_flush_mode(args)?;
+    clear(db).map(|()| out.ok())
+}
+
+fn flushall(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    check_flush_mode(args)?;
+    for database in db.used_databases() {
+        db.in_database(database, clear)?;
     }
-    clear(db)?;
     Ok(out.ok())
+}
+
+pub fn check_flush_mode(mut args: Args) -> Result<(), Fail> {
+    let is_known = |mode| matches!(Word::new(mode).get(), b"sync" | b"async");
+    if args.len() <= 1 && args.all(is_known) { Ok(()) } else { Err(SYNTAX) }
+}
+
+/// Deletes the keys whose names are chosen.
+pub fn clear_if(db: &mut Db, is_chosen: fn(&[u8]) -> bool) -> Result<(), Fail> {
+    db.charge(db.table().len() * cost::step(db.table().spread()))?;
+    let names = db.table().iter().map(|entry| entry.key()).filter(|name| is_chosen(name));
+    let names = names.map(|name| db.copy(name)).collect::<Result<Vec<_>, _>>()?;
+    Ok(names.iter().try_for_each(|name| db.write(db.table().key(name), Effect::Delete))?)
 }
 
 fn clear(db: &mut Db) -> Result<(), Fail> {
@@ -231,27 +254,15 @@ fn clear(db: &mut Db) -> Result<(), Fail> {
     Ok(db.write(db.table().key(&[]), Effect::Clear)?)
 }
 
-/// As in Redis, a command that fails does not stop the others. A refusal undoes them all.
-fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
-    let done = out.array(args.len());
-    let mut last_key = None;
-    for command in args.commands() {
-        let key = command.args().next();
-        let is_cached = std::mem::replace(&mut last_key, key) == key
-            && matches!(command.spec().reach, Reach::Key);
-        db.count(if is_cached { 0 } else { cost::NEXT_KEY });
-        super::run(db, command, out.bytes, out.limit);
-        if db.is_refused() {
-            break;
-        }
-    }
-    Ok(done)
-}
-
 fn ping(_: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     match (args.next(), args.next()) {
         (None, _) => Ok(out.item(Item::Status("PONG"))),
         (Some(message), None) => Ok(out.bulk(message)),
         _ => Err(wrong_arity("ping")),
     }
+}
+
+fn time(db: &mut Db, _: Args, out: &mut Out) -> Outcome {
+    let parts = [db.now_ms / 1000, db.now_ms % 1000 * 1000];
+    Ok(out.bulks(Item::Array, &parts.map(|part| part.to_string())))
 }

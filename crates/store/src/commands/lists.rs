@@ -2,19 +2,20 @@
 
 use std::ops::Range;
 
+use tidemark_command::reply::Item;
+use tidemark_command::{Args, Keys};
+
 use super::args;
 use super::{
     Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, read, write, wrong_arity,
 };
-use crate::command::{Args, Keys};
 use crate::data::{Key, List, Scalar};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
-use crate::reply::Item;
 
 const SHIFTS: &str = "Logs every element between the change and the nearer end of the list.";
-const ENDS: [&[u8]; 2] = [b"left", b"right"];
+pub const ENDS: [&[u8]; 2] = [b"left", b"right"];
 
 pub const FAMILY: Family = Family {
     title: "Lists",
@@ -54,7 +55,7 @@ pub const FAMILY: Family = Family {
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum End {
+pub enum End {
     Left,
     Right,
 }
@@ -115,7 +116,7 @@ fn push_all(db: &mut Db, mut args: Args, out: &mut Out, end: End, create: bool) 
 
 /// Removes up to `count` elements, and leaves the key even if it is empty. `None` if there is no
 /// list.
-fn take(db: &mut Db, key: Key, end: End, count: usize) -> Result<Option<Vec<Vec<u8>>>, Fail> {
+pub fn take(db: &mut Db, key: Key, end: End, count: usize) -> Result<Option<Vec<Vec<u8>>>, Fail> {
     let Some(list) = db.list(key)? else { return Ok(None) };
     let (all, count) = (list.span(), count.min(list.len()));
     db.expect_work(count * (cost::VISIT + cost::WRITE))?;
@@ -137,7 +138,7 @@ fn pop(db: &mut Db, mut args: Args, out: &mut Out, end: End, name: &'static str)
     })
 }
 
-fn lmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+pub fn lmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     let pop = args.multi_pop(ENDS)?;
     for name in pop.keys {
         let key = db.key(name);
@@ -151,12 +152,12 @@ fn lmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     Ok(out.item(Item::NilArray))
 }
 
-fn lmove(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+pub fn lmove(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (from, to) = (db.key(args.bytes()), db.key(args.bytes()));
     shift(db, (from, End::new(args.either(ENDS)?)), (to, End::new(args.either(ENDS)?)), out)
 }
 
-fn rpoplpush(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+pub fn rpoplpush(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (from, to) = (db.key(args.bytes()), db.key(args.bytes()));
     shift(db, (from, End::Right), (to, End::Left), out)
 }

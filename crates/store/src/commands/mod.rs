@@ -1,5 +1,6 @@
 //! The commands, a file for each family. To add one, write its function in its family's file and
-//! add a row to the table at the top of that file.
+//! add a row to the table at the top of that file. Then run `UPDATE_DOCS=1 cargo test -p
+//! tidemark-store manual`, which writes the manual and the clients' table from those rows.
 //!
 //! A command checks its arguments and its keys' types in the order that Redis does, so that it
 //! gives the same error, and makes its first write only when nothing can fail any more.
@@ -8,38 +9,61 @@
 //! [`charge`](Db::charge) for any other work that grows with the data, such as a walk or a copy. A
 //! charge or a write may be refused at any point: pass the error on, and the store undoes the rest.
 
-mod args;
+mod bitmaps;
+mod blocking;
 mod expiry;
+mod geo;
 mod hashes;
+mod hyperloglog;
+mod inspection;
 mod keys;
 mod lists;
+mod messages;
 mod out;
 mod pick;
 mod scan;
+mod scripts;
 mod sets;
+mod sort;
+mod streams;
 mod strings;
-mod table;
+mod subcommand;
+mod subsequence;
+mod transactions;
 mod zset_algebra;
 mod zset_packing;
 mod zset_ranges;
 mod zsets;
 
-use std::borrow::Cow;
+use tidemark_command::args::{self, Fail, SYNTAX, fail};
+use tidemark_command::reply::Item;
+use tidemark_command::{Access, Args, Command, Database, Keys, SPECS, Spec};
 
-pub use table::find;
-
+pub use self::blocking::supply;
 use self::out::{Done, Out};
-use crate::command::{Access, Args, Command, Keys, Spec};
+pub use self::streams::waiting::pin;
 use crate::data::MAX_STRING_BYTES;
 use crate::db::Db;
 use crate::hint::Reach;
 use crate::limits::{Refusal, cost};
-use crate::reply::Item;
+
+/// A row of a family's table.
+#[cfg_attr(not(test), expect(dead_code, reason = "a test writes the manual"))]
+pub struct Definition {
+    pub spec: Spec,
+    /// The arguments, as a manual shows them.
+    pub syntax: &'static str,
+    /// How it differs from Redis 7.0, or empty.
+    pub difference: &'static str,
+    /// What to prefetch.
+    pub reach: Reach,
+    pub run: Handler,
+}
 
 pub struct Family {
     #[cfg_attr(not(test), expect(dead_code, reason = "a test writes the manual"))]
     pub title: &'static str,
-    pub commands: &'static [Spec],
+    pub commands: &'static [Definition],
 }
 
 pub static FAMILIES: &[Family] = &[
@@ -50,24 +74,58 @@ pub static FAMILIES: &[Family] = &[
     zsets::FAMILY,
     zset_ranges::FAMILY,
     zset_algebra::FAMILY,
+    blocking::FAMILY,
     expiry::FAMILY,
     keys::FAMILY,
+    transactions::FAMILY,
+    scripts::FAMILY,
+    streams::FAMILY,
+    bitmaps::FAMILY,
+    hyperloglog::FAMILY,
+    geo::FAMILY,
+    sort::FAMILY,
+    inspection::FAMILY,
+    messages::FAMILY,
 ];
 
-/// The whole text of an error reply.
-pub type Fail = Cow<'static, str>;
+/// In the order of [`SPECS`].
+static BY_NUMBER: [&Definition; SPECS.len()] = {
+    let mut table = [&FAMILIES[0].commands[0]; SPECS.len()];
+    let mut number = 0;
+    while number < SPECS.len() {
+        table[number] = named(SPECS[number].name);
+        number += 1;
+    }
+    table
+};
+
+const fn named(name: &str) -> &'static Definition {
+    let mut families = FAMILIES;
+    while let [family, other_families @ ..] = families {
+        let mut commands = family.commands;
+        while let [command, others @ ..] = commands {
+            if command.spec.name.as_bytes().eq_ignore_ascii_case(name.as_bytes()) {
+                return command;
+            }
+            commands = others;
+        }
+        families = other_families;
+    }
+    panic!("a command has been removed; remove its line from crates/command/src/specs.rs too")
+}
+
+#[inline(always)]
+pub fn definition(command: Command) -> &'static Definition {
+    BY_NUMBER[usize::from(command.number())]
+}
+
 pub type Outcome = Result<Done, Fail>;
 pub type Handler = fn(&mut Db, Args, &mut Out) -> Outcome;
 
 pub const WRONG_TYPE: Fail =
     fail("WRONGTYPE Operation against a key holding the wrong kind of value");
-const SYNTAX: Fail = fail("ERR syntax error");
 const NO_SUCH_KEY: Fail = fail("ERR no such key");
 const TOO_LONG: Fail = fail("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
-
-const fn fail(text: &'static str) -> Fail {
-    Cow::Borrowed(text)
-}
 
 impl From<Refusal> for Fail {
     /// Nobody sees this text. The [`Db`] has the reason, which is the whole request's.
@@ -78,11 +136,20 @@ impl From<Refusal> for Fail {
 }
 
 fn wrong_arity(name: &'static str) -> Fail {
-    crate::CommandError::Arity(name).to_string().into()
+    tidemark_command::CommandError::Arity(name).to_string().into()
+}
+
+/// Like [`run`], for a command of a request, which names its own database.
+#[inline(always)]
+pub fn run_in_its_database(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
+    match command.database() {
+        Database::SHARDED => run(db, command, reply, limit),
+        database => db.in_database(database, move |db| run(db, command, reply, limit)),
+    }
 }
 
 /// Runs a command, and appends its reply or its error. `reply` may grow to `limit` bytes.
-#[inline]
+#[inline(always)]
 pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
     let (start, args, bytes) = (reply.len(), command.args(), command.as_bytes().len());
     let mut out = Out { bytes: reply, limit, omitted_bytes: 0 };
@@ -91,7 +158,7 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
     let lookups = if is_transaction { 0 } else { args.len().saturating_sub(1) };
     db.may_grow |= command.may_grow();
     let outcome = match db.charge(cost::COMMAND + lookups * cost::LOOKUP + cost::reading(bytes)) {
-        Ok(()) if bytes < MAX_STRING_BYTES => (command.spec().run)(db, args, &mut out),
+        Ok(()) if bytes < MAX_STRING_BYTES => (definition(command).run)(db, args, &mut out),
         _ => Err(TOO_LONG),
     };
     let omitted_bytes = out.omitted_bytes;
@@ -108,38 +175,38 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
     }
 }
 
-impl Spec {
+impl Definition {
     /// A command whose one key is its first argument.
-    const fn new(access: Access, name: &'static str, arity: i32, run: Handler) -> Spec {
-        let (keys, reach) = (Keys::First(1), Reach::Key);
-        Spec { name, arity, access, keys, syntax: "", summary: "", difference: "", reach, run }
+    const fn new(access: Access, name: &'static str, arity: i32, run: Handler) -> Self {
+        let spec = Spec { name, arity, access, keys: Keys::First(1), summary: "" };
+        Definition { spec, syntax: "", difference: "", reach: Reach::Key, run }
     }
 
-    const fn keys(self, keys: Keys) -> Spec {
-        Spec { keys, ..self }
+    const fn keys(self, keys: Keys) -> Self {
+        Definition { spec: Spec { keys, ..self.spec }, ..self }
     }
 
-    const fn reach(self, reach: Reach) -> Spec {
-        Spec { reach, ..self }
+    const fn reach(self, reach: Reach) -> Self {
+        Definition { reach, ..self }
     }
 
-    const fn doc(self, syntax: &'static str, summary: &'static str) -> Spec {
-        Spec { syntax, summary, ..self }
+    const fn doc(self, syntax: &'static str, summary: &'static str) -> Self {
+        Definition { spec: Spec { summary, ..self.spec }, syntax, ..self }
     }
 
-    const fn differs(self, difference: &'static str) -> Spec {
-        Spec { difference, ..self }
+    const fn differs(self, difference: &'static str) -> Self {
+        Definition { difference, ..self }
     }
 }
 
-const fn read(name: &'static str, arity: i32, run: Handler) -> Spec {
-    Spec::new(Access::Read, name, arity, run)
+const fn read(name: &'static str, arity: i32, run: Handler) -> Definition {
+    Definition::new(Access::Read, name, arity, run)
 }
 
-const fn write(name: &'static str, arity: i32, run: Handler) -> Spec {
-    Spec::new(Access::Write, name, arity, run)
+const fn write(name: &'static str, arity: i32, run: Handler) -> Definition {
+    Definition::new(Access::Write, name, arity, run)
 }
 
-const fn grow(name: &'static str, arity: i32, run: Handler) -> Spec {
-    Spec::new(Access::Grow, name, arity, run)
+const fn grow(name: &'static str, arity: i32, run: Handler) -> Definition {
+    Definition::new(Access::Grow, name, arity, run)
 }

@@ -1,7 +1,8 @@
 //! Writing a reply.
 
-use crate::data::{Scalar, Score};
-use crate::reply::Item;
+use tidemark_command::reply::{Item, put_short_bulk};
+
+use crate::data::{Scalar, Score, numeral_word};
 
 /// Proof that something was written: a command cannot succeed without one.
 pub struct Done(());
@@ -21,27 +22,27 @@ impl Out<'_> {
         Done(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn ok(&mut self) -> Done {
         self.item(Item::Status("OK"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn nil(&mut self) -> Done {
         self.item(Item::Nil)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn int(&mut self, n: impl Into<i64>) -> Done {
         self.item(Item::Int(n.into()))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn count(&mut self, n: usize) -> Done {
         self.int(n as i64)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn array(&mut self, len: usize) -> Done {
         self.item(Item::Array(len))
     }
@@ -56,18 +57,52 @@ impl Out<'_> {
     }
 
     /// A bulk string, or nil.
-    #[inline]
+    #[inline(always)]
     pub fn string(&mut self, value: Option<Scalar>) -> Done {
         match value {
-            Some(value) => value.with_bytes(|bytes| self.bulk(bytes)),
+            Some(Scalar::Bytes(bytes)) => self.bulk(bytes),
+            Some(Scalar::Int(n)) => self.digits(n),
             None => self.nil(),
         }
     }
 
+    /// An integer as a bulk string. A short one is left to the check of the whole reply's length.
+    #[inline(always)]
+    fn digits(&mut self, n: i64) -> Done {
+        let Some((text, len)) = numeral_word(n) else { return self.many_digits(n) };
+        put_short_bulk(self.bytes, text, len);
+        Done(())
+    }
+
+    fn many_digits(&mut self, n: i64) -> Done {
+        self.bulk(itoa::Buffer::new().format(n).as_bytes())
+    }
+
     /// A double, or nil.
-    #[inline]
+    #[inline(always)]
     pub fn score(&mut self, score: Option<Score>) -> Done {
         self.item(score.map_or(Item::Nil, |score| Item::Double(score.get())))
+    }
+
+    /// A key of a map. Its value comes next.
+    pub fn field(&mut self, name: &str) -> &mut Self {
+        self.bulk(name.as_bytes());
+        self
+    }
+
+    /// For a reply that has been appended to `bytes` by other means.
+    pub fn written(&mut self) -> Done {
+        Done(())
+    }
+
+    /// Somewhere to write elements before their number is known, to [`append`](Self::append) then.
+    pub fn aside<'b>(&self, bytes: &'b mut Vec<u8>) -> Out<'b> {
+        Out { bytes, limit: self.limit.saturating_sub(self.bytes.len()), omitted_bytes: 0 }
+    }
+
+    pub fn append(&mut self, aside: &Out) {
+        self.bytes.extend_from_slice(aside.bytes);
+        self.omitted_bytes += aside.omitted_bytes;
     }
 
     /// An aggregate of bulk strings.

@@ -1,10 +1,10 @@
 //! Random choice, for `SPOP`, `SRANDMEMBER`, `HRANDFIELD` and `ZRANDMEMBER`.
 
 use hashbrown::HashSet;
+use tidemark_command::Args;
+use tidemark_command::args::Word;
 
-use super::args::Word;
 use super::{Fail, SYNTAX, fail};
-use crate::command::Args;
 use crate::data::{Fields, Scalar};
 use crate::db::Db;
 use crate::limits::{Refusal, cost};

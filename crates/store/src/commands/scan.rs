@@ -1,11 +1,12 @@
 //! What `SCAN`, `HSCAN`, `SSCAN` and `ZSCAN` share: cursors, options and glob patterns.
 
+use tidemark_command::Args;
+use tidemark_command::reply::Item;
+
 use super::{Fail, Out, Outcome, SYNTAX, fail};
-use crate::command::Args;
 use crate::data::{Kind, Scalar};
 use crate::db::Db;
 use crate::limits::{Refusal, cost};
-use crate::reply::Item;
 
 /// `COUNT` is only a hint, so a larger one gives a shorter page rather than a refusal.
 const MAX_COUNT: i64 = 1 << 18;
@@ -48,13 +49,21 @@ impl<'a> Scan<'a> {
 }
 
 pub fn cursor(arg: &[u8]) -> Result<u64, Fail> {
-    str::from_utf8(arg).ok().and_then(|text| text.parse().ok()).ok_or(fail("ERR invalid cursor"))
+    let number = str::from_utf8(arg).ok().and_then(|text| text.parse().ok());
+    number.map(mirror).ok_or(fail("ERR invalid cursor"))
+}
+
+/// Turns a table's cursor into a client's, or back. Above its low 16 bits, a table's has the first
+/// few bits of a hash and then zeros. Reversing those makes it a small number, as Redis's are.
+fn mirror(cursor: u64) -> u64 {
+    let hash = (cursor >> 16) as u32;
+    cursor ^ u64::from(hash ^ hash.reverse_bits()) << 16
 }
 
 /// Writes all of a reply but its array of items.
 pub fn begin_reply(out: &mut Out, next: Option<u64>) {
     out.array(2);
-    out.string(Some(Scalar::Int(next.unwrap_or(0) as i64)));
+    out.string(Some(Scalar::Int(next.map_or(0, mirror) as i64)));
 }
 
 /// `HSCAN` and `SSCAN`.
@@ -82,55 +91,8 @@ pub fn fields(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Outcome
     Ok(done)
 }
 
-/// Redis's globs: `*`, `?`, `[a-z]`, `[^a]` and `\`. Only the latest `*` is ever retried, so no
-/// pattern takes more than quadratic time, and it is paid for as it goes.
-pub fn matches(db: &Db, mut pattern: &[u8], mut text: &[u8]) -> Result<bool, Refusal> {
-    const STEPS_AT_ONCE: usize = 256;
-    let (mut last_star, mut steps) = (None, 0);
-    let is_match = loop {
-        steps += 1;
-        if steps >= STEPS_AT_ONCE {
-            db.charge(std::mem::take(&mut steps) * cost::MATCH_STEP)?;
-        }
-        if pattern == b"*" || (pattern.is_empty() && text.is_empty()) {
-            break true;
-        } else if let [b'*', rest @ ..] = pattern {
-            pattern = rest;
-            last_star = Some((pattern, text));
-            continue;
-        }
-        let (is_same, rest) = text.first().map_or((false, pattern), |&b| match_one(pattern, b));
-        steps += pattern.len() - rest.len();
-        if is_same {
-            (pattern, text) = (rest, &text[1..]);
-        } else if let Some((after_star, [_, later @ ..])) = last_star {
-            (pattern, text) = (after_star, later);
-            last_star = Some((pattern, text));
-        } else {
-            break false;
-        }
-    };
-    db.charge(steps * cost::MATCH_STEP).map(|()| is_match)
-}
-
-/// Whether the pattern's first element matches `byte`, and the rest of the pattern.
-fn match_one(pattern: &[u8], byte: u8) -> (bool, &[u8]) {
-    let (mut class, negated) = match pattern {
-        [] => return (false, pattern),
-        [b'?', rest @ ..] => return (true, rest),
-        [b'[', b'^', class @ ..] => (class, true),
-        [b'[', class @ ..] => (class, false),
-        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => return (*literal == byte, rest),
-    };
-    let mut found = false;
-    loop {
-        let (a, b, rest) = match class {
-            [b']', rest @ ..] | rest @ [] => return (found != negated, rest),
-            [b'\\', a, rest @ ..] => (a, a, rest),
-            [a, b'-', b, rest @ ..] => (a, b, rest),
-            [a, rest @ ..] => (a, a, rest),
-        };
-        found |= (a.min(b)..=a.max(b)).contains(&&byte);
-        class = rest;
-    }
+pub fn matches(db: &Db, pattern: &[u8], text: &[u8]) -> Result<bool, Refusal> {
+    tidemark_command::glob::matches_within(pattern, text, |steps| {
+        db.charge(steps * cost::MATCH_STEP)
+    })
 }

@@ -1,15 +1,15 @@
 //! Sets.
 
 use hashbrown::hash_table::{Entry, HashTable};
+use tidemark_command::args::NO_KEYS;
+use tidemark_command::reply::Item;
+use tidemark_command::{Args, Keys};
 
-use super::args::NO_KEYS;
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, hashes, pick, read, scan, write};
-use crate::command::{Args, Keys};
 use crate::data::{Fields, Key, Kind, Scalar};
 use crate::db::Db;
 use crate::effect::{Effect, PRESENT};
 use crate::limits::{Refusal, cost};
-use crate::reply::Item;
 
 pub const FAMILY: Family = Family {
     title: "Sets",
@@ -262,7 +262,16 @@ fn sintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn a_union_takes_memory_for_its_result_however_often_a_key_is_named() {
     use crate::{Changes, Limits, dice::Dice, keyspace::Keyspace};
     let (mut keyspace, mut changes, dice) = (Keyspace::new(0), Changes::default(), Dice::new(0));
-    let mut db = Db::new(&mut keyspace, &mut changes, &dice, Default::default(), Limits::NONE);
+    let mut engine = None;
+    let mut db = Db::new(
+        &mut keyspace,
+        &mut changes,
+        &dice,
+        &mut engine,
+        &crate::Hint::NONE,
+        Default::default(),
+        Limits::NONE,
+    );
     let key = db.key(b"set");
     (0..100).for_each(|member| _ = add(&mut db, key, &[member]));
     let union = combine(&db, &[key; 1000], Op::Union, usize::MAX).unwrap();

@@ -1,9 +1,10 @@
 //! Strings and counters.
 
-use super::args::{self, Decimal, NOT_FLOAT, NOT_INTEGER, OVERFLOW, Word};
+use tidemark_command::args::{self, Decimal, NOT_FLOAT, NOT_INTEGER, OVERFLOW, Word};
+use tidemark_command::{Args, Keys};
+
 use super::expiry::{self, Clock};
 use super::{Fail, Family, Out, Outcome, SYNTAX, TOO_LONG, fail, grow, read, write, wrong_arity};
-use crate::command::{Args, Keys};
 use crate::data::{Deadline, Key, MAX_STRING_BYTES, Scalar};
 use crate::db::{Db, Held};
 use crate::effect::Effect;
@@ -53,6 +54,13 @@ pub const FAMILY: Family = Family {
             .doc("key amount", "Adds to a counter."),
         grow("decrby", 3, decrby).doc("key amount", "Takes from a counter."),
         grow("incrbyfloat", 3, incrbyfloat).doc("key amount", "Adds a fraction.").differs(DECIMAL),
+        read("lcs", -3, super::subsequence::lcs)
+            .keys(Keys::First(2))
+            .doc(
+                "key key [LEN|IDX] [MINMATCHLEN n] [WITHMATCHLEN]",
+                "Finds the longest common subsequence of two strings.",
+            )
+            .differs("It is too much work if their lengths multiply to more than 60,000,000."),
         write("debit", 3, debit)
             .doc("key amount", "Takes from a counter, or fails with `INSUFFICIENT`.")
             .differs("An addition. It never goes below zero. A missing key holds 0."),
@@ -246,7 +254,13 @@ fn setrange(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 /// Returns the new length.
-fn splice(db: &mut Db, key: Key, len: usize, offset: usize, bytes: &[u8]) -> Result<usize, Fail> {
+pub fn splice(
+    db: &mut Db,
+    key: Key,
+    len: usize,
+    offset: usize,
+    bytes: &[u8],
+) -> Result<usize, Fail> {
     let (padding, len) = (offset.saturating_sub(len), len.max(offset + bytes.len()));
     if len > MAX_STRING_BYTES {
         return Err(TOO_LONG);

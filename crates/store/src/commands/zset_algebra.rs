@@ -1,10 +1,11 @@
 //! Unions, intersections and differences of sorted sets. A plain set counts as one whose scores
 //! are all 1.
 
-use super::args::parse_float;
+use tidemark_command::args::parse_float;
+use tidemark_command::{Args, Keys};
+
 use super::sets::{Distinct, Op, lookup_work};
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, zset_packing, zsets};
-use crate::command::{Args, Keys};
 use crate::data::{Fields, Key, Kind, Score, Scored, Text, Zset};
 use crate::db::Db;
 use crate::limits::{Refusal, cost};

@@ -3,9 +3,10 @@
 
 use std::ops::Range;
 
+use tidemark_command::{Args, Keys};
+
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, write, zsets};
 use super::{args, zset_packing as packing};
-use crate::command::{Args, Keys};
 use crate::data::{Scored, Zset};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;

@@ -2,23 +2,26 @@
 
 use std::ops::Range;
 
-use super::args::{NOT_FLOAT, Word, parse_float};
+use tidemark_command::args::{NOT_FLOAT, Word, parse_float};
+use tidemark_command::reply::{Item, format_double};
+use tidemark_command::{Args, Keys};
+
 use super::scan::{self, Scan};
 use super::zset_packing as packing;
 use super::{Done, Fail, Family, Out, Outcome, SYNTAX, fail, grow, pick, read, write};
-use crate::command::{Args, Keys};
 use crate::data::{Key, Scalar, Score, Scored, Zset};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::hint::Reach;
 use crate::limits::{Refusal, cost};
-use crate::reply::{Item, format_double};
 
 const NAN: Fail = fail("ERR resulting score is not a number (NaN)");
 /// `ZSCAN` returns a set this small whole and in order, as Redis does.
 const SCANNED_WHOLE: usize = packing::MAX_MEMBERS;
 /// The work of printing a score.
 const PRINT_WORK: usize = 600;
+
+pub const ENDS: [&[u8]; 2] = [b"min", b"max"];
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets",
@@ -114,7 +117,7 @@ impl Out<'_> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn parse_score(arg: &[u8]) -> Result<Score, Fail> {
     parse_float(arg).and_then(Score::new).ok_or(NOT_FLOAT)
 }
@@ -181,7 +184,7 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     for (score, member) in args.pairs() {
         db.charge(cost::reading(key.name.len()))?;
         let zset = db.zset(key)?;
-        let old = zset.and_then(|zset| zset.score(member));
+        let old = zset.and_then(|zset| zset.score_of(db.member(member)));
         last = options.decide(old, parse_score(score)?)?;
         if let Some(new) = last.filter(|new| Some(new.order()) != old.map(Score::order)) {
             let kept = packing::kept(db, zset, member, new);
@@ -193,19 +196,23 @@ fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, amount, member) = (db.hold(args.bytes()), args.bytes(), args.bytes());
+    let (name, amount, member) = (args.bytes(), args.bytes(), db.member(args.bytes()));
+    let key = db.hold(name);
     // Redis reads the amount as it does the options of `ZADD`.
     let amount = parse_score(amount).map_err(|error| match Word::new(amount).get() {
         b"nx" | b"xx" | b"gt" | b"lt" | b"ch" | b"incr" => SYNTAX,
         _ => error,
     })?;
     let zset = key.zset()?;
-    let old = zset.and_then(|zset| zset.score(member));
+    let old = zset.and_then(
+        #[inline(always)]
+        |zset| zset.score_of(member),
+    );
     let new = old.map_or(Some(amount), |old| Score::new(old.get() + amount.get())).ok_or(NAN)?;
     // A zero that stays a zero keeps its sign, whatever that of the reply.
     let unchanged = old.filter(|old| old.order() == new.order());
-    let kept = unchanged.unwrap_or_else(|| packing::kept(key.db(), zset, member, new));
-    key.write(Effect::Score(member, Some(kept)))?;
+    let kept = unchanged.unwrap_or_else(|| packing::kept(key.db(), zset, member.name, new));
+    key.write(Effect::Score(member.name, Some(kept)))?;
     Ok(out.score(Some(new)))
 }
 
@@ -227,7 +234,8 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn zscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    Ok(out.score(zset(db, &mut args)?.and_then(|zset| zset.score(args.bytes()))))
+    let (key, member) = (db.key(args.bytes()), db.member(args.bytes()));
+    Ok(out.score(db.zset(key)?.and_then(|zset| zset.score_of(member))))
 }
 
 fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -239,14 +247,13 @@ fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn rank(db: &mut Db, mut args: Args, out: &mut Out, down: bool) -> Outcome {
-    let Some(zset) = zset(db, &mut args)? else { return Ok(out.nil()) };
-    let Some(rank) = zset.rank(args.bytes()) else {
-        return Ok(out.nil());
-    };
+    let (key, member) = (db.key(args.bytes()), db.member(args.bytes()));
+    let Some(zset) = db.zset(key)? else { return Ok(out.nil()) };
+    let Some(rank) = zset.rank(member) else { return Ok(out.nil()) };
     Ok(out.count(if down { zset.len() - 1 - rank } else { rank }))
 }
 
-fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
+pub fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
     let Some(zset) = db.zset(key)? else { return Ok(Vec::new()) };
     let (len, count) = (zset.len(), count.min(zset.len()));
     let mut items = copy(db, zset, if highest { len - count..len } else { 0..count })?;
@@ -267,8 +274,8 @@ fn pop(db: &mut Db, mut args: Args, out: &mut Out, highest: bool) -> Outcome {
     Ok(done)
 }
 
-fn zmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
-    let pop = args.multi_pop([b"min", b"max"])?;
+pub fn zmpop(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    let pop = args.multi_pop(ENDS)?;
     for name in pop.keys {
         let key = db.key(name);
         let items = take(db, key, pop.count, pop.far_end)?;

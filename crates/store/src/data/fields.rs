@@ -1,6 +1,6 @@
 //! Hashes and sets. A set is a hash whose values nobody reads.
 
-use super::{Entry, Packed, Region, Scalar, Slot, Table, Value, Walk};
+use super::{Bucket, Entry, Packed, Region, Scalar, Table, Value, Walk};
 
 pub type Field<'a> = (&'a [u8], Scalar<'a>);
 
@@ -25,7 +25,7 @@ impl FieldTable {
 
     /// See [`Table::walk`].
     pub fn walk<'a>(&'a self, walk: &mut Walk, mut visit: impl FnMut(Field<'a>) -> bool) {
-        self.table.walk(walk, Slot::prefetch, |entry| visit(field(entry)));
+        self.table.walk(walk, Bucket::prefetch, |entry| visit(field(entry)));
     }
 
     /// Sets or removes a field, first showing `replacing` what it was.

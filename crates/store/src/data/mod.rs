@@ -2,6 +2,7 @@
 //! once, however large it grows.
 
 mod arena;
+mod cells;
 #[allow(unsafe_code)]
 mod entry;
 mod fields;
@@ -17,21 +18,23 @@ mod timers;
 mod tree;
 mod zset;
 
+pub use cells::{CellName, Cells};
 pub use entry::{Entries, Entry, EntryMut, Value};
 pub use fields::{FieldTable, Fields};
 pub use list::{List, ROOT_BYTES};
 pub use packed::Packed;
 pub use region::Region;
-pub use scalar::{Scalar, parse_int};
+pub use scalar::{Scalar, numeral_word};
 pub use score::{Score, Scored};
-pub use table::{Key, Place, Slot, Table, Walk, same};
+pub use table::{Bucket, Key, Place, Table, Walk, same};
 pub use text::Text;
 pub use tidemark_dpr::cache::prefetch_bytes as prefetch;
 pub use timers::{Deadline, Timers};
 pub use tree::{Handle, Node};
-pub use zset::{Leads, Zset};
+pub use zset::{MemberKey, Zset};
 
-/// The longest string or command. A snapshot carries a string whole, so it must fit well in a frame.
+/// The longest string or command. A snapshot carries a string whole, so it must fit well in a
+/// frame.
 pub const MAX_STRING_BYTES: usize = 64 << 20;
 
 /// A value's type, as a user sees it.
@@ -42,6 +45,7 @@ pub enum Kind {
     Set,
     List,
     Zset,
+    Stream,
 }
 
 impl Kind {
@@ -52,6 +56,7 @@ impl Kind {
             Kind::Set => "set",
             Kind::List => "list",
             Kind::Zset => "zset",
+            Kind::Stream => "stream",
         }
     }
 }
@@ -66,6 +71,7 @@ pub enum Collection {
     Fields(Kind, FieldTable),
     List(List),
     Zset(Zset),
+    Stream(Cells),
 }
 
 impl Collection {
@@ -73,6 +79,7 @@ impl Collection {
         match kind {
             Kind::List => Collection::List(List::default()),
             Kind::Zset => Collection::Zset(Zset::new(seed, region)),
+            Kind::Stream => Collection::Stream(Cells::default()),
             _ => Collection::Fields(kind, FieldTable::new(seed, region)),
         }
     }
@@ -83,6 +90,7 @@ impl Collection {
             Collection::Fields(kind, _) => *kind,
             Collection::List(_) => Kind::List,
             Collection::Zset(_) => Kind::Zset,
+            Collection::Stream(_) => Kind::Stream,
         }
     }
 
@@ -91,6 +99,7 @@ impl Collection {
             Collection::Fields(_, fields) => fields.len(),
             Collection::List(list) => list.len(),
             Collection::Zset(zset) => zset.len(),
+            Collection::Stream(cells) => cells.len(),
         }
     }
 
@@ -101,6 +110,7 @@ impl Collection {
                 Collection::Fields(_, fields) => fields.memory_bytes(),
                 Collection::List(list) => list.memory_bytes(),
                 Collection::Zset(zset) => zset.memory_bytes(),
+                Collection::Stream(cells) => cells.memory_bytes(),
             }
     }
 }

@@ -5,10 +5,11 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::scalar::{NUMBERS, SHORT, encode_int, numeral, parse_int};
+use tidemark_command::{parse_int, varint};
+
+use super::scalar::{NUMBERS, SHORT, encode_int, numeral};
 use super::table::same;
 use super::{EntryMut, Scalar, Value};
-use crate::varint;
 
 const MAX_FIELDS: usize = if cfg!(test) { 4 } else { 128 };
 const MAX_BYTES: usize = 2048;
@@ -60,6 +61,28 @@ impl<'a> Packed<'a> {
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = (&'a [u8], Scalar<'a>)> {
         Iter(&self.0[1..])
+    }
+
+    /// Visits each name and each value. A name that is kept as a number is given as one.
+    #[inline(always)]
+    pub fn for_each_scalar(self, mut visit: impl FnMut(Scalar<'a>)) {
+        let mut rest = &self.0[1..];
+        loop {
+            // The commonest field is a byte of name and a byte of value.
+            while let [name @ ONE_BYTE..TWO_BYTES, value @ ..SHORT, ref after @ ..] = *rest {
+                visit(Scalar::Int((name - ONE_BYTE).into()));
+                visit(Scalar::Int(value.into()));
+                rest = after;
+            }
+            let Some((name, value)) = take_name(&mut rest).zip(Scalar::decode(&mut rest)) else {
+                return;
+            };
+            visit(match name {
+                Name::Number(n) => Scalar::Int(n.into()),
+                Name::Bytes(bytes) => Scalar::Bytes(bytes),
+            });
+            visit(value);
+        }
     }
 
     #[inline]

@@ -5,6 +5,7 @@
 
 use std::alloc::Layout;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 use std::ptr::NonNull;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -25,6 +26,9 @@ const STEP_BYTES: usize = 64;
 const LASTING_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
 /// A shard takes no slab until it has this much in blocks that could have been cut from one.
 const SMALL_SHARD_BYTES: usize = SLAB_BYTES;
+
+/// A smaller gap than this is not worth breaking up its huge page for.
+const MIN_SPARE_BYTES: usize = SLAB_BYTES / 8;
 
 /// A handle. The lock is there because large values are freed by another thread.
 #[derive(Clone, Default)]
@@ -106,6 +110,29 @@ fn cut_bytes(layout: Layout) -> Option<usize> {
 }
 
 impl Region {
+    /// A block of the smallest size in this range that fills a gap, or else of the largest size.
+    /// Outgrown segments of tables leave gaps that are too small for the segments that follow.
+    /// Free it with the size that it has, and this alignment.
+    pub fn allocate_filling(&self, bytes: RangeInclusive<usize>, align: usize) -> NonNull<[u8]> {
+        let least = *bytes.start().max(BLOCK_BYTES.start());
+        let gap = self.slabs().by_size.range((least, 0)..).next().map(|&(room, _)| room);
+        let size = gap.map_or(*bytes.end(), |room| room.min(*bytes.end()));
+        let layout = Layout::from_size_align(size, align).expect("it is a small block");
+        self.allocate(layout).unwrap_or_else(|_| std::alloc::handle_alloc_error(layout))
+    }
+
+    /// Lends the largest gap, if it is large. That is usually the unused part of the newest slab.
+    pub fn with_spare_memory(&self, visit: impl FnOnce(&mut [MaybeUninit<u8>])) {
+        let slabs = self.slabs();
+        if let Some(&(bytes, at)) = slabs.by_size.range((MIN_SPARE_BYTES, 0)..).next_back() {
+            let slab = slabs.slabs[&slab_of(at)].cast::<MaybeUninit<u8>>();
+            // SAFETY: a gap lies within its slab, and no block can be cut from it while it is locked.
+            visit(unsafe {
+                NonNull::slice_from_raw_parts(slab.add(at % SLAB_BYTES), bytes).as_mut()
+            });
+        }
+    }
+
     fn slabs(&self) -> MutexGuard<'_, Slabs> {
         self.0.lock().expect("no thread panics while it holds a region")
     }
@@ -147,23 +174,42 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_block_that_may_be_small_fills_a_gap_before_it_takes_fresh_room() {
+        let region = Region::default();
+        let block = |bytes| Vec::<u8, _>::with_capacity_in(bytes, region.clone());
+        let mut blocks: std::vec::Vec<_> = (0..40).map(|_| block(192)).collect();
+        let outgrown = blocks.remove(30).as_ptr();
+        for expected in [192, 256] {
+            let filling = region.allocate_filling(128..=256, 8);
+            assert_eq!(filling.len(), expected);
+            assert_eq!(filling.cast::<u8>().as_ptr().cast_const() == outgrown, expected == 192);
+        }
+    }
+
+    #[test]
     fn blocks_never_overlap_and_their_slabs_go_with_them() {
         let (region, mut rng) = (Region::default(), StdRng::seed_from_u64(1));
         let mut blocks: std::vec::Vec<Vec<u8, Region>> = vec![];
+        let mut spare_bytes = 0;
         for step in 0..20_000 {
             if blocks.is_empty() || rng.random_bool(if step < 10_000 { 0.6 } else { 0.3 }) {
                 let mut block = Vec::new_in(region.clone());
-                block.resize(rng.random_range(1..1200), step as u8);
+                block.resize(rng.random_range(1..1200), (step as u8).max(1));
                 blocks.push(block);
             } else {
                 let block = blocks.swap_remove(rng.random_range(0..blocks.len()));
-                assert!(block.iter().all(|&byte| byte == block[0]));
+                assert!(block.iter().all(|&byte| byte == block[0] && byte != 0));
             }
+            region.with_spare_memory(|gap| {
+                spare_bytes += gap.len();
+                gap.fill(MaybeUninit::new(0));
+            });
             if step == 10_000 {
                 let used: usize = blocks.iter().map(Vec::len).filter(|&len| len <= 1024).sum();
                 assert!((used..used * 5 / 4).contains(&(region.slabs().slabs.len() * SLAB_BYTES)));
             }
         }
+        assert!(spare_bytes > 0);
         blocks.clear();
         let slabs = region.slabs();
         assert_eq!((slabs.slabs.len(), slabs.by_size.len(), slabs.outside_bytes), (0, 0, 0));

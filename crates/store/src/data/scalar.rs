@@ -3,7 +3,8 @@
 //! Encoded, a scalar's first byte is a small integer itself, or the length of a short string, or
 //! says that a long string or an integer of one to eight bytes follows.
 
-use crate::varint;
+use tidemark_command::{parse_int, varint};
+use tidemark_dpr::append::{append, append_first};
 
 /// The first byte that is not a small integer itself.
 pub const SHORT: u8 = 128;
@@ -61,13 +62,11 @@ impl<'a> Scalar<'a> {
         match self {
             Scalar::Int(n) => {
                 let (bytes, width) = encode_int(n);
-                let end = out.len() + width;
-                out.extend_from_slice(&bytes);
-                out.truncate(end);
+                append_first(out, bytes, width);
             }
             Scalar::Bytes(bytes) if bytes.len() < usize::from(LONG - SHORT) => {
                 out.push(SHORT + bytes.len() as u8);
-                out.extend_from_slice(bytes);
+                append(out, bytes);
             }
             Scalar::Bytes(bytes) => {
                 out.push(LONG);
@@ -98,32 +97,20 @@ pub fn numeral(n: i64) -> Option<&'static [u8]> {
     padded.get(zeros as usize..)
 }
 
-/// The encoding of an integer, and how many of the bytes it takes.
-#[inline]
-pub fn encode_int(n: i64) -> ([u8; 9], usize) {
-    let mut bytes = [n as u8; 9];
-    if (0..i64::from(SHORT)).contains(&n) {
-        return (bytes, 1);
-    }
-    let width = (64 - (n ^ (n >> 63)).leading_zeros() as usize) / 8 + 1;
-    bytes[0] = LONG + width as u8;
-    bytes[1..].copy_from_slice(&n.to_le_bytes());
-    (bytes, 1 + width)
+/// The same as the low bytes of a word, and how many they are.
+#[inline(always)]
+pub fn numeral_word(n: i64) -> Option<(u32, usize)> {
+    let padded = u32::from_le_bytes(*NUMERALS.get(usize::try_from(n).ok()?)?);
+    let zero_bits = (padded ^ u32::from_le_bytes(*b"000\0")).trailing_zeros() & 0x18;
+    Some((padded >> zero_bits, 4 - zero_bits as usize / 8))
 }
 
-/// Redis's strict integers: no `+`, no spaces, no leading zeros, no `-0`.
-#[inline]
-pub fn parse_int(bytes: &[u8]) -> Option<i64> {
-    let (negative, digits) = match bytes {
-        _ if bytes.len() > 20 => return None,
-        [b'0'] => return Some(0),
-        [b'1'..=b'9', ..] => (false, bytes),
-        [b'-', b'1'..=b'9', ..] => (true, &bytes[1..]),
-        _ => return None,
-    };
-    let size = digits.iter().try_fold(0u64, |n, &byte| {
-        let digit = byte.wrapping_sub(b'0');
-        n.checked_mul(10)?.checked_add((digit < 10).then_some(digit.into())?)
-    })?;
-    if negative { 0i64.checked_sub_unsigned(size) } else { i64::try_from(size).ok() }
+/// The encoding of an integer, and how many of the bytes it takes.
+#[inline(always)]
+pub fn encode_int(n: i64) -> ([u8; 16], usize) {
+    if (0..i64::from(SHORT)).contains(&n) {
+        return ((n as u128).to_le_bytes(), 1);
+    }
+    let width = (64 - (n ^ (n >> 63)).leading_zeros() as usize) / 8 + 1;
+    ((u128::from(n as u64) << 8 | u128::from(LONG + width as u8)).to_le_bytes(), 1 + width)
 }

@@ -1,7 +1,7 @@
 //! A hash table that never resizes as a whole: extendible hashing over small segments.
 //!
 //! A hash's top bits choose a segment through a directory. Its low 16 bits are a *tag*, which is
-//! kept in the slot and chooses a home within the segment. A segment is probed linearly, never
+//! kept in the bucket and chooses a home within the segment. A segment is probed linearly, never
 //! wraps, and stays sorted by tag. So a miss stops early, a segment grows or shrinks in one pass
 //! without following a pointer, and (segment, tag) is a cursor that survives every resize.
 //! Segments split but never merge; an empty one costs some tens of bytes.
@@ -16,19 +16,21 @@ pub use self::walk::Walk;
 use super::{Entry, Region, prefetch};
 
 /// A segment that fills with this many items or more splits, which bounds the longest pause. The
-/// largest then has 1,024 slots.
+/// largest then has 1,024 buckets.
 const SEGMENT_ITEMS: usize = if cfg!(test) { 12 } else { 790 };
-/// How many slots ahead a walk prefetches.
+/// How many buckets ahead a walk prefetches.
 const LOOK_AHEAD: usize = 16;
 
-pub trait Slot {
+static NO_NAME: [u8; 1] = [0];
+
+pub trait Bucket {
     /// How many top bits of a hash may choose a segment. After that, segments just grow.
     const MAX_DEPTH: u8 = 24;
 
     fn tag(&self) -> u16;
     /// The top half of the item's hash under this seed. Needed only when a segment splits.
     fn top_of_hash(&self, seed: u64) -> u32;
-    /// Prefetches whatever the slot points to.
+    /// Prefetches whatever the bucket points to.
     fn prefetch(&self) {}
 }
 
@@ -37,16 +39,26 @@ pub trait Slot {
 pub struct Key<'a> {
     pub name: &'a [u8],
     pub hash: u64,
+    /// Where prefetching found it. That is checked, so any guess is safe.
+    pub guess: Place,
 }
 
 impl<'a> Key<'a> {
-    #[inline]
+    /// Its name is at an address of its own, so it is never taken for a command's argument.
+    pub const NONE: Key<'static> = Key::hashed(&NO_NAME, 0);
+
+    #[inline(always)]
     pub fn new(name: &'a [u8], seed: u64) -> Self {
         // Cursors show some bits of a hash. XXH3 alone could be run backwards from a guess at the
         // rest to the seed, so a last step depends on the whole seed too.
         let factor = (seed ^ 0x9E37_79B9_7F4A_7C15) | 1;
         let product = u128::from(xxh3_64_with_seed(name, seed)) * u128::from(factor);
-        Key { name, hash: product as u64 ^ (product >> 64) as u64 }
+        Key::hashed(name, product as u64 ^ (product >> 64) as u64)
+    }
+
+    #[inline(always)]
+    pub const fn hashed(name: &'a [u8], hash: u64) -> Self {
+        Key { name, hash, guess: Place { segment: u32::MAX, bucket: 0 } }
     }
 
     #[inline]
@@ -64,7 +76,7 @@ impl<'a> Key<'a> {
 #[derive(Clone, Copy)]
 pub struct Place {
     segment: u32,
-    slot: u32,
+    bucket: u32,
 }
 
 pub struct Table<T> {
@@ -72,32 +84,32 @@ pub struct Table<T> {
     directory: Vec<u32>,
     segments: Vec<Segment<T>>,
     depth: u8,
-    /// No segment has more slots than this.
+    /// No segment has more buckets than this.
     widest: u32,
     seed: u64,
     len: usize,
-    slots: usize,
+    buckets: usize,
 }
 
-type Slots<T> = BoxIn<[Option<T>], Region>;
+type Buckets<T> = BoxIn<[Option<T>], Region>;
 
 struct Segment<T> {
-    /// `homes` slots, and a few more for items pushed past the last home.
-    slots: Slots<T>,
+    /// `homes` buckets, and a few more for items pushed past the last home.
+    buckets: Buckets<T>,
     homes: u32,
     len: u32,
     /// How many top bits all its items share.
     depth: u8,
 }
 
-impl<T: Slot> Table<T> {
+impl<T: Bucket> Table<T> {
     pub fn new(seed: u64, region: &Region) -> Self {
-        let segments = vec![Segment { slots: no_slots(region), homes: 0, len: 0, depth: 0 }];
-        Table { directory: vec![0], segments, depth: 0, widest: 0, seed, len: 0, slots: 0 }
+        let segments = vec![Segment { buckets: no_buckets(region), homes: 0, len: 0, depth: 0 }];
+        Table { directory: vec![0], segments, depth: 0, widest: 0, seed, len: 0, buckets: 0 }
     }
 
     pub fn region(&self) -> &Region {
-        Slots::allocator(&self.segments[0].slots)
+        Buckets::allocator(&self.segments[0].buckets)
     }
 
     pub fn seed(&self) -> u64 {
@@ -109,16 +121,16 @@ impl<T: Slot> Table<T> {
         self.len
     }
 
-    /// Not counting what the slots point to.
+    /// Not counting what the buckets point to.
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.slots * size_of::<Option<T>>() + self.segments.len() * size_of::<Segment<T>>()
+        self.buckets * size_of::<Option<T>>() + self.segments.len() * size_of::<Segment<T>>()
     }
 
-    /// About how many slots a walk passes for each item. Many, if the table was once much larger.
+    /// About how many buckets a walk passes for each item. Many, if the table was once much larger.
     #[inline]
     pub fn spread(&self) -> usize {
-        if self.segments.len() == 1 { 1 } else { self.slots / self.len.max(1) }
+        if self.segments.len() == 1 { 1 } else { self.buckets / self.len.max(1) }
     }
 
     #[inline]
@@ -131,10 +143,10 @@ impl<T: Slot> Table<T> {
         self.directory[(hash >> 32 >> (32 - self.depth)) as usize] as usize
     }
 
-    #[inline]
-    pub fn prefetch_slot(&self, hash: u64) {
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, hash: u64) {
         let segment = &self.segments[self.segment_of(hash)];
-        let home = segment.slots.as_ptr().wrapping_add(segment.home(hash as u16));
+        let home = segment.buckets.as_ptr().wrapping_add(segment.home(hash as u16));
         prefetch(home, 1);
         prefetch(home.wrapping_add(6), 1);
     }
@@ -144,17 +156,34 @@ impl<T: Slot> Table<T> {
     pub fn find_by(&self, hash: u64, matches: impl Fn(&T) -> bool) -> Option<(Place, &T)> {
         let (index, tag) = (self.segment_of(hash), hash as u16);
         let segment = &self.segments[index];
-        let mut slot = segment.home(tag);
+        let mut bucket = segment.home(tag);
         loop {
-            let item = segment.slots.get(slot)?.as_ref()?;
+            let item = segment.buckets.get(bucket)?.as_ref()?;
             if item.tag() == tag && matches(item) {
-                return Some((Place { segment: index as u32, slot: slot as u32 }, item));
+                return Some((Place { segment: index as u32, bucket: bucket as u32 }, item));
             }
             if item.tag() > tag {
                 return None;
             }
-            slot += 1;
+            bucket += 1;
         }
+    }
+
+    /// Like [`find_by`](Self::find_by), but it tries the key's guess first, whatever its tag.
+    #[inline(always)]
+    pub fn find_key(&self, key: Key, matches: impl Fn(&T) -> bool) -> Option<(Place, &T)> {
+        if let Some(segment) = self.segments.get(key.guess.segment as usize)
+            && let Some(Some(item)) = segment.buckets.get(key.guess.bucket as usize)
+            && matches(item)
+        {
+            return Some((key.guess, item));
+        }
+        self.search(key.hash, matches)
+    }
+
+    #[inline(never)]
+    fn search(&self, hash: u64, matches: impl Fn(&T) -> bool) -> Option<(Place, &T)> {
+        self.find_by(hash, matches)
     }
 
     /// Prefetches the item that most likely has this hash.
@@ -167,14 +196,14 @@ impl<T: Slot> Table<T> {
 
     #[inline(always)]
     pub fn item(&self, place: Place) -> &T {
-        let slot = &self.segments[place.segment as usize].slots[place.slot as usize];
-        slot.as_ref().expect("a place holds an item")
+        let bucket = &self.segments[place.segment as usize].buckets[place.bucket as usize];
+        bucket.as_ref().expect("a place holds an item")
     }
 
     #[inline(always)]
     pub fn at(&mut self, place: Place) -> &mut T {
-        let slot = &mut self.segments[place.segment as usize].slots[place.slot as usize];
-        slot.as_mut().expect("a place holds an item")
+        let bucket = &mut self.segments[place.segment as usize].buckets[place.bucket as usize];
+        bucket.as_mut().expect("a place holds an item")
     }
 
     /// Adds an item whose name is not in the table.
@@ -182,11 +211,11 @@ impl<T: Slot> Table<T> {
         loop {
             let index = self.segment_of(hash);
             let segment = &mut self.segments[index];
-            if let Some(slot) = segment.open_slot(item.tag()) {
-                segment.slots[slot] = Some(item);
+            if let Some(bucket) = segment.open_bucket(item.tag()) {
+                segment.buckets[bucket] = Some(item);
                 segment.len += 1;
                 self.len += 1;
-                return Place { segment: index as u32, slot: slot as u32 };
+                return Place { segment: index as u32, bucket: bucket as u32 };
             }
             if segment.len as usize >= SEGMENT_ITEMS && segment.depth < T::MAX_DEPTH {
                 self.split(hash);
@@ -198,12 +227,12 @@ impl<T: Slot> Table<T> {
 
     pub fn remove(&mut self, place: Place) -> T {
         let segment = &mut self.segments[place.segment as usize];
-        let mut hole = place.slot as usize;
-        let item = segment.slots[hole].take().expect("a place holds an item");
-        while let Some(Some(next)) = segment.slots.get(hole + 1)
+        let mut hole = place.bucket as usize;
+        let item = segment.buckets[hole].take().expect("a place holds an item");
+        while let Some(Some(next)) = segment.buckets.get(hole + 1)
             && segment.home(next.tag()) <= hole
         {
-            segment.slots.swap(hole, hole + 1);
+            segment.buckets.swap(hole, hole + 1);
             hole += 1;
         }
         segment.len -= 1;
@@ -217,12 +246,12 @@ impl<T: Slot> Table<T> {
     #[cold]
     fn refit(&mut self, index: usize) {
         let segment = &mut self.segments[index];
-        let (len, region) = (segment.len as usize, Slots::allocator(&segment.slots).clone());
-        self.slots -= segment.slots.len();
-        let items = segment.slots.iter_mut().filter_map(Option::take);
+        let (len, region) = (segment.len as usize, Buckets::allocator(&segment.buckets).clone());
+        self.buckets -= segment.buckets.len();
+        let items = segment.buckets.iter_mut().filter_map(Option::take);
         *segment = Segment::of(items, len, segment.depth, region);
-        let width = segment.slots.len();
-        self.slots += width;
+        let width = segment.buckets.len();
+        self.buckets += width;
         self.widest = if self.segments.len() == 1 { 0 } else { self.widest }.max(width as u32);
     }
 
@@ -236,13 +265,13 @@ impl<T: Slot> Table<T> {
             self.depth = depth;
         }
         let region = self.region().clone();
-        let mut old = std::mem::replace(&mut self.segments[index].slots, no_slots(&region));
+        let mut old = std::mem::replace(&mut self.segments[index].buckets, no_buckets(&region));
         let mut halves = [(); 2].map(|()| Vec::with_capacity(old.len() / 2));
-        for slot in 0..old.len() {
-            if let Some(Some(ahead)) = old.get(slot + LOOK_AHEAD) {
+        for bucket in 0..old.len() {
+            if let Some(Some(ahead)) = old.get(bucket + LOOK_AHEAD) {
                 ahead.prefetch();
             }
-            if let Some(item) = old[slot].take() {
+            if let Some(item) = old[bucket].take() {
                 halves[(item.top_of_hash(self.seed) >> (32 - depth)) as usize & 1].push(item);
             }
         }
@@ -250,8 +279,8 @@ impl<T: Slot> Table<T> {
             let len = items.len();
             Segment::of(items.into_iter(), len, depth, region.clone())
         });
-        self.slots = self.slots - old.len() + low.slots.len() + high.slots.len();
-        self.widest = self.widest.max(low.slots.len().max(high.slots.len()) as u32);
+        self.buckets = self.buckets - old.len() + low.buckets.len() + high.buckets.len();
+        self.widest = self.widest.max(low.buckets.len().max(high.buckets.len()) as u32);
         let high_start = ((hash >> (64 - depth)) as usize | 1) << (self.depth - depth);
         self.directory[high_start..][..1 << (self.depth - depth)].fill(self.segments.len() as u32);
         self.segments[index] = low;
@@ -259,11 +288,11 @@ impl<T: Slot> Table<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.segments.iter().flat_map(|segment| segment.slots.iter().flatten())
+        self.segments.iter().flat_map(|segment| segment.buckets.iter().flatten())
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.segments.iter_mut().flat_map(|segment| segment.slots.iter_mut().flatten())
+        self.segments.iter_mut().flat_map(|segment| segment.buckets.iter_mut().flatten())
     }
 
     /// Visits items from `cursor`, first 0, until soon after `visit` returns false. Returns the
@@ -287,11 +316,12 @@ impl<T: Slot> Table<T> {
             if segment.len == 0 {
                 pass_empty();
             }
-            let slots = if segment.len == 0 { &[] } else { &segment.slots[segment.home(from)..] };
-            slots.iter().take(LOOK_AHEAD).flatten().for_each(T::prefetch);
+            let buckets =
+                if segment.len == 0 { &[] } else { &segment.buckets[segment.home(from)..] };
+            buckets.iter().take(LOOK_AHEAD).flatten().for_each(T::prefetch);
             let mut last_tag = None;
-            for (slot, item) in slots.iter().enumerate() {
-                if let Some(Some(ahead)) = slots.get(slot + LOOK_AHEAD) {
+            for (bucket, item) in buckets.iter().enumerate() {
+                if let Some(Some(ahead)) = buckets.get(bucket + LOOK_AHEAD) {
                     ahead.prefetch();
                 }
                 let Some(item) = item.as_ref().filter(|item| item.tag() >= from) else { continue };
@@ -312,22 +342,22 @@ impl<T: Slot> Table<T> {
         if self.len == 0 {
             return None;
         }
-        // Every segment counts as being as wide as the widest, so that every slot is as likely.
-        let try_slot = |_| {
+        // Every segment counts as being as wide as the widest, so that every bucket is as likely.
+        let try_bucket = |_| {
             let roll = random();
             let below =
                 |bound: usize, bits: u64| ((u64::from(bits as u32) * bound as u64) >> 32) as usize;
             let segment = &self.segments[below(self.segments.len(), roll >> 32)];
-            segment.slots.get(below(self.widest as usize, roll))?.as_ref()
+            segment.buckets.get(below(self.widest as usize, roll))?.as_ref()
         };
-        if let Some(item) = (0..self.most_tries()).find_map(try_slot) {
+        if let Some(item) = (0..self.most_tries()).find_map(try_bucket) {
             return Some(item);
         }
         let mut rank = random() as usize % self.len;
         for segment in &self.segments {
             match rank.checked_sub(segment.len as usize) {
                 Some(rest) => rank = rest,
-                None => return segment.slots.iter().flatten().nth(rank),
+                None => return segment.buckets.iter().flatten().nth(rank),
             }
         }
         unreachable!("the segments' counts add up to the table's")
@@ -373,7 +403,11 @@ impl Cursor {
 impl Table<Entry> {
     #[inline(always)]
     pub fn find(&self, key: Key) -> Option<(Place, &Entry)> {
-        self.find_by(key.hash, |item| same(item.key(), key.name))
+        self.find_key(
+            key,
+            #[inline(always)]
+            move |item| same(item.key(), key.name),
+        )
     }
 
     #[inline(always)]
@@ -387,7 +421,7 @@ impl Table<Entry> {
     }
 }
 
-impl<T: Slot> Segment<T> {
+impl<T: Bucket> Segment<T> {
     /// A segment at most about three-quarters full of `items`, which are in order of tag.
     fn of(items: impl Iterator<Item = T>, len: usize, depth: u8, region: Region) -> Self {
         // The allocator has four sizes to a doubling, and would waste what is left of one.
@@ -395,19 +429,19 @@ impl<T: Slot> Segment<T> {
         let count = least.next_multiple_of(1 << ((least | 4).ilog2() - 2));
         let spare = count / 64 + 1;
         let homes = count - spare;
-        let mut slots = VecIn::with_capacity_in(homes + spare, region);
-        slots.resize_with(homes + spare, || None);
+        let mut buckets = VecIn::with_capacity_in(homes + spare, region);
+        buckets.resize_with(homes + spare, || None);
         let mut next = 0;
         for item in items {
-            let slot = home(item.tag(), homes).max(next);
-            next = slot + 1;
-            // The last slot stays empty.
-            if next == slots.len() {
-                slots.push(None);
+            let bucket = home(item.tag(), homes).max(next);
+            next = bucket + 1;
+            // The last bucket stays empty.
+            if next == buckets.len() {
+                buckets.push(None);
             }
-            slots[slot] = Some(item);
+            buckets[bucket] = Some(item);
         }
-        Segment { slots: slots.into_boxed_slice(), homes: homes as u32, len: len as u32, depth }
+        Segment { buckets: buckets.into_boxed_slice(), homes: homes as u32, len: len as u32, depth }
     }
 
     #[inline]
@@ -415,23 +449,23 @@ impl<T: Slot> Segment<T> {
         home(tag, self.homes as usize)
     }
 
-    /// Empties the slot where `tag` belongs, unless the segment is seven-eighths full or has no
-    /// room after that slot.
+    /// Empties the bucket where `tag` belongs, unless the segment is seven-eighths full or has no
+    /// room after that bucket.
     #[inline]
-    fn open_slot(&mut self, tag: u16) -> Option<usize> {
+    fn open_bucket(&mut self, tag: u16) -> Option<usize> {
         if self.len * 8 >= self.homes * 7 {
             return None;
         }
         let home = self.home(tag);
-        let after = |slot: &Option<T>| slot.as_ref().is_none_or(|item| item.tag() > tag);
-        let slot = home + self.slots[home..].iter().position(after)?;
-        let hole = slot + self.slots[slot..].iter().position(Option::is_none)?;
-        self.slots[slot..=hole].rotate_right(1);
-        Some(slot)
+        let after = |bucket: &Option<T>| bucket.as_ref().is_none_or(|item| item.tag() > tag);
+        let bucket = home + self.buckets[home..].iter().position(after)?;
+        let hole = bucket + self.buckets[bucket..].iter().position(Option::is_none)?;
+        self.buckets[bucket..=hole].rotate_right(1);
+        Some(bucket)
     }
 }
 
-fn no_slots<T>(region: &Region) -> Slots<T> {
+fn no_buckets<T>(region: &Region) -> Buckets<T> {
     VecIn::new_in(region.clone()).into_boxed_slice()
 }
 
@@ -443,6 +477,7 @@ fn home(tag: u16, homes: usize) -> usize {
 /// `a == b`, without a call to `memcmp` for names of up to 16 bytes.
 #[inline(always)]
 pub fn same(a: &[u8], b: &[u8]) -> bool {
+    #[inline(always)]
     fn ends<const N: usize>(a: &[u8], b: &[u8]) -> bool {
         (a.first_chunk::<N>() == b.first_chunk()) & (a.last_chunk::<N>() == b.last_chunk())
     }

@@ -45,6 +45,10 @@ impl Timers {
         self.first
     }
 
+    pub fn count(&self) -> usize {
+        self.alarms.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (i64, u64)> {
         self.alarms.iter().copied()
     }

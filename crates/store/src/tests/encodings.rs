@@ -1,13 +1,12 @@
 //! Commands, replies and effects as bytes.
 
 use proptest::prelude::{any, proptest};
+use tidemark_command::reply::{Reader, trim_fraction};
+use tidemark_command::{Command, CommandError, CrossSlot, Reply, Route, format_double, slot_of};
 
-use super::{Shard, bulk, encode, words};
-use crate::reply::Reader;
-use crate::reply::trim_fraction;
-use crate::{
-    Command, CommandError, CrossSlot, Reply, Route, Store, commands, format_double, slot_of,
-};
+use super::{Shard, bulk, encode, load, words};
+use crate::Store;
+use crate::data::MAX_STRING_BYTES;
 
 fn route(encoded: &[u8]) -> Result<Route, CrossSlot> {
     Command::parse(encoded).unwrap().0.route()
@@ -19,7 +18,7 @@ fn exec(lines: &[&str]) -> Vec<u8> {
 
 #[test]
 fn every_name_is_found_in_any_case_and_a_near_miss_is_not() {
-    for spec in commands() {
+    for spec in tidemark_command::SPECS {
         let mut args = vec![String::new(); spec.arity.unsigned_abs() as usize];
         args[0] = spec.name.to_uppercase();
         assert_eq!(Command::parse(&encode(&args)).unwrap().0.spec().name, spec.name);
@@ -105,6 +104,20 @@ fn a_name_that_is_a_number_comes_back_as_it_went() {
         assert_eq!(shard.say("hkeys h"), Reply::Array(["first", &name, "last"].map(bulk).into()));
         shard.say("del h");
     }
+}
+
+#[test]
+fn the_longest_string_can_be_loaded_and_undone_as_an_element_of_a_list() {
+    let mut shard = Shard::new(0);
+    shard.say(&format!("SETRANGE {{a}}:1 {} x", MAX_STRING_BYTES - 1));
+    shard.say("RPUSH {a} 1");
+    assert_eq!(shard.say("SORT {a} GET {a}:* STORE {a}:list"), Reply::Int(1));
+    let digest = shard.store.digest();
+    assert_eq!(load(1, &[&shard.changes.seal().0]).digest(), digest);
+
+    shard.say("LSET {a}:list 0 short");
+    shard.store.undo(shard.changes.seal().1);
+    assert_eq!(shard.store.digest(), digest);
 }
 
 #[test]

@@ -19,6 +19,8 @@ lpush K M *M; rpush K M *M; rpush K M *M; lpushx K M; rpushx K M; lpop K ?I; rpo
 lmpop 1,K|2,K,K left|right ?count,I; lmove K K left|right left|right; rpoplpush K K; llen K
 lrange K I I; lindex K I; lpos K M ?rank,I ?count,I ?maxlen,I; lset K I M; ltrim K I I
 linsert K before|after M M; lrem K I M
+blpop K ?K 0|0.5|-1; brpop K ?K 1; blmpop 0|x 1,K|2,K,K left|right ?count,I; brpoplpush K K 0
+blmove K K left|right left|right 0|-2; bzpopmin K ?K 0; bzpopmax K 1e3; bzmpop 0 1,K|2,K,K min|max
 sadd K M *M; sadd K M *M; srem K M *M; scard K; sismember K M; smismember K M *M; smembers K
 spop K ?I; srandmember K ?I; smove K K M; sinter K ?K; sunion K *K; sdiff K ?K; sinterstore K K ?K
 sunionstore K K *K; sdiffstore K K ?K; sintercard 1,K|2,K,K ?limit,I; sscan K 0 count 1000 ?match,P
@@ -37,7 +39,32 @@ zunionstore K 1,K|2,K,K ?weights,N,N; zinterstore K 2 K K ?aggregate,max; zinter
 expire K T ?nx|xx ?gt|lt; pexpire K T; expireat K T ?gt|lt; pexpireat K T; persist K; ttl K; pttl K
 expiretime K; pexpiretime K; del K ?K; unlink K; exists K *K; touch K; type K; rename K K
 renamenx K K; copy K K ?replace; dbsize; keys P; scan 0 count 1000 ?match,P ?type,zset|type,list
-randomkey; ping ?V; echo V";
+randomkey; ping ?V; echo V
+lcs K K ?len|idx ?minmatchlen,I ?withmatchlen; setbit K O 0|1; getbit K O
+bitcount K ?I,I|I,I,bit|I,O,bit|I,I,byte; bitpos K 0|1 ?I|I,I|I,O,bit; bitop and|or|xor|not K K ?K
+bitfield K *get,W,O|set,W,O,I|incrby,W,#2,B|incrby,W,O,I|overflow,sat|overflow,fail|overflow,wrap
+bitfield_ro K *get,W,O; !pfadd P *M *U; !pfadd P *U *U *U *U; !pfcount P ?P; !pfmerge P *P; pfcount K
+!rpush numbers I *I|N; !sadd digits I *I; !del numbers digits; !mset w1 N w2 I|x w3 I; !hset w4 f I
+sort numbers|digits|k0 ?by,w*|by,w*->f ?limit,I,I ?asc|desc ?get,# ?get,w* ?get,w*->f ?store,K
+sort_ro numbers|digits alpha ?limit,I,I ?desc; !sort numbers|names by none ?desc ?limit,I,I
+geoadd places ?nx|xx ?ch G M *G,M; geopos places *M; geohash places *M; geodist places M M ?km|ft|mi
+geosearch places frommember,M|fromlonlat,G byradius,D,km|bybox,D,D,mi ?asc|desc|count,2 ?withdist
+geosearchstore found places fromlonlat G byradius,D,km|bybox,D,D,km ?count,3; !zrange found 0 -1
+georadius places G D km ?desc ?withcoord ?withhash ?store,found; georadius_ro places G D m asc
+georadiusbymember places M D km ?count,I ?withdist; georadiusbymember_ro places M D ft
+xadd K ?nomkstream ?maxlen,I|minid,X|maxlen,=,O A M V *M,V; xadd K A M V; xadd K A M V; xlen K
+xtrim K maxlen,I|minid,X ?limit,I; xdel K X *X; xrange K R R ?count,I; xrevrange K R R ?count,I
+xread ?count,I streams K,X|K,$|K,K,X,X; xsetid K X ?entriesadded,O ?maxdeletedid,X
+xgroup create K C X|$|0 ?mkstream ?entriesread,I; xgroup setid K C X|$ ?entriesread,I
+xgroup destroy,K,C|createconsumer,K,C,C|delconsumer,K,C,C; xack K C X *X
+xreadgroup group C C ?count,I ?noack streams K,>|K,>|K,X|K,K,>,0; xreadgroup group C C streams K >
+xpending K C ?R,R,I|-,+,9,C|idle,0,R,R,9|idle,99999999,-,+,9
+!xclaim K C C 0|99999999 X *X ?force ?justid ?retrycount,I ?lastid,X ?idle,I ?x
+!xautoclaim K C C 0|99999999|x R ?count,I ?justid; xinfo groups,K|consumers,K,C
+xinfo stream K ?full|full,count,I";
+
+/// The rest of the arguments are a command for it to call.
+pub const CALLING_SCRIPT: [&str; 3] = ["eval", "return redis.pcall(unpack(ARGV))", "0"];
 
 /// Rare, or nothing would live long.
 pub const FLUSHES: &str = "!flushall ?async; !flushdb ?sync";
@@ -54,6 +81,12 @@ pub struct Generator {
 
 pub fn templates(list: &'static str) -> Vec<&'static str> {
     list.split([';', '\n']).map(str::trim).collect()
+}
+
+/// Near another, and often near an edge of the map.
+fn position(rng: &mut impl Rng) -> [String; 2] {
+    let centre = [[0.0, 0.0], [177.0, 40.0], [-177.0, 40.0], [20.0, 82.0]].choose(rng).unwrap();
+    centre.map(|degrees: f64| (degrees + rng.random_range(-3.1..3.1)).to_string())
 }
 
 impl Generator {
@@ -76,7 +109,10 @@ impl Generator {
             for _ in 0..most.map_or(1, |&(_, most)| rng.random_range(0..=most)) {
                 let choices: Vec<_> = part.trim_start_matches(['?', '*']).split('|').collect();
                 for word in choices.choose(rng).unwrap().split(',') {
-                    args.push(self.fill(word, template, rng));
+                    match word {
+                        "G" => args.extend(position(rng)),
+                        _ => args.push(self.fill(word, template, rng)),
+                    }
                 }
             }
         }
@@ -91,13 +127,17 @@ impl Generator {
             "K" => {
                 // Mostly a key that this family of commands has to itself.
                 let family = match template.as_bytes() {
-                    _ if rng.random_ratio(1, 8) => *b"hlszk".choose(rng).unwrap(),
+                    _ if rng.random_ratio(1, 8) => *b"hlsxzk".choose(rng).unwrap(),
                     [b's', b'e' | b't' | b'u', b't' | b'r' | b'b', ..] => b'k',
+                    [b's', b'o', ..] => *b"lsz".choose(rng).unwrap(),
                     [b'r', b'p', ..] => b'l',
-                    [first @ (b'h' | b'l' | b's' | b'z'), ..] => *first,
+                    [b'l', b'c', ..] => b'k',
+                    [first @ (b'h' | b'l' | b's' | b'x' | b'z'), ..] => *first,
                     _ => b'k',
                 };
-                format!("{}{}", family as char, rng.random_range(0..self.keys))
+                // Only a longer key is logged by its pattern.
+                let number = rng.random_range(0..self.keys);
+                format!("{}{number}{}", family as char, ["", ":longer", ":longer"][number % 3])
             }
             "M" => match rng.random_range(0..self.members) {
                 0 => String::new(),
@@ -118,6 +158,20 @@ impl Generator {
                 mark @ ("[" | "(") => format!("{mark}{}", self.fill("M", template, rng)),
                 end => end.into(),
             },
+            // Offsets and widths of bits.
+            "O" => rng.random_range(0..70).to_string(),
+            "W" => one_of("i1 u1 i5 u8 i8 u13 i32 u63 i64"),
+            "P" if template.starts_with("pf") => one_of("visitors players guests"),
+            "U" => rng.next_u32().to_string(),
+            // Streams' ids: to add, to name, and to bound a range. Then groups and consumers.
+            "A" => one_of("1-* 2-* 2-* 2-* 2-* 2-* 1-3 2 0-0 0-*"),
+            "X" => format!("{}-{}", one_of("1 2 2 2"), rng.random_range(0..8)),
+            "R" => match one_of("- + - + 1 2 X X (").as_str() {
+                "(" => format!("({}", self.fill("X", template, rng)),
+                other => self.fill(other, template, rng),
+            },
+            "C" => one_of("a a b"),
+            "D" => one_of("0 30 300 1000 4000 9000 30000"),
             "P" => one_of("* ?1* *1 [hz]* [^a-k]? *e*:*1* \\k? [0-3] ??* *[1\\-]"),
             "I" => rng.random_range(-5..9).to_string(),
             "T" => (self.time)(rng).to_string(),

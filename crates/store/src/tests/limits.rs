@@ -1,9 +1,10 @@
 //! What a request may take. Every refusal here is also checked to leave no trace.
 
+use tidemark_command::{Command, Reply};
 use tidemark_dpr::WallTime;
 
 use super::{Shard, bulk, encode, load, words};
-use crate::{Command, Execution, Limits, MAX_WORK, Refusal, Reply};
+use crate::{Execution, Hint, Limits, MAX_WORK, Refusal};
 
 const WORKER: Limits = Limits { work: MAX_WORK, ..Limits::NONE };
 
@@ -16,14 +17,16 @@ fn transaction(lines: impl IntoIterator<Item = String>) -> Vec<u8> {
     encode(&[b"exec".to_vec()].into_iter().chain(commands).collect::<Vec<_>>())
 }
 
-/// A set, hash, list and sorted set of `count` elements that start with `stem`, and as many keys.
+/// A set, hash, list, sorted set and stream of `count` elements that start with `stem`, and as many keys.
 fn filled(count: usize, stem: &str) -> Shard {
     let mut shard = Shard::new(0);
     for n in 0..count {
-        for line in ["sadd s #", "hset h # #", "rpush l #", "zadd z 0 #", "set # v"] {
+        for line in ["sadd s #", "hset h # #", "rpush l #", "zadd z 0 #", "set # v", "xadd x * # v"]
+        {
             shard.say(&line.replace('#', &format!("{stem}{n}")));
         }
     }
+    shard.say("xgroup create x g 0");
     shard
 }
 
@@ -37,7 +40,9 @@ zrangebyscore z -inf +inf; zrangebylex z - +; +keys *x; +scan 0 count 9999 match
 +zinterstore t 1 z; +zdiffstore t 1 z; +zrangestore t z 0 -1; +copy s t; +rename h t; +rename l t
 +renamenx z t; +lpop l 9999; +lmpop 1 l right count 9999; +zpopmin z 9999; spop s 9999
 +zmpop 1 z max count 9999; srandmember s 9999; hrandfield h 9999; zrandmember z 9999; lpos l x
-lrem l 0 x; linsert l before x y";
+lrem l 0 x; linsert l before x y; +sort l alpha; +sort_ro s by none get {s}*; xrange x - +
+xread streams x 0; xreadgroup group g c noack streams x >; +xtrim x maxlen 0; +copy x t; xinfo stream x full count 0
+georadius z -180 -85 9 km";
 
 #[test]
 fn a_walk_pays_for_each_element_and_for_the_bytes_that_it_reads() {
@@ -69,7 +74,7 @@ fn a_trim_spares_the_log_only_if_it_can_pay_for_that() {
 fn removing_all_or_most_of_anything_is_little_work() {
     let limits = Limits { work: 20_000, ..Limits::NONE };
     for (line, check, left) in [
-        ("del s h l z", "dbsize", 3000),
+        ("del s h l z x", "dbsize", 3000),
         ("flushall", "dbsize", 0),
         ("set z 1", "strlen z", 1),
         ("pexpireat h 1", "exists h", 0),
@@ -204,7 +209,14 @@ fn a_step_of_expiry_ends_early_among_long_names() {
 /// Takes no digest first, which would sort the leaves that the command should.
 fn execute_cold(shard: &mut Shard, encoded: &[u8], limits: Limits) -> Execution {
     let (command, _) = Command::parse(encoded).unwrap();
-    shard.store.execute_within([command], WallTime(1), &mut shard.changes, &mut Vec::new(), limits)
+    shard.store.execute_within(
+        (command, []),
+        &Hint::NONE,
+        WallTime(1),
+        &mut shard.changes,
+        &mut Vec::new(),
+        limits,
+    )
 }
 
 #[test]

@@ -2,18 +2,22 @@
 //! few dozen keys or members already split, merge and convert them. `tests/redis.rs` runs the
 //! real sizes.
 
+mod chains;
 mod encodings;
 mod generate;
 mod limits;
 mod model;
+mod patterns;
 mod recovery;
+mod scripts;
 mod shrinking;
 mod snapshots;
 mod stories;
 
+use tidemark_command::{Command, Reply, encode_command};
 use tidemark_dpr::WallTime;
 
-use crate::{Changes, Command, Execution, Limits, Loader, Reply, Store, encode_command};
+use crate::{Changes, Execution, Limits, Loader, Store};
 
 /// A store, its clock and its unsealed changes.
 struct Shard {
@@ -30,6 +34,12 @@ fn encode(args: &[impl AsRef<[u8]>]) -> Vec<u8> {
 
 fn words(line: &str) -> Vec<u8> {
     encode(&line.split(' ').collect::<Vec<_>>())
+}
+
+fn in_database(number: u8, command: &[u8]) -> Vec<u8> {
+    let mut prefixed = Vec::new();
+    tidemark_command::Database::new(number).unwrap().write_prefix(&mut prefixed);
+    [&prefixed, command].concat()
 }
 
 fn bulk(text: impl AsRef<[u8]>) -> Reply {
@@ -53,9 +63,10 @@ impl Shard {
             Err(error) => return Reply::Error(error.to_string()),
         };
         let mut bytes = Vec::new();
-        let mut hint = self.store.hint(command);
-        while self.store.prefetch(&mut hint) {}
-        self.store.execute(command, WallTime(self.now_ms), &mut self.changes, &mut bytes);
+        let (mut hints, now) = ([self.store.hint(command)], WallTime(self.now_ms));
+        Store::prefetch([&self.store].into_iter(), &mut hints);
+        let changes = &mut self.changes;
+        self.store.execute_within((command, []), &hints[0], now, changes, &mut bytes, Limits::NONE);
         let (reply, rest) = Reply::decode(&bytes).unwrap();
         assert!(rest.is_empty(), "more than one reply");
         reply
@@ -65,9 +76,17 @@ impl Shard {
     fn execute_within(&mut self, encoded: &[u8], limits: Limits) -> (Execution, Vec<u8>) {
         let trace = |it: &Shard| (it.store.digest(), it.changes.bytes(), it.changes.effects());
         let (before, now, mut reply) = (trace(self), WallTime(self.now_ms), Vec::new());
-        let command = Command::parse(encoded).ok().map(|(command, _)| command);
-        let execution =
-            self.store.execute_within(command, now, &mut self.changes, &mut reply, limits);
+        let Ok((command, _)) = Command::parse(encoded) else {
+            return (Execution { work: 0, reply_bytes: 0, padded_bytes: 0, refusal: None }, reply);
+        };
+        let execution = self.store.execute_within(
+            (command, []),
+            &crate::Hint::NONE,
+            now,
+            &mut self.changes,
+            &mut reply,
+            limits,
+        );
         if execution.refusal.is_some() {
             assert_eq!((trace(self), reply.len()), (before, 0), "{}", encoded.escape_ascii());
         }

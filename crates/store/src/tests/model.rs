@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, VecDeque};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidemark_command::Reply;
 
 use super::generate::{Generator, templates};
 use super::{Shard, bulk, encode, load};
-use crate::{Reply, SnapshotCursor};
+use crate::SnapshotCursor;
 
 const KNOWN: &str = "\
 !set K V; !get K; !append K V; !incrby K I; !debit K I; !del K; !pexpire K T; !pttl K; !persist K

@@ -6,18 +6,28 @@ use std::collections::BTreeMap;
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidemark_command::{Command, Database, Reply};
 use tidemark_dpr::WallTime;
 
-use super::generate::{FLUSHES, Generator, TEMPLATES, templates};
-use super::{Shard, bulk, encode, load};
-use crate::{Command, Limits, Loader, Refusal, Reply, SnapshotCursor, Store, commands};
+use super::generate::{CALLING_SCRIPT, FLUSHES, Generator, TEMPLATES, templates};
+use super::{Shard, bulk, encode, in_database, load, words};
+use crate::data::Kind;
+use crate::effect::{Effect, Writer};
+use crate::{Limits, Loader, Refusal, SnapshotCursor, Store};
 
-const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V";
+const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V; !watch K M; !unwatch; time
+memory usage K; object encoding K; xadd K ?maxlen,~,I 9-* M V; xclaim K C C I X X; script flush|kill; script load return
+script exists V; eval_ro return 0; evalsha 63143b6f8007b98c53ca2149822777b3566f9241 0
+evalsha_ro 63143b6f8007b98c53ca2149822777b3566f9241 0; fcall f 1 K; fcall_ro f 1 K
+!publish K V; !spublish K V; !pubsub numsub K; function flush|list|delete,library";
+const LIBRARY: &str = "#!lua name=library
+    redis.register_function('f', function(keys) return redis.pcall('incr', keys[1]) end)";
 
 struct Game {
     shard: Shard,
     rng: StdRng,
     generator: Generator,
+    databases: &'static [u8],
 }
 
 impl Game {
@@ -34,13 +44,25 @@ impl Game {
             time: |rng| rng.random_range(-1..300),
             templates: all,
         };
-        Game { shard: Shard::new(seed), rng, generator }
+        let databases = [&[0][..], &[0], &[15, 0, 3]][rng.random_range(0..3)];
+        Game { shard: Shard::new(seed), rng, generator, databases }
     }
 
     fn command(&mut self) -> Vec<u8> {
         let in_exec = self.rng.random_ratio(1, 30);
-        let mut one = || encode(&self.generator.command(&mut self.rng));
-        if in_exec { encode(&[b"exec".into(), one(), one(), one()]) } else { one() }
+        let mut one =
+            || match (self.generator.command(&mut self.rng), self.rng.random_range(0..200)) {
+                (_, 0) => encode(&["function", "load", "replace", LIBRARY]),
+                (args, ..20) => encode(&[&CALLING_SCRIPT.map(String::from), &args[..]].concat()),
+                (args, _) => encode(&args),
+            };
+        let bare = if in_exec { encode(&[b"exec".into(), one(), one(), one()]) } else { one() };
+        in_database(self.databases[self.rng.random_range(0..self.databases.len())], &bare)
+    }
+
+    /// Otherwise `EVAL` keeps it even when it fails, and does not keep it at the memory limit.
+    fn load_the_script(&mut self) {
+        self.shard.execute(&encode(&["script", "load", CALLING_SCRIPT[1]]));
     }
 
     fn play(&mut self, most: usize) {
@@ -74,7 +96,9 @@ fn digest_at_the_end_of_time(store: Store) -> u64 {
     let mut shard = Shard { store, now_ms: u64::MAX, ..Shard::new(0) };
     while shard.expire(100) {}
     let digest = shard.store.digest();
-    shard.say("keys *");
+    for database in Database::all() {
+        shard.execute(&in_database(database.number(), &words("keys *")));
+    }
     assert_eq!(shard.store.digest(), digest, "an expired key had no alarm");
     let mut count = |kind| {
         let reply = shard.say(&format!("scan 0 count 10000 type {kind}"));
@@ -118,7 +142,9 @@ proptest! {
         for _ in 0..100 {
             game.play(10);
             let commands = [game.command(), game.command()];
-            let commands = commands.iter().filter_map(|it| Some(Command::parse(it).ok()?.0));
+            let mut commands = commands.iter().filter_map(|it| Some(Command::parse(it).ok()?.0));
+            let Some(first) = commands.next() else { continue };
+            let commands = (first, commands);
             let Shard { store, changes, now_ms, .. } = &mut game.shard;
             let (before, mut reply) = ((store.digest(), changes.redo_len()), Vec::new());
             let now = WallTime(*now_ms);
@@ -167,7 +193,11 @@ proptest! {
                 let mut batch = Vec::new();
                 is_done = key.write(&mut batch, game.rng.random_range(0..80));
                 target.store.import(&batch, &mut target.changes).unwrap();
-                let pttl = target.execute(&encode(&[b"pttl", key.name()]));
+                if key.database() == Database::SCRIPTS {
+                    continue;
+                }
+                let pttl = encode(&[b"pttl", key.name()]);
+                let pttl = target.execute(&in_database(key.database().number(), &pttl));
                 assert!(is_done || pttl == Reply::Int(-1), "it could expire when half written");
             }
         }
@@ -182,9 +212,10 @@ proptest! {
     fn a_read_or_a_failed_command_changes_nothing(seed in any::<u64>()) {
         let mut game = Game::new(seed);
         for _ in 0..500 {
+            game.load_the_script();
             let (command, before) = (game.command(), game.shard.changes.bytes());
             let failed = matches!(game.shard.execute(&command), Reply::Error(_));
-            if failed || !Command::parse(&command).unwrap().0.is_write() {
+            if failed || !Command::parse(&command).is_ok_and(|(it, _)| it.is_write()) {
                 assert_eq!(game.shard.changes.bytes(), before, "{}", command.escape_ascii());
             }
         }
@@ -229,6 +260,7 @@ proptest! {
         let [mut free, mut held] = [(); 2].map(|()| Game::new(seed));
         [&mut free, &mut held].into_iter().for_each(|game| game.play(300));
         loop {
+            [&mut free, &mut held].into_iter().for_each(Game::load_the_script);
             let (command, limits) = (held.command(), held.tight_limits());
             let (execution, reply) = held.shard.execute_within(&command, limits);
             // After a refusal the two may differ in chance, and in the order of fields.
@@ -236,7 +268,11 @@ proptest! {
                 break;
             }
             assert_eq!(reply, free.shard.execute_within(&command, Limits::NONE).1);
-            assert_eq!(held.shard.store.digest(), free.shard.store.digest());
+            // A transaction may have flushed the script and then run it.
+            if command.windows(6).any(|word| word == b"script") {
+                [&mut free, &mut held].into_iter().for_each(Game::load_the_script);
+            }
+            assert_eq!(held.shard.store.digest(), free.shard.store.digest(), "{}", command.escape_ascii());
         }
     }
 
@@ -267,11 +303,29 @@ proptest! {
     }
 }
 
+/// No command leaves a collection empty, but damaged redo can.
+#[test]
+fn no_command_panics_on_an_empty_collection() {
+    let Game { generator, mut rng, .. } = Game::new(0);
+    let generator = Generator { keys: 1, ..generator };
+    for kind in [Kind::Hash, Kind::Set, Kind::List, Kind::Zset, Kind::Stream] {
+        let (mut redo, mut writer) = (Vec::new(), Writer::default());
+        for key in ["h0", "k0", "l0", "s0", "x0", "z0"] {
+            writer.write(&mut redo, key.as_bytes(), Effect::Open(kind));
+        }
+        for template in generator.templates.repeat(20) {
+            let mut shard = Shard::new(0);
+            shard.store.apply(&redo).unwrap();
+            shard.execute(&encode(&generator.expand(template.trim_start_matches('!'), &mut rng)));
+        }
+    }
+}
+
 #[test]
 fn every_command_has_a_template() {
-    let all = [TEMPLATES, FLUSHES, ADDITIONS, "exec"].map(templates).concat();
+    let all = [TEMPLATES, FLUSHES, ADDITIONS, "exec; eval"].map(templates).concat();
     let names: Vec<_> = all.iter().map(|t| t.trim_start_matches('!').split(' ').next()).collect();
-    for spec in commands() {
+    for spec in tidemark_command::SPECS {
         assert!(names.contains(&Some(spec.name)), "add {} to generate.rs", spec.name);
     }
 }

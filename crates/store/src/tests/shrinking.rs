@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidemark_command::Reply;
 
 use super::{Shard, bulk, load, words};
-use crate::{Limits, Refusal, Reply};
+use crate::{Limits, Refusal};
 
 /// One page of a scan whose command has `#` for its cursor: the next cursor, and the names.
 fn page(shard: &mut Shard, line: &str, cursor: u64) -> (u64, Vec<String>) {

@@ -129,7 +129,8 @@ impl Adversary {
             self.write(turns);
         }
         let mut written = BTreeSet::new();
-        for (key, effect) in Reader::new(&snapshot).map(Result::unwrap) {
+        let names = bumpalo::Bump::new();
+        for (key, effect) in Reader::with_names(&snapshot, &names).map(Result::unwrap) {
             let cell = match effect {
                 Effect::Open(_) => continue,
                 Effect::Field(_, name, _) | Effect::Score(name, _) => name.to_vec(),

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use tidemark_command::Reply;
 use tidemark_dpr::WallTime;
 
 use super::{Shard, bulk, encode, words};
-use crate::{Reply, SnapshotCursor, Store};
+use crate::{SnapshotCursor, Store};
 
 fn is_error(reply: &Reply, code: &str) -> bool {
     matches!(reply, Reply::Error(text) if text.starts_with(code))
@@ -195,7 +196,7 @@ fn an_unknown_option_is_quoted_as_redis_would() {
 #[test]
 fn a_version_knows_which_keys_it_changed_however_often_it_is_asked() {
     let has_changed = |shard: &mut Shard, line: &str| {
-        shard.changes.has_changed(crate::Command::parse(&super::words(line)).unwrap().0)
+        shard.changes.has_changed(tidemark_command::Command::parse(&super::words(line)).unwrap().0)
     };
     let mut shard = Shard::new(1);
     for line in

@@ -8,7 +8,7 @@ use std::ptr::NonNull;
 
 use super::pool::{Block, Pool};
 use super::{BOXED, Entry, Header, INT, Value, flatten, handle};
-use crate::data::table::Slot;
+use crate::data::table::Bucket;
 use crate::data::timers::Timer;
 use crate::data::{Collection, Key, Place, Region, Table, Zset};
 
@@ -17,12 +17,23 @@ pub struct Entries {
     pool: Pool,
     /// Of the entries that are not pooled.
     owned_bytes: usize,
+    /// How many entries hold a list or a sorted set. The keyspace counts them.
+    pub lists_and_zsets: usize,
 }
 
 impl Entries {
     pub fn new(seed: u64) -> Entries {
         let region = Region::default();
-        Entries { table: Table::new(seed, &region), pool: Pool::new(region), owned_bytes: 0 }
+        Entries {
+            table: Table::new(seed, &region),
+            pool: Pool::new(region),
+            owned_bytes: 0,
+            lists_and_zsets: 0,
+        }
+    }
+
+    pub fn region(&self) -> &Region {
+        self.pool.region()
     }
 
     #[inline(always)]
@@ -117,10 +128,10 @@ unsafe fn repoint(table: &mut Table<Entry>, moves: &[(Block, Block)]) {
     let hash =
         |&(from, _): &(Block, Block)| table.key(Entry(from.map_addr(|at| at | 1)).key()).hash;
     let hashes: Vec<_> = moves.iter().map(hash).collect();
-    hashes.iter().for_each(|&hash| table.prefetch_slot(hash));
+    hashes.iter().for_each(|&hash| table.prefetch_bucket(hash));
     for (hash, (from, to)) in hashes.into_iter().zip(moves) {
         let found = table.find_by(hash, |entry| entry.start() == from.as_ptr());
-        let entry = table.at(found.expect("a block in use has a slot").0);
+        let entry = table.at(found.expect("a block in use has a bucket").0);
         entry.0 = handle(entry.tag(), to.as_ptr(), entry.header());
     }
 }
@@ -180,7 +191,8 @@ impl EntryMut<'_> {
         self.collection_ptr().map(|collection| unsafe { &mut *collection })
     }
 
-    /// Puts another entry with the same key in its place. Returns the old one, unless it was pooled.
+    /// Puts another entry with the same key in its place. Returns the old one, unless it was
+    /// pooled.
     #[inline(always)]
     pub fn replace(&mut self, new: Entry) -> Option<Entry> {
         self.pool.retire(replace(self.entry, new))
@@ -258,9 +270,9 @@ impl EntryMut<'_> {
         let (old, tag) = (self.header(), self.tag());
         let new = Header { body_len, ..old }.pooled_if_small();
         let kept = old.body_len.min(body_len);
-        // SAFETY: every arm leaves a block of the new capacity and kind, with the first `kept` bytes
-        // of the body in it, and the rest is zeroed before anything reads it. A boxed entry is
-        // never pooled, so its box never has two owners.
+        // SAFETY: every arm leaves a block of the new capacity and kind, with the first `kept`
+        // bytes of the body in it, and the rest is zeroed before anything reads it. A boxed entry
+        // is never pooled, so its box never has two owners.
         unsafe {
             if old.pooled == new.pooled && old.capacity() == new.capacity() {
                 self.entry.set_header(new);

@@ -1,5 +1,5 @@
 //! A key and its value in one block, behind an eight-byte handle. It takes `unsafe`, but
-//! with `Box<[u8]>` a table slot would be three times the size, and a look-up would
+//! with `Box<[u8]>` a table bucket would be three times the size, and a look-up would
 //! have nothing to compare or prefetch by without following the pointer.
 //!
 //! ```text
@@ -11,8 +11,9 @@
 //! never leaves. Any other entry owns a block from the allocator.
 //!
 //! Invariants: the block's size is the header's `capacity`; its first eight bytes, the header and
-//! the `body_len` bytes after that are initialised; and if the form is `BOXED`, the entry is not
-//! pooled, and the last eight of them are the address of a `Box<Collection>` that it owns.
+//! the `body_len` bytes after that are initialised; the key and the timer fit in those; and if the
+//! form is `BOXED`, the entry is not pooled, and the last eight of them are the address of a
+//! `Box<Collection>` that it owns.
 
 mod edit;
 mod pool;
@@ -22,9 +23,11 @@ use std::num::NonZero;
 use std::ptr::{self, NonNull};
 use std::slice;
 
+use tidemark_dpr::append::copy;
+
 pub use self::edit::{Entries, EntryMut};
 use self::pool::{MAX_POOLED_BYTES, STEP_BYTES};
-use super::table::Slot;
+use super::table::Bucket;
 use super::timers::{Deadline, Timer};
 use super::{Collection, Key, Kind, Packed, Scalar, prefetch};
 
@@ -187,7 +190,7 @@ impl Entry {
         // SAFETY: the key is the start of the body, and cannot lie inside an entry that is borrowed
         // exclusively.
         unsafe {
-            self.start().add(header.body_at()).copy_from_nonoverlapping(key.as_ptr(), key.len());
+            copy(key, self.start().add(header.body_at()));
             self.fill_after_key(header, timer, value);
         }
     }
@@ -266,13 +269,15 @@ impl Entry {
 
     #[inline(always)]
     pub fn key(&self) -> &[u8] {
-        &self.body()[..self.header().key_len]
+        // SAFETY: the key is the start of the body.
+        unsafe { self.body().get_unchecked(..self.header().key_len) }
     }
 
     #[inline(always)]
     pub fn value(&self) -> Value<'_> {
         let header = self.header();
-        let bytes = &self.body()[header.value_at()..];
+        // SAFETY: the key and the timer lie within the body.
+        let bytes = unsafe { self.body().get_unchecked(header.value_at()..) };
         let int = || match bytes.first_chunk() {
             Some(&wide) => i64::from_le_bytes(wide),
             None => i32::from_le_bytes(*bytes.first_chunk().expect("an integer's bytes")).into(),
@@ -315,6 +320,17 @@ impl Entry {
         if self.is_pooled() { self.header().capacity() } else { self.owned_bytes() }
     }
 
+    /// Prefetches the first few lines without a branch, which could not be predicted. A short
+    /// entry's last line is asked for more than once.
+    #[inline(always)]
+    pub fn prefetch_evenly(&self) {
+        const LINES: usize = 5;
+        let lines = if self.is_pooled() { self.0.addr().get() & LINES_MASK } else { OWNED_LINES };
+        for line in 0..LINES {
+            prefetch(self.start().wrapping_add(line.min(lines - 1) * LINE_BYTES), 1);
+        }
+    }
+
     /// Does not read a pooled entry: one that was just written may still be waiting for its line.
     #[inline(always)]
     fn owned_bytes(&self) -> usize {
@@ -350,7 +366,7 @@ fn handle(tag: u16, start: *mut u8, header: Header) -> NonNull<u8> {
     start.map_addr(|address: NonZero<usize>| address | usize::from(tag) << 48 | lines)
 }
 
-impl Slot for Entry {
+impl Bucket for Entry {
     #[inline]
     fn tag(&self) -> u16 {
         (self.0.addr().get() >> 48) as u16

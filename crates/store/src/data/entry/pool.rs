@@ -5,7 +5,7 @@
 //! moved. A few gaps of each size are kept, still cached, for the next entries. When there are
 //! more, the array's last entries move into them and its empty pages are freed.
 
-use std::alloc::{self, Layout};
+use std::alloc::Layout;
 use std::ptr::NonNull;
 
 use allocator_api2::alloc::Allocator;
@@ -16,11 +16,14 @@ use crate::data::{Region, prefetch};
 pub const STEP_BYTES: usize = 8;
 pub const MAX_POOLED_BYTES: usize = if cfg!(test) { 88 } else { 1024 };
 const PAGE_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
-const PAGE: Layout = Layout::new::<[u64; PAGE_BYTES / 8]>();
+/// A page may be smaller, to fill a gap in its region, if it holds this many blocks.
+const MIN_PAGE_BLOCKS: usize = if cfg!(test) { 1 } else { 6 };
 /// Of one size.
 const MAX_GAPS: usize = if cfg!(test) { 3 } else { 48 };
 /// How many gaps are closed together, so that the cache misses of doing so overlap.
 pub const CLOSED_AT_ONCE: usize = if cfg!(test) { 2 } else { 16 };
+
+const _: () = assert!(MIN_PAGE_BLOCKS * MAX_POOLED_BYTES <= PAGE_BYTES);
 
 pub type Block = NonNull<u8>;
 
@@ -39,7 +42,7 @@ unsafe impl Send for Pool {}
 #[derive(Default)]
 struct Array {
     gaps: Vec<Block>,
-    pages: Vec<Block>,
+    pages: Vec<NonNull<[u8]>>,
     /// How much of the last page has been handed out. All the others are full.
     end: usize,
 }
@@ -73,14 +76,14 @@ impl Pool {
             self.arrays.resize_with(bytes / STEP_BYTES + 1, Array::default);
         }
         let array = &mut self.arrays[bytes / STEP_BYTES];
-        if array.pages.is_empty() || array.end + bytes > PAGE_BYTES {
-            let page = self.region.allocate(PAGE);
-            array.pages.push(page.unwrap_or_else(|_| alloc::handle_alloc_error(PAGE)).cast());
+        if array.pages.last().is_none_or(|page| array.end + bytes > page.len()) {
+            let sizes = MIN_PAGE_BLOCKS * bytes..=PAGE_BYTES;
+            array.pages.push(self.region.allocate_filling(sizes, STEP_BYTES));
             array.end = 0;
         }
         array.end += bytes;
         // SAFETY: the block ends at `end`, which is within the page.
-        unsafe { array.pages[array.pages.len() - 1].add(array.end - bytes) }
+        unsafe { array.pages[array.pages.len() - 1].cast().add(array.end - bytes) }
     }
 
     /// # Safety
@@ -112,7 +115,7 @@ impl Pool {
             self.loose.pop();
             return;
         }
-        let page = array.pages[array.pages.len() - 1];
+        let page: Block = array.pages[array.pages.len() - 1].cast();
         let start = array.end.saturating_sub(CLOSED_AT_ONCE * bytes);
         prefetch(page.as_ptr().wrapping_add(start), array.end - start);
         // SAFETY: these offsets are below `end`, which is within the page.
@@ -131,10 +134,10 @@ impl Pool {
         repoint(&moves);
         array.end = start;
         if start == 0 {
-            array.pages.pop();
-            array.end = PAGE_BYTES - PAGE_BYTES % bytes;
+            let page = array.pages.pop().expect("it was the last");
+            array.end = array.pages.last().map_or(0, |full| full.len() - full.len() % bytes);
             // SAFETY: the page has no gaps left on the list, and no blocks in use.
-            unsafe { self.region.deallocate(page, PAGE) };
+            unsafe { free(&self.region, page) };
         }
     }
 
@@ -144,15 +147,24 @@ impl Pool {
 
     #[cfg(test)]
     pub fn page_bytes(&self) -> usize {
-        self.arrays.iter().map(|array| array.pages.len() * PAGE_BYTES).sum()
+        self.arrays.iter().flat_map(|array| &array.pages).map(|page| page.len()).sum()
+    }
+}
+
+/// # Safety
+/// The page must be one of the region's, and must not be used again.
+unsafe fn free(region: &Region, page: NonNull<[u8]>) {
+    // SAFETY: that is the layout that it was allocated with.
+    unsafe {
+        region.deallocate(page.cast(), Layout::from_size_align_unchecked(page.len(), STEP_BYTES))
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
         for page in self.arrays.iter().flat_map(|array| &array.pages) {
-            // SAFETY: each page was allocated with this layout, and is listed once.
-            unsafe { self.region.deallocate(*page, PAGE) };
+            // SAFETY: each page is listed once, and its blocks go with the pool.
+            unsafe { free(&self.region, *page) };
         }
     }
 }

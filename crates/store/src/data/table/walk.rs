@@ -2,7 +2,7 @@
 //! once, and no name twice. [`Table::scan`] must fit its cursor in a number, and so repeats items
 //! when a segment splits; here an item may be a collection of gigabytes.
 
-use super::{LOOK_AHEAD, Slot, Table};
+use super::{Bucket, LOOK_AHEAD, Table};
 
 /// One past the highest top half of a hash.
 const END: u64 = 1 << 32;
@@ -30,7 +30,7 @@ impl Walk {
     }
 }
 
-impl<T: Slot> Table<T> {
+impl<T: Bucket> Table<T> {
     /// Visits more items, until soon after `visit` returns false. `prefetch` is shown them earlier.
     #[inline]
     pub fn walk<'a>(
@@ -50,11 +50,11 @@ impl<T: Slot> Table<T> {
                 return;
             }
             let done_tag = pause.map(|pause| pause.last_tag);
-            let slots = &segment.slots[segment.home(done_tag.unwrap_or(0))..];
-            slots.iter().take(LOOK_AHEAD).flatten().for_each(&prefetch);
+            let buckets = &segment.buckets[segment.home(done_tag.unwrap_or(0))..];
+            buckets.iter().take(LOOK_AHEAD).flatten().for_each(&prefetch);
             let (mut last_tag, mut is_finished) = (None, true);
-            for (slot, item) in slots.iter().enumerate() {
-                if let Some(Some(ahead)) = slots.get(slot + LOOK_AHEAD) {
+            for (bucket, item) in buckets.iter().enumerate() {
+                if let Some(Some(ahead)) = buckets.get(bucket + LOOK_AHEAD) {
                     prefetch(ahead);
                 }
                 let Some(item) = item.as_ref().filter(|item| Some(item.tag()) > done_tag) else {

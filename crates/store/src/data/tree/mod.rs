@@ -6,8 +6,8 @@
 
 mod inner;
 mod leaves;
+mod prefetching;
 mod reshape;
-mod scout;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,8 +28,12 @@ pub struct Node {
 }
 
 /// A guess at the leaf where an item belongs. It is checked, so any guess is safe.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Lead(u32);
+
+impl Lead {
+    pub const NONE: Lead = Lead(u32::MAX);
+}
 
 pub struct Tree {
     root: Node,

@@ -3,18 +3,14 @@
 
 mod pile;
 
-use std::cell::Cell;
 use std::ops::Range;
 
 use self::pile::Pile;
-use super::table::Slot;
+use super::table::Bucket;
 use super::tree::{Handle, Lead, Moved, Pay, Tree};
 use super::{Key, Place, Region, Score, Scored, Table, Text, Walk, prefetch, same};
 
-/// Enough that the members of one batch of commands seldom share a lead.
-const LEADS: usize = 256;
-
-/// The name is in the tree, so the slot keeps all of the hash that the table uses.
+/// The name is in the tree, so the bucket keeps all of the hash that the table uses.
 struct Member {
     handle: Handle,
     top: u16,
@@ -28,7 +24,7 @@ impl Member {
     }
 }
 
-impl Slot for Member {
+impl Bucket for Member {
     const MAX_DEPTH: u8 = 16;
 
     #[inline]
@@ -47,20 +43,25 @@ fn top_of(hash: u64) -> u16 {
     (hash >> 48) as u16
 }
 
-/// Where prefetching last found that a member is going, by the member's hash. All the sorted sets
-/// of a store share one.
-pub struct Leads(Box<[Cell<Lead>; LEADS]>);
-
-impl Default for Leads {
-    fn default() -> Leads {
-        Leads(Box::new(std::array::from_fn(|_| Cell::default())))
-    }
+/// A member's name and hash, and where prefetching found that it is going.
+#[derive(Clone, Copy)]
+pub struct MemberKey<'a> {
+    pub key: Key<'a>,
+    pub lead: Lead,
 }
 
-impl Leads {
+impl<'a> MemberKey<'a> {
+    pub const NONE: MemberKey<'static> = MemberKey::new(Key::NONE);
+
     #[inline(always)]
-    pub fn of(&self, member_hash: u64) -> &Cell<Lead> {
-        &self.0[member_hash as usize % LEADS]
+    pub const fn new(key: Key<'a>) -> Self {
+        MemberKey { key, lead: Lead::NONE }
+    }
+
+    /// Itself if `name` is its very bytes, and otherwise one made afresh.
+    #[inline(always)]
+    pub fn or_hashing(&self, name: &'a [u8], seed: u64) -> Self {
+        if std::ptr::eq(self.key.name, name) { *self } else { Self::new(Key::new(name, seed)) }
     }
 }
 
@@ -96,10 +97,10 @@ impl Zset {
 
     #[inline(always)]
     fn find(&self, key: Key) -> Option<(Place, Handle)> {
-        let found = self.members.find_by(
-            key.hash,
+        let found = self.members.find_key(
+            key,
             #[inline(always)]
-            |member| {
+            move |member| {
                 member.top == top_of(key.hash)
                     && same(self.order.get(member.handle).member.as_bytes(), key.name)
             },
@@ -109,13 +110,18 @@ impl Zset {
 
     #[inline]
     pub fn score(&self, member: &[u8]) -> Option<Score> {
-        self.find(self.members.key(member)).map(|(_, handle)| self.order.get(handle).score)
+        self.score_of(self.members.key(member))
+    }
+
+    #[inline(always)]
+    pub fn score_of(&self, member: Key) -> Option<Score> {
+        self.find(member).map(|(_, handle)| self.order.get(handle).score)
     }
 
     /// How many members come before this one.
     #[inline]
-    pub fn rank(&self, member: &[u8]) -> Option<usize> {
-        self.find(self.members.key(member)).map(|(_, handle)| self.order.rank(handle))
+    pub fn rank(&self, member: Key) -> Option<usize> {
+        self.find(member).map(|(_, handle)| self.order.rank(handle))
     }
 
     /// How many members are `before`, which must hold of a prefix of the order.
@@ -175,9 +181,9 @@ impl Zset {
     }
 
     /// Sets a member's score or removes the member, and returns the score that it had.
-    pub fn assign(&mut self, name: &[u8], score: Option<Score>, leads: &Leads) -> Option<Score> {
-        let key = self.members.key(name);
-        let lead = leads.of(key.hash).get();
+    #[inline(always)]
+    pub fn assign(&mut self, member: MemberKey, score: Option<Score>) -> Option<Score> {
+        let MemberKey { key, lead } = member;
         let Some((place, handle)) = self.find(key) else {
             self.add(key, score?, lead);
             return None;
@@ -223,7 +229,7 @@ impl Zset {
         self.members.insert(key.hash, Member::new(key.hash, handle));
     }
 
-    /// Corrects the slots of items that the tree has moved.
+    /// Corrects the buckets of items that the tree has moved.
     #[inline(always)]
     fn follow(&mut self, moved: &mut Moved) {
         if !moved.is_empty() {
@@ -235,23 +241,24 @@ impl Zset {
     fn follow_all(&mut self, moved: Moved) {
         let hash = |&(_, to): &(_, Handle)| self.order.get(to).member.hash(self.members.seed());
         let hashes: Vec<_> = moved.iter().map(hash).collect();
-        hashes.iter().for_each(|&hash| self.members.prefetch_slot(hash));
+        hashes.iter().for_each(|&hash| self.members.prefetch_bucket(hash));
         for (hash, (from, to)) in hashes.into_iter().zip(moved) {
-            let slot = self.members.find_by(hash, |member| member.handle == from);
-            let place = slot.expect("every item has a slot").0;
+            let bucket = self.members.find_by(hash, |member| member.handle == from);
+            let place = bucket.expect("every item has a bucket").0;
             self.members.at(place).handle = to;
         }
     }
 
     #[inline]
-    pub fn prefetch_slot(&self, hash: u64) {
-        self.members.prefetch_slot(hash);
+    pub fn prefetch_bucket(&self, hash: u64) {
+        self.members.prefetch_bucket(hash);
     }
 
     /// Where the member that most likely has this hash is.
     #[inline]
-    pub fn likely(&self, hash: u64) -> Option<Handle> {
-        self.members.find_by(hash, |member| member.top == top_of(hash)).map(|(_, m)| m.handle)
+    pub fn likely(&self, hash: u64) -> Option<(Place, Handle)> {
+        let found = self.members.find_by(hash, |member| member.top == top_of(hash));
+        found.map(|(place, member)| (place, member.handle))
     }
 
     #[inline]

@@ -30,11 +30,11 @@ impl Pile {
     #[inline(never)]
     fn catch_up(&mut self, members: &mut Table<Member>, mut heap_bytes: usize) -> usize {
         let mut waiting = std::mem::take(&mut self.waiting);
-        waiting.iter().take(2 * AHEAD).for_each(|&(hash, ..)| members.prefetch_slot(hash));
+        waiting.iter().take(2 * AHEAD).for_each(|&(hash, ..)| members.prefetch_bucket(hash));
         let mut rest = waiting.drain(..);
         while let Some((hash, name, score)) = rest.next() {
             if let Some(&(hash, ..)) = rest.as_slice().get(2 * AHEAD) {
-                members.prefetch_slot(hash);
+                members.prefetch_bucket(hash);
             }
             if let Some(&(hash, ..)) = rest.as_slice().get(AHEAD)
                 && let Some((_, member)) = members.find_by(hash, |it| it.top == top_of(hash))

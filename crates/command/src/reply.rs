@@ -8,11 +8,12 @@
 use std::io::{Cursor, Write};
 
 use thiserror::Error;
+use tidemark_dpr::append::append_first;
 
-use crate::data::parse_int;
+use crate::parse_int;
 use crate::varint;
 
-/// How deep [`Reply::decode`] lets aggregates nest. Real replies reach four.
+/// How deep [`Reply::decode`] lets aggregates nest. A script's may come close.
 const MAX_DEPTH: usize = 32;
 
 mod tag {
@@ -29,6 +30,7 @@ mod tag {
     pub const MAP: u8 = 10;
     pub const SET: u8 = 11;
     pub const PAIRS: u8 = 12;
+    pub const KEYED: u8 = 13;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
@@ -58,6 +60,9 @@ pub enum Item<'a> {
     /// Followed by this many pairs of values, such as member and score. RESP2 has one flat array,
     /// and RESP3 an array of two-element arrays.
     Pairs(usize),
+    /// Followed by this many keys, each with its value. A map in RESP3, and in RESP2 an array of
+    /// two-element arrays. A [`Reply`] holds it as a map.
+    Keyed(usize),
 }
 
 impl Item<'_> {
@@ -66,43 +71,42 @@ impl Item<'_> {
     pub fn children(self) -> usize {
         match self {
             Item::Array(n) | Item::Set(n) => n,
-            Item::Map(n) | Item::Pairs(n) => 2 * n,
+            Item::Map(n) | Item::Pairs(n) | Item::Keyed(n) => 2 * n,
             _ => 0,
         }
     }
 
     #[inline(always)]
     pub fn encode(self, out: &mut Vec<u8>) {
-        let counted = |out: &mut Vec<u8>, tag, n: usize| {
-            out.push(tag);
-            varint::put(out, n as u64);
-        };
-        let text = varint::put_tagged_bytes;
-        let signed = |out: &mut Vec<u8>, tag, n| {
-            out.push(tag);
-            varint::put_signed(out, n);
-        };
         match self {
             Item::Nil => out.push(tag::NIL),
             Item::NilArray => out.push(tag::NIL_ARRAY),
             Item::Status("OK") => out.push(tag::OK),
-            Item::Status(status) => text(out, tag::STATUS, status.as_bytes()),
-            Item::Error(error) => text(out, tag::ERROR, error.as_bytes()),
-            Item::Int(n) => signed(out, tag::INT, n),
-            Item::Bulk(bytes) => text(out, tag::BULK, bytes),
+            Item::Status(status) => varint::put_tagged_bytes(out, tag::STATUS, status.as_bytes()),
+            Item::Error(error) => varint::put_tagged_bytes(out, tag::ERROR, error.as_bytes()),
+            Item::Int(n) => varint::put_tagged(out, tag::INT, varint::zigzag(n)),
+            Item::Bulk(bytes) => varint::put_tagged_bytes(out, tag::BULK, bytes),
             Item::Double(x) => match varint::whole(x) {
-                Some(n) => signed(out, tag::WHOLE_DOUBLE, n),
+                Some(n) => varint::put_tagged(out, tag::WHOLE_DOUBLE, varint::zigzag(n)),
                 None => {
                     out.push(tag::DOUBLE);
                     out.extend_from_slice(&x.to_le_bytes());
                 }
             },
-            Item::Array(n) => counted(out, tag::ARRAY, n),
-            Item::Map(n) => counted(out, tag::MAP, n),
-            Item::Set(n) => counted(out, tag::SET, n),
-            Item::Pairs(n) => counted(out, tag::PAIRS, n),
+            Item::Array(n) => varint::put_tagged(out, tag::ARRAY, n as u64),
+            Item::Map(n) => varint::put_tagged(out, tag::MAP, n as u64),
+            Item::Set(n) => varint::put_tagged(out, tag::SET, n as u64),
+            Item::Keyed(n) => varint::put_tagged(out, tag::KEYED, n as u64),
+            Item::Pairs(n) => varint::put_tagged(out, tag::PAIRS, n as u64),
         }
     }
+}
+
+/// Appends a bulk string of up to four bytes, which are the low ones of `text`.
+#[inline(always)]
+pub fn put_short_bulk(out: &mut Vec<u8>, text: u32, len: usize) {
+    let all = u64::from(text) << 16 | (len as u64) << 8 | u64::from(tag::BULK);
+    append_first(out, all.to_le_bytes(), 2 + len);
 }
 
 /// Pulls items from encoded replies.
@@ -118,7 +122,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The next item. An aggregate never claims more elements than there are bytes left.
-    #[inline]
+    #[inline(always)]
     #[expect(clippy::should_implement_trait, reason = "running out is an error, not an end")]
     pub fn next(&mut self) -> Result<Item<'a>, Malformed> {
         self.item().ok_or(Malformed)
@@ -141,7 +145,7 @@ impl<'a> Reader<'a> {
         self.bytes
     }
 
-    #[inline]
+    #[inline(always)]
     fn item(&mut self) -> Option<Item<'a>> {
         let input = &mut self.bytes;
         let count = |input: &mut &[u8]| {
@@ -160,6 +164,7 @@ impl<'a> Reader<'a> {
             tag::ARRAY => Item::Array(count(input)?),
             tag::MAP => Item::Map(count(input)?),
             tag::SET => Item::Set(count(input)?),
+            tag::KEYED => Item::Keyed(count(input)?),
             tag::PAIRS => Item::Pairs(count(input)?),
             _ => return None,
         })
@@ -202,7 +207,7 @@ impl Reply {
             Item::Double(x) => Reply::Double(x),
             Item::Array(n) => Reply::Array(repeat(n, one)?),
             Item::Set(n) => Reply::Set(repeat(n, one)?),
-            Item::Map(n) => Reply::Map(repeat(n, || Ok((one()?, one()?)))?),
+            Item::Map(n) | Item::Keyed(n) => Reply::Map(repeat(n, || Ok((one()?, one()?)))?),
             Item::Pairs(n) => Reply::Pairs(repeat(n, || Ok((one()?, one()?)))?),
         })
     }
@@ -273,6 +278,6 @@ pub fn format_double(out: &mut Vec<u8>, x: f64) {
     }
 }
 
-pub(crate) fn trim_fraction(number: &str) -> &str {
+pub fn trim_fraction(number: &str) -> &str {
     if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
 }

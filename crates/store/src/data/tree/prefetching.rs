@@ -1,15 +1,17 @@
-//! Prefetching in a tree. Handles and nodes given here may be out of date, or another tree's.
+//! Prefetching in a tree, one step at a time.
 
 use super::{Handle, Lead, Node, Scored, Tree};
 
-/// A node with fewer items than this under it is visited too seldom to stay cached.
-const COLD_BELOW_ITEMS: u32 = if cfg!(test) { 20 } else { 3_000 };
-
 impl Node {
-    /// Where a scout has come to, if that is a leaf.
     #[inline(always)]
-    pub fn lead(self) -> Option<Lead> {
-        (self.height == 0).then_some(Lead(self.id))
+    pub fn is_leaf(self) -> bool {
+        self.height == 0
+    }
+
+    /// For a leaf.
+    #[inline(always)]
+    pub fn lead(self) -> Lead {
+        Lead(self.id)
     }
 }
 
@@ -38,34 +40,36 @@ impl Tree {
     }
 
     #[inline(always)]
-    pub fn peek(&self, handle: Handle) -> Option<&Scored> {
-        self.leaves.peek(handle).map(|(_, item)| item)
+    pub fn root(&self) -> Node {
+        self.root
     }
 
-    /// Descends towards a digest, from a node or the root, to the next node that is unlikely to be
-    /// cached, and prefetches that. If floors share the digest, `item` is asked for the whole item.
+    /// The child of an inner node that a digest belongs under. If floors share the digest, `item`
+    /// is asked for the whole item.
     #[inline(always)]
-    pub fn scout(
+    pub fn step_towards(
         &self,
-        from: Option<Node>,
+        node: Node,
         digest: u128,
-        item: impl Fn() -> Option<Scored>,
-    ) -> Option<Node> {
-        let mut node = from.unwrap_or(self.root);
-        while node.height > 0 {
-            let inner = self.inners.get(node.id as usize)?;
-            let mut branch = inner.branch_near(digest);
-            if inner.columns.digests[branch] == digest {
-                branch = inner.branch_for(&item()?, digest);
-            }
-            node = Node { id: inner.columns.children[branch], height: node.height - 1 };
-            if node.height > 0 && inner.columns.counts[branch] < COLD_BELOW_ITEMS {
-                self.inners.get(node.id as usize)?.prefetch_for_search();
-                return Some(node);
-            }
+        item: impl FnOnce() -> Option<Scored>,
+    ) -> Node {
+        let inner = &self.inners[node.id as usize];
+        let mut branch = inner.branch_near(digest);
+        if inner.columns.digests[branch] == digest {
+            branch = item().map_or(branch, |item| inner.branch_for(&item, digest));
         }
-        self.leaves.prefetch_head(node.id);
-        Some(node)
+        self.child(node, branch)
+    }
+
+    /// Prefetches what a step from this inner node reads.
+    #[inline(always)]
+    pub fn prefetch_for_search(&self, node: Node) {
+        self.inners[node.id as usize].prefetch_for_search();
+    }
+
+    #[inline(always)]
+    pub fn prefetch_head(&self, Lead(leaf): Lead) {
+        self.leaves.prefetch_head(leaf);
     }
 
     /// Prefetches the place that an item would be put in.

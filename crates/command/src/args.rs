@@ -1,12 +1,21 @@
 //! Reading arguments, with Redis's rules and errors.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-use super::{Fail, SYNTAX, fail};
 use crate::command::Args;
-use crate::data::parse_int;
+use crate::parse_int;
 use crate::reply::trim_fraction;
+pub use crate::word::Word;
 
+/// The whole text of an error reply.
+pub type Fail = Cow<'static, str>;
+
+pub const fn fail(text: &'static str) -> Fail {
+    Cow::Borrowed(text)
+}
+
+pub const SYNTAX: Fail = fail("ERR syntax error");
 pub const NOT_INTEGER: Fail = fail("ERR value is not an integer or out of range");
 pub const NOT_FLOAT: Fail = fail("ERR value is not a valid float");
 pub const NOT_POSITIVE: Fail = fail("ERR value is out of range, must be positive");
@@ -16,69 +25,51 @@ pub const NO_KEYS: Fail = fail("ERR numkeys should be greater than 0");
 /// Redis's own limit, where it has one. The text may be a stored value of any length.
 const MAX_FLOAT_BYTES: usize = 5 << 10;
 
-/// An option's name in lower case. Anything too long to be one is empty.
-pub struct Word([u8; 12], usize);
-
-impl Word {
-    pub fn new(arg: &[u8]) -> Word {
-        let mut word = Word([0; 12], 0);
-        if let Some(letters) = word.0.get_mut(..arg.len()) {
-            letters.copy_from_slice(arg);
-            letters.make_ascii_lowercase();
-            word.1 = arg.len();
-        }
-        word
-    }
-
-    pub fn get(&self) -> &[u8] {
-        &self.0[..self.1]
-    }
-}
-
 impl<'a> Args<'a> {
     /// An argument that the command's arity promises.
-    #[inline]
-    pub(super) fn bytes(&mut self) -> &'a [u8] {
+    #[inline(always)]
+    pub fn bytes(&mut self) -> &'a [u8] {
         self.next().unwrap_or_default()
     }
 
     /// The argument that an option needs.
-    pub(super) fn operand(&mut self) -> Result<&'a [u8], Fail> {
+    #[inline(always)]
+    pub fn operand(&mut self) -> Result<&'a [u8], Fail> {
         self.next().ok_or(SYNTAX)
     }
 
     #[inline]
-    pub(super) fn word(&mut self) -> Option<Word> {
+    pub fn word(&mut self) -> Option<Word> {
         self.next().map(Word::new)
     }
 
-    #[inline]
-    pub(super) fn int(&mut self) -> Result<i64, Fail> {
+    #[inline(always)]
+    pub fn int(&mut self) -> Result<i64, Fail> {
         int(self.operand()?)
     }
 
     /// An integer of at least `least`, and otherwise `error`, whatever is wrong with it.
-    pub(super) fn at_least(&mut self, least: i64, error: Fail) -> Result<usize, Fail> {
+    pub fn at_least(&mut self, least: i64, error: Fail) -> Result<usize, Fail> {
         parse_int(self.operand()?).filter(|&n| n >= least).map(|n| n as usize).ok_or(error)
     }
 
     /// A count that may be left out, if it is the last argument.
-    pub(super) fn optional_count(&mut self) -> Result<Option<usize>, Fail> {
+    pub fn optional_count(&mut self) -> Result<Option<usize>, Fail> {
         (self.len() > 0).then(|| self.at_least(0, NOT_POSITIVE)).transpose()
     }
 
     /// One of two words: true for the second.
-    pub(super) fn either(&mut self, words: [&[u8]; 2]) -> Result<bool, Fail> {
+    pub fn either(&mut self, words: [&[u8]; 2]) -> Result<bool, Fail> {
         let word = Word::new(self.operand()?);
         words.iter().position(|&w| w == word.get()).map(|at| at == 1).ok_or(SYNTAX)
     }
 
-    pub(super) fn pairs(mut self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+    pub fn pairs(mut self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
         std::iter::from_fn(move || Some((self.next()?, self.next()?)))
     }
 
     /// `numkeys key… end [COUNT count]`, where `end` is one of two words.
-    pub(super) fn multi_pop(mut self, ends: [&[u8]; 2]) -> Result<MultiPop<'a>, Fail> {
+    pub fn multi_pop(mut self, ends: [&[u8]; 2]) -> Result<MultiPop<'a>, Fail> {
         let count = self.at_least(1, NO_KEYS)?;
         let keys = self.by_ref().take(count).collect();
         let far_end = self.either(ends)?;
@@ -91,7 +82,7 @@ impl<'a> Args<'a> {
     }
 
     /// `[LIMIT limit]`, where 0 means none.
-    pub(super) fn limit(mut self) -> Result<usize, Fail> {
+    pub fn limit(mut self) -> Result<usize, Fail> {
         let mut limit = 0;
         while let Some(word) = self.word() {
             if word.get() != b"limit" {
@@ -109,17 +100,18 @@ pub struct MultiPop<'a> {
     pub count: usize,
 }
 
-#[inline]
+#[inline(always)]
 pub fn int(arg: &[u8]) -> Result<i64, Fail> {
     parse_int(arg).ok_or(NOT_INTEGER)
 }
 
 /// A decimal number or an infinity; but not NaN, and not one too large or small for a double.
-#[inline]
+#[inline(always)]
 pub fn parse_float(arg: &[u8]) -> Option<f64> {
-    if let Some(n) = parse_int(arg) {
-        return Some(n as f64);
-    }
+    parse_int(arg).map(|n| n as f64).or_else(|| parse_decimal(arg))
+}
+
+fn parse_decimal(arg: &[u8]) -> Option<f64> {
     if arg.len() >= MAX_FLOAT_BYTES {
         return None;
     }

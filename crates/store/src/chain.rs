@@ -1,0 +1,265 @@
+//! A chain's steps as a store runs them, and the trial that finds a bad argument before any has run.
+//!
+//! Both run the ordinary commands' code, so they cannot behave differently from those commands.
+
+use tidemark_command::chain::{MAX_STEP_REPLY_BYTES, Role, Step, is_condition};
+use tidemark_command::reply::{Item, Reader};
+use tidemark_command::{Command, CommandWriter, args, parse_int};
+use tidemark_dpr::WallTime;
+
+use crate::{Changes, Execution, Hint, Limits, Store};
+
+/// A command reads its arguments before it does much, so a trial that needs more work has passed.
+const TRIAL_WORK: usize = 50_000;
+/// How those errors start that are `ERR`s, and yet depend on what a trial's keys hold.
+const DATA_ERRORS: [&str; 8] = [
+    "ERR One or more scores can't be converted",
+    "ERR no such key",
+    "ERR index out of range",
+    "ERR could not decode requested zset member",
+    "ERR The XGROUP subcommand requires the key to exist",
+    "ERR The ID specified in XADD is equal or smaller",
+    "ERR The ID specified in XSETID is smaller than the target",
+    "ERR The entries_added specified in XSETID",
+];
+
+/// Encodes a command on the first key of `like`.
+fn on_key_of<'a>(like: Command, name: &str, rest: &[&[u8]], out: &'a mut Vec<u8>) -> Command<'a> {
+    out.clear();
+    like.database().write_prefix(out);
+    let mut writer = CommandWriter::new(out);
+    name.split(' ').for_each(|word| writer.push(word.as_bytes()));
+    like.keys().take(1).chain(rest.iter().copied()).for_each(|arg| writer.push(arg));
+    writer.finish();
+    Command::parse(out).expect("it is a command with its arguments").0
+}
+
+/// Buffers for running steps, and an empty store for trials.
+#[derive(Default)]
+pub struct StepRunner {
+    commands: [Vec<u8>; 2],
+    trial: Option<Box<Trial>>,
+}
+
+impl StepRunner {
+    /// Runs a step and appends its result. If it is refused for its work or its reply, it has
+    /// changed nothing, and nothing is appended. It is never refused for memory.
+    pub fn run(
+        &mut self,
+        step: Step,
+        store: &mut Store,
+        changes: &mut Changes,
+        (now, work): (WallTime, usize),
+        out: &mut Vec<u8>,
+    ) -> Execution {
+        let limits = Limits { work, reply_bytes: MAX_STEP_REPLY_BYTES, ..Limits::NONE };
+        let mut run = |first: Command, second: Option<Command>, out: &mut Vec<u8>| {
+            store.execute_within((first, second), &Hint::NONE, now, changes, out, limits)
+        };
+        let (Step { command, role }, [first, second]) = (step, &mut self.commands);
+        let Role::PayBack { deadline } = role else {
+            let ask = is_condition(command).then(|| on_key_of(command, "pexpiretime", &[], first));
+            return run(command, ask, out);
+        };
+        let rest: Vec<_> = command.args().skip(1).collect();
+        if rest.last().and_then(|amount| parse_int(amount)) == Some(0) {
+            // The debit changed nothing, and may not have found a key.
+            Item::Int(0).encode(out);
+            return Execution { work: 0, reply_bytes: 0, padded_bytes: 0, refusal: None };
+        }
+        let (start, mut expire) = (out.len(), None);
+        if let Some(deadline) = deadline {
+            run(on_key_of(command, "exists", &[], first), None, out);
+            if Reader::new(&out[start..]).next() == Ok(Item::Int(0)) {
+                let deadline = deadline.to_string();
+                expire = Some(on_key_of(command, "pexpireat", &[deadline.as_bytes()], second));
+            }
+            out.truncate(start);
+        }
+        let name = if command.spec().name == "debit" { "incrby" } else { "hincrby" };
+        let execution = run(on_key_of(command, name, &rest, first), expire, out);
+        let reply_bytes = Reader::new(&out[start..]).skip_value().map_or(0, <[u8]>::len);
+        out.truncate(start + reply_bytes);
+        execution
+    }
+
+    /// Fails with the command's own error if an argument is wrong whatever the data. Otherwise it
+    /// gives the work that the check took.
+    pub fn check_arguments(&mut self, command: Command, now: WallTime) -> Result<usize, String> {
+        // Most of a trade needs no trial.
+        let mut amount = command.args();
+        (1..amount.len()).for_each(|_| _ = amount.next());
+        let checked = match command.spec().name {
+            "debit" | "hdebit" => args::debit_amount(&mut amount),
+            "incrby" | "hincrby" => amount.int(),
+            _ => return self.trial.get_or_insert_with(Trial::new).check(command, now),
+        };
+        checked.map(|_| 0).map_err(String::from)
+    }
+}
+
+struct Trial {
+    /// Empty between trials.
+    store: Store,
+    sample: Vec<u8>,
+    replies: Vec<u8>,
+    work: usize,
+}
+
+impl Trial {
+    fn new() -> Box<Trial> {
+        Box::new(Trial { store: Store::new(0), sample: Vec::new(), replies: Vec::new(), work: 0 })
+    }
+
+    fn check(&mut self, command: Command, now: WallTime) -> Result<usize, String> {
+        self.work = 0;
+        if !self.run(None, command, now)? && command.keys().next().is_some() {
+            let mut sample = std::mem::take(&mut self.sample);
+            // Some commands read their arguments only once they have found their key, of their
+            // type, and in it the member or the group that they name.
+            let named = command.args().nth(1).unwrap_or_default();
+            let samples: [(&str, &[&[u8]]); 7] = [
+                ("set", &[b"0"]),
+                ("hset", &[b"0", b"0"]),
+                ("rpush", &[b"0"]),
+                ("sadd", &[b"0"]),
+                ("zadd", &[b"0", named]),
+                ("xadd", &[b"0-1", b"0", b"0"]),
+                ("xgroup create", &[named, b"0", b"mkstream"]),
+            ];
+            for (name, rest) in samples {
+                if self.run(Some(on_key_of(command, name, rest, &mut sample)), command, now)? {
+                    break;
+                }
+            }
+            self.sample = sample;
+        }
+        Ok(self.work)
+    }
+
+    /// Returns whether the command got as far as writing, by when it has read all its arguments.
+    fn run(
+        &mut self,
+        sample: Option<Command>,
+        command: Command,
+        now: WallTime,
+    ) -> Result<bool, String> {
+        let mut changes = Changes::default();
+        let limits = Limits { work: TRIAL_WORK + 100 * command.as_bytes().len(), ..Limits::NONE };
+        sample.inspect(|&it| self.store.execute(it, now, &mut changes, &mut self.replies));
+        let effects = changes.effects();
+        self.replies.clear();
+        let commands = (command, []);
+        let Execution { work, refusal, .. } = self.store.execute_within(
+            commands,
+            &Hint::NONE,
+            now,
+            &mut changes,
+            &mut self.replies,
+            limits,
+        );
+        let has_written = refusal.is_some() || changes.effects() > effects;
+        self.store.undo(changes.seal().1);
+        while self.store.take_garbage().is_some() {}
+        self.work += work;
+        match Reader::new(&self.replies).next() {
+            Ok(Item::Error(it))
+                if it.starts_with("ERR")
+                    && !DATA_ERRORS.iter().any(|data| it.starts_with(data)) =>
+            {
+                Err(it.into())
+            }
+            _ => Ok(has_written),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_command::{Reply, encode_command};
+
+    use super::*;
+
+    const NOW: WallTime = WallTime(1000);
+
+    fn encoded(line: &str) -> Vec<u8> {
+        let mut out = Vec::new();
+        encode_command(&mut out, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+        out
+    }
+
+    fn run(store: &mut Store, line: &str, role: Role) -> Vec<Reply> {
+        let (bytes, mut out, mut replies) = (encoded(line), Vec::new(), Vec::new());
+        let step = Step { command: Command::parse(&bytes).unwrap().0, role };
+        StepRunner::default().run(step, store, &mut Changes::default(), (NOW, 1 << 30), &mut out);
+        let mut unread = &out[..];
+        while let Ok((reply, rest)) = Reply::decode(unread) {
+            replies.push(reply);
+            unread = rest;
+        }
+        replies
+    }
+
+    #[test]
+    fn only_arguments_that_are_wrong_whatever_the_data_are_refused() {
+        let mut runner = StepRunner::default();
+        let mut check =
+            |line| runner.check_arguments(Command::parse(&encoded(line)).unwrap().0, NOW);
+        let wrong = [
+            "INCRBY gold 28.5",
+            "HINCRBY inv sword many",
+            "DEBIT gold -1",
+            "HDEBIT inv sword x",
+            "DECRBY gold -9223372036854775808",
+            "SET k v EX 0",
+            "SET k v BOGUS",
+            "HSET k f v g",
+            "ZADD k high ann",
+            "ZINCRBY k nan ann",
+            "EXPIRE k soon",
+            "LSET k first v",
+            "LPOP k -1",
+            "GETEX k EX x",
+            "INCRBYFLOAT k x",
+            "LTRIM k a b",
+            "LINSERT k NEAR a b",
+            "LREM k x v",
+        ];
+        wrong.iter().for_each(|line| assert!(check(line).is_err(), "{line}"));
+        let sound = [
+            "INCRBY gold 9223372036854775807",
+            "DEBIT gold 5",
+            "RENAME {a}1 {a}2",
+            "LSET k 7 v",
+            "SREM k a",
+            "DEL k",
+            "SETRANGE k 50000000 x",
+            "EXPIRE k 5",
+            "SET k v XX",
+            "SETNX k v",
+            "HINCRBYFLOAT k 0 1.5",
+            "ZADD k XX 1 ann",
+            "LPOP k",
+            "SMOVE {a}1 {a}2 m",
+            "INCR k",
+        ];
+        sound.iter().for_each(|line| assert!(check(line).is_ok(), "{line}"));
+        assert!(runner.trial.unwrap().store.is_empty());
+    }
+
+    #[test]
+    fn a_pay_back_makes_a_key_that_has_gone_with_the_deadline_that_its_debit_saw() {
+        let (store, back) = (&mut Store::new(0), Role::PayBack { deadline: Some(5000) });
+        run(store, "SET gold 9 PXAT 5000", Role::Forward);
+        assert_eq!(run(store, "DEBIT gold 4", Role::Forward), [5, 5000].map(Reply::Int));
+        run(store, "PEXPIREAT gold 7000", Role::Forward);
+        assert_eq!(run(store, "DEBIT gold 4", back), [Reply::Int(9)]);
+        assert_eq!(run(store, "PEXPIRETIME gold", Role::Forward), [Reply::Int(7000)]);
+
+        assert_eq!(run(store, "HDEBIT inv sword 2", back), [Reply::Int(2)]);
+        assert_eq!(run(store, "PEXPIRETIME inv", Role::Forward), [Reply::Int(5000)]);
+        run(store, "DEBIT expired 1", Role::PayBack { deadline: Some(999) });
+        run(store, "DEBIT untouched 0", back);
+        assert_eq!(store.len(), 2);
+    }
+}

@@ -1,0 +1,95 @@
+//! Blocking pops and moves. Here each does what it can at once, as it does inside a transaction or
+//! a script. The worker takes a nil reply to mean that it must wait.
+
+use tidemark_command::reply::Item;
+use tidemark_command::{Args, Command, Keys, Timeout};
+
+use super::lists::{self, ENDS, End};
+use super::{Fail, Family, Out, Outcome, grow, streams, write, zsets};
+use crate::data::{Collection, Entry, Kind};
+use crate::db::Db;
+
+pub const FAMILY: Family = Family {
+    title: "Blocking",
+    commands: &[
+        write("blpop", -3, |db, args, out| pop_list(db, args, out, End::Left))
+            .keys(Keys::BeforeTimeout)
+            .doc("key… timeout", "Takes an element from a head, and waits if there is none."),
+        write("brpop", -3, |db, args, out| pop_list(db, args, out, End::Right))
+            .keys(Keys::BeforeTimeout)
+            .doc("key… timeout", "Takes an element from a tail, and waits if there is none."),
+        write("blmpop", -5, |db, args, out| lists::lmpop(db, after_timeout(args, ENDS)?, out))
+            .keys(Keys::AfterTimeout)
+            .doc("timeout numkeys key… LEFT|RIGHT [COUNT n]", "`LMPOP` that waits."),
+        grow("blmove", 6, blmove)
+            .keys(Keys::First(2))
+            .doc("source destination LEFT|RIGHT LEFT|RIGHT timeout", "`LMOVE` that waits."),
+        grow("brpoplpush", 4, |db, args, out| lists::rpoplpush(db, before_timeout(args)?, out))
+            .keys(Keys::First(2))
+            .doc("source destination timeout", "`RPOPLPUSH` that waits."),
+        write("bzpopmin", -3, |db, args, out| pop_zset(db, args, out, false))
+            .keys(Keys::BeforeTimeout)
+            .doc("key… timeout", "Takes the lowest member, and waits if there is none."),
+        write("bzpopmax", -3, |db, args, out| pop_zset(db, args, out, true))
+            .keys(Keys::BeforeTimeout)
+            .doc("key… timeout", "Takes the highest member, and waits if there is none."),
+        write("bzmpop", -5, |db, args, out| {
+            zsets::zmpop(db, after_timeout(args, zsets::ENDS)?, out)
+        })
+        .keys(Keys::AfterTimeout)
+        .doc("timeout numkeys key… MIN|MAX [COUNT n]", "`ZMPOP` that waits."),
+    ],
+};
+
+/// See [`Store::supply`](crate::Store::supply). A key of another type ends nobody's wait.
+pub fn supply(command: Command, name: &[u8], entry: Option<&Entry>) -> Option<usize> {
+    if command.spec().keys == Keys::Streams {
+        return Some(streams::waiting::supply(command, name, entry));
+    }
+    let wanted = if command.spec().name.starts_with("bz") { Kind::Zset } else { Kind::List };
+    Some(entry?.collection().filter(|it| it.kind() == wanted).map_or(0, Collection::len))
+}
+
+fn before_timeout(args: Args) -> Result<Args, Fail> {
+    Timeout::of_seconds(args.clone().last().unwrap_or_default()).map(|_| args)
+}
+
+/// Redis checks the timeout last.
+fn after_timeout<'a>(mut args: Args<'a>, ends: [&[u8]; 2]) -> Result<Args<'a>, Fail> {
+    let timeout = args.bytes();
+    args.clone().multi_pop(ends)?;
+    Timeout::of_seconds(timeout).map(|_| args)
+}
+
+fn blmove(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    let mut ends = args.clone();
+    ends.nth(1);
+    ends.either(ENDS).and(ends.either(ENDS))?;
+    lists::lmove(db, before_timeout(args)?, out)
+}
+
+fn pop_list(db: &mut Db, args: Args, out: &mut Out, end: End) -> Outcome {
+    let keys = args.len() - 1;
+    for name in before_timeout(args)?.take(keys) {
+        let key = db.key(name);
+        if let Some([element]) = lists::take(db, key, end, 1)?.as_deref() {
+            db.delete_if_empty(key)?;
+            return Ok(out.bulks(Item::Array, &[name, element]));
+        }
+    }
+    Ok(out.item(Item::NilArray))
+}
+
+fn pop_zset(db: &mut Db, args: Args, out: &mut Out, highest: bool) -> Outcome {
+    let keys = args.len() - 1;
+    for name in before_timeout(args)?.take(keys) {
+        let key = db.key(name);
+        if let Some(item) = zsets::take(db, key, 1, highest)?.first() {
+            let done = out.array(3);
+            out.bulk(name);
+            out.member(item, true);
+            return Ok(done);
+        }
+    }
+    Ok(out.item(Item::NilArray))
+}

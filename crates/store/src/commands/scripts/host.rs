@@ -1,0 +1,175 @@
+//! What a running script may do to its shard, and how its work is counted.
+
+use std::time::Duration;
+
+use tidemark_command::permit::{Permit, Rule};
+use tidemark_command::reply::Item;
+use tidemark_command::{Command, CommandError, Keys, Route, slot_of, words_of};
+use tidemark_script::{Engine, Failure, Host, Refused};
+
+use super::Arguments;
+use crate::commands::{self, Fail, scan};
+use crate::db::Db;
+use crate::limits::{Refusal, cost, processor_time};
+
+/// A script's time counts as work, at this fraction, once it has had this much. That matters only if
+/// its instructions are far slower than their price, as when they compare very long strings.
+const TIME_DIVISOR: u32 = 2;
+const FREE_TIME: Duration = Duration::from_millis(10);
+
+/// Commands that Redis keeps from scripts, or that only a gateway could answer.
+const NOT_ALLOWED: &str = "acl auth blmove blpop brpop brpoplpush bzpopmax bzpopmin \
+    client cluster command config discard hello info multi psubscribe pubsub punsubscribe quit \
+    reset select session slowlog ssubscribe subscribe sunsubscribe unsubscribe unwatch wait \
+    waitaof watch";
+const NOT_FOR_SCRIPTS: &str = "ERR This Redis command is not allowed from script";
+const OTHER_SLOT: &str = "CROSSSLOT a script in database 0 may use only keys in the slot of those \
+    that it declares; declare one, give them all one {tag}, or SELECT a numbered database";
+
+impl From<Refusal> for Failure {
+    fn from(_: Refusal) -> Failure {
+        Failure::Refused
+    }
+}
+
+/// Lends the shard's engine, which is made when it is first needed.
+pub fn with_engine<T>(
+    db: &mut Db,
+    body: impl FnOnce(&mut Engine, &mut Db) -> Result<T, Failure>,
+) -> Result<T, Fail> {
+    let engine =
+        db.engine.take().map_or_else(|| Engine::new(&mut Caller::idle(db)).map(Box::new), Ok);
+    let outcome = engine.and_then(|mut engine| {
+        let outcome = body(&mut engine, db);
+        match engine.is_bloated() || outcome.as_ref().err() == Some(&Failure::OutOfMemory) {
+            true => db.count(engine.memory_bytes()),
+            false => *db.engine = Some(engine),
+        }
+        outcome
+    });
+    outcome.map_err(|failure| match failure {
+        Failure::Error(text) => text.into(),
+        Failure::Refused => db.refuse(Refusal::Work).into(),
+        Failure::OutOfMemory => db.refuse(Refusal::ScriptMemory).into(),
+    })
+}
+
+pub struct Caller<'d, 's> {
+    db: &'d mut Db<'s>,
+    /// That of the keys that it declares, if any.
+    slot: Option<u16>,
+    may_write: bool,
+    permit: Option<Permit<'d>>,
+    /// The thread's processor time and the request's work when it began.
+    began: (Duration, usize),
+}
+
+impl<'d, 's> Caller<'d, 's> {
+    pub(super) fn new(db: &'d mut Db<'s>, args: &Arguments<'d>, may_write: bool) -> Self {
+        let slot = args.rest.clone().take(args.keys).next().map(slot_of);
+        Caller { slot, may_write, permit: args.permit, ..Caller::idle(db) }
+    }
+
+    /// For code that calls no commands.
+    pub fn idle(db: &'d mut Db<'s>) -> Self {
+        let began = (processor_time(), db.work());
+        Caller { db, slot: None, may_write: false, permit: None, began }
+    }
+
+    /// Whether the script's user may run this.
+    fn check_rights(&self, command: Command) -> Result<(), Fail> {
+        let (Some(permit), spec) = (self.permit, command.spec()) else { return Ok(()) };
+        let allows = |rule, name: &[u8]| {
+            self.db.charge(permit.bytes()).is_ok()
+                && permit.rules(rule).any(|it| scan::matches(self.db, it, name).unwrap_or(false))
+        };
+        self.db.charge(permit.bytes())?;
+        let rule = if command.is_write() { Rule::AllowsWriting } else { Rule::AllowsReading };
+        let has_all_keys = || permit.rules(Rule::AllowsWriting).any(|pattern| pattern == b"*");
+        let lack = match spec.keys {
+            _ if permit.rules(Rule::ForbidsCommand).any(|name| name == spec.name.as_bytes()) => {
+                "run this command or subcommand"
+            }
+            Keys::Channel if allows(Rule::AllowsChannel, command.args().bytes()) => return Ok(()),
+            Keys::Channel => "publish to the channel mentioned in the command",
+            _ if command.keys().all(|key| allows(rule, key))
+                && (!command.may_name_other_keys() || has_all_keys()) =>
+            {
+                return Ok(());
+            }
+            _ => "access at least one of the keys mentioned in the command arguments",
+        };
+        Err(format!("ERR The user executing the script can't {lack}").into())
+    }
+
+    fn admit<'c>(&self, encoded: &'c [u8]) -> Result<Command<'c>, Fail> {
+        let name = words_of(encoded).next().unwrap_or_default();
+        let is_named = |other: &str| name.eq_ignore_ascii_case(other.as_bytes());
+        let is_listed = || NOT_ALLOWED.split(' ').any(is_named);
+        let command = match Command::parse(encoded) {
+            Ok((command, _)) => command,
+            Err(CommandError::Arity(_)) => {
+                return Err("ERR Wrong number of args calling Redis command from script".into());
+            }
+            Err(_) if is_listed() || is_named("exec") => return Err(NOT_FOR_SCRIPTS.into()),
+            Err(_) => return Err("ERR Unknown Redis command called from script".into()),
+        };
+        let spec = command.spec();
+        let may_be_listed = matches!(spec.name.as_bytes(), [b'b' | b'w', ..] | b"unwatch");
+        if matches!(spec.keys, Keys::Script | Keys::Everything | Keys::Nested)
+            || (may_be_listed && is_listed())
+        {
+            return Err(NOT_FOR_SCRIPTS.into());
+        }
+        if spec.keys == Keys::Streams && command.stream_options().any(|it| it.0.get() == b"block") {
+            let name = spec.name;
+            return Err(format!(
+                "ERR {name} command is not allowed with BLOCK option from scripts"
+            )
+            .into());
+        }
+        self.check_rights(command)?;
+        if command.is_write() && !self.may_write {
+            return Err("ERR Write commands are not allowed from read-only scripts.".into());
+        }
+        if !self.db.database().is_sharded() || spec.keys == Keys::Channel {
+            return Ok(command);
+        }
+        match command.route() {
+            Ok(Route::Anywhere) => Ok(command),
+            Ok(Route::Slot(slot)) if Some(slot) == self.slot => Ok(command),
+            _ => Err(OTHER_SLOT.into()),
+        }
+    }
+}
+
+impl Host for Caller<'_, '_> {
+    fn call(&mut self, command: &[u8], reply: &mut Vec<u8>) -> Result<(), Refused> {
+        match self.admit(command) {
+            Err(error) => Item::Error(&error).encode(reply),
+            // A script is let in at the memory limit, since it may only read or delete.
+            Ok(command) if command.may_grow() && self.db.expect_growth(0).is_err() => {}
+            Ok(command) => {
+                commands::run(self.db, command, reply, tidemark_script::MAX_MEMORY_BYTES)
+            }
+        }
+        self.charge(cost::NEXT_KEY)
+    }
+
+    fn allows(&mut self, command: Command) -> bool {
+        self.check_rights(command).is_ok()
+    }
+
+    fn charge(&mut self, work: usize) -> Result<(), Refused> {
+        self.db.charge(work).map_err(|_| Refused)
+    }
+
+    fn charge_for_time(&mut self) -> Result<(), Refused> {
+        let due = processor_time().saturating_sub(self.began.0 + FREE_TIME) / TIME_DIVISOR;
+        self.charge((due.as_nanos() as usize).saturating_sub(self.db.work() - self.began.1))
+    }
+
+    fn seed(&mut self) -> u64 {
+        self.db.dice.roll()
+    }
+}

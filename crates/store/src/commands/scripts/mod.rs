@@ -1,0 +1,197 @@
+//! Lua scripts. A script is one command: its effects are logged and it is not, so it need not be
+//! deterministic, and one that passes a limit is undone like any other command.
+//!
+//! Every shard keeps scripts' sources as keys of [`Database::SCRIPTS`], so they are logged, rolled
+//! back and moved with its data. What is compiled in its [`Engine`] is only a cache.
+
+mod functions;
+mod host;
+
+use tidemark_command::permit::Permit;
+use tidemark_command::{Args, Database, Keys};
+use tidemark_script::{Engine, Failure, Flags, Sha};
+
+use self::host::{Caller, with_engine};
+use super::keys::{check_flush_mode, clear_if};
+use super::subcommand::{self, Subcommand};
+use super::{Fail, Family, Out, Outcome, fail, read, write};
+use crate::data::{Entry, Scalar, Value};
+use crate::db::Db;
+use crate::effect::Effect;
+use crate::limits::{Refusal, cost};
+
+pub const FAMILY: Family = Family {
+    title: "Scripts",
+    commands: &[
+        write("eval", -3, |db, args, out| eval(db, args, out, true))
+            .keys(Keys::Script)
+            .doc("script numkeys key… arg…", "Runs a Lua script as one operation.")
+            .differs("See [Lua](#lua)."),
+        read("eval_ro", -3, |db, args, out| eval(db, args, out, false))
+            .keys(Keys::Script)
+            .doc("script numkeys key… arg…", "Runs a script that only reads."),
+        write("evalsha", -3, |db, args, out| evalsha(db, args, out, true))
+            .keys(Keys::Script)
+            .doc("sha1 numkeys key… arg…", "Runs a script that has been loaded or run."),
+        read("evalsha_ro", -3, |db, args, out| evalsha(db, args, out, false))
+            .keys(Keys::Script)
+            .doc("sha1 numkeys key… arg…", "The same, for a script that only reads."),
+        write("script", -2, script)
+            .keys(Keys::Everything)
+            .doc("LOAD script|EXISTS sha1…|FLUSH|KILL", "Manages the scripts that shards keep.")
+            .differs("There is never anything to kill: a script that runs too long is undone."),
+        write("fcall", -3, |db, args, out| functions::fcall(db, args, out, true))
+            .keys(Keys::Script)
+            .doc("function numkeys key… arg…", "Runs a function of a library."),
+        read("fcall_ro", -3, |db, args, out| functions::fcall(db, args, out, false))
+            .keys(Keys::Script)
+            .doc("function numkeys key… arg…", "Runs a function that has the flag `no-writes`."),
+        write("function", -2, functions::function)
+            .keys(Keys::Everything)
+            .doc(
+                "LOAD [REPLACE] code|LIST [LIBRARYNAME pattern] [WITHCODE]|DELETE library|FLUSH|KILL",
+                "Manages libraries of functions.",
+            )
+            .differs(
+                "Runs on each shard in turn. After a fault, repeat a `LOAD` with `REPLACE`. There \
+                 is no `DUMP`, `RESTORE` or `STATS`.",
+            ),
+    ],
+};
+
+/// A script that was only run, and never loaded, is forgotten once it has been unused for between
+/// half of this and all of it.
+const UNUSED_MS: i64 = 14 * 24 * 3_600_000;
+/// Nor is it kept if there are this many already: some applications make a script for each call.
+const MAX_SCRIPTS: usize = 4096;
+
+const NO_SCRIPT: Fail = fail("NOSCRIPT No matching script. Please use EVAL.");
+const NOT_BUSY: Fail = fail("NOTBUSY No scripts in execution right now.");
+
+/// A key of the scripts' database. One that has expired is as good as any other.
+fn kept<'d>(db: &'d Db, name: &[u8]) -> Option<&'d Entry> {
+    db.count(cost::LOOKUP + cost::reading(name.len()));
+    db.scripts().and_then(|table| table.get(table.key(name)))
+}
+
+fn text_of(entry: &Entry) -> &[u8] {
+    match entry.value() {
+        Value::String(Scalar::Bytes(text)) => text,
+        _ => &[],
+    }
+}
+
+fn change(db: &mut Db, name: &[u8], effect: Effect) -> Result<(), Refusal> {
+    db.in_database(Database::SCRIPTS, |db| db.write(db.table().key(name), effect))
+}
+
+fn sha_of(db: &Db, source: &[u8]) -> Result<Sha, Refusal> {
+    db.charge(source.len() * Sha::BYTE_WORK).map(|()| Sha::of(source))
+}
+
+/// What follows a script's name.
+struct Arguments<'a> {
+    /// How many of the rest are keys.
+    keys: usize,
+    rest: Args<'a>,
+    permit: Option<Permit<'a>>,
+}
+
+fn arguments(mut rest: Args) -> Result<Arguments, Fail> {
+    let (keys, permit) = (rest.int()?, Permit::take_from(&mut rest));
+    match usize::try_from(keys) {
+        Ok(keys) if keys <= rest.len() => Ok(Arguments { keys, rest, permit }),
+        Ok(_) => Err(fail("ERR Number of keys can't be greater than number of args")),
+        Err(_) => Err(fail("ERR Number of keys can't be negative")),
+    }
+}
+
+/// Whether a script that declares this, if anything, may write when run by such a command.
+fn may_write(flags: Option<Flags>, is_write: bool) -> Result<bool, Failure> {
+    match flags.map(Flags::is_read_only) {
+        Some(false) if !is_write => Err(Failure::Error(
+            "ERR Can not execute a script with write flag using *_ro command.".into(),
+        )),
+        is_read_only => Ok(is_write && is_read_only != Some(true)),
+    }
+}
+
+fn eval(db: &mut Db, mut args: Args, out: &mut Out, is_write: bool) -> Outcome {
+    let (source, args) = (args.bytes(), arguments(args)?);
+    let sha = sha_of(db, source)?;
+    with_engine(db, |engine, db| {
+        engine.add_script(sha, source, &mut Caller::idle(db))?;
+        let has_room = db.scripts().is_none_or(|table| table.len() < MAX_SCRIPTS);
+        if is_write && has_room && kept(db, &sha.0).is_none() && db.has_room_for(source.len()) {
+            let deadline = Some(db.now_ms.saturating_add(UNUSED_MS));
+            change(db, &sha.0, Effect::Put(Scalar::Bytes(source), deadline))?;
+        }
+        run(engine, db, sha, args, out, is_write)
+    })
+    .map(|()| out.written())
+}
+
+fn evalsha(db: &mut Db, mut args: Args, out: &mut Out, is_write: bool) -> Outcome {
+    let (sha, args) = (Sha::parse(args.bytes()).ok_or(NO_SCRIPT)?, arguments(args)?);
+    with_engine(db, |engine, db| {
+        if !engine.has_script(sha) {
+            let entry = kept(db, &sha.0).ok_or_else(|| Failure::Error(NO_SCRIPT.into()))?;
+            engine.add_script(sha, &db.copy(text_of(entry))?, &mut Caller::idle(db))?;
+        }
+        run(engine, db, sha, args, out, is_write)
+    })
+    .map(|()| out.written())
+}
+
+fn run(
+    engine: &Engine,
+    db: &mut Db,
+    sha: Sha,
+    args: Arguments,
+    out: &mut Out,
+    is_write: bool,
+) -> Result<(), Failure> {
+    let deadline = kept(db, &sha.0).and_then(Entry::deadline).filter(|_| is_write);
+    if deadline.is_some_and(|deadline| deadline - UNUSED_MS / 2 < db.now_ms) {
+        change(db, &sha.0, Effect::Expire(Some(db.now_ms.saturating_add(UNUSED_MS))))?;
+    }
+    let may_write = may_write(engine.flags(sha), is_write)?;
+    let mut caller = Caller::new(db, &args, may_write);
+    engine.run_script(sha, (args.keys, args.rest), &mut caller, out.bytes)
+}
+
+fn script(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    const SUBCOMMANDS: &[Subcommand] = &[
+        Subcommand("load", 3, "script", load),
+        Subcommand("exists", -3, "sha1...", exists),
+        Subcommand("flush", -2, "[ASYNC|SYNC]", flush),
+        Subcommand("kill", 2, "", |_, _, _| Err(NOT_BUSY)),
+    ];
+    subcommand::run("script", SUBCOMMANDS, db, args, out)
+}
+
+fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let source = args.bytes();
+    let sha = sha_of(db, source)?;
+    if kept(db, &sha.0).is_none_or(|entry| entry.deadline().is_some()) {
+        with_engine(db, |engine, db| engine.add_script(sha, source, &mut Caller::idle(db)))?;
+        db.expect_growth(source.len())?;
+        change(db, &sha.0, Effect::Put(Scalar::Bytes(source), None))?;
+    }
+    Ok(out.bulk(&sha.0))
+}
+
+fn exists(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    let done = out.array(args.len());
+    for sha in args.map(Sha::parse) {
+        out.int(sha.is_some_and(|sha| kept(db, &sha.0).is_some()));
+    }
+    Ok(done)
+}
+
+fn flush(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    check_flush_mode(args).map_err(|_| fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option"))?;
+    db.in_database(Database::SCRIPTS, |db| clear_if(db, |name| Sha::parse(name).is_some()))?;
+    *db.engine = None;
+    Ok(out.ok())
+}

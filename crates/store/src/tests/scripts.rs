@@ -1,0 +1,186 @@
+//! What a script cannot do, and what becomes of one that tries. `tests/redis.rs` has what it can.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidemark_command::Reply;
+
+use super::{Shard, bulk, encode, in_database, load, words};
+use crate::{Limits, MAX_WORK, Refusal, SnapshotCursor};
+
+const TIGHT: Limits = Limits { work: 5_000_000, ..Limits::NONE };
+
+fn eval(script: &str) -> Vec<u8> {
+    encode(&["eval", script, "1", "{t}k"])
+}
+
+fn error_of(reply: Reply) -> String {
+    let Reply::Error(text) = reply else { panic!("{reply:?}") };
+    text
+}
+
+/// Each would run for minutes or for ever, or crash, in Lua as it comes.
+const ENDLESS: &str = "\
+while true do end
+while true do redis.call('incr', KEYS[1]) end
+while true do pcall(function() while true do end end) end
+while true do xpcall(error, function() while true do end end) end
+while true do coroutine.resume(coroutine.create(function() while true do end end)) end
+local function f(n) if n > 0 then coroutine.wrap(f)(n - 1) coroutine.wrap(f)(n - 1) end end f(99)
+local function f() pcall(f) pcall(f) end f()
+('a'):rep(40):find(('a*'):rep(40) .. 'b')
+('a'):rep(1e5):gsub('.-b', '')
+for _ in ('('):rep(1e5):gmatch('%b()') do end
+('a'):rep(1e4):gsub('.', ('%0'):rep(1e4))
+('ab'):rep(2^40)
+table.insert({}, -2^29, 1)
+local t = {} for n = 29, 0, -1 do t[2^n] = 1 end table.foreachi(t, type) while true do table.remove(t, 1) end
+local t = {} for n = 1, 2e4 do t[n] = -n end while true do table.sort(t, rawequal) end
+local t = {} for n = 1, 25 do t = {t, t} end return t
+local t = {} for n = 1, 99 do t = {t, t} end return cjson.encode(t)
+local t = {} for n = 1, 15 do t = {t, t, t, t} end return cmsgpack.pack(t)
+cjson.encode_sparse_array(false, 0) return cjson.encode({[2^40] = 1})
+loadstring('return ' .. ('a or '):rep(2e4) .. 'a')
+load(function() return ' ' end)
+local s, t = ('x'):rep(1e5), {} for n = 1, 7000 do t[n] = s end redis.call('del', unpack(t))";
+
+#[test]
+fn a_script_that_would_not_end_is_undone_and_the_next_one_runs() {
+    let mut shard = Shard::new(0);
+    for script in ENDLESS.lines() {
+        let script = format!("redis.call('set', KEYS[1], 1); {script}");
+        let (execution, _) = shard.execute_within(&eval(&script), TIGHT);
+        assert_eq!(execution.refusal, Some(Refusal::Work), "{script}");
+        assert_eq!(shard.execute(&eval("return redis.call('exists', KEYS[1])")), Reply::Int(0));
+    }
+}
+
+#[test]
+fn a_script_that_takes_too_much_memory_is_undone_even_if_it_catches_that() {
+    let grow = "function() local s = 'x' while true do s = s .. s end end";
+    let (mut shard, limits) = (Shard::new(0), Limits { work: MAX_WORK, ..Limits::NONE });
+    for script in ["(#)()", "pcall(#)", "pcall(coroutine.wrap(#))", "pcall(string.gsub, 1, 1, #)"] {
+        let script = format!("redis.call('set', KEYS[1], 1); {}", script.replace('#', grow));
+        let refusal = shard.execute_within(&eval(&script), limits).0.refusal;
+        assert_eq!(refusal, Some(Refusal::ScriptMemory), "{script}");
+    }
+    assert_eq!(shard.execute(&eval("return collectgarbage('count') < 1000")), Reply::Int(1));
+}
+
+#[test]
+fn a_script_pays_for_time_that_its_instructions_do_not_account_for() {
+    thread_local!(static ELAPSED: Cell<Duration> = Cell::default());
+    let script = eval("for n = 1, 10000 do end");
+    assert_eq!(Shard::new(0).execute_within(&script, TIGHT).0.refusal, None);
+    crate::time_scripts_by(|| ELAPSED.replace(ELAPSED.get() + Duration::from_millis(1)));
+    assert_eq!(Shard::new(0).execute_within(&script, TIGHT).0.refusal, Some(Refusal::Work));
+    crate::time_scripts_by(Duration::default);
+}
+
+#[test]
+fn what_would_crash_lua_is_an_error() {
+    for script in [
+        "unpack({}, -2^31, 2^31 - 1)",
+        "('a'):rep(1e5):find(('a?'):rep(1e5))",
+        "local function f() ('a'):gsub('a', f) end f()",
+        "local function f() table.sort({1, 2}, f) end f()",
+        "cmsgpack.unpack(('\\145'):rep(1e5))",
+        "cmsgpack.unpack(('\\161a'):rep(1e5))",
+        "struct.unpack(('c'):rep(1e5), ('a'):rep(1e5))",
+        "cjson.decode_max_depth(1e9) cjson.decode(('{\"a\":'):rep(1e5))",
+        "local t, all = {}, {} t.t = t for n = 1, 7900 do all[n] = 'a' end \
+         cmsgpack.pack(t, unpack(all)) cjson.encode(t)",
+        "local t = {} t.t = t local function f(n) return n == 0 and cjson.encode(t) or \
+         ('a'):gsub('a', function() f(n - 1) end) end f(90)",
+        "loadstring(string.dump(function() end))()",
+        "coroutine.yield()",
+    ] {
+        assert!(error_of(Shard::new(0).execute(&eval(script))).starts_with("ERR"), "{script}");
+    }
+}
+
+#[test]
+fn a_script_reaches_nothing_outside_and_leaves_nothing_for_the_next() {
+    let mut shard = Shard::new(0);
+    for name in
+        "os io debug require package dofile loadfile print getfenv setfenv newproxy".split(' ')
+    {
+        assert!(error_of(shard.execute(&eval(&format!("return {name}")))).contains("nonexistent"));
+    }
+    for script in [
+        "x = 1",
+        "_G.x = 1",
+        "rawset(_G, 'x', 1)",
+        "loadstring('x = 1')()",
+        "coroutine.wrap(function() loadstring('x = 1')() end)()",
+        "setmetatable(redis, nil)",
+        "string.x = 1",
+        "table.insert(math, 1)",
+        "getmetatable('').__index = {}",
+        "getmetatable(_G).__index = {}",
+        "cjson.new().encode = 1",
+    ] {
+        assert!(error_of(shard.execute(&eval(script))).contains("readonly table"), "{script}");
+    }
+    shard.execute(&eval("cjson.encode_number_precision(1) redis.setresp(3) KEYS.x = 1"));
+    let check = "return cjson.encode({1.25, redis.call('get', KEYS[1]), KEYS.x})";
+    assert_eq!(shard.execute(&eval(check)), bulk("[1.25,false]"));
+}
+
+#[test]
+fn in_database_0_a_script_keeps_to_its_slot() {
+    let mut shard = Shard::new(0);
+    assert_eq!(shard.execute(&eval("return redis.call('incr', '{t}other')")), Reply::Int(1));
+    for call in ["'incr', 'far'", "'dbsize'", "'sort', KEYS[1], 'store', 'far'"] {
+        let script = eval(&format!("return redis.call({call})"));
+        assert!(error_of(shard.execute(&script)).starts_with("CROSSSLOT"), "{call}");
+        assert!(matches!(shard.execute(&in_database(1, &script)), Reply::Int(_)), "{call}");
+    }
+    let undeclared = encode(&["eval", "return redis.call('get', 'k')", "0"]);
+    assert!(error_of(shard.execute(&undeclared)).starts_with("CROSSSLOT"));
+}
+
+#[test]
+fn at_the_memory_limit_a_script_may_delete_and_is_undone_if_it_adds() {
+    let (mut shard, full) = (Shard::new(0), Limits { memory_bytes: 0, ..Limits::NONE });
+    shard.say("set {t}k 1");
+    let delete = "redis.call('del', KEYS[1])";
+    let add = eval(&format!("{delete} redis.pcall('set', KEYS[1], 2)"));
+    assert_eq!(shard.execute_within(&add, full).0.refusal, Some(Refusal::Memory));
+    assert_eq!(shard.execute_within(&eval(delete), full).0.refusal, None);
+    assert!(shard.store.is_empty());
+}
+
+#[test]
+fn scripts_outlive_a_flush_and_a_restart_and_only_loaded_ones_outlive_disuse() {
+    const DAY_MS: u64 = 86_400_000;
+    let [loaded, run] = ["return 1", "return 2"];
+    let call =
+        |source: &str| words(&format!("evalsha {} 0", tidemark_script::Sha::of(source.as_bytes())));
+    let mut shard = Shard::new(0);
+    shard.execute(&encode(&["script", "load", loaded]));
+    shard.execute(&encode(&["eval", run, "0"]));
+    shard.say("flushall");
+    for (days, is_kept) in [(0, true), (10, true), (10, true), (15, false)] {
+        shard.now_ms += days * DAY_MS;
+        while shard.expire(10) {}
+        let mut snapshot = Vec::new();
+        while !shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, 1 << 20) {}
+        shard.store = load(1, &[&snapshot]);
+        assert_eq!(shard.execute(&call(loaded)), Reply::Int(1));
+        assert_eq!(shard.execute(&call(run)) == Reply::Int(2), is_kept);
+    }
+}
+
+#[test]
+fn a_script_for_each_call_does_not_fill_the_shard() {
+    let mut shard = Shard::new(0);
+    let mut after = |calls: std::ops::Range<i64>| {
+        for n in calls {
+            assert_eq!(shard.execute(&eval(&format!("return {n}"))), Reply::Int(n));
+        }
+        shard.store.memory_bytes()
+    };
+    assert_eq!(after(0..5000), after(5000..40_000));
+    assert_eq!(shard.execute(&eval("return collectgarbage('count') < 9000")), Reply::Int(1));
+}
