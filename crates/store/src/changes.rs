@@ -1,11 +1,10 @@
 //! What a run of commands changed, both ways: redo for the log, and undo for a rollback.
 
-use bumpalo::Bump;
 use tidemark_command::{Command, Database};
 use tidemark_dpr::cache::prefetch_bytes;
 
 use crate::changed_keys::ChangedKeys;
-use crate::effect::{CompactWriter, Corrupt, Effect, Reader, Writer, check_effects};
+use crate::effect::{Corrupt, Effect, Reader, Writer, check_effects};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
 use crate::messages::{Audience, Message};
 use crate::replay::Replay;
@@ -28,7 +27,7 @@ const AHEAD_BYTES: usize = 128;
 #[derive(Default)]
 pub struct Changes {
     redo: Vec<u8>,
-    writer: CompactWriter,
+    writer: Writer,
     undo: Undo,
     effects: u64,
     audience: Audience,
@@ -100,10 +99,10 @@ impl Changes {
     pub(crate) fn import(&mut self, keyspace: &mut Keyspace, bytes: &[u8]) -> Result<(), Corrupt> {
         self.effects += check_effects(bytes)? as u64;
         self.redo.extend_from_slice(bytes);
-        self.writer.restart();
-        let (names, mut replay) = (Bump::new(), Replay::default());
+        self.writer = Writer::default();
+        let mut replay = Replay::default();
         let mut past = ImportUndo { undo: &mut self.undo, name: &[], is_named: false };
-        for (name, effect) in Reader::with_names(bytes, &names).flatten() {
+        for (name, effect) in Reader::new(bytes).flatten() {
             past.is_named &= std::ptr::eq(past.name, name);
             past.name = name;
             let key = replay.key(keyspace, name);
@@ -123,7 +122,7 @@ impl Changes {
         let like = |old: &[u8]| Vec::with_capacity((old.len() * 5 / 4).min(MAX_RESERVED_BYTES));
         let undo = Undo { inverses: like(&self.undo.inverses), ..Undo::default() };
         let redo = like(&self.redo);
-        self.writer.restart();
+        self.writer = Writer::default();
         self.effects = 0;
         (std::mem::replace(&mut self.redo, redo), std::mem::replace(&mut self.undo, undo))
     }
@@ -169,7 +168,7 @@ impl Changes {
         for buffer in [&mut self.redo, &mut self.undo.inverses] {
             buffer.shrink_to(MAX_RESERVED_BYTES.max(2 * buffer.len()));
         }
-        self.writer.restart();
+        self.writer = Writer::default();
         std::mem::replace(&mut self.effects, to.effects) != to.effects
     }
 
@@ -191,7 +190,9 @@ impl Changes {
 
     fn select(&mut self, keyspace: &mut Keyspace, database: Database) -> Database {
         let previous = keyspace.select(database);
-        self.writer.select(&mut self.redo, database);
+        // Nothing that follows refers to it, so it may be cut off again.
+        Writer::default().write(&mut self.redo, &[], Effect::Select(database));
+        self.writer = Writer::default();
         self.undo.record(&[], Effect::Select(previous));
         self.undo.writer = Writer::default();
         previous

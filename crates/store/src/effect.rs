@@ -7,19 +7,13 @@
 //! Encoded, it is an opcode, a key, and operands. The opcode's top bit says that the key is left
 //! out because it is the previous effect's. Every [`Writer`] starts by naming a key, so the
 //! outputs of writers can be joined in any way.
-//!
-//! What goes to disk is written by a [`CompactWriter`], which shortens names by their
-//! [patterns](crate::patterns). It defines each pattern before using it, so its outputs can be
-//! joined too.
 
 use std::ops::Range;
 
-use bumpalo::Bump;
 use thiserror::Error;
 use tidemark_command::{Database, varint};
 
 use crate::data::{Deadline, Entry, Kind, MAX_STRING_BYTES, Packed, Scalar, Score, Value, same};
-use crate::patterns::{Form, Patterns, Speller, number_named};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Effect<'a> {
@@ -94,13 +88,7 @@ mod op {
     pub const CELL: u8 = 27;
     pub const NO_CELL: u8 = 28;
     pub const OPEN_STREAM: u8 = 29;
-    /// An index follows, and then an effect in full. Its opcode and pattern now have that index.
-    pub const DEFINE: u8 = 30;
     pub const SELECT: u8 = 31;
-    /// Added to an opcode: the name of the field or member is a number.
-    pub const NUMBERED: u8 = 0x20;
-    /// Added to the index of a pattern, in place of an opcode. The key's digits follow.
-    pub const PATTERN: u8 = 0x40;
     pub const SAME_KEY: u8 = 0x80;
 }
 
@@ -157,22 +145,8 @@ impl<'a> Effect<'a> {
         }
     }
 
-    /// The opcode for a [`CompactWriter`], and the number to write for a field's or member's name.
     #[inline(always)]
-    fn compact_opcode(self) -> (u8, Option<u64>) {
-        let number = match self {
-            Effect::Field(_, name, _) | Effect::Score(name, _) => number_named(name),
-            _ => None,
-        };
-        (self.opcode() | number.map_or(0, |_| op::NUMBERED), number)
-    }
-
-    #[inline(always)]
-    fn put_operands(self, out: &mut Vec<u8>, number: Option<u64>) {
-        let put_name = |out: &mut _, name| match number {
-            Some(number) => varint::put(out, number),
-            None => varint::put_bytes(out, name),
-        };
+    fn put_operands(self, out: &mut Vec<u8>) {
         // Deadlines are positive, which leaves zero to mean none.
         let put_deadline =
             |out: &mut _, at: Option<Deadline>| varint::put(out, at.unwrap_or(0) as u64);
@@ -194,13 +168,13 @@ impl<'a> Effect<'a> {
             }
             Effect::Expire(deadline) => put_deadline(out, deadline),
             Effect::Field(kind, name, value) => {
-                put_name(out, name);
+                varint::put_bytes(out, name);
                 if let Some(value) = value.filter(|_| kind != Kind::Set) {
                     value.encode(out);
                 }
             }
             Effect::Score(member, score) => {
-                put_name(out, member);
+                varint::put_bytes(out, member);
                 match score.map(|score| varint::whole(score.get()).ok_or(score.get())) {
                     Some(Ok(whole)) => varint::put_signed(out, whole),
                     Some(Err(x)) => out.extend_from_slice(&x.to_le_bytes()),
@@ -226,19 +200,10 @@ impl<'a> Effect<'a> {
     }
 
     #[inline(always)]
-    fn take_operands(
-        opcode: u8,
-        input: &mut &'a [u8],
-        speller: Option<&Speller<'a>>,
-    ) -> Option<Self> {
-        let name = |input: &mut &'a [u8]| match opcode & op::NUMBERED {
-            0 => take_string(input),
-            _ => Some(speller?.name_of(varint::take(input)?)),
-        };
+    fn take_operands(opcode: u8, input: &mut &'a [u8]) -> Option<Self> {
         let score = |member, x| Some(Effect::Score(member, Some(Score::new(x)?)));
         let packed = |input: &mut &'a [u8]| Packed::checked(take_string(input)?);
-        let has_name = (op::FIELD..=op::NO_SCORE).contains(&(opcode & !op::NUMBERED));
-        Some(match if has_name { opcode & !op::NUMBERED } else { opcode } {
+        Some(match opcode {
             op::PUT => Effect::Put(take_scalar(input)?, None),
             op::PUT_EXPIRING => Effect::Put(take_scalar(input)?, take_deadline(input)?),
             op::PUT_HASH | op::OLD_PUT_HASH => {
@@ -259,13 +224,13 @@ impl<'a> Effect<'a> {
             op::OPEN_LIST => Effect::Open(Kind::List),
             op::OPEN_ZSET => Effect::Open(Kind::Zset),
             op::EXPIRE => Effect::Expire(take_deadline(input)?),
-            op::FIELD => Effect::Field(Kind::Hash, name(input)?, Some(take_scalar(input)?)),
-            op::NO_FIELD => Effect::Field(Kind::Hash, name(input)?, None),
-            op::MEMBER => Effect::Field(Kind::Set, name(input)?, Some(PRESENT)),
-            op::NO_MEMBER => Effect::Field(Kind::Set, name(input)?, None),
-            op::WHOLE_SCORE => score(name(input)?, varint::take_signed(input)? as f64)?,
-            op::SCORE => score(name(input)?, varint::take_f64(input)?)?,
-            op::NO_SCORE => Effect::Score(name(input)?, None),
+            op::FIELD => Effect::Field(Kind::Hash, take_string(input)?, Some(take_scalar(input)?)),
+            op::NO_FIELD => Effect::Field(Kind::Hash, take_string(input)?, None),
+            op::MEMBER => Effect::Field(Kind::Set, take_string(input)?, Some(PRESENT)),
+            op::NO_MEMBER => Effect::Field(Kind::Set, take_string(input)?, None),
+            op::WHOLE_SCORE => score(take_string(input)?, varint::take_signed(input)? as f64)?,
+            op::SCORE => score(take_string(input)?, varint::take_f64(input)?)?,
+            op::NO_SCORE => Effect::Score(take_string(input)?, None),
             op::WAS_LARGE => Effect::WasLarge(true),
             op::WAS_NOT_LARGE => Effect::WasLarge(false),
             op::ELEMENT => Effect::Element(take_index(input)?, Some(take_string(input)?)),
@@ -302,7 +267,7 @@ fn take_index(input: &mut &[u8]) -> Option<i64> {
 }
 
 /// Appends effects to one buffer.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Writer {
     /// Where in the buffer the last key is.
     last_key: Option<Range<usize>>,
@@ -311,18 +276,13 @@ pub struct Writer {
 impl Writer {
     #[inline(always)]
     pub fn write(&mut self, out: &mut Vec<u8>, key: &[u8], effect: Effect) {
-        self.put_head(out, effect.opcode(), key);
-        effect.put_operands(out, None);
-    }
-
-    #[inline(always)]
-    fn put_head(&mut self, out: &mut Vec<u8>, opcode: u8, key: &[u8]) {
         if self.last_key.clone().is_some_and(|last| same(&out[last], key)) {
-            out.push(opcode | op::SAME_KEY);
+            out.push(effect.opcode() | op::SAME_KEY);
         } else {
-            varint::put_tagged_bytes(out, opcode, key);
+            varint::put_tagged_bytes(out, effect.opcode(), key);
             self.last_key = Some(out.len() - key.len()..out.len());
         }
+        effect.put_operands(out);
     }
 
     /// For a caller that knows the key to be the last effect's, which spares comparing the names.
@@ -330,80 +290,13 @@ impl Writer {
     pub fn write_for_same_key(&mut self, out: &mut Vec<u8>, effect: Effect) {
         debug_assert!(self.last_key.is_some(), "a writer starts by naming a key");
         out.push(effect.opcode() | op::SAME_KEY);
-        effect.put_operands(out, None);
-    }
-}
-
-/// Like a [`Writer`], but for a reader that has [room for names](Reader::with_names).
-#[derive(Clone, Default)]
-pub struct CompactWriter {
-    full: Writer,
-    patterns: Patterns,
-    /// The last key, if it was written in short.
-    last_short: Option<(u8, u64)>,
-}
-
-impl CompactWriter {
-    /// From here on, the buffer can be read without what came before.
-    pub fn restart(&mut self) {
-        (self.full, self.last_short) = (Writer::default(), None);
-        self.patterns.clear();
-    }
-
-    /// Writes an [`Effect::Select`]. Nothing that follows refers to it, so it may be cut off again.
-    pub fn select(&mut self, out: &mut Vec<u8>, database: Database) {
-        (self.full, self.last_short) = (Writer::default(), None);
-        Writer::default().write(out, &[], Effect::Select(database));
-    }
-
-    /// Returns how many bytes of the key it has left out that a [`Writer`] would not have.
-    #[inline(always)]
-    pub fn write(&mut self, out: &mut Vec<u8>, key: &[u8], effect: Effect) -> usize {
-        let (opcode, number) = effect.compact_opcode();
-        let saved_bytes = self.put_head(out, opcode, key);
-        effect.put_operands(out, number);
-        saved_bytes
-    }
-
-    /// As [`Writer::write_for_same_key`].
-    #[inline(always)]
-    pub fn write_for_same_key(&mut self, out: &mut Vec<u8>, effect: Effect) {
-        let (opcode, number) = effect.compact_opcode();
-        out.push(opcode | op::SAME_KEY);
-        effect.put_operands(out, number);
-    }
-
-    #[inline]
-    fn put_head(&mut self, out: &mut Vec<u8>, opcode: u8, key: &[u8]) -> usize {
-        match self.patterns.form_of(opcode, key) {
-            Form::Short { index, number, .. } if self.last_short == Some((index, number)) => {
-                out.push(opcode | op::SAME_KEY);
-            }
-            Form::Short { index, number, width } => {
-                (self.full, self.last_short) = (Writer::default(), Some((index, number)));
-                let end = out.len() + 1 + usize::from(width);
-                let head = u128::from(number) << 8 | u128::from(op::PATTERN | index);
-                out.extend_from_slice(&head.to_le_bytes());
-                out.truncate(end);
-                return key.len() - usize::from(width);
-            }
-            form => {
-                if let Form::First { index } = form {
-                    out.extend_from_slice(&[op::DEFINE, index]);
-                    self.full = Writer::default();
-                }
-                self.last_short = None;
-                self.full.put_head(out, opcode, key);
-            }
-        }
-        0
+        effect.put_operands(out);
     }
 }
 
 /// Whether a store would take all of these effects. Returns how many there are.
 pub fn check_effects(bytes: &[u8]) -> Result<usize, Corrupt> {
-    let names = Bump::new();
-    let (mut reader, mut count) = (Reader::with_names(bytes, &names), 0);
+    let (mut reader, mut count) = (Reader::new(bytes), 0);
     let mut selected = Database::SHARDED;
     loop {
         let offset = reader.offset();
@@ -423,18 +316,11 @@ pub struct Reader<'a> {
     rest: &'a [u8],
     len: usize,
     last_key: Option<&'a [u8]>,
-    speller: Option<Speller<'a>>,
 }
 
 impl<'a> Reader<'a> {
-    /// For the output of a [`Writer`].
     pub fn new(bytes: &'a [u8]) -> Self {
-        Reader { rest: bytes, len: bytes.len(), last_key: None, speller: None }
-    }
-
-    /// For that of a [`CompactWriter`] too. Short forms are spelled out in `names`.
-    pub fn with_names(bytes: &'a [u8], names: &'a Bump) -> Self {
-        Reader { speller: Some(Speller::new(names)), ..Reader::new(bytes) }
+        Reader { rest: bytes, len: bytes.len(), last_key: None }
     }
 
     pub fn offset(&self) -> usize {
@@ -442,21 +328,11 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn take(&mut self, first: u8) -> Option<(&'a [u8], Effect<'a>)> {
-        let rest = &mut self.rest;
-        let (opcode, key) = match first {
-            op::SAME_KEY.. => (first & !op::SAME_KEY, self.last_key?),
-            op::PATTERN.. => self.speller.as_ref()?.take_key(first & !op::PATTERN, rest)?,
-            op::DEFINE => {
-                let (index, opcode) = (varint::take_byte(rest)?, varint::take_byte(rest)?);
-                let key = take_string(rest)?;
-                self.speller.as_mut()?.learn(index, opcode, key)?;
-                (opcode, key)
-            }
-            _ => (first, take_string(rest)?),
-        };
-        self.last_key = Some(key);
-        Some((key, Effect::take_operands(opcode, rest, self.speller.as_ref())?))
+    fn take(&mut self, opcode: u8) -> Option<(&'a [u8], Effect<'a>)> {
+        if opcode & op::SAME_KEY == 0 {
+            self.last_key = take_string(&mut self.rest);
+        }
+        Some((self.last_key?, Effect::take_operands(opcode & !op::SAME_KEY, &mut self.rest)?))
     }
 }
 

@@ -5,11 +5,10 @@
 //! idempotent assignments such as "this field is now 7". One function applies them, whether they
 //! come from a command, a log, a snapshot or an undo, so those four cannot disagree.
 //!
-//! In reading order: `commands` has a file for each
-//! family; `db` is what a command sees, and `limits` what it may take;
-//! `effect` and `keyspace` define and apply effects;
-//! `changes` and `snapshot` record them, shortened by `patterns`; `loader` builds a store from them; and `data` has the
-//! structures underneath.
+//! In reading order: `commands` has a file for each family; `db` is what a command sees, and
+//! `limits` what it may take; `effect` and `keyspace` define and apply effects; `changes` and
+//! `snapshot` record them; `loader` builds a store from them; and `data` has the structures
+//! underneath.
 
 #![deny(unsafe_code)]
 
@@ -29,7 +28,6 @@ mod loader;
 mod manual;
 mod messages;
 mod observers;
-mod patterns;
 mod replay;
 mod snapshot;
 mod store;

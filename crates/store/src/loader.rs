@@ -1,6 +1,5 @@
 //! Building a store from a snapshot and redo, while nobody reads it yet.
 
-use bumpalo::Bump;
 use tidemark_command::Database;
 
 use crate::changes::Forgotten;
@@ -33,8 +32,7 @@ impl Loader {
 
     /// Takes what [`Store::apply`] does, and frees at once whatever an effect displaces.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let names = Bump::new();
-        let mut reader = Reader::with_names(bytes, &names);
+        let mut reader = Reader::new(bytes);
         let (mut steps, mut scores) = (Vec::with_capacity(BATCH), Vec::new());
         let mut replay = Replay::default();
         while self.read_batch(&mut reader, &mut replay, &mut steps, &mut scores)? {

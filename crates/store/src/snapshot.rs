@@ -21,7 +21,7 @@ use std::ops::{Bound, Range};
 use tidemark_command::{Database, slot_of};
 
 use crate::data::{Bucket, CellName, Collection, Entry, Key, Table, Walk};
-use crate::effect::{CompactWriter, Effect, Writer};
+use crate::effect::{Effect, Writer};
 use crate::keyspace::Keyspace;
 
 /// How far a snapshot has come. The default is the start.
@@ -32,7 +32,6 @@ pub struct SnapshotCursor {
     keys: Walk,
     /// Collections that the walk over keys has reached. It goes no further until they are written.
     reached: Vec<Reached>,
-    writer: CompactWriter,
 }
 
 #[derive(Clone)]
@@ -45,8 +44,6 @@ struct Reached {
 impl SnapshotCursor {
     pub(crate) fn step(&mut self, keyspace: &Keyspace, out: &mut Vec<u8>, budget: usize) -> bool {
         let end = out.len().saturating_add(budget);
-        // Each step can be applied by itself.
-        self.writer.restart();
         loop {
             let from = |first| keyspace.databases().filter(move |(other, ..)| *other >= first);
             let (_, table, _) = from(self.database).min_by_key(|it| it.0).expect("none goes");
@@ -63,13 +60,13 @@ impl SnapshotCursor {
         loop {
             if let Some(Reached { name, hash, progress }) = self.reached.last_mut() {
                 let entry = table.get(Key::hashed(name, *hash));
-                if entry.is_none_or(|entry| progress.write(entry, &mut self.writer, out, end)) {
+                if entry.is_none_or(|entry| progress.write(entry, out, end)) {
                     self.reached.pop();
                 }
             } else {
                 table.walk(&mut self.keys, Bucket::prefetch, |entry| {
                     if let Some(whole) = Effect::recreating(entry) {
-                        self.writer.write(out, entry.key(), whole);
+                        Writer::default().write(out, entry.key(), whole);
                     } else {
                         let (Key { name, hash, .. }, progress) =
                             (table.key(entry.key()), start(entry));
@@ -139,7 +136,7 @@ impl<'a> ExportedKey<'a> {
                 Writer::default().write(out, self.entry.key(), whole);
                 true
             }
-            None => self.progress.write(self.entry, &mut CompactWriter::default(), out, full_bytes),
+            None => self.progress.write(self.entry, out, full_bytes),
         })
     }
 }
@@ -203,15 +200,10 @@ fn min_run_bytes(name: &[u8]) -> usize {
 
 impl Progress {
     /// Writes a run of cells, until `out` reaches `end`. Returns whether none are left.
-    fn write(
-        &mut self,
-        entry: &Entry,
-        writer: &mut CompactWriter,
-        out: &mut Vec<u8>,
-        end: usize,
-    ) -> bool {
+    fn write(&mut self, entry: &Entry, out: &mut Vec<u8>, end: usize) -> bool {
         // Otherwise the key was deleted and made again, so the redo has all of it.
         let Some(collection) = entry.collection() else { return true };
+        let mut writer = Writer::default();
         writer.write(out, entry.key(), Effect::Open(collection.kind()));
         let end = end.max(out.len() + min_run_bytes(entry.key()));
         let is_done = self.advance(collection, |effect| {

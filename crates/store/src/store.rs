@@ -1,7 +1,6 @@
 //! [`Store`], the crate's entry point.
 
 use arrayvec::ArrayVec;
-use bumpalo::Bump;
 use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::{WallTime, long_turn};
 use tidemark_script::Engine;
@@ -168,8 +167,7 @@ impl Store {
     }
 
     fn replay(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let names = Bump::new();
-        let (mut reader, mut replay) = (Reader::with_names(bytes, &names), Replay::default());
+        let (mut reader, mut replay) = (Reader::new(bytes), Replay::default());
         let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         loop {
             let seed = self.keyspace.table().seed();

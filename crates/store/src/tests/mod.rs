@@ -7,7 +7,6 @@ mod encodings;
 mod generate;
 mod limits;
 mod model;
-mod patterns;
 mod recovery;
 mod scripts;
 mod shrinking;

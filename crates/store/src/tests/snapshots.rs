@@ -129,8 +129,7 @@ impl Adversary {
             self.write(turns);
         }
         let mut written = BTreeSet::new();
-        let names = bumpalo::Bump::new();
-        for (key, effect) in Reader::with_names(&snapshot, &names).map(Result::unwrap) {
+        for (key, effect) in Reader::new(&snapshot).map(Result::unwrap) {
             let cell = match effect {
                 Effect::Open(_) => continue,
                 Effect::Field(_, name, _) | Effect::Score(name, _) => name.to_vec(),
@@ -250,4 +249,18 @@ fn a_snapshot_goes_on_from_an_earlier_cursor_after_an_undo() {
     for (seed, &writer) in (0..).zip(STEADY_WRITERS.iter().chain(GROWING_WRITERS)) {
         Adversary::new(seed, vec![writer]).check_snapshot_through_undos(200);
     }
+}
+
+/// A worker keeps only that much room on its disks for the next snapshot.
+#[test]
+fn a_snapshot_is_no_larger_than_the_log_that_it_replaces() {
+    let (mut shard, mut log_bytes) = (Shard::new(0), 0);
+    for kind in ('a'..='z').flat_map(|first| ('a'..='z').map(move |second| [first, second])) {
+        let kind = String::from_iter(kind);
+        (0..50).for_each(|n| _ = shard.say(&format!("set season:achievement:{kind}:{{{n:06}}} 1")));
+        log_bytes += shard.changes.seal().0.len();
+    }
+    let mut snapshot = Vec::new();
+    assert!(shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, usize::MAX));
+    assert!(snapshot.len() <= log_bytes, "{} against {log_bytes}", snapshot.len());
 }
