@@ -52,6 +52,9 @@ def calls(on, tag):
     yield on.zscan(z, match="b")
     yield on.zpopmin(z)
     yield on.zpopmax(z, 2)
+    yield on.memory_usage(none)
+    yield on.bitfield(s).incrby("u8", 0, 0).get("u4", 4).execute()
+    yield on.bitcount(s)
     yield on.rename(s, none)
     yield on.delete(s, n, h, l, t, z, none)
     yield on.ping()
@@ -64,10 +67,20 @@ class Commands(unittest.TestCase):
         cls.addClassCleanup(cls.cluster.stop)
 
     def test_every_command_that_a_session_can_run_has_a_method(self):
-        row = r"(?m)^\| `([A-Z]+)\b[^`]*` \| (?:reads|writes|grows) \|"
+        row = r"(?m)^\| `([A-Z_]+)\b[^`]*` \| (?:reads|writes|grows) \|"
         names = ["delete" if n == "DEL" else n.lower() for n in re.findall(row, MANUAL.read_text())]
         self.assertGreater(len(names), 100)
-        self.assertEqual([name for name in names if not hasattr(tidemark.Session, name)], [])
+        # redis-py has a method for each subcommand.
+        methods = {re.sub("^(xgroup|xinfo|memory)_.*", r"\1", it) for it in dir(tidemark.Session)}
+        self.assertEqual([name for name in names if name not in methods], [])
+
+    def test_the_methods_that_redis_py_lacks(self):
+        with tidemark.Client(*self.cluster.urls) as client:
+            session = client.session()
+            session.geoadd("map", (0, 0, "ann"))
+            self.assertEqual(session.georadius_ro("map", 0, 0, 1, "km"), [b"ann"])
+            near = session.georadiusbymember_ro("map", "ann", 1, withdist=True)
+            self.assertEqual(near, [[b"ann", 0.0]])
 
     def test_the_methods_take_and_give_what_redis_pys_do(self):
         async def with_asyncio(options):

@@ -6,39 +6,49 @@ session then runs. So none of redis-py's code comes between the end of a doubt a
 
 from collections.abc import Callable
 from functools import wraps
-from typing import Any, TypeVar, cast
+from types import SimpleNamespace
+from typing import Any, NamedTuple, TypeVar, cast
 
 from redis import Redis
 from redis.commands import CoreCommands
+from redis.commands.core import BitFieldOperation
 
 from ._errors import Command
 
 F = TypeVar("F", bound=Callable[..., Any])
-# What redis-py's method tells the function that converts its reply, such as `withscores`.
-Options = dict[str, Any]
+
+
+class Conversion(NamedTuple):
+    """Which of redis-py's functions converts a reply, and what it is told, such as `withscores`."""
+
+    name: str
+    options: dict[str, Any]
 
 
 class _Recorder(CoreCommands):
-    def execute_command(self, *command: Any, **options: Any) -> tuple[Command, Options]:
+    def execute_command(self, name: str, *args: Any, **options: Any) -> tuple[Command, Conversion]:
         options.pop("keys", None)  # They are for redis-py's cache.
-        return command, options
+        # To redis-py, a subcommand is part of the name.
+        return (*name.split(), *args), Conversion(name, options)
 
 
 _RECORDER = _Recorder()
 
 
-def _borrow(method: F) -> F:
+def _borrow(method: F, name: str | None = None) -> F:
+    """With a name, the method is for that command, which takes the same arguments."""
+
     @wraps(method)
     def typed(self: "Commands", *args: Any, **kwargs: Any) -> Any:
-        command, options = method(_RECORDER, *args, **kwargs)
-        return self._execute(command, options)
+        command, conversion = method(_RECORDER, *args, **kwargs)
+        return self._execute((name or command[0], *command[1:]), conversion)
 
     return cast(F, typed)
 
 
 class Commands:
-    def _execute(self, command: Command, options: Options | None) -> Any:
-        """With options, the reply is converted as redis-py would convert it."""
+    def _execute(self, command: Command, conversion: Conversion | None) -> Any:
+        """With a conversion, the reply is what redis-py would give."""
         raise NotImplementedError
 
     def debit(self, name: str | bytes, amount: int) -> Any:
@@ -48,6 +58,15 @@ class Commands:
     def hdebit(self, name: str | bytes, key: str | bytes, amount: int) -> Any:
         """As `debit`, for a field of a hash."""
         return self._execute(("HDEBIT", name, key, amount), None)
+
+    def xsetid(self, name: str | bytes, id: str | bytes) -> Any:
+        """Sets a stream's last id."""
+        return self._execute(("XSETID", name, id), Conversion("XGROUP SETID", {}))
+
+    def bitfield(self, key: str, default_overflow: str | None = None) -> BitFieldOperation:
+        """Gathers steps, which its `execute` runs as one command."""
+        runner = SimpleNamespace(execute_command=lambda *command: self._execute(command, None))
+        return BitFieldOperation(cast(Redis, runner), key, default_overflow)
 
     get = _borrow(Redis.get)
     set = _borrow(Redis.set)
@@ -169,5 +188,59 @@ class Commands:
     rename = _borrow(Redis.rename)
     renamenx = _borrow(Redis.renamenx)
     copy = _borrow(Redis.copy)
+    publish = _borrow(Redis.publish)
+    spublish = _borrow(Redis.spublish)
     ping = _borrow(Redis.ping)
     echo = _borrow(Redis.echo)
+    time = _borrow(Redis.time)
+    lcs = _borrow(Redis.lcs)
+    eval = _borrow(Redis.eval)
+    eval_ro = _borrow(Redis.eval_ro)
+    evalsha = _borrow(Redis.evalsha)
+    evalsha_ro = _borrow(Redis.evalsha_ro)
+    fcall = _borrow(Redis.fcall)
+    fcall_ro = _borrow(Redis.fcall_ro)
+    xadd = _borrow(Redis.xadd)
+    xtrim = _borrow(Redis.xtrim)
+    xdel = _borrow(Redis.xdel)
+    xlen = _borrow(Redis.xlen)
+    xrange = _borrow(Redis.xrange)
+    xrevrange = _borrow(Redis.xrevrange)
+    xread = _borrow(Redis.xread)
+    xgroup_create = _borrow(Redis.xgroup_create)
+    xgroup_setid = _borrow(Redis.xgroup_setid)
+    xgroup_destroy = _borrow(Redis.xgroup_destroy)
+    xgroup_createconsumer = _borrow(Redis.xgroup_createconsumer)
+    xgroup_delconsumer = _borrow(Redis.xgroup_delconsumer)
+    xreadgroup = _borrow(Redis.xreadgroup)
+    xack = _borrow(Redis.xack)
+    xpending = _borrow(Redis.xpending)
+    xpending_range = _borrow(Redis.xpending_range)
+    xclaim = _borrow(Redis.xclaim)
+    xautoclaim = _borrow(Redis.xautoclaim)
+    xinfo_stream = _borrow(Redis.xinfo_stream)
+    xinfo_groups = _borrow(Redis.xinfo_groups)
+    xinfo_consumers = _borrow(Redis.xinfo_consumers)
+    setbit = _borrow(Redis.setbit)
+    getbit = _borrow(Redis.getbit)
+    bitcount = _borrow(Redis.bitcount)
+    bitpos = _borrow(Redis.bitpos)
+    bitop = _borrow(Redis.bitop)
+    bitfield_ro = _borrow(Redis.bitfield_ro)
+    pfadd = _borrow(Redis.pfadd)
+    pfcount = _borrow(Redis.pfcount)
+    pfmerge = _borrow(Redis.pfmerge)
+    geoadd = _borrow(Redis.geoadd)
+    geopos = _borrow(Redis.geopos)
+    geohash = _borrow(Redis.geohash)
+    geodist = _borrow(Redis.geodist)
+    geosearch = _borrow(Redis.geosearch)
+    geosearchstore = _borrow(Redis.geosearchstore)
+    georadius = _borrow(Redis.georadius)
+    georadius_ro = _borrow(Redis.georadius, "GEORADIUS_RO")
+    georadiusbymember = _borrow(Redis.georadiusbymember)
+    georadiusbymember_ro = _borrow(Redis.georadiusbymember, "GEORADIUSBYMEMBER_RO")
+    sort = _borrow(Redis.sort)
+    sort_ro = _borrow(Redis.sort_ro)
+    memory_usage = _borrow(Redis.memory_usage)
+    object = _borrow(Redis.object)

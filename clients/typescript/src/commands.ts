@@ -8,6 +8,7 @@ import type { RedisCommander } from "ioredis";
 import type { Argument, Command } from "./errors.js";
 
 const REDIS_COMMANDS = [
+  "publish", "spublish",
   "get", "set", "setnx", "setex", "psetex", "getset", "getdel", "getex", "mget", "mset", "msetnx",
   "strlen", "append", "getrange", "substr", "setrange", "incr", "decr", "incrby", "decrby",
   "incrbyfloat", "hset", "hmset", "hsetnx", "hget", "hmget", "hgetall", "hkeys", "hvals", "hlen",
@@ -21,7 +22,13 @@ const REDIS_COMMANDS = [
   "zcount", "zlexcount", "zremrangebyrank", "zremrangebyscore", "zremrangebylex", "zunion",
   "zinter", "zdiff", "zunionstore", "zinterstore", "zdiffstore", "zintercard", "expire", "pexpire",
   "expireat", "pexpireat", "persist", "ttl", "pttl", "expiretime", "pexpiretime", "del", "unlink",
-  "exists", "touch", "type", "rename", "renamenx", "copy", "ping", "echo",
+  "exists", "touch", "type", "rename", "renamenx", "copy", "ping", "echo", "time", "lcs", "eval",
+  "eval_ro", "evalsha", "evalsha_ro", "fcall", "fcall_ro", "xadd", "xtrim", "xdel", "xlen",
+  "xrange", "xrevrange", "xread", "xsetid", "xgroup", "xreadgroup", "xack", "xpending", "xclaim",
+  "xautoclaim", "xinfo", "setbit", "getbit", "bitcount", "bitpos", "bitop", "bitfield",
+  "bitfield_ro", "pfadd", "pfcount", "pfmerge", "geoadd", "geopos", "geohash", "geodist",
+  "geosearch", "geosearchstore", "georadius", "georadius_ro", "georadiusbymember",
+  "georadiusbymember_ro", "sort", "sort_ro", "memory", "object",
 ] as const;
 const OWN_COMMANDS = ["debit", "hdebit"] as const;
 /** These also take their names and values as an object or a Map. */

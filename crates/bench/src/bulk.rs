@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tidemark_client::Failure;
+use tidemark_command::encode_command;
+use tidemark_command::reply::Reader;
 use tidemark_dpr::{Session, ShardId};
-use tidemark_store::encode_command;
-use tidemark_store::reply::Reader;
 
 use crate::target::{Completion, Link, TIMEOUT};
 

@@ -4,8 +4,8 @@
 //! long as every key in it has a name that the generator could have given.
 
 use anyhow::{Context, Result, bail};
+use tidemark_command::reply::Item;
 use tidemark_dpr::ShardId;
-use tidemark_store::reply::Item;
 
 use crate::bulk::Bulk;
 use crate::keys::is_generated;

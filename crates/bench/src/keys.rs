@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
+use tidemark_command::{SLOTS, shard_of, slot_of};
 use tidemark_dpr::ShardId;
-use tidemark_store::{SLOTS, shard_of, slot_of};
 
 use crate::random::{below, nth};
 

@@ -3,8 +3,8 @@
 
 use anyhow::{Result, bail};
 use itoa::Buffer;
+use tidemark_command::reply::Item;
 use tidemark_dpr::Session;
-use tidemark_store::reply::Item;
 
 use crate::bulk::{Bulk, Run};
 use crate::keys::Kind;

@@ -1,8 +1,8 @@
 //! The operations that actions are made of, and their commands.
 
 use itoa::Buffer;
+use tidemark_command::encode_command;
 use tidemark_dpr::{ShardId, Time};
-use tidemark_store::encode_command;
 
 use crate::keys::Kind;
 use crate::model::{Answered, Balance, Latest};

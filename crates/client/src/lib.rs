@@ -62,6 +62,6 @@ pub use reactor::{Options, Reactor};
 pub use tidemark_client_core::{
     Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Replies, Returned,
 };
+pub use tidemark_command::Reply;
+pub use tidemark_command::reply::{Item as ReplyItem, Reader as ReplyReader};
 pub use tidemark_runtime::{Security, TlsFiles};
-pub use tidemark_store::Reply;
-pub use tidemark_store::reply::{Item as ReplyItem, Reader as ReplyReader};

@@ -16,13 +16,14 @@ use tidemark_client::{
     Client, Config, Error, ErrorKind, Options, Reactor, Reply, Security, Session, discover,
     seeds_in,
 };
+use tidemark_command::Command;
 use tidemark_dpr::{ClientId, ClusterId, Recovery, Version, WallTime};
 use tidemark_proto::{
     BadToken, Change, ClusterTime, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Message,
     Outcome, Phase, TokenKey, Trust, View,
 };
 use tidemark_runtime::Hub;
-use tidemark_store::{Changes, Command, Store};
+use tidemark_store::{Changes, Store};
 
 /// Runs every shard in one version, which commits or rolls back when the test says so.
 struct Worker {

@@ -170,6 +170,8 @@ pub enum CommandError {
     Nested,
     #[error("ERR a request may hold at most {0} commands; send them in several")]
     TooMany(usize),
+    #[error("ERR '{name}' is not supported: Tidemark has no {feature}")]
+    Unserved { name: &'static str, feature: &'static str },
 }
 
 /// Which shard must execute a command.

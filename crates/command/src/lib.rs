@@ -19,6 +19,7 @@ mod slot;
 #[rustfmt::skip]
 mod specs;
 mod topic;
+mod unserved;
 pub mod varint;
 mod word;
 

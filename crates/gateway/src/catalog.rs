@@ -2,8 +2,8 @@
 
 use std::fmt::Write;
 
-use tidemark_store::reply::Item;
-use tidemark_store::{Spec, commands};
+use tidemark_command::reply::Item;
+use tidemark_command::{SPECS, Spec};
 
 use super::conversation::{Keyword, Turn};
 use super::refusal::Refusal;
@@ -161,7 +161,7 @@ impl Entry {
     fn all() -> impl Iterator<Item = Entry> {
         let own =
             OWN.iter().map(|&(name, arity, summary)| Entry { name, arity, summary, spec: None });
-        let data = commands().filter(|spec| Verb::named(spec.name.as_bytes()).is_none());
+        let data = SPECS.iter().filter(|spec| Verb::named(spec.name.as_bytes()).is_none());
         own.chain(data.map(|spec| {
             let Spec { name, arity, summary, .. } = *spec;
             Entry { name, arity, summary, spec: Some(spec) }

@@ -8,9 +8,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::{Answer, Call, Core, Failure, Lent, Mode, Returned};
+use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::{Now, Session, ShardId, Time};
 use tidemark_proto::View;
-use tidemark_store::reply::{Malformed, Reader};
 
 use super::buffer::Buffer;
 use super::catalog::Verb;

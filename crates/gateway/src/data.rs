@@ -1,10 +1,10 @@
 //! Data commands on a connection's own session, alone, pipelined, or in a transaction.
 
 use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_command::{Command, Route, encode_command, shard_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
-use tidemark_store::{Command, Route, encode_command, shard_of};
 
 use super::catalog::Verb;
 use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};

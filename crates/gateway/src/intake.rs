@@ -14,8 +14,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use tidemark_command::{SPECS, Spec};
 use tidemark_dpr::{ShardId, Time};
-use tidemark_store::{Spec, commands};
 
 use super::catalog::Verb;
 use super::conversation::{Conversation, Keyword, Turn};
@@ -185,7 +185,7 @@ impl Shed {
 }
 
 fn is_write(name: &[u8]) -> bool {
-    let spec = commands().find(|spec| name.eq_ignore_ascii_case(spec.name.as_bytes()));
+    let spec = SPECS.iter().find(|spec| name.eq_ignore_ascii_case(spec.name.as_bytes()));
     spec.is_some_and(Spec::is_write)
 }
 

@@ -1,9 +1,9 @@
 //! What stock clients and tools say about the connection itself. None of it reaches a shard, so
 //! none of it is an operation.
 
+use tidemark_command::reply::Item;
+use tidemark_command::slot_of;
 use tidemark_proto::seeds_ticket;
-use tidemark_store::reply::Item;
-use tidemark_store::slot_of;
 
 use super::catalog::{self, Feature, REDIS_VERSION, Verb};
 use super::conversation::{Conversation, Keyword, Step, Turn, integer};

@@ -1,10 +1,10 @@
 //! The top-level errors of the contract, and which one a failure is to each kind of request.
 
 use tidemark_client_core::Failure;
+use tidemark_command::{CommandError, CrossSlot};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Rollback, WorldLine};
 use tidemark_proto::BadToken;
-use tidemark_store::{CommandError, CrossSlot};
 
 use super::Ports;
 

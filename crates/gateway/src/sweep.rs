@@ -4,9 +4,9 @@
 //! connection's session. As plain commands they go to every shard at once.
 
 use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_command::encode_command;
+use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_dpr::{Session, ShardId, Time};
-use tidemark_store::encode_command;
-use tidemark_store::reply::{Item, Malformed, Reader};
 
 use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
 use super::deadlines::with_grace;

@@ -210,13 +210,13 @@ impl Changes {
         let taken = |changes: &Changes| 2 * changes.redo.len() + changes.undo.inverses.len();
         let before = taken(self);
         self.effects += 1;
-        let saved_bytes = self.writer.write(&mut self.redo, at.key.name, effect);
+        self.writer.write(&mut self.redo, at.key.name, effect);
         keyspace.apply(at, effect, &mut self.undo);
         // Both buffers are new with each version, so every line of them is a miss.
         for buffer in [&self.redo, &self.undo.inverses] {
             prefetch_bytes(buffer.as_ptr_range().end.wrapping_add(AHEAD_BYTES), AHEAD_BYTES);
         }
-        taken(self) - before + saved_bytes
+        taken(self) - before
     }
 }
 

@@ -5,7 +5,8 @@
 //!
 //! A piece is a write like any other, with a version and a receipt, so it is taken only once.
 
-use tidemark_store::{Changes, Reply, Store};
+use tidemark_command::Reply;
+use tidemark_store::{Changes, Store};
 
 /// No command starts with this, for it would have no name.
 const MARK: u8 = 0;
@@ -74,8 +75,8 @@ impl Import {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_command::{Command, encode_command};
     use tidemark_dpr::WallTime;
-    use tidemark_store::{Command, encode_command};
 
     use super::*;
 

@@ -1,8 +1,9 @@
 //! A request whose commands have been parsed and checked, as a shard is given it.
 
+use tidemark_command::{Command, CommandError, Route, shard_of};
 use tidemark_dpr::{ClientId, ShardId};
 use tidemark_proto::{Link, Request};
-use tidemark_store::{Command, CommandError, Hint, Route, shard_of};
+use tidemark_store::Hint;
 
 /// Every command gets a reply, if only an error, and one frame must hold them all.
 const MAX_RUN_COMMANDS: usize = 1 << 20;
@@ -24,6 +25,7 @@ impl<'a> Run<'a> {
     #[inline]
     pub fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
         let (first, rest) = Command::parse(commands)?;
+        first.check_served()?;
         let (is_write, may_grow) = (first.is_write(), first.may_grow());
         let (mut run, mut unread) = (
             Run {
@@ -43,6 +45,7 @@ impl<'a> Run<'a> {
                 return Err(CommandError::TooMany(MAX_RUN_COMMANDS));
             }
             let (command, after) = Command::parse(unread)?;
+            command.check_served()?;
             run.is_write |= command.is_write();
             run.may_grow |= command.may_grow();
             unread = after;
@@ -69,13 +72,23 @@ impl<'a> Run<'a> {
 
     #[inline]
     pub fn commands(&self) -> impl Iterator<Item = Command<'a>> {
+        std::iter::once(self.first).chain(self.split().1)
+    }
+
+    /// The first command and the others, as the store takes them.
+    #[inline]
+    pub fn split(&self) -> (Command<'a>, impl Iterator<Item = Command<'a>>) {
         let mut rest = self.rest;
-        std::iter::once(self.first).chain(std::iter::from_fn(move || {
-            let unread = Some(rest).filter(|bytes| !bytes.is_empty())?;
-            let (command, after) = Command::parse(unread).expect("the whole run has been checked");
-            rest = after;
-            Some(command)
-        }))
+        (
+            self.first,
+            std::iter::from_fn(move || {
+                let unread = Some(rest).filter(|bytes| !bytes.is_empty())?;
+                let (command, after) =
+                    Command::parse(unread).expect("the whole run has been checked");
+                rest = after;
+                Some(command)
+            }),
+        )
     }
 }
 
@@ -84,7 +97,5 @@ pub(crate) struct Pending<'a> {
     pub client: ClientId,
     pub request: Request<'a>,
     pub run: Run<'a>,
-    /// The next stage of prefetching.
-    pub hint: Hint,
-    pub prefetches: u8,
+    pub hint: Hint<'a>,
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use tidemark_command::{Reply, encode_command};
 use tidemark_dpr::{
     Attempt, ClientId, ClusterId, Epoch, Frontier, Incarnation, NodeId, Position, Recovery,
     SessionId, Stamp, TombstoneLimits, Version, WorldLine,
@@ -13,7 +14,6 @@ use tidemark_proto::{
     Placement, Release, RenewalRequest, ReplyLimit, Request, Restore, RestoreId, Revision,
     Settings, TokenClaim, TokenKey, View, WorkerId,
 };
-use tidemark_store::{Reply, encode_command};
 
 use super::*;
 

@@ -6,8 +6,8 @@
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
+use tidemark_command::reply::Item;
 use tidemark_dpr::{Time, WorldLine};
-use tidemark_store::reply::Item;
 
 use super::{
     Answered, Balance, Effect, Latest, Ledger, Model, Replies, Standing, add, milliseconds,

@@ -1,6 +1,6 @@
 //! Reads a reply as the type that its command must give. Anything else is `None`.
 
-use tidemark_store::reply::{Item, Reader};
+use tidemark_command::reply::{Item, Reader};
 
 use super::Standing;
 

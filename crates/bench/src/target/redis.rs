@@ -12,8 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use tidemark_client::{Answer, Replies};
+use tidemark_command::{Reply, SLOTS};
 use tidemark_dpr::{Session, SessionId, ShardId};
-use tidemark_store::{Reply, SLOTS};
 
 use super::resp::{self, Blocking};
 use super::{Completion, Link, Target};

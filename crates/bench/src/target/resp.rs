@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use mio::{Events, Poll};
-use tidemark_store::reply::Item;
-use tidemark_store::{Command, Reply};
+use tidemark_command::reply::Item;
+use tidemark_command::{Command, Reply};
 
 use crate::operation::text;
 
@@ -180,7 +180,7 @@ pub fn read_item<'a>(input: &mut &'a [u8]) -> Result<Option<Item<'a>>> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_store::{Reply, encode_command};
+    use tidemark_command::{Reply, encode_command};
 
     use super::*;
 

@@ -11,8 +11,8 @@ use anyhow::Result;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use smallvec::SmallVec;
 use tidemark_client::{Answer, Args, Client, Config, Error, Failure, Options, Replies, Session};
+use tidemark_command::Command;
 use tidemark_dpr::ShardId;
-use tidemark_store::Command;
 
 use super::{Completion, Link, Tracked};
 

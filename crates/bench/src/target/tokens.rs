@@ -14,9 +14,9 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll};
 use smallvec::SmallVec;
 use tidemark_client::{Answer, Failure, Replies};
+use tidemark_command::reply::{Item, Reader};
+use tidemark_command::{Command, Reply};
 use tidemark_dpr::{Rollback, ShardId, WorldLine};
-use tidemark_store::reply::{Item, Reader};
-use tidemark_store::{Command, Reply};
 
 use super::resp::{self, Blocking};
 use super::{Completion, Link, PlayerSession, TIMEOUT, Tracked};

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tidemark_client::{Answer, Failure};
+use tidemark_command::{Command, Reply, Route, encode_command, shard_of};
 use tidemark_dpr::{
     Cut, Edge, Frontier, Recovery, Rollback, Session, SessionId, ShardId, Standing, Time, Version,
     WallTime,
 };
 use tidemark_proto::Revision;
-use tidemark_store::{Changes, Command, Reply, Route, Store, Undo, encode_command, shard_of};
+use tidemark_store::{Changes, Store, Undo};
 
 use crate::keys::Topology;
 use crate::report::Outcome;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tidemark_store::Reply::{self, Bulk, Double, Error, Int, Map, Nil, Pairs};
+use tidemark_command::Reply::{self, Bulk, Double, Error, Int, Map, Nil, Pairs};
 
 use super::fake::{Fake, Run};
 use super::{assert_clean, play, settings};

@@ -98,7 +98,7 @@ fn a_cluster_that_holds_other_data_is_left_alone_unless_it_may_be_overwritten() 
     let (live, used) = (Fake::new(|_| ()), Fake::new(|_| ()));
     live.call(&[b"SET", b"gold:{7}", b"12"]);
     assert!(refusal(&live).contains("\"gold:{7}\""));
-    assert_eq!(live.call(&[b"GET", b"gold:{7}"]), tidemark_store::Reply::Bulk(b"12".into()));
+    assert_eq!(live.call(&[b"GET", b"gold:{7}"]), tidemark_command::Reply::Bulk(b"12".into()));
     assert_clean(&play(&live, &Settings { may_overwrite: true, ..settings("") }));
 
     assert_clean(&play(&used, &settings("[world]\nrealms = 2")));

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, JoinHandle};
 
 use redis::{FromRedisValue, RedisResult};
-use tidemark_store::{shard_of, slot_of};
+use tidemark_command::{shard_of, slot_of};
 
 use super::{TIMEOUT, eventually};
 

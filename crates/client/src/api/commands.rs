@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use tidemark_command::Reply;
+
 use super::Session;
 use super::args::{Arg, Args, Counted, End, Place, Scores};
 use super::replies::{Pending, Typed};
@@ -13,6 +15,8 @@ use super::replies::{Pending, Typed};
 type Value = Vec<u8>;
 type Values = Vec<Value>;
 type Scored = Vec<(Value, f64)>;
+/// Each entry of a stream with its id. One that has been deleted has no fields.
+type Entries = Vec<(String, Vec<(Value, Value)>)>;
 
 /// A parameter with no type is one [`Arg`].
 macro_rules! commands {
@@ -278,5 +282,117 @@ commands! {
     /// Returns whether it was copied.
     fn copy(key, new_key, replace: bool) -> bool = "COPY", key, new_key, replace.then_some("REPLACE");
     fn ping() -> () = "PING";
+    /// Subscribers get the message once it is committed.
+    fn publish(channel, message) -> u64 = "PUBLISH", channel, message;
+    fn spublish(channel, message) -> u64 = "SPUBLISH", channel, message;
     fn echo(message) -> Value = "ECHO", message;
+    /// Seconds and microseconds, by the clock of some shard's machine.
+    fn time() -> (u64, u32) = "TIME";
+    fn memory_usage(key) -> Option<u64> = "MEMORY", "USAGE", key;
+    fn object_encoding(key) -> Option<String> = "OBJECT", "ENCODING", key;
+    /// The options are such as `("BY", "level:*", "DESC")`. With `STORE`, use [`to`](Typed::to).
+    fn sort(key, options: impl Args) -> Vec<Option<Value>> = "SORT", key, options;
+    fn sort_ro(key, options: impl Args) -> Vec<Option<Value>> = "SORT_RO", key, options;
+    fn lcs(key, other) -> Value = "LCS", key, other;
+}
+
+// Scripts
+commands! {
+    /// Use [`to`](Typed::to) for the type that the script returns.
+    ///
+    /// ```no_run
+    /// # async fn unlock(session: &mut tidemark_client::Session) -> Result<(), tidemark_client::Error> {
+    /// let script = "return redis.call('GET', KEYS[1]) == ARGV[1] and redis.call('DEL', KEYS[1])";
+    /// let was_ours: bool = session.eval(script, "lock:{ann}", "server-7").to().await?;
+    /// # Ok(()) }
+    /// ```
+    fn eval(script, keys: impl Args, args: impl Args) -> Reply = "EVAL", script, Counted(keys), args;
+    fn eval_ro(script, keys: impl Args, args: impl Args) -> Reply = "EVAL_RO", script, Counted(keys), args;
+    fn evalsha(sha1, keys: impl Args, args: impl Args) -> Reply = "EVALSHA", sha1, Counted(keys), args;
+    fn evalsha_ro(sha1, keys: impl Args, args: impl Args) -> Reply = "EVALSHA_RO", sha1, Counted(keys), args;
+    fn fcall(name, keys: impl Args, args: impl Args) -> Reply = "FCALL", name, Counted(keys), args;
+    fn fcall_ro(name, keys: impl Args, args: impl Args) -> Reply = "FCALL_RO", name, Counted(keys), args;
+}
+
+// Streams
+commands! {
+    /// Takes a map, or pairs of field and value. Returns the entry's id.
+    fn xadd(key, pairs: impl Args) -> String = "XADD", key, "*", pairs;
+    /// The options are `()` or such as `("MAXLEN", "~", 1000)`, and the id may be `"*"`.
+    fn xadd_with(key, options: impl Args, id, pairs: impl Args) -> Option<String> = "XADD", key, options, id, pairs;
+    /// The threshold is such as `("MAXLEN", 1000)`. Returns how many were removed, as does `xdel`.
+    fn xtrim(key, threshold: impl Args) -> i64 = "XTRIM", key, threshold;
+    fn xdel(key, ids: impl Args) -> i64 = "XDEL", key, ids;
+    fn xlen(key) -> i64 = "XLEN", key;
+    /// A bound is an id, `"-"` or `"+"`.
+    fn xrange(key, start, end, count: u64) -> Entries = "XRANGE", key, start, end, "COUNT", count;
+    fn xrevrange(key, end, start, count: u64) -> Entries = "XREVRANGE", key, end, start, "COUNT", count;
+    /// Returns each key that has entries after its id. A count of 0 is no limit.
+    fn xread(keys: impl Args, ids: impl Args, count: u64) -> Vec<(Value, Entries)>
+        = "XREAD", "COUNT", count, "STREAMS", keys, ids;
+    fn xsetid(key, id) -> () = "XSETID", key, id;
+    /// Makes the stream too, if there is none. The group will read what comes after the id, or `"$"`.
+    fn xgroup_create(key, group, id) -> () = "XGROUP", "CREATE", key, group, id, "MKSTREAM";
+    fn xgroup_setid(key, group, id) -> () = "XGROUP", "SETID", key, group, id;
+    /// Returns whether the consumer is new.
+    fn xgroup_createconsumer(key, group, consumer) -> bool = "XGROUP", "CREATECONSUMER", key, group, consumer;
+    /// Returns how many entries it had pending.
+    fn xgroup_delconsumer(key, group, consumer) -> i64 = "XGROUP", "DELCONSUMER", key, group, consumer;
+    /// Returns whether there was such a group.
+    fn xgroup_destroy(key, group) -> bool = "XGROUP", "DESTROY", key, group;
+    /// As [`xread`](Self::xread). The id `">"` asks for entries that nobody has been given.
+    fn xreadgroup(group, consumer, keys: impl Args, ids: impl Args, count: u64) -> Vec<(Value, Entries)>
+        = "XREADGROUP", "GROUP", group, consumer, "COUNT", count, "STREAMS", keys, ids;
+    /// Returns how many were pending.
+    fn xack(key, group, ids: impl Args) -> i64 = "XACK", key, group, ids;
+    /// Each id with its consumer, the milliseconds since it was delivered, and how often it has been.
+    fn xpending(key, group, start, end, count: u64) -> Vec<(String, Value, u64, u64)>
+        = "XPENDING", key, group, start, end, count;
+    fn xclaim(key, group, consumer, min_idle: Duration, ids: impl Args) -> Entries
+        = "XCLAIM", key, group, consumer, min_idle.as_millis(), ids;
+    /// Returns the id to go on from, what it claimed, and the ids that it found to be deleted.
+    fn xautoclaim(key, group, consumer, min_idle: Duration, start) -> (String, Entries, Vec<String>)
+        = "XAUTOCLAIM", key, group, consumer, min_idle.as_millis(), start;
+    fn xinfo_stream(key) -> Vec<(String, Reply)> = "XINFO", "STREAM", key;
+    fn xinfo_groups(key) -> Vec<Vec<(String, Reply)>> = "XINFO", "GROUPS", key;
+    fn xinfo_consumers(key, group) -> Vec<Vec<(String, Reply)>> = "XINFO", "CONSUMERS", key, group;
+}
+
+// Bitmaps and HyperLogLog
+commands! {
+    /// Returns what the bit was.
+    fn setbit(key, offset: u64, is_set: bool) -> bool = "SETBIT", key, offset, u32::from(is_set);
+    fn getbit(key, offset: u64) -> bool = "GETBIT", key, offset;
+    /// The range is `()` or such as `(0, 99, "BIT")`.
+    fn bitcount(key, range: impl Args) -> i64 = "BITCOUNT", key, range;
+    fn bitpos(key, is_set: bool, range: impl Args) -> i64 = "BITPOS", key, u32::from(is_set), range;
+    /// The operation is `"AND"`, `"OR"`, `"XOR"` or `"NOT"`. Returns the result's length.
+    fn bitop(operation, destination, keys: impl Args) -> i64 = "BITOP", operation, destination, keys;
+    /// The steps are such as `("INCRBY", "u8", 0, 1)`.
+    fn bitfield(key, steps: impl Args) -> Vec<Option<i64>> = "BITFIELD", key, steps;
+    fn bitfield_ro(key, steps: impl Args) -> Vec<i64> = "BITFIELD_RO", key, steps;
+    /// Returns whether the estimate may have changed.
+    fn pfadd(key, elements: impl Args) -> bool = "PFADD", key, elements;
+    fn pfcount(keys: impl Args) -> i64 = "PFCOUNT", keys;
+    fn pfmerge(destination, keys: impl Args) -> () = "PFMERGE", destination, keys;
+}
+
+// Places
+commands! {
+    /// Returns whether the member is new.
+    fn geoadd(key, longitude: f64, latitude: f64, member) -> bool = "GEOADD", key, longitude, latitude, member;
+    /// Each one's longitude and latitude.
+    fn geopos(key, members: impl Args) -> Vec<Option<(f64, f64)>> = "GEOPOS", key, members;
+    fn geohash(key, members: impl Args) -> Vec<Option<String>> = "GEOHASH", key, members;
+    /// In metres.
+    fn geodist(key, member, other) -> Option<f64> = "GEODIST", key, member, other;
+    /// The query is such as `("FROMMEMBER", "ann", "BYRADIUS", 5, "KM", "ASC")`. With `WITHDIST` and
+    /// the like, use [`to`](Typed::to).
+    fn geosearch(key, query: impl Args) -> Values = "GEOSEARCH", key, query;
+    fn geosearchstore(destination, key, query: impl Args) -> i64 = "GEOSEARCHSTORE", destination, key, query;
+    /// The query is such as `(13.4, 38.1, 5, "KM")`. This and the next three are older forms of `geosearch`.
+    fn georadius(key, query: impl Args) -> Values = "GEORADIUS", key, query;
+    fn georadius_ro(key, query: impl Args) -> Values = "GEORADIUS_RO", key, query;
+    fn georadiusbymember(key, member, query: impl Args) -> Values = "GEORADIUSBYMEMBER", key, member, query;
+    fn georadiusbymember_ro(key, member, query: impl Args) -> Values = "GEORADIUSBYMEMBER_RO", key, member, query;
 }

@@ -4,9 +4,9 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use tidemark_command::{Command, Reply};
 use tidemark_dpr::WorldLine;
 use tidemark_proto::BadToken;
-use tidemark_store::{Command, Reply};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[non_exhaustive]

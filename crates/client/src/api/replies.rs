@@ -8,8 +8,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use tidemark_store::Reply;
-use tidemark_store::reply::{Item, Malformed, Reader};
+use tidemark_command::Reply;
+use tidemark_command::reply::{Item, Malformed, Reader};
 
 use super::Error;
 use crate::Replies;
@@ -193,9 +193,10 @@ impl<T: FromReply> FromReply for Option<T> {
 
 /// How many values an aggregate has. A pair counts as two, and nil has none.
 fn open(reply: &mut Reader) -> Option<usize> {
-    use Item::{Array, Map, Nil, NilArray, Pairs, Set};
+    use Item::{Array, Keyed, Map, Nil, NilArray, Pairs, Set};
     let item = reply.next().ok()?;
-    matches!(item, Array(_) | Set(_) | Map(_) | Pairs(_) | Nil | NilArray).then(|| item.children())
+    matches!(item, Array(_) | Set(_) | Map(_) | Pairs(_) | Keyed(_) | Nil | NilArray)
+        .then(|| item.children())
 }
 
 macro_rules! collections {

@@ -5,10 +5,10 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidemark_command::CommandWriter;
+use tidemark_command::{Command, Reply, Route, encode_command, shard_of};
 use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, Token};
-use tidemark_store::command::CommandWriter;
-use tidemark_store::{Command, Reply, Route, encode_command, shard_of};
 
 use super::driver::{Awaits, Job, Outcome};
 use super::pool::{Pool, Ticket};

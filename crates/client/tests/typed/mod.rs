@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pollster::block_on;
 use tidemark_client::{End, Error, Place, Reply, Scores, Session};
-use tidemark_store::command::Keys;
+use tidemark_command::Keys;
 
 use crate::Cluster;
 
@@ -75,6 +75,8 @@ async fn use_every_method(session: &mut Session) -> Result<(), Error> {
         del(c) => true;
         ping() => ();
         echo("x") => "x";
+        publish("c", "x") => 0;
+        spublish("c", "x") => 0;
 
         hset(a, "f", "x") => true;
         hsetnx(a, "f", "y") => false;
@@ -178,8 +180,75 @@ async fn use_every_method(session: &mut Session) -> Result<(), Error> {
         zadd("z", 1.0, "x") => true;
         zmpop("z", Scores::Highest, 2) => Some(("z", [("x", 1.0)]));
     }
+    use_newer_types(session).await?;
     let both = session.transaction(&[&[b"INCRBY", b"a{t}", b"1"], &[b"GET", b"b{t}"]]).await?;
     assert_eq!(both, [Reply::Int(1), Reply::Nil]);
+    Ok(())
+}
+
+async fn use_newer_types(session: &mut Session) -> Result<(), Error> {
+    let [a, b, c] = ["{n}a", "{n}b", "{n}c"];
+    let (script, sha) = ("return 1", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db");
+    let nearby = ("FROMMEMBER", "x", "BYRADIUS", 2, "KM");
+    expect! { session:
+        eval("return #KEYS + ARGV[1]", [a, b], 5) => Int(7);
+        eval_ro(script, a, ()) => Int(1);
+        evalsha(sha, a, ()) => Int(1);
+        evalsha_ro(sha, a, ()) => Int(1);
+        xgroup_create(a, "g", "$") => ();
+        xadd_with(a, ("MAXLEN", 9), 1, ("f", "v")) => Some("1-0");
+        xlen(a) => 1;
+        xrange(a, "-", "+", 9) => [("1-0", [("f", "v")])];
+        xrevrange(a, "+", "(1", 9) => [];
+        xread([a], [1], 0) => [];
+        xgroup_create("s", "g", 0) => ();
+        xadd_with("s", (), 2, ("f", "v")) => Some("2-0");
+        xreadgroup("g", "c", "s", ">", 0) => [("s", [("2-0", [("f", "v")])])];
+        xpending("s", "g", "-", "+", 9) => [("2-0", "c", 0, 1)];
+        xclaim("s", "g", "d", Duration::ZERO, 2) => [("2-0", [("f", "v")])];
+        xautoclaim("s", "g", "c", Duration::MAX / u32::MAX, 0) => ("0-0", [], []);
+        xack("s", "g", 2) => 1;
+        xdel("s", 2) => 1;
+        xgroup_setid("s", "g", 0) => ();
+        xgroup_create("s", "h", 0) => ();
+        xgroup_createconsumer("s", "h", "c") => true;
+        xgroup_delconsumer("s", "h", "c") => 0;
+        xinfo_consumers("s", "h") => [];
+        xgroup_destroy("s", "h") => true;
+        xgroup_destroy("s", "g") => true;
+        xinfo_groups("s") => [];
+        xsetid(a, 5) => ();
+        xtrim(a, ("MAXLEN", 0)) => 1;
+        object_encoding(a) => Some("stream");
+        memory_usage(b) => None;
+        setbit(b, 1, true) => false;
+        getbit(b, 1) => true;
+        bitcount(b, ()) => 1;
+        bitpos(b, false, (1, 7, "BIT")) => 2;
+        bitfield(b, ("INCRBY", "u8", 0, 33)) => [Some(97)];
+        bitfield_ro(b, ("GET", "u4", 4)) => [1];
+        bitop("OR", c, b) => 1;
+        lcs(b, c) => "a";
+        del_many([a, b, c]) => 3;
+        pfadd(a, ["x", "y"]) => true;
+        pfmerge(b, a) => ();
+        pfcount([a, b]) => 2;
+        geoadd(c, 0.0, 0.0, "x") => true;
+        geopos(c, "y") => [None];
+        geohash(c, "x") => [Some("s0000000000")];
+        geodist(c, "x", "x") => Some(0.0);
+        geosearch(c, nearby) => ["x"];
+        geosearchstore(a, c, nearby) => 1;
+        georadius(c, (0, 0, 1, "KM")) => ["x"];
+        georadius_ro(c, (0, 0, 1, "KM")) => ["x"];
+        georadiusbymember(c, "x", (1, "KM")) => ["x"];
+        georadiusbymember_ro(c, "x", (1, "KM")) => ["x"];
+        sort(a, "ALPHA") => [Some("x")];
+        sort_ro(a, ("BY", "none")) => [Some("x")];
+    }
+    assert!(session.time().await?.1 < 1_000_000);
+    assert!(session.fcall("none", a, ()).await.is_err());
+    assert!(session.fcall_ro("none", a, ()).await.is_err());
     Ok(())
 }
 
@@ -194,7 +263,10 @@ fn every_command_that_a_session_can_run_has_a_method_that_reads_its_reply() {
     cluster.roll_back();
     let Err(Error::Rollback(rollback)) = block_on(session.wait_committed()) else { panic!() };
     let sent: HashSet<_> = rollback.lost.iter().map(|operation| operation.args()[0]).collect();
-    let table = tidemark_store::commands().filter(|spec| spec.keys != Keys::Shard);
+    let table = tidemark_command::SPECS
+        .iter()
+        .filter(|spec| !spec.needs_own_connection())
+        .filter(|spec| !matches!(spec.keys, Keys::Shard | Keys::Everything));
     let names = table.map(|spec| spec.name);
     assert_eq!(names.filter(|name| !sent.contains(name.as_bytes())).collect::<Vec<_>>(), [""; 0]);
 }

@@ -12,9 +12,9 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use slab::Slab;
 use tidemark_client_core::{Answer, Call, Failure, Mode, OnDeferral, Replies};
+use tidemark_command::reply::Reader;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Edge, Frontier, Session, SessionId, ShardId, Time, Version, WorldLine};
-use tidemark_store::reply::Reader;
 
 use super::queue::{EntryId, Part, Queue, State};
 use crate::conversation::{Purpose, Turn};

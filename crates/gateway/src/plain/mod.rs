@@ -21,7 +21,7 @@ mod wait;
 pub use lanes::BatchId;
 pub use pipeline::Pipeline;
 use split::Split;
-use tidemark_store::{Command, CrossSlot};
+use tidemark_command::{Command, CrossSlot};
 pub use wait::Wait;
 
 use super::conversation::{Conversation, Step, Turn};

@@ -6,10 +6,10 @@
 use std::ops::Range;
 
 use tidemark_client_core::{Answer, Failure};
+use tidemark_command::Command;
+use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Edge, ShardId, Time, WorldLine};
-use tidemark_store::Command;
-use tidemark_store::reply::{Malformed, Reader};
 
 use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, State};

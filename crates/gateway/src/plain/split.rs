@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
+use tidemark_command::reply::{Item, Malformed, Reader};
+use tidemark_command::{Command, CrossSlot, encode_command, shard_of, slot_of};
 use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::planted;
-use tidemark_store::reply::{Item, Malformed, Reader};
-use tidemark_store::{Command, CrossSlot, encode_command, shard_of, slot_of};
 
 use crate::limits::MAX_BACKLOG_BYTES;
 use crate::refusal::Refusal;

@@ -2,10 +2,10 @@
 
 use std::fmt::Display;
 
-use tidemark_store::format_double;
-use tidemark_store::reply::{Item, Malformed, Reader};
+use tidemark_command::format_double;
+use tidemark_command::reply::{Item, Malformed, Reader};
 
-/// How deep a shard's reply may nest. Real ones reach four.
+/// How deep a shard's reply may nest. A script's may come close.
 const MAX_DEPTH: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,7 +44,10 @@ impl<'a> Writer<'a> {
     fn nested(&mut self, replies: &mut Reader, depth_left: usize) -> Result<(), Malformed> {
         let item = replies.next()?;
         self.item(item);
-        let wraps_pairs = matches!(item, Item::Pairs(_)) && self.protocol == Protocol::Resp3;
+        let wraps_pairs = matches!(
+            (item, self.protocol),
+            (Item::Pairs(_), Protocol::Resp3) | (Item::Keyed(_), Protocol::Resp2)
+        );
         for child in 0..item.children() {
             if wraps_pairs && child % 2 == 0 {
                 self.array(2);
@@ -68,7 +71,8 @@ impl<'a> Writer<'a> {
             (Item::Double(x), _) => self.double(x),
             (Item::Array(n), _) | (Item::Set(n), Resp2) | (Item::Pairs(n), Resp3) => self.array(n),
             (Item::Map(n) | Item::Pairs(n), Resp2) => self.array(2 * n),
-            (Item::Map(n), Resp3) => self.number(b'%', n),
+            (Item::Keyed(n), Resp2) => self.array(n),
+            (Item::Map(n) | Item::Keyed(n), Resp3) => self.number(b'%', n),
             (Item::Set(n), Resp3) => self.number(b'~', n),
         }
     }
@@ -165,7 +169,7 @@ impl<'a> Writer<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_store::Reply;
+    use tidemark_command::Reply;
 
     use super::*;
 

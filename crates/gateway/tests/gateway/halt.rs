@@ -1,8 +1,8 @@
 //! A connection's own session, after one of its commands has failed.
 
+use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};

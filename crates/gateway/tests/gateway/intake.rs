@@ -1,7 +1,7 @@
 //! A client that writes a whole pipeline before it reads can always finish writing it.
 
+use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
-use tidemark_store::Reply;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 

@@ -1,8 +1,8 @@
 //! A connection's own session.
 
+use tidemark_command::Reply;
 use tidemark_dpr::Version;
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};

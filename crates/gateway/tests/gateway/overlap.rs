@@ -1,9 +1,9 @@
 //! Many tokens on one connection.
 
+use tidemark_command::Reply;
 use tidemark_dpr::Version;
 use tidemark_gateway::Port;
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 

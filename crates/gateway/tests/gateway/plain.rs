@@ -1,9 +1,9 @@
 //! The fast and durable ports.
 
+use tidemark_command::Reply;
 use tidemark_dpr::Version;
 use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};

@@ -1,8 +1,8 @@
 //! A library's first commands on a connection may have run on another, which broke.
 
+use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 

@@ -1,7 +1,7 @@
 //! Replies that are large or many cost no connection, and take bounded memory.
 
+use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
-use tidemark_store::Reply;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 

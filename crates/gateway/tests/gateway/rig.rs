@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
+use tidemark_command::{Command, Reply};
 use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime,
 };
@@ -14,7 +15,6 @@ use tidemark_proto::{
     ClusterTime, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase,
     Placement, Release, Revision, Settings, TokenKey, View,
 };
-use tidemark_store::{Command, Reply};
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
 /// Keys tagged `{b}` are on the first, and `{a}` on the second.

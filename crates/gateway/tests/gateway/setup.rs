@@ -1,7 +1,7 @@
 //! Commands behind a refused one that was to change their meaning.
 
+use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
-use tidemark_store::Reply;
 
 use crate::rig::Rig;
 

@@ -1,9 +1,9 @@
 //! A client that is owed a reply hears something soon after the timeout, or it would give up and send
 //! its commands again.
 
+use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use tidemark_command::Reply;
 use tidemark_dpr::{ShardId, WorldLine};
 use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};

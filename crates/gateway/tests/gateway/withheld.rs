@@ -1,8 +1,8 @@
 //! A library that names itself may reconnect unseen, so it is told only what is committed.
 
+use tidemark_command::Reply;
 use tidemark_gateway::ConnectionId;
 use tidemark_proto::Outcome;
-use tidemark_store::Reply;
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};

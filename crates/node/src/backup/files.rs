@@ -212,8 +212,9 @@ impl Manifest {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_command::{Command, encode_command};
     use tidemark_dpr::WallTime;
-    use tidemark_store::{Changes, Command, encode_command};
+    use tidemark_store::Changes;
 
     use super::*;
 

@@ -6,10 +6,11 @@ use std::io;
 use std::time::Duration;
 
 use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
+use tidemark_command::reply::{Item, Malformed, Reader};
+use tidemark_command::{Reply, encode_command, shard_of};
 use tidemark_dpr::{NodeId, Session, SessionId, ShardId, Time};
 use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
-use tidemark_store::reply::{Item, Malformed, Reader};
-use tidemark_store::{ExportedKey, Reply, encode_command, shard_of, slot_of};
+use tidemark_store::ExportedKey;
 use tidemark_worker::import::Piece;
 
 use super::BackupError;
@@ -118,7 +119,7 @@ impl Target {
     }
 
     pub fn write(&mut self, mut key: ExportedKey) -> Result<(), Stop> {
-        let shard = shard_of(slot_of(key.name()), self.shards);
+        let shard = shard_of(key.slot(), self.shards);
         let mut is_written = false;
         while !is_written {
             let batch = self.batches.entry(shard).or_default();

@@ -36,8 +36,8 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, Time, WorldLine};
-use tidemark_store::Reply;
 pub(crate) use workload::marks_in;
 pub use workload::{Action, Extras, Key, Kind, OPS_PER_KEY, OpId, Value, Words, Workload};
 

@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_command::{Reply, encode_command, shard_of, slot_of};
 use tidemark_dpr::ShardId;
-use tidemark_store::{Reply, encode_command, shard_of, slot_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const OPS_PER_KEY: u32 = 32;

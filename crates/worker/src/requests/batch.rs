@@ -6,6 +6,7 @@
 
 use smallvec::SmallVec;
 use tidemark_dpr::{SessionId, ShardId};
+use tidemark_store::Store;
 
 use crate::context::Context;
 use crate::run::Pending;
@@ -13,9 +14,6 @@ use crate::shard::Shards;
 
 /// About as many cache misses as a core can have outstanding.
 pub(super) const MAX_BATCH: usize = 24;
-
-/// Places in a batch.
-type Places = SmallVec<[u8; MAX_BATCH]>;
 
 pub(crate) struct Batch<'a> {
     requests: SmallVec<[Pending<'a>; MAX_BATCH]>,
@@ -42,11 +40,7 @@ impl<'a> Batch<'a> {
         self.requests.len()
     }
 
-    /// Takes the requests, each once it has been prefetched.
-    ///
-    /// A sorted set takes several more stages of prefetching than a plain key, each waiting for the
-    /// last. So the plain requests run in between, and the waits cost nothing. Every request is a
-    /// different session's, so their order is free.
+    /// Takes the requests, once all have been prefetched.
     #[inline]
     pub fn drain(&mut self, cx: &mut Context, mut answer: impl FnMut(&mut Context, &Pending<'a>)) {
         let batch = &mut self.requests;
@@ -55,22 +49,15 @@ impl<'a> Batch<'a> {
             &cx.shards,
             writes.filter_map(|it| Some((it.request.shard, it.request.token?.session))),
         );
-        let (mut ready, mut fetching) = (Places::new(), Places::new());
-        for (place, pending) in batch.iter_mut().enumerate() {
-            let places = if prefetch(&cx.shards, pending) { &mut fetching } else { &mut ready };
-            places.push(place as u8);
-        }
-        let mut answered = 0;
-        while answered < batch.len() {
-            if let Some(&place) = ready.get(answered) {
-                answer(cx, &batch[usize::from(place)]);
-                answered += 1;
-            }
-            fetching.retain(|place| {
-                let has_more = prefetch(&cx.shards, &mut batch[usize::from(*place)]);
-                ready.extend((!has_more).then_some(*place));
-                has_more
-            });
+        let mut hints: SmallVec<[_; MAX_BATCH]> =
+            batch.iter().map(|pending| pending.hint).collect();
+        let shard_of = |pending: &Pending| {
+            cx.shards.get(pending.request.shard).expect("a batch is run before a shard can leave")
+        };
+        Store::prefetch(batch.iter().map(|pending| &shard_of(pending).store), &mut hints);
+        for (pending, hint) in batch.iter_mut().zip(&hints) {
+            pending.hint = *hint;
+            answer(cx, pending);
         }
         batch.clear();
     }
@@ -86,12 +73,4 @@ pub(super) fn touch_receipts(
     let found: SmallVec<[_; MAX_BATCH]> = found.collect();
     found.iter().for_each(|&(receipts, session)| receipts.touch(session));
     found.iter().for_each(|&(receipts, session)| receipts.touch_tombstones(session));
-}
-
-/// Starts the next stage, and says whether there is another.
-#[inline]
-fn prefetch(shards: &Shards, pending: &mut Pending) -> bool {
-    let shard = shards.get(pending.request.shard);
-    pending.prefetches = pending.prefetches.saturating_add(1);
-    shard.is_some_and(|shard| shard.store.prefetch(&mut pending.hint))
 }

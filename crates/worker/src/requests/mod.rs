@@ -7,10 +7,10 @@ mod batch;
 
 use std::collections::BTreeMap;
 
+use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, Now, ShardId, Sweep, Time, Version};
 use tidemark_proto::{Link, Outcome, Release, Request, Trust};
-use tidemark_store::reply::{Item, Reader};
 
 pub(super) use self::batch::Batch;
 use self::batch::{MAX_BATCH, touch_receipts};
@@ -180,7 +180,7 @@ impl Requests {
                     shard.receipts.prefetch(client, request.slot);
                 }
                 let hint = shard.store.hint(run.first);
-                batch.push(Pending { link, client, request, run, hint, prefetches: 0 });
+                batch.push(Pending { link, client, request, run, hint });
             }
             Err(error) => reject(cx, link, &request, &error.to_string()),
         }
@@ -193,7 +193,7 @@ impl Requests {
 
     #[inline]
     fn answer(&mut self, cx: &mut Context, now: Now, pending: &Pending) {
-        let Pending { link, request, run, prefetches, .. } = pending;
+        let Pending { link, request, run, hint, .. } = pending;
         if self.budget.needs_weighing() {
             self.weigh(cx, now.time);
         }
@@ -261,7 +261,7 @@ impl Requests {
                     && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
                 outcome = Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });
             }
-            shard.load_meter.add(*prefetches, request.commands.len() + out.len() - start);
+            shard.load_meter.add(hint.stages(), request.commands.len() + out.len() - start);
             if shard.versions.open() > cx.highest {
                 cx.highest = shard.versions.open();
                 cx.timers.set_by(Timer::Tend, now.time);

@@ -1,12 +1,13 @@
 //! Running one request on a shard: its dependency, its receipt, and its commands.
 
+use tidemark_command::Keys;
+use tidemark_command::Reply;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
     Attempt, Caller, Claim, ClientId, Now, SlotCost, Stamp, Time, Verdict, Version,
 };
 use tidemark_proto::{Outcome, Request, TokenClaim};
-use tidemark_store::command::Keys;
-use tidemark_store::{Changes, Execution, Refusal, Reply, Trial};
+use tidemark_store::{Changes, Execution, Refusal, Trial};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::refusals::{RunRefusal, fail_each};
@@ -100,7 +101,7 @@ impl Shard {
     fn run_commands(
         &mut self,
         now: Now,
-        Pending { request, run, .. }: &Pending,
+        Pending { request, run, hint, .. }: &Pending,
         (claim, cost): (Option<Claim>, Option<SlotCost>),
         budget: &mut Budget,
         out: &mut Vec<u8>,
@@ -125,9 +126,9 @@ impl Shard {
                 lacks_disk = !budget.removals.admits_read(limit, trial.written_bytes, now.time);
                 !lacks_disk
             };
-            self.store.execute_if(run.commands(), now.wall, &mut self.changes, out, limits, accepts)
+            self.store.execute_if(run.split(), now.wall, &mut self.changes, out, limits, accepts)
         } else if cost.is_none() && allowance.is_none() {
-            self.store.execute_within(run.commands(), now.wall, &mut self.changes, out, limits)
+            self.store.execute_within(run.split(), hint, now.wall, &mut self.changes, out, limits)
         } else {
             allowance.inspect(|it| limits.log_bytes = it.sure_bytes(spent) as usize);
             let memory_bytes = self.memory_bytes();
@@ -141,8 +142,7 @@ impl Shard {
                 !lacks_disk && cost.is_none_or(|cost| budget.allows_receipt(cost, Some(trial)))
             };
             let (store, changes) = (&mut self.store, &mut self.changes);
-            let execution =
-                store.execute_if(run.commands(), now.wall, changes, out, limits, accepts);
+            let execution = store.execute_if(run.split(), now.wall, changes, out, limits, accepts);
             budget.is_pressed_for_disk |=
                 is_removal && allowance.is_some_and(|it| it.is_nearly_spent());
             execution
@@ -215,7 +215,9 @@ impl Shard {
     pub fn last_change(&mut self, run: &Run) -> Version {
         let mut newest = Version(0);
         for command in run.commands() {
-            if command.spec().keys == Keys::Shard || self.changes.has_changed(command) {
+            if matches!(command.spec().keys, Keys::Shard | Keys::Everything)
+                || self.changes.has_changed(command)
+            {
                 return self.versions.open();
             }
             let mut sealed = self.versions.undos().filter(|_| !planted("overlook a sealed change"));

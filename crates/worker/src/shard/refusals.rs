@@ -1,9 +1,9 @@
 //! Refusing a request so that no other attempt at it can run later, or be told something else.
 
+use tidemark_command::Reply;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, Caller, Claim, Time};
 use tidemark_proto::{Outcome, Request};
-use tidemark_store::Reply;
 
 use super::Shard;
 use crate::budget::Budget;

@@ -1,7 +1,7 @@
 //! One worker whose disk answers at once, and whose logs must be kept short and sound.
 
+use tidemark_command::{shard_of, slot_of};
 use tidemark_log::Volume;
-use tidemark_store::{shard_of, slot_of};
 
 use super::*;
 

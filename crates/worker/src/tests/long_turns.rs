@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 
+use tidemark_command::Command;
 use tidemark_dpr::{Epoch, Receipts, Versions, WallTime, long_turn};
 use tidemark_log::{Footprint, Writer};
-use tidemark_store::{Changes, Command, Store};
+use tidemark_store::{Changes, Store};
 
 use super::super::shard::Duty;
 use super::*;

@@ -68,8 +68,8 @@ impl Rig {
     fn runs(&mut self, now: Time, number: u64, line: &str) -> bool {
         let (frame, mut routed) = (self.request(number, line), Vec::new());
         let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { panic!() };
-        let slot = tidemark_store::slot_of(line.split(' ').nth(1).unwrap().as_bytes());
-        let shard = tidemark_store::shard_of(slot, self.view.settings.shards);
+        let slot = tidemark_command::slot_of(line.split(' ').nth(1).unwrap().as_bytes());
+        let shard = tidemark_command::shard_of(slot, self.view.settings.shards);
         Request { shard, ..request }.encode(&mut routed);
         matches!(self.turn(now, &[routed])[0].0, Outcome::Ran(_))
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use tidemark_command::Reply;
 use tidemark_dpr::WorldLine;
-use tidemark_store::Reply;
 
 use super::resp::{Redis, TIMEOUT, outcome, session_command};
 use super::{Habit, Shared};

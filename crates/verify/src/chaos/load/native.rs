@@ -10,8 +10,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 use tidemark_client::{Answer, Call, Completion, Failure, Mode, Reactor};
+use tidemark_command::Reply;
 use tidemark_dpr::{AckError, Session, Time, WorldLine};
-use tidemark_store::Reply;
 
 use super::{Habit, Shared};
 use crate::history::{Ask, OpId, Outcome, SessionKind, SessionLog, Value};

@@ -4,8 +4,8 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
+use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, WorldLine};
-use tidemark_store::Reply;
 
 use crate::history::{Ask, Outcome};
 

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use tidemark_command::Reply;
 use tidemark_dpr::{Time, WorldLine};
-use tidemark_store::Reply;
 
 use super::resp::{Redis, TIMEOUT, outcome, session_command};
 use super::stock::Client;

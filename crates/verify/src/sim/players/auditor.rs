@@ -71,7 +71,7 @@ impl Auditor {
             }
             #[cfg(test)]
             Task::Look(shard) => {
-                tidemark_store::encode_command(&mut commands, &[b"DBSIZE"]);
+                tidemark_command::encode_command(&mut commands, &[b"DBSIZE"]);
                 (*shard, 1)
             }
         };

@@ -1,8 +1,8 @@
 //! A game server with the native client.
 
 use tidemark_client::{Answer, Call, Completion, Core, Failure, Mode};
+use tidemark_command::Reply;
 use tidemark_dpr::{ClientId, Session, Time};
-use tidemark_store::Reply;
 
 use super::{Move, Player};
 use crate::history::{Ask, Outcome, SessionKind};

@@ -5,10 +5,10 @@
 
 use std::collections::VecDeque;
 
+use tidemark_command::Reply;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time};
 use tidemark_gateway::Port;
-use tidemark_store::Reply;
 
 use super::redis::{GRACE, interpret, is_queueing, parse, render, render_as};
 use crate::history::{Ask, OpId, Outcome, SessionKind, SessionLog};

@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tidemark_command::Reply;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 use tidemark_gateway::Port;
-use tidemark_store::Reply;
 
 use super::{Move, Player};
 use crate::history::{Ask, OpId, Outcome, SessionKind, Words, Workload};

@@ -4,9 +4,9 @@
 
 use std::collections::VecDeque;
 
+use tidemark_command::Reply;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_gateway::Port;
-use tidemark_store::Reply;
 
 use super::Player;
 use super::redis::{GRACE, interpret, is_queueing, parse, render, render_ask};

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_client::{Call, Completion, Core, Mode};
+use tidemark_command::encode_command;
 use tidemark_dpr::{ClientId, Now, Session, ShardId};
 use tidemark_proto::Trust;
-use tidemark_store::encode_command;
 use tidemark_worker::Tuning;
 
 use super::*;

@@ -14,7 +14,7 @@ use std::thread;
 use anyhow::{Context, Result, bail};
 use hashbrown::HashMap;
 use serde_json::{Value as Json, json};
-use tidemark_store::Reply;
+use tidemark_command::Reply;
 
 /// What the application got for each command. `None` is an error about the connection.
 pub type Replies = Vec<Option<Reply>>;

@@ -16,7 +16,7 @@ use anyhow::Result;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidemark_store::Reply;
+use tidemark_command::Reply;
 
 pub use self::library::{Library, LibraryName};
 use self::proxy::Proxy;

@@ -24,8 +24,8 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use socket2::{SockRef, TcpKeepalive};
+use tidemark_command::Reply;
 use tidemark_dpr::Time;
-use tidemark_store::Reply;
 
 use crate::chaos::load::resp::{CONNECT_TIMEOUT, outcome, read_value, write_command};
 use crate::chaos::load::{Records, Shared};
