@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 import redis
 
-from ._commands import Commands, Options
+from ._commands import Commands, Conversion
 from ._errors import Command, TidemarkError
 from ._gateways import Gateways, NoAnswer, NotSent, Request, copy_of, failure
 from ._protocol import ONE_AT_A_TIME, BaseSession, Batch, Outcome, Progress, Steps, T
@@ -184,8 +184,8 @@ class Session(BaseSession):
         a Call, for `Client.run`."""
         return Deferred(self)
 
-    def _execute(self, command: Command, options: Options | None) -> Any:
-        return self._state.deliver(self._drive(self._state.execute(command, options)))
+    def _execute(self, command: Command, conversion: Conversion | None) -> Any:
+        return self._state.deliver(self._drive(self._state.execute(command, conversion)))
 
     def _join(self, batch: Batch) -> None:
         if self._batch.is_running:
@@ -220,8 +220,8 @@ class Deferred(Commands):
     def wait_committed(self, timeout_s: float | None = None) -> "Call":
         return Call(self._session, self._session._state.wait_committed(timeout_s))
 
-    def _execute(self, command: Command, options: Options | None) -> "Call":
-        return Call(self._session, self._session._state.execute(copy_of(command), options))
+    def _execute(self, command: Command, conversion: Conversion | None) -> "Call":
+        return Call(self._session, self._session._state.execute(copy_of(command), conversion))
 
 
 class Call:

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from redis import ConnectionPool, Redis, exceptions
 
+from ._commands import Conversion
 from ._errors import Command
 
 # The first connection would import the two modules above, to read redis-py's version and to encode a
@@ -103,10 +104,10 @@ class Gateways:
             parts += (b"$%d\r\n" % len(arg), arg, b"\r\n")
         return b"".join(parts)
 
-    def convert(self, name: str, reply: Any, options: dict[str, Any]) -> Any:
+    def convert(self, reply: Any, conversion: Conversion) -> Any:
         """Makes of a decoded reply what redis-py's method for the command would return."""
-        converter = self._converters.get(name)
-        return converter(reply, **options) if converter else reply
+        converter = self._converters.get(conversion.name)
+        return converter(reply, **conversion.options) if converter else reply
 
     def decode(self, reply: Any) -> Any:
         """Applies `decode_responses`. A value that is not text stays bytes, so none is lost."""

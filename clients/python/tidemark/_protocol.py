@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, TypeVar
 from redis import exceptions
 from redis.client import EMPTY_RESPONSE
 
-from ._commands import Commands, Options
+from ._commands import Commands, Conversion
 from ._errors import (
     BadTokenError,
     Command,
@@ -125,7 +125,7 @@ class SessionState:
         # About when the token was made, since every command brings a new one.
         self._used_at_s = time.monotonic()
         # How to convert the reply to the latest command, also if `resolve` gives it.
-        self._options: Options | None = None
+        self._conversion: Conversion | None = None
 
     def start(self) -> Steps[None]:
         token = yield from self._ask("NEW")
@@ -138,10 +138,10 @@ class SessionState:
         # The first call will hear of it again. Until that has raised it, it cannot be acknowledged.
         self.progress = self.progress._replace(rolled_back_to=None)
 
-    def execute(self, command: Command, options: Options | None) -> Steps[Outcome]:
+    def execute(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
         self._check_usable()
-        if options and EMPTY_RESPONSE in options:  # As for `mget([])`, which needs no answer.
-            return Outcome(self.progress, options[EMPTY_RESPONSE])
+        if conversion and EMPTY_RESPONSE in conversion.options:  # `mget([])` needs no answer.
+            return Outcome(self.progress, conversion.options[EMPTY_RESPONSE])
         self.sending = command = copy_of(command)
         # A gateway would take it for the end of a repeat, and doubt it for ever.
         if isinstance(command[0], (str, bytes)) and command[0].upper() in ("EXEC", b"EXEC"):
@@ -154,7 +154,7 @@ class SessionState:
             raise exceptions.ResponseError("the command is too large to send; split it")
         yield from self._trim()
 
-        before, result, self._options = self.progress, None, options
+        before, result, self._conversion = self.progress, None, conversion
         self._commands[before.issued + 1] = command, len(packed)
         self._command_bytes += len(packed)
         refusals = Refusals(self._gateways.count)
@@ -353,12 +353,12 @@ class SessionState:
         result = self._gateways.decode(result)
         # A conversion that fails, as a caller's `score_cast_func` may, leaves the command in doubt.
         # `resolve` then gives the reply unconverted.
-        options = self._options
-        if options is not None:
+        conversion = self._conversion
+        if conversion is not None:
             try:
-                result = self._gateways.convert(command[0], result, options)
+                result = self._gateways.convert(result, conversion)
             except (TypeError, ValueError, ArithmeticError):
-                self._options = None
+                self._conversion = None
                 raise
         return result
 

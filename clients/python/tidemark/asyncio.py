@@ -6,7 +6,7 @@ from typing import Any, Literal
 
 import redis.asyncio
 
-from ._commands import Options
+from ._commands import Conversion
 from ._errors import Command
 from ._gateways import Gateways, NotSent, Request
 from ._pipeline import Pipelines
@@ -98,8 +98,8 @@ class Session(BaseSession):
         """Finishes the command that is `in_doubt`, as its `execute` would have."""
         return self._state.deliver(await self._drive(self._state.resolve()))
 
-    async def _execute(self, command: Command, options: Options | None) -> Any:
-        return self._state.deliver(await self._drive(self._state.execute(command, options)))
+    async def _execute(self, command: Command, conversion: Conversion | None) -> Any:
+        return self._state.deliver(await self._drive(self._state.execute(command, conversion)))
 
     async def _drive(self, steps: Steps[T]) -> T:
         self._calls[steps] = None

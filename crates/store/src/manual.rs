@@ -35,7 +35,15 @@ For all of them:
   of `SCAN` or its relatives stays good across both, and across a move of its shard. It means
   nothing to a cluster that was restored, copied or rewound, or that has a new key for tokens.
 
-Not supported: `DUMP`, `RESTORE`, `MOVE` and `SWAPDB`.
+Not supported: `DUMP`, `RESTORE`, `MOVE` and `SWAPDB`. The server also refuses these, though they are
+described below:
+
+- Scripts and functions.
+- Streams.
+- Blocking commands.
+- `WATCH`.
+- Messages.
+- Databases 1 to 15.
 
 ## Too much work
 
@@ -80,29 +88,6 @@ operation: it commits or rolls back whole.
 - A reply nests at most 28 deep. RESP3's booleans, big numbers and verbatim strings become integers and strings.
 ";
 
-/// What follows the tables.
-const EPILOGUE: &str = "
-## Redis's own tests
-
-[`scripts/redis-suite.py`](../scripts/redis-suite.py) runs Redis 7.0.15's tests of its data types, keys,
-expiry, transactions, scripts and messages against database 9 on the fast port. It leaves out those that
-the suite marks as needing `DEBUG` or replication, and ignores encodings. Of the 1,473 that Redis passed in the last run,
-1,391 passed here (94.4%), with a development build on a busy machine. These are the other 82.
-
-| Why | Tests | Which |
-| --- | --- | --- |
-| The only keyspace notification is `expired`, and the pattern `*` [does not get it](gateway.md#messages) | 15 | Every *Keyspace notifications* test |
-| Nothing spans two databases | 15 | *MOVE* (5), *COPY* of a string to another database (4), *SWAPDB* (3), *SELECT inside Lua* (2), *Flushall while watching several keys* |
-| Settings cannot be changed by a command | 14 | Those that set `maxmemory` (8), *not enough good replicas*, *MULTI with config error*, and four that use `CONFIG RESETSTAT`: *LUA redis.error_reply API* (2), *LUA redis.status_reply API*, *XGROUP DESTROY should unblock XREADGROUP* |
-| A script that runs too long is undone, so nobody gets `BUSY` or kills one | 10 | *Timedout…* (6), *…and script timeout* (4) |
-| Other commands that are missing | 5 | `CLIENT UNBLOCK … ERROR` in *client unblock tests* (2), *PubSub messages with CLIENT REPLY OFF*, *MULTI with SAVE*, *MULTI with SHUTDOWN* |
-| They look at how Redis is built | 7 | *XADD* and *XTRIM with LIMIT* (the size of a node), *SETBIT/BITFIELD only increase dirty* and *SCRIPTING FLUSH ASYNC* (fields of `INFO`), *trim on SET with big value* (runs only with jemalloc), *PFADD / PFCOUNT cache invalidation*, *GEORADIUSBYMEMBER crossing pole search* (an unsorted order) |
-| One of the above left a client blocked, watching, or in another database | 6 | *BLPOP: with 0.001 timeout*, *WATCH is able to remember the DB*, *WATCH will consider touched expired keys*, *EVAL does not leak in the Lua stack* (2), *SCRIPTING FLUSH* |
-| There is no `DUMP` or `RESTORE` | 5 | *Hash* and *List ziplist of various encodings* (4), *Loading from legacy persistence* |
-| They send on two connections without waiting, and expect one thread's order. Which of them fail varies | 3 | *BRPOPLPUSH with multiple blocked clients*, *Blocking XREADGROUP: flushed DB*, *PUBLISH/SUBSCRIBE after UNSUBSCRIBE without arguments* |
-| A script's work includes its processor time, and on that machine this one's was too much | 2 | *cmsgpack pack/unpack smoke test* (2) |
-";
-
 /// The reference for users, in Markdown.
 fn manual() -> String {
     let mut text = String::from(PREAMBLE);
@@ -111,7 +96,7 @@ fn manual() -> String {
         text += "| Command | Kind | What it does | Unlike Redis |\n| --- | --- | --- | --- |\n";
         text.extend(family.commands.iter().map(row));
     }
-    text + EPILOGUE
+    text
 }
 
 fn row(Definition { spec, syntax, difference, .. }: &Definition) -> String {
