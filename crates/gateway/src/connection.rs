@@ -17,6 +17,7 @@ use super::intake::{Hindrance, Intake, Shed, ShedCommands, USUAL_READ_AHEAD_BYTE
 use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
+use super::stopping::{Input, Stopping};
 
 /// How many commands a connection may start before the others have had a turn. It is about what one
 /// read brings, so that a pipeline leaves for its workers together.
@@ -100,6 +101,9 @@ impl Connection {
             let was_all_answered = is_all_read && !self.is_owed();
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
             self.conversation.first_pipeline.note_input(bytes.len(), was_all_answered);
+            if let Some(stopping) = &mut self.conversation.stopping {
+                stopping.note_input(bytes.len());
+            }
             self.input.tail().extend_from_slice(bytes);
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
@@ -109,6 +113,43 @@ impl Connection {
     pub fn end_input(&mut self) {
         self.has_input_ended = true;
         self.conversation.silence.note_hang_up();
+    }
+
+    pub fn stop(&mut self, now: Time) {
+        let conversation = &mut self.conversation;
+        if conversation.has_written_without_token || conversation.transaction.is_some() {
+            conversation.stopping = Some(Box::new(Stopping::new(now)));
+        } else {
+            conversation.is_over = true;
+        }
+    }
+
+    #[cold]
+    fn begin_stopping_turn(&mut self, now: Time) {
+        let input = self.input_state();
+        let Some(stopping) = &mut self.conversation.stopping else { return };
+        stopping.begin_turn(now, input);
+        if stopping.refuses_commands(now) {
+            self.shed_all();
+        }
+    }
+
+    #[cold]
+    fn end_stopping_turn(&mut self, now: Time) {
+        let input = self.input_state();
+        let Conversation { stopping, is_over, .. } = &mut self.conversation;
+        *is_over = stopping.take_if(|it| *is_over || it.end_turn(now, input)).is_some();
+    }
+
+    fn input_state(&self) -> Input {
+        let is_in_command = !self.input.bytes().is_empty() || self.parser.is_skipping();
+        if !self.is_starved {
+            Input::Waiting
+        } else if is_in_command || self.conversation.transaction.is_some() {
+            Input::Midway
+        } else {
+            Input::AllStarted
+        }
     }
 
     pub fn abandon(&mut self) {
@@ -163,6 +204,9 @@ impl Connection {
             self.expire_stranger(turn);
         }
         self.begin_turn(turn);
+        if self.conversation.stopping.is_some() {
+            self.begin_stopping_turn(turn.now.time);
+        }
         let has_more = match self.conversation.port {
             Port::Session => {
                 self.conversation.release_committed(turn);
@@ -185,6 +229,9 @@ impl Connection {
         };
         if self.conversation.is_broken {
             self.abandon();
+        }
+        if self.conversation.stopping.is_some() {
+            self.end_stopping_turn(turn.now.time);
         }
         self.end_turn(turn);
         has_more
@@ -493,7 +540,17 @@ impl Connection {
 
     #[inline]
     pub fn unsent(&self) -> &[u8] {
-        if self.corked_until.is_some() { &[] } else { self.conversation.output.bytes() }
+        match self.conversation.output.bytes() {
+            _ if self.corked_until.is_some() => &[],
+            [rest @ .., _] if self.holds_last_byte() => rest,
+            all => all,
+        }
+    }
+
+    #[inline]
+    fn holds_last_byte(&self) -> bool {
+        let Conversation { stopping, transaction, .. } = &self.conversation;
+        stopping.is_some() && transaction.is_none() && self.conversation.is_idle()
     }
 
     /// A conversation that is over discards its input, so that a peer which is still writing can
@@ -528,6 +585,7 @@ impl Connection {
             self.intake.alarm(),
             plain.alarm(),
             *stranger_until,
+            self.conversation.stopping.as_ref().and_then(|stopping| stopping.alarm()),
         ];
         alarms.into_iter().flatten().min()
     }

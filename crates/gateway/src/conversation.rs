@@ -25,6 +25,7 @@ use super::resp::{Limits, Protocol, Writer};
 use super::session::{Confirming, Inquiry, TokenCall};
 use super::setup::{RefusedSetups, Setup};
 use super::silence::Silence;
+use super::stopping::Stopping;
 use super::sweep::Sweep;
 use super::withheld::{Answering, Withheld};
 use super::{ConnectionId, GatewayConfig, Port, Ports};
@@ -189,6 +190,8 @@ pub struct Conversation {
     pub has_sent_data: bool,
     /// No later `EXEC` can then belong to a `MULTI` that went on another connection.
     pub has_sent_multi_or_exec: bool,
+    /// Set from when the gateway begins to stop until this connection is over.
+    pub stopping: Option<Box<Stopping>>,
     /// No further command will run.
     pub is_over: bool,
     /// Nothing more may be sent either, so the connection must be abandoned.
@@ -232,6 +235,7 @@ impl Conversation {
             has_written_without_token: false,
             has_sent_data: false,
             has_sent_multi_or_exec: false,
+            stopping: None,
             is_over: false,
             is_broken: false,
             client_id,

@@ -291,16 +291,17 @@ impl Conversation {
         self.transaction.take_if(|_| matches!(shed, Shed::Exec | Shed::TokenExec));
         // `EXECABORT` would say that it never ran, and with a token an earlier attempt may have.
         self.transaction.iter_mut().for_each(|transaction| transaction.shed());
+        let cause = if self.stopping.is_some() { Refusal::Stopping } else { Refusal::NoRoom };
         let refusal = if matches!(shed, Shed::Token | Shed::TokenExec) {
             Refusal::InDoubt
         } else if is_data && self.port == Port::Session {
             self.refusal_if_halted(turn).unwrap_or_else(|| {
-                let refusal = self.of_attempt(Refusal::NoRoom, is_write);
+                let refusal = self.of_attempt(cause.clone(), is_write);
                 self.halt = Some(Halt::after(&refusal, self.ports));
-                Refusal::NoRoom
+                cause
             })
         } else {
-            Refusal::NoRoom
+            cause
         };
         self.refuse(self.of_attempt(refusal, is_write));
     }

@@ -18,6 +18,7 @@
 //! Whatever its commands, a library is not kept waiting until it sends a write again (`silence`).
 //! Nor is a fault said to have kept a write from running, if it may have been sent before (`repeat`).
 //! No command runs behind a refused one that was to change its meaning (`setup`).
+//! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
 
 mod buffer;
 mod catalog;
@@ -38,9 +39,11 @@ pub mod resp;
 mod session;
 mod setup;
 mod silence;
+mod stopping;
 mod sweep;
 mod withheld;
 
 pub use conversation::Tag;
 pub use machine::{ConnectionId, Gateway, GatewayConfig};
 pub use port::{Port, Ports};
+pub use stopping::STOP_TIMEOUT;

@@ -130,6 +130,16 @@ impl Gateway {
         self.wake(id);
     }
 
+    /// Every connection is to finish as soon as that is safe. Call it once, and accept no more.
+    pub fn handle_stop(&mut self, now: Time) {
+        for index in 0..self.slots.len() {
+            if let Some(slot) = &mut self.slots[index] {
+                slot.connection.stop(now);
+                self.wake(ConnectionId(index));
+            }
+        }
+    }
+
     /// The first `count` of the [`unsent`](Self::unsent) bytes are on their way.
     #[inline]
     pub fn handle_sent(&mut self, id: ConnectionId, count: usize) {

@@ -22,7 +22,7 @@ pub struct Halt {
 impl Halt {
     pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
-            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => "TRYAGAIN",
+            Refusal::NotRun | Refusal::NoRoom | Refusal::Stopping | Refusal::TooLate => "TRYAGAIN",
             Refusal::InDoubt | Refusal::MayHaveRun | Refusal::HaltedButMayHaveRun => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
@@ -70,6 +70,8 @@ pub enum Refusal {
     NotRun,
     #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]
     NoRoom,
+    #[error("TRYAGAIN the gateway is stopping; the command was not executed")]
+    Stopping,
     #[error(
         "TRYAGAIN an earlier command took so long that your client may have sent this write again; \
          it was not executed"
@@ -148,7 +150,9 @@ impl Refusal {
     pub fn doubted_if(self, may_have_run: bool) -> Refusal {
         match self {
             _ if !may_have_run => self,
-            Refusal::NotRun | Refusal::NoRoom | Refusal::TooLate => Refusal::MayHaveRun,
+            Refusal::NotRun | Refusal::NoRoom | Refusal::Stopping | Refusal::TooLate => {
+                Refusal::MayHaveRun
+            }
             Refusal::Halted(Halt { first_error: "TRYAGAIN" | "INDOUBT", .. }) => {
                 Refusal::HaltedButMayHaveRun
             }

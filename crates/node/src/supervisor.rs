@@ -25,6 +25,7 @@ use signal_hook::consts::{
 use signal_hook::iterator::Signals;
 use tidemark_coordinator::ALREADY_RUNNING;
 use tidemark_dpr::{Incarnation, NodeId};
+use tidemark_gateway::STOP_TIMEOUT;
 use tidemark_log::SharedMemory;
 use tidemark_membership::{BeingFreed, Heartbeats};
 use tidemark_proto::WorkerId;
@@ -58,8 +59,9 @@ const FAILURES_FOR_A_BAD_TAIL: u32 = 3;
 /// A successor that is killed while it reads a tail this large may have been killed for its memory.
 const LARGE_TAIL_BYTES: u64 = 16 << 20;
 
-/// Gateways go first, so that no new work comes; coordinators last, since the workers' last
-/// versions need one to commit. Each kind has this long before it is killed. A worker or a coordinator
+/// Gateways go first, since the replies that they owe need workers; coordinators last, since the
+/// workers' last versions need one to commit. Each kind has this long before it is killed, and a second
+/// signal counts only after that. A gateway is spared for its own timeout. A worker or a coordinator
 /// may be waiting for disks that are at work, so it is spared while its event loop turns. A dead
 /// worker that is owed a last successor is waited for while freeing it makes progress.
 const STOP_ORDER: [(&str, Duration); 3] = [
@@ -263,6 +265,7 @@ impl Supervisor {
             }
         }
         let (mut deadline, mut has_warned) = (Instant::now() + timeout, false);
+        let gateways_deadline = deadline + STOP_TIMEOUT;
         loop {
             self.tend();
             let left = || self.posts.iter().filter(|post| which(post) && post.running.is_some());
@@ -272,11 +275,19 @@ impl Supervisor {
             if Instant::now() >= deadline {
                 let lease = self.cluster.config.settings().lease;
                 let is_forced = signal == Signal::KILL || (has_warned && self.is_told_to_stop);
-                if is_forced || !left().any(|post| post.is_at_work(timeout, lease)) {
+                let is_delivering = Instant::now() < gateways_deadline
+                    && left().any(|post| post.process.role == Role::Gateway);
+                let is_at_work =
+                    is_delivering || left().any(|post| post.is_at_work(timeout, lease));
+                if is_forced || !is_at_work {
                     return false;
                 }
                 if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!("a worker is still saving shards; signal again to kill it");
+                    let what = match is_delivering {
+                        true => "a gateway is still answering its clients",
+                        false => "a worker is still saving shards",
+                    };
+                    tracing::warn!("{what}; signal again to kill it");
                     self.is_told_to_stop = false;
                 }
                 deadline = Instant::now() + Duration::from_secs(1);

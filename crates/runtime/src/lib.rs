@@ -15,6 +15,6 @@ mod stream;
 
 pub use clock::Clock;
 pub use hub::Hub;
-pub use os::{Readiness, listen, os_rng, resend_early};
+pub use os::{Readiness, listen, os_rng, resend_early, unacknowledged_bytes};
 pub use security::{Security, TlsFiles};
 pub use stream::{Stream, Tls};

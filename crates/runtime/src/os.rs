@@ -44,6 +44,16 @@ pub(super) fn max_descriptors() -> usize {
     limit.current.map_or(usize::MAX, |limit| limit as usize)
 }
 
+/// How much has been written that the peer's kernel has not acknowledged. A shutdown counts as a byte.
+pub fn unacknowledged_bytes(socket: &TcpStream) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one `int`, and `bytes` is valid for that.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) } {
+        0 => Ok(bytes as usize),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 /// A non-blocking listener that a restarted process can bind again at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {

@@ -11,6 +11,7 @@ mod raw;
 mod receipts;
 mod sessions;
 mod stock;
+mod stopping;
 
 /// For a test that kills a worker in order to get a rollback, or pauses one in order to stall its shard.
 const NO_RECOVERY: &str = "--on-crash rollback";

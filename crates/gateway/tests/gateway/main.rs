@@ -12,6 +12,7 @@ mod replies;
 mod rig;
 mod setup;
 mod silence;
+mod stopping;
 mod tokens;
 mod withheld;
 

@@ -240,6 +240,11 @@ impl Rig {
         self.view.eras.begin(tidemark_proto::EraId(id), &self.view.frontier);
     }
 
+    pub fn stop_gateway(&mut self) {
+        self.gateway.handle_stop(self.now.time);
+        self.settle();
+    }
+
     pub fn stop_serving(&mut self) {
         self.view
             .layout

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::io::ErrorKind::WouldBlock;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use tidemark_client::Reactor;
 use tidemark_dpr::{Now, Time};
 use tidemark_gateway::{ConnectionId, Gateway, Port, Tag};
 use tidemark_runtime::cores::Pinning;
-use tidemark_runtime::{Hub, Stream, Tls};
+use tidemark_runtime::{Hub, Stream, Tls, unacknowledged_bytes};
 
 use super::polling_policy::PollingPolicy;
 
@@ -29,6 +29,9 @@ const MAX_STRANGER_RECORD_BYTES: usize = 128 << 10;
 /// Closing a socket with unread input resets it, and a reset can destroy the last reply. So a
 /// finished connection is only shut, and its input is discarded until the peer closes, or this long.
 const LINGER: Duration = Duration::from_secs(5);
+/// A stopping thread gives its last clients this long to notice their end, and as often asks whether
+/// their replies have reached them.
+const LAST_LINGER: Duration = Duration::from_millis(100);
 
 pub struct Arrival {
     pub socket: std::net::TcpStream,
@@ -52,6 +55,13 @@ struct Client {
     linger_until: Option<Time>,
 }
 
+impl Client {
+    fn has_received_all(&mut self) -> bool {
+        self.linger_until.is_some()
+            && unacknowledged_bytes(self.stream.socket()).is_ok_and(|bytes| bytes <= 1)
+    }
+}
+
 pub struct Driver {
     reactor: Reactor<Tag>,
     gateway: Gateway,
@@ -65,6 +75,8 @@ pub struct Driver {
     /// Clients with input that there is room for, each at most once.
     to_read: VecDeque<usize>,
     lingering: VecDeque<(Time, usize)>,
+    /// Set while it stops.
+    stop_review_at: Option<Time>,
     admitted: u64,
     /// The keys and numbers of the latest clients that were asked for a password, oldest first.
     challenged: VecDeque<(usize, u64)>,
@@ -96,6 +108,7 @@ impl Driver {
             clients,
             to_read,
             lingering,
+            stop_review_at: None,
             admitted: 0,
             challenged,
             max_strangers,
@@ -105,12 +118,31 @@ impl Driver {
         }
     }
 
-    pub fn run(mut self) -> io::Error {
-        loop {
-            if let Err(error) = self.turn() {
-                return error;
+    pub fn run(mut self, is_stopping: &AtomicBool) -> io::Result<()> {
+        while !is_stopping.load(Relaxed) {
+            self.turn()?;
+        }
+        self.stop()
+    }
+
+    /// Returns once every client has closed, or has been shut and has received all its replies.
+    fn stop(mut self) -> io::Result<()> {
+        let now = self.reactor.now_afresh().time;
+        self.gateway.handle_stop(now);
+        self.stop_review_at = Some(now);
+        let mut was_delivered = false;
+        while !self.clients.is_empty() {
+            self.turn()?;
+            let now = self.reactor.now().time;
+            if self.stop_review_at <= Some(now) {
+                self.stop_review_at = Some(now + LAST_LINGER);
+                let is_delivered = self.clients.iter_mut().all(|(_, it)| it.has_received_all());
+                if std::mem::replace(&mut was_delivered, is_delivered) {
+                    break;
+                }
             }
         }
+        Ok(())
     }
 
     fn turn(&mut self) -> io::Result<()> {
@@ -124,7 +156,10 @@ impl Driver {
         }
         self.reactor.turn(timeout)?;
         self.note_readiness();
-        self.admit_some();
+        match self.stop_review_at {
+            None => self.admit_some(),
+            Some(_) => self.turn_arrivals_away(),
+        }
         let now = self.run_commands();
         if let Some(pinning) = &mut self.pinning {
             pinning.review(now.time, self.gateway.completions());
@@ -170,7 +205,8 @@ impl Driver {
         }
         let linger = self.lingering.front().map(|&(until, _)| until);
         let review = self.pinning.as_ref().and_then(Pinning::next_deadline);
-        let soonest = [self.gateway.next_deadline(), linger, review].into_iter().flatten().min()?;
+        let deadlines = [self.gateway.next_deadline(), linger, review, self.stop_review_at];
+        let soonest = deadlines.into_iter().flatten().min()?;
         Some(soonest - self.reactor.now().time)
     }
 
@@ -205,6 +241,11 @@ impl Driver {
                 tracing::warn!(%error, "could not take on a client");
             }
         }
+    }
+
+    fn turn_arrivals_away(&mut self) {
+        self.count.fetch_sub(self.arrivals.try_iter().count(), Relaxed);
+        self.has_arrivals_left = false;
     }
 
     fn admit(&mut self, Arrival { socket, peer, port }: Arrival) -> io::Result<()> {
@@ -315,7 +356,10 @@ impl Driver {
                 return self.close(key);
             }
             client.linger_until = Some(now.time + LINGER);
-            self.lingering.push_back((now.time + LINGER, key));
+            // A stop has a limit of its own.
+            if self.stop_review_at.is_none() {
+                self.lingering.push_back((now.time + LINGER, key));
+            }
         }
         self.queue_read(key);
     }

@@ -3,12 +3,13 @@
 
 mod event_loop;
 mod polling_policy;
+mod stopping;
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::num::NonZero;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use tidemark_runtime::{Security, Tls};
 
 use self::event_loop::{Arrival, Driver};
 use self::polling_policy::PollingPolicy;
+use self::stopping::{Event, forward_signals, stop_on_signal};
 
 /// With many threads, each has about one request for a worker at a time, so they share links. Fewer
 /// than this have only their own.
@@ -73,9 +75,10 @@ struct Door {
     arrivals: mpsc::SyncSender<Arrival>,
     waker: Arc<Waker>,
     clients: Arc<AtomicUsize>,
+    is_stopping: Arc<AtomicBool>,
 }
 
-/// Serves until something fails. A gateway has nothing to save, so any signal may simply end it.
+/// Serves until SIGTERM or SIGINT, or until something fails.
 pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let ports = options.listen.iter().flat_map(|&ip| Port::ALL.map(|port| (ip, port)));
     let listeners = ports.map(|(ip, port)| {
@@ -83,7 +86,7 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     });
     let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
-    let (failed, failures) = mpsc::channel();
+    let (report, events) = mpsc::channel();
     let io_threads = NonZero::new(options.threads.div_ceil(THREADS_PER_IO_THREAD));
     let io_threads = io_threads.filter(|_| options.threads >= MIN_SHARING_THREADS);
     let share = |io_threads| Switchboard::start(Trust::Peer, &options.for_client(), io_threads);
@@ -98,20 +101,21 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
             multiplexer.as_ref(),
             &tls,
             (polling_policy, pinning.clone()),
-            &failed,
+            &report,
         )
     });
     let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
     let max_clients = max_clients();
-    for (listener, port) in listeners {
-        let doors = doors.clone();
+    forward_signals(report)?;
+    for (listener, port) in &listeners {
+        let (listener, port, doors) = (listener.try_clone()?, *port, doors.clone());
         let accepting = move || accept(&listener, port, &doors, max_clients);
         thread::Builder::new().name("accept".into()).spawn(accepting)?;
     }
     let GatewayOptions { listen, ports, .. } = options;
     tracing::info!(?listen, ?ports, threads = doors.len(), max_clients, "gateway started");
-    drop(failed);
-    Err(GatewayError::Poll(failures.recv().expect("a serving thread ends only with an error")))
+    let listeners = listeners.iter().map(|(listener, _)| listener);
+    stop_on_signal(&events, listeners, &doors).map_err(GatewayError::Poll)
 }
 
 fn max_clients() -> usize {
@@ -132,7 +136,7 @@ fn serve(
     multiplexer: Option<&Switchboard>,
     tls: &Option<Tls>,
     scheduling: (PollingPolicy, Option<Pinning>),
-    failed: &mpsc::Sender<io::Error>,
+    report: &mpsc::Sender<Event>,
 ) -> io::Result<Door> {
     let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
     let (ports, first_client_id) = (options.ports, first_client_id());
@@ -145,14 +149,19 @@ fn serve(
     // Strangers get half of the places at most, and arrivals an eighth.
     let places = max_clients() / options.threads.max(1);
     let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS.min(places / 8).max(1));
-    let door = Door { arrivals, waker: reactor.hub().waker(), clients: Arc::default() };
+    let door = Door {
+        arrivals,
+        waker: reactor.hub().waker(),
+        clients: Arc::default(),
+        is_stopping: Arc::default(),
+    };
     let (count, max_strangers) = (door.clients.clone(), (places / 2).max(1));
     let driver =
         Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers, scheduling);
-    let failed = failed.clone();
+    let (report, is_stopping) = (report.clone(), door.is_stopping.clone());
     thread::Builder::new()
         .name(format!("gateway-{index}"))
-        .spawn(move || failed.send(driver.run()))?;
+        .spawn(move || report.send(Event::ThreadEnded(driver.run(&is_stopping))))?;
     Ok(door)
 }
 
@@ -173,6 +182,8 @@ fn accept(listener: &TcpListener, port: Port, doors: &[Door], max_clients: usize
                 }
             }
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            // The listener has been shut.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => return,
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "accepting no clients for now");

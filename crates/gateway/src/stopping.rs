@@ -1,0 +1,79 @@
+//! Where a connection ends when its gateway stops.
+//!
+//! A client whose connection closes sends again what was unanswered, and many send the whole pipeline.
+//! So a connection is closed only once it has every reply to what was started. If it has written
+//! without a token, the pipeline that it is sending runs to its end first. So does any transaction.
+//!
+//! Nothing marks where a pipeline ends. But a client that waits for its replies cannot begin another
+//! until it has the last byte of them. So that byte is held back until the client pauses.
+//! A client that goes on sending without it has no pipelines, and repeats only unanswered commands.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+
+use super::silence::MIN_PIECE_BYTES;
+
+/// A stopping gateway exits after this long, whatever it still owes.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// What is left of a pipeline after this long is refused, so that all of it is answered in time.
+const RUN_TIMEOUT: Duration = Duration::from_secs(5);
+/// A pause this long ends a pipeline. It outlasts the resending of a lost packet.
+const PAUSE: Duration = Duration::from_millis(250);
+/// The same within a command or a transaction, which then never runs.
+const PAUSE_MIDWAY: Duration = Duration::from_secs(5);
+/// This many short pieces of input in a row were sent singly, and are no pipeline.
+const SEPARATE_PIECES: u32 = 8;
+
+pub struct Stopping {
+    began_at: Time,
+    /// The last turn that began with input, so that more may have been on its way.
+    last_input_at: Time,
+    short_pieces: u32,
+    /// When the connection ends unless more comes. It is `None` while commands wait to start.
+    ends_at: Option<Time>,
+}
+
+/// How far a connection has got with what its client has sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Input {
+    Waiting,
+    /// Part of a command or of a transaction is left.
+    Midway,
+    AllStarted,
+}
+
+impl Stopping {
+    pub fn new(now: Time) -> Stopping {
+        Stopping { began_at: now, last_input_at: now, short_pieces: 0, ends_at: None }
+    }
+
+    pub fn note_input(&mut self, bytes: usize) {
+        self.short_pieces = if bytes < MIN_PIECE_BYTES { self.short_pieces + 1 } else { 0 };
+    }
+
+    pub fn begin_turn(&mut self, now: Time, input: Input) {
+        if input == Input::Waiting {
+            self.last_input_at = now;
+        }
+    }
+
+    pub fn refuses_commands(&self, now: Time) -> bool {
+        now >= self.began_at + RUN_TIMEOUT
+    }
+
+    /// Returns whether the connection should take no more commands.
+    pub fn end_turn(&mut self, now: Time, input: Input) -> bool {
+        self.ends_at = match input {
+            Input::Waiting => None,
+            Input::Midway => Some(self.last_input_at + PAUSE_MIDWAY),
+            Input::AllStarted if self.short_pieces >= SEPARATE_PIECES => Some(now),
+            Input::AllStarted => Some(self.last_input_at + PAUSE),
+        };
+        self.ends_at.is_some_and(|at| at <= now)
+    }
+
+    pub fn alarm(&self) -> Option<Time> {
+        self.ends_at
+    }
+}

@@ -1,0 +1,139 @@
+//! A gateway that has been told to stop.
+
+use tidemark_command::Reply;
+use tidemark_gateway::{ConnectionId, Port};
+
+use crate::rig::Rig;
+
+const PAUSE_MS: u64 = 250;
+
+fn on_each_port(test: impl Fn(&mut Rig, ConnectionId)) {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let id = rig.connect_to(port);
+        assert_eq!(rig.say(id, "CLIENT SETINFO LIB-NAME redis-py"), "+OK");
+        test(&mut rig, id);
+    }
+}
+
+/// Runs and commits all that reaches the worker.
+fn work(rig: &mut Rig) {
+    rig.serve_all(|_| Some(&Reply::Int(1)));
+    rig.commit();
+    rig.publish();
+}
+
+/// Lets the client pause, and returns the codes of its last replies.
+fn finish(rig: &mut Rig, id: ConnectionId) -> String {
+    work(rig);
+    rig.pass_ms(PAUSE_MS);
+    let codes = rig.hear_codes(id);
+    assert!(rig.gateway.is_finished(id), "after {codes}");
+    codes
+}
+
+#[test]
+fn a_connection_ends_only_once_it_has_read_the_replies_to_all_that_ran() {
+    on_each_port(|rig, id| {
+        rig.send(id, "INCR {a}; INCR {b}; INCR {a}");
+        rig.stop_gateway();
+        rig.pass_ms(1000);
+        assert!(!rig.gateway.is_finished(id));
+        work(rig);
+        rig.pass_ms(8000);
+        assert!(!rig.gateway.is_finished(id));
+        rig.send(id, "INCR {a}");
+        assert_eq!(finish(rig, id), ":1 :1 :1");
+        assert_eq!(rig.ran, 3);
+    });
+}
+
+#[test]
+fn a_connection_whose_commands_are_safe_to_repeat_starts_no_more() {
+    on_each_port(|rig, id| {
+        let (token, idle) = (rig.new_token(id), rig.connect());
+        rig.send(id, &format!("SESSION DO {token} INCR k"));
+        rig.stop_gateway();
+        assert!(rig.gateway.is_finished(idle));
+        rig.send(id, "INCR k");
+        assert!(finish(rig, id).ends_with(" :1"));
+        assert_eq!(rig.ran, 1);
+    });
+}
+
+#[test]
+fn a_pipeline_that_comes_in_pieces_runs_to_its_end_and_no_other_can_begin() {
+    on_each_port(|rig, id| {
+        let piece = format!("SET k {}", "x".repeat(1400));
+        rig.send(id, &piece);
+        work(rig);
+        assert_eq!(rig.hear(id), ":1");
+        rig.stop_gateway();
+        for _ in 0..20 {
+            rig.pass_ms(200);
+            rig.send(id, &piece);
+            work(rig);
+            assert!(rig.gateway.unsent(id).ends_with(b":1\r"));
+        }
+        assert_eq!(finish(rig, id), [":1"; 20].join(" "));
+    });
+}
+
+#[test]
+fn a_client_that_never_pauses_is_answered_for_exactly_what_ran() {
+    on_each_port(|rig, id| {
+        rig.send(id, "INCR k");
+        rig.stop_gateway();
+        for _ in 0..100 {
+            rig.send(id, "INCR k");
+            work(rig);
+        }
+        assert_eq!(rig.read(id), vec![":1"; rig.ran]);
+        assert!(rig.gateway.is_finished(id) && rig.ran < 20);
+    });
+}
+
+#[test]
+fn an_open_transaction_may_be_finished_one_command_at_a_time() {
+    on_each_port(|rig, id| {
+        rig.send(id, "MULTI");
+        rig.stop_gateway();
+        rig.pass_ms(1000);
+        assert_eq!(rig.hear(id), "+OK");
+        for _ in 0..20 {
+            assert_eq!(rig.say(id, "INCR k"), "+QUEUED");
+        }
+        rig.send(id, "EXEC");
+        assert_eq!(finish(rig, id), ":1");
+    });
+}
+
+#[test]
+fn a_transaction_or_a_command_that_is_never_finished_never_runs() {
+    for (rest, replies) in [("MULTI\nINCR k\n", ":1 +OK +QUEUED"), ("*2\r\n$4\r\nINCR", ":1")] {
+        on_each_port(|rig, id| {
+            rig.gateway.handle_input(id, format!("INCR k\n{rest}").as_bytes());
+            work(rig);
+            rig.stop_gateway();
+            rig.pass_ms(5000);
+            assert_eq!(finish(rig, id), replies);
+            assert_eq!(rig.ran, 1);
+        });
+    }
+}
+
+#[test]
+fn the_rest_of_a_pipeline_that_takes_too_long_is_refused_and_not_left_unanswered() {
+    on_each_port(|rig, id| {
+        let piece = format!("SET k {}", "x".repeat(1400));
+        rig.send(id, &piece);
+        rig.stop_gateway();
+        for _ in 1..40 {
+            work(rig);
+            rig.pass_ms(200);
+            rig.send(id, &piece);
+        }
+        assert_eq!(finish(rig, id), [&[":1"; 25][..], &["-INDOUBT"; 15]].concat().join(" "));
+        assert_eq!(rig.ran, 25);
+    });
+}
