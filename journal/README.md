@@ -261,6 +261,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B58 | [Reads behind a write outlasted the timeout of go-redis](bug-B58-go-redis-reads-behind-a-write.md) |
 | B59 | [A read before the first write still outlasted the timeout of go-redis](bug-B59-read-before-a-write-outlasts-go-redis.md) |
 | B60 | [After `WATCH` was refused, `EXEC` ran unguarded](bug-B60-exec-after-a-refused-watch.md) |
+| B61 | [A clean restart made stock clients run writes twice](bug-B61-clean-restart-runs-writes-twice.md) |
 | B62 | [A pipelined read or deletion got its neighbour's `OOM`](bug-B62-neighbours-oom.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
