@@ -46,6 +46,18 @@ The rest each demanded a bug, or were only renamed.
 One was renamed after that reading. `with_one_copy_nodes_may_fail_one_after_another_down_to_the_last` keeps its strength with a shared store. **With an embedded store it asks less,** and goes down only to two nodes,
 which is the cost of the fix for [A28](bug-A28-old-disk-of-an-only-witness.md).
 
+## Tests of 253b789 that were changed under the same name
+
+This entry at first left these out. Someone who wrote none of the changes read each one, and ran its old demand against today's code. **All had become less strict.** The fifth was found on the way.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `losing_the_leaders_machine_costs_one_wait_and_not_two` | 876f3b4 ([A1](bug-A1-old-disk-votes.md)) allowed 650 ms to lead and then 725 to fence, where both had to fit in 900 | **It allowed what its name forbids.** The old limit is missed by up to 404 ms. It is back, as an expected failure: [E74](bug-E74-lost-leader-costs-two-waits.md). `…_costs_no_more_than_a_claim_and_a_lease` keeps the newer limits |
+| `a_shard_that_must_wait_for_a_long_refill…` | 876f3b4 stalls the disk after the claim, and not from the blackout on | Its assertions are the same. The old story demanded a claim with one record of three, which A1 forbids. **That case was lost,** where it should have been turned round. `after_a_blackout_one_disk_serves_nothing…` now runs it, and requires no leader during the stall and a right history after it |
+| `a_write_is_taken_as_soon_as_memory_has_been_freed` | 1aca112 ([B3c](bug-B3c-write-runs-after-oom.md)) wants `OOM` and not just any refusal, and gives the last write a later stamp | Without that stamp the write gets `OOM`. That is justified, since it could be a late attempt at one that was refused, and docs/gateway.md says so. **A case was lost:** a write that needs no later stamp. `a_write_without_a_token_is_taken_as_soon…` has the old steps |
+| `workers_that_all_ask_for_the_whole_view…` | 876f3b4 left what the witnesses are sent out of a turn's 18 MB, and gave that 3.7 MB of its own | **The limit was raised in effect.** The worst turn has 18.7 MB. `what_the_witnesses_are_sent_fits…` has the old limit, as an expected failure: [D78](bug-D78-witnesses-get-the-whole-record.md) |
+| `a_cold_start_sends_at_most_ten_megabytes…` | The same, for its 10 MB | The same. The worst turn has 10.1 MB |
+
 ## Tests of 70b7443
 
 All but the first were expected to fail.

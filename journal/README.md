@@ -373,6 +373,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D72 | [A transaction of `COPY`s on each worker overran a healthy disk](bug-D72-transaction-of-copies-overruns-the-disk.md) |
 | D73 | [Large writes to several idle workers at once can overrun their disk](bug-D73-idle-workers-give-out-the-same-room.md) |
 | D74 | [On a tight disk, a stream of removals kept expiry from running](bug-D74-removals-starve-expiry.md) |
+| D78 | [The witnesses are sent the whole record](bug-D78-witnesses-get-the-whole-record.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
@@ -455,3 +456,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E68 | [A session on a suspended machine could lose more than a second's span](bug-E68-suspended-session-is-not-held-back.md) |
 | E69 | [The settings for node-redis could end the caller's program](bug-E69-node-redis-settings-end-the-program.md) |
 | E70 | [A step of the wall clock could halt a session on a healthy cluster](bug-E70-clock-step-halts-a-session.md) |
+| E74 | [Losing the leader's machine costs two waits](bug-E74-lost-leader-costs-two-waits.md) |

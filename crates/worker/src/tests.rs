@@ -538,6 +538,17 @@ fn a_write_is_taken_as_soon_as_memory_has_been_freed() {
     assert_eq!(rig.ask(4, "incr coins"), Some(Reply::Int(1)));
 }
 
+#[test]
+fn a_write_without_a_token_is_taken_as_soon_as_memory_has_been_freed_and_needs_no_later_stamp() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.has_token = false;
+    rig.ask(1, &format!("set hoard {}", "x".repeat(1 << 20)));
+    rig.worker.limit_memory(Some(1 << 19));
+    assert_eq!(rig.ask(2, "incr coins"), None);
+    assert_eq!(rig.ask(2, "del hoard"), Some(Reply::Int(1)));
+    assert_eq!(rig.ask(3, "incr coins"), Some(Reply::Int(1)));
+}
+
 fn is_oom(reply: Option<Reply>) -> bool {
     matches!(reply, Some(Reply::Error(error)) if error.starts_with("OOM"))
 }

@@ -261,12 +261,28 @@ fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
 
 #[test]
 fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
+    start_cold();
+}
+
+#[test]
+#[should_panic(expected = "open bug D78:")]
+fn what_the_witnesses_are_sent_fits_within_a_turns_limits_too() {
+    let most = (start_cold(), send_everyone_the_whole_view());
+    assert!(most.0 < 10_000_000 && most.1 < 18_000_000, "open bug D78: {most:?} bytes in a turn");
+}
+
+/// Returns the most bytes of any turn, with those for the witnesses.
+fn start_cold() -> usize {
+    let mut most = 0;
     let mut rig = Rig::founded();
     for _ in 0..150 {
-        let bytes = rig.turn().values().map(Vec::len).sum::<usize>() - rig.take_witness_bytes();
+        let all = rig.turn().values().map(Vec::len).sum::<usize>();
+        most = most.max(all);
+        let bytes = all - rig.take_witness_bytes();
         assert!(bytes < 10_000_000, "{bytes} bytes, with {} shards serving", rig.serving());
     }
     assert_eq!(rig.serving(), SHARDS);
+    most
 }
 
 #[test]
@@ -352,6 +368,12 @@ fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
 
 #[test]
 fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
+    send_everyone_the_whole_view();
+}
+
+/// Returns the most bytes of any turn, with those for the witnesses.
+fn send_everyone_the_whole_view() -> usize {
+    let mut most = 0;
     let mut rig = Rig::founded();
     rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
     let is_whole = |message| matches!(message, Message::Feed(Feed::Whole(_)));
@@ -359,10 +381,13 @@ fn workers_that_all_ask_for_the_whole_view_get_it_a_few_at_a_time() {
     for _ in 0..60 {
         let sent = rig.turn();
         // The first turn also carries what was sent before it began.
-        assert!(sent.values().map(Vec::len).sum::<usize>() - rig.take_witness_bytes() < 18_000_000);
+        let all = sent.values().map(Vec::len).sum::<usize>();
+        assert!(all - rig.take_witness_bytes() < 18_000_000);
+        most = most.max(all);
         served += sent.values().filter(|bytes| messages(bytes).any(is_whole)).count();
     }
     assert_eq!(served, usize::from(WORKERS));
+    most
 }
 
 #[test]

@@ -289,7 +289,20 @@ fn a_wedged_worker_is_given_up_on_in_the_end_and_a_stopped_one_at_once() {
 }
 
 #[test]
+#[should_panic(expected = "open bug E74:")]
 fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
+    let late = lose_the_leaders_machine();
+    assert!(late.is_zero(), "open bug E74: the fence came {late:?} later than one wait allows");
+}
+
+#[test]
+fn losing_the_leaders_machine_costs_no_more_than_a_claim_and_a_lease() {
+    lose_the_leaders_machine();
+}
+
+/// Returns the most by which a fence was later than if the lease had run beside the standby's timeout.
+fn lose_the_leaders_machine() -> Duration {
+    let mut late = Duration::ZERO;
     for (seed, may_write_land) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
         let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
             (shape.settings.shards, shape.roaming) = if seed % 2 == 0 { (3, 3) } else { (24, 1) };
@@ -311,6 +324,10 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         let due = led + Duration::from_millis(725);
         let fenced = play_until(world, "coordinator: fences a world-line");
         assert!(fenced <= due, "seed {seed}");
+        // 50 ms to see that write, 675 for the lease, and 50 to act.
+        let after_one_wait =
+            (died + Duration::from_millis(900)).max(quiet + Duration::from_millis(775));
+        late = late.max(fenced.max(after_one_wait) - after_one_wait);
         world.run_for(due - fenced);
         // No shard may have been stopped in order to move it to the dead machine.
         let (_, reached) = probe::observe(None, || play(world, 1000));
@@ -318,6 +335,7 @@ fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
         world.boot(host);
         finish(world).unwrap();
     }
+    late
 }
 
 #[test]

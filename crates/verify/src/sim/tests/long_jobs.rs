@@ -319,20 +319,25 @@ fn a_load_that_is_stuck_is_tried_on_another_node() {
     finish_quickly(world).unwrap();
 }
 
+/// Nodes 0 and 1 come back with the log of one large shard, and node 2 with nothing.
+fn blacked_out_with_an_empty_disk(seed: u64) -> World {
+    let mut world = cluster_with(seed, 3, 2, 1, |shape| {
+        one_large_shard(shape);
+        // Unless the log has been cut, an empty copy is simply sent all of it.
+        shape.retune = |_| Tuning { min_log_bytes: 200_000, ..slow_snapshots() };
+    });
+    play(&mut world, GROW_MS);
+    allow_rollbacks(&mut world);
+    black_out(&mut world);
+    world.env.machines[2].disk.wipe();
+    world
+}
+
 #[test]
 fn a_shard_that_must_wait_for_a_long_refill_keeps_its_owner() {
     for seed in 0..3 {
-        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
-            one_large_shard(shape);
-            // Unless the log has been cut, an empty copy is simply sent all of it.
-            shape.retune = |_| Tuning { min_log_bytes: 200_000, ..slow_snapshots() };
-        });
-        play(world, GROW_MS);
-        allow_rollbacks(world);
-        black_out(world);
-        // Node 1 has the log too, but too slow a disk to be of any help. Node 2 has nothing.
-        // A claim needs both of the witnesses that have a record, so the stall begins after it.
-        world.env.machines[2].disk.wipe();
+        let world = &mut blacked_out_with_an_empty_disk(seed);
+        // Node 1 has too slow a disk to be of any help. A claim needs it, so the stall begins after that.
         super::play_until(world, "coordinator: takes the lead");
         world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(40);
         world.env.machines[2].disk_delay = Duration::from_millis(250);
@@ -345,6 +350,19 @@ fn a_shard_that_must_wait_for_a_long_refill_keeps_its_owner() {
         let took = world.env.now - began;
         assert!((8..39).contains(&took.as_secs()) && epochs.len() == 1, "{took:?} {epochs:?}");
         world.run_for(Duration::from_secs(40) - took);
+        finish_quickly(world).unwrap();
+    }
+}
+
+#[test]
+fn after_a_blackout_one_disk_serves_nothing_while_another_is_stalled_and_the_third_is_empty() {
+    for seed in 0..3 {
+        let world = &mut blacked_out_with_an_empty_disk(seed);
+        world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_secs(40);
+        world.env.machines[2].disk_delay = Duration::from_millis(250);
+        let (_, reached) = probe::observe(None, || play(world, 39_900));
+        assert!(!reached.contains_key("coordinator: takes the lead"), "seed {seed}");
+        play(world, 100);
         finish_quickly(world).unwrap();
     }
 }
