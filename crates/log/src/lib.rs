@@ -18,6 +18,7 @@
 //! [`Job`]: tidemark_proto::Job
 //! [`Ack`]: tidemark_proto::Ack
 
+mod appender;
 mod format;
 mod fs;
 mod hashed;

@@ -27,7 +27,13 @@ struct Process {
 impl Process {
     fn idle(disk: &MemDisk, worker: u16, incarnation: u64) -> Process {
         let id = SharedLogId { cluster: CLUSTER, worker, incarnation: Incarnation(incarnation) };
-        let limits = SharedLogLimits { file_bytes: 8192, ..SharedLogLimits::default() };
+        let limits = SharedLogLimits {
+            direct_bytes: 32 << 10,
+            held_bytes: 256 << 10,
+            file_bytes: 8192,
+            busy_file_bytes: 8192,
+            ..SharedLogLimits::default()
+        };
         let shared_log_dir = SharedLogDir::new(Arc::new(disk.clone()), id, limits);
         let shared_log = SharedLog::new(shared_log_dir.clone());
         Process { shared_log_dir, shared_log, disk: disk.clone(), shards: Vec::new(), now: Time(0) }
@@ -66,7 +72,9 @@ impl Process {
                     .for_each(|ack| writer.handle_ack(NODE, ack, self.now));
             }
         }
-        for (writer, acks) in writers.into_iter().zip(self.shared_log.run(batches)) {
+        for (writer, acks) in
+            writers.into_iter().zip(Replica::run_staged(&mut self.shared_log, batches))
+        {
             acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, self.now));
         }
     }
@@ -104,10 +112,10 @@ fn one_sync_saves_a_small_block_of_every_shard_through_a_power_cut() {
         let tips = ["a", "b", "c"].map(|text| process.checkpoint(text));
         assert_eq!((tips[2].len(), disk.syncs() - syncs), (SHARDS, 3));
         disk.power_loss(seed);
-        let migration_target = Process::idle(&disk, 0, 2);
+        let successor = Process::idle(&disk, 0, 2);
         for (shard, &tip) in tips[2].iter().enumerate() {
             assert_eq!(
-                load(&mut migration_target.replica(shard), tip).unwrap(),
+                load(&mut successor.replica(shard), tip).unwrap(),
                 blocks(&["a", "b", "c"], shard)
             );
         }
@@ -144,12 +152,12 @@ fn a_shared_log_file_stays_until_the_last_of_its_blocks_is_filed() {
 fn a_dead_workers_shared_log_stays_until_no_shard_needs_it_even_if_its_index_is_gone() {
     let disk = MemDisk::new();
     let tips = Process::founding(&disk).checkpoint("a");
-    let mut migration_target = Process::idle(&disk, 0, 2);
+    let mut successor = Process::idle(&disk, 0, 2);
     for (shard, &tip) in tips.iter().enumerate() {
-        migration_target.tidy();
-        assert_eq!(load(&mut migration_target.replica(shard), tip).unwrap(), blocks(&["a"], shard));
+        successor.tidy();
+        assert_eq!(load(&mut successor.replica(shard), tip).unwrap(), blocks(&["a"], shard));
     }
-    migration_target.tidy();
+    successor.tidy();
     assert_eq!(shared_log_files(&disk), [""; 0]);
     disk.power_loss(0);
     assert_eq!(load(&mut Process::idle(&disk, 0, 3).replica(7), tips[7]).unwrap(), ["a7"]);
@@ -172,16 +180,13 @@ fn a_shard_that_is_let_go_is_whole_in_its_own_directory() {
     let tips = process.checkpoint("a");
     process.shards[4].1.let_go();
     shared_log_files(&disk).iter().for_each(|name| disk.dir("spool").remove(name).unwrap());
-    let migration_target = Process::idle(&disk, 0, 2);
-    assert_eq!(load(&mut migration_target.replica(4), tips[4]).unwrap(), ["a4"]);
-    assert!(matches!(
-        load(&mut migration_target.replica(5), tips[5]),
-        Err(LoadError::Behind { .. })
-    ));
+    let successor = Process::idle(&disk, 0, 2);
+    assert_eq!(load(&mut successor.replica(4), tips[4]).unwrap(), ["a4"]);
+    assert!(matches!(load(&mut successor.replica(5), tips[5]), Err(LoadError::Behind { .. })));
 }
 
 #[test]
-fn a_shard_that_is_let_go_on_a_full_disk_is_left_for_its_migration_target_to_file() {
+fn a_shard_that_is_let_go_on_a_full_disk_is_left_for_its_successor_to_file() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);
     let tips = process.checkpoint("a");

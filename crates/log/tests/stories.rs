@@ -197,6 +197,21 @@ fn a_stalled_copy_delays_nothing_queues_little_and_is_refilled_later() {
 }
 
 #[test]
+fn a_snapshots_window_can_be_widened_and_never_falls_below_the_usual() {
+    let (mut rig, _) = Rig::in_memory::<1>(1);
+    rig.take_over(Epoch(2), Position::default(), SMALL);
+    rig.commit("a");
+    rig.writer.begin_snapshot(rig.now);
+    for (bytes, phase) in [(0, SnapshotPhase::WantsChunk), (16 << 10, SnapshotPhase::Blocked)] {
+        rig.writer.snapshot_chunk(vec![0; bytes + 1].into(), rig.now);
+        rig.writer.widen_snapshot_window(1 << 20);
+        assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::WantsChunk);
+        rig.writer.widen_snapshot_window(0);
+        assert_eq!(rig.writer.snapshot_phase(), phase);
+    }
+}
+
+#[test]
 fn a_copy_that_blocks_a_snapshot_for_a_second_is_left_out_of_it() {
     let (mut rig, [_, disk]) = Rig::in_memory(1);
     rig.take_over(Epoch(2), Position::default(), SMALL);

@@ -9,10 +9,11 @@ use tidemark_dpr::{Epoch, Position};
 use tidemark_proto::copy::Payload;
 
 use super::LoadError;
-use super::files::{Appender, ReadBack, survey};
-use super::index::{Contents, Index, Span};
+use super::files::{Contents, ReadBack, Span, survey};
+use super::index::Index;
 use super::room::Room;
 use super::staging::Markers;
+use crate::appender::Appender;
 use crate::format::{
     FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
 };
@@ -52,7 +53,7 @@ pub(super) struct Directory {
 }
 
 pub(super) struct Listing {
-    files: BTreeMap<FileName, Stat>,
+    pub files: BTreeMap<FileName, Stat>,
     pub markers: BTreeSet<SharedLogId>,
 }
 
@@ -156,8 +157,7 @@ impl Directory {
         match contents {
             Err(LoadError::Unreadable { error, .. }) if is_media_error(&error) => {
                 self.note_bad_sector(name, error);
-                let (size, stamp) = (stat.size, Some(stat.stamp));
-                Ok(Contents { size, stamp, is_suspect: true, ..Contents::default() })
+                Ok(Contents::suspect(stat))
             }
             contents => {
                 self.bad_sector.take_if(|(bad, _)| *bad == name.to_string());
@@ -366,7 +366,8 @@ impl Directory {
         self.refill = None;
     }
 
-    /// The next replica host knows nothing of what failed here. It may rely on whatever it reads back.
+    /// Forgets the failed writes before another process takes the directory. That process knows
+    /// nothing of them, and may rely on whatever it reads back.
     pub fn let_go(&mut self) {
         self.forget();
         self.failed.clear();
@@ -409,8 +410,8 @@ impl Directory {
         Ok(Appender::new(file, self.identity, name))
     }
 
-    /// After a failed write or sync, nothing more of the file is believed. If it holds nothing from
-    /// before, it goes, so that retries on a full disk leave no trail.
+    /// After a failed write or sync, nothing more in the file is trusted. If it holds no earlier
+    /// data it is deleted, so that retries on a full disk leave no files behind.
     fn give_up(&mut self, file: &Appender, error: io::Error) -> LoadError {
         reached("log: a write or sync fails");
         let name = file.name;

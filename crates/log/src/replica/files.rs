@@ -1,67 +1,47 @@
-//! One file at a time: writing records to it, and finding out what it holds.
+//! What one file holds: finding that out, and checking it again later.
 
 use std::io;
 
 use tidemark_dpr::{Epoch, Position};
-use tidemark_proto::copy::Payload;
 
-use super::index::{Contents, Span};
-use crate::format::{
-    FileHeader, FileName, HEADER_BYTES, Header, Identity, Kind, Record, Records, Salt, chain,
-    digest,
-};
-use crate::fs::{SECTOR_BYTES, Stamp, Stat, WriteFile};
+use crate::format::{Kind, Record, Records, chain, digest};
+use crate::fs::{Stamp, Stat};
 
-static PADDING: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
-
-/// A file that this process created and may append to. No other file is ever written.
-pub(crate) struct Appender {
-    pub name: FileName,
+#[derive(Default)]
+pub(super) struct Contents {
     pub size: u64,
-    file: Box<dyn WriteFile>,
-    identity: Identity,
+    /// As it was when last read or written. `None` for a snapshot that is being written.
+    pub stamp: Option<Stamp>,
+    /// A segment's blocks, each with its offset in the file.
+    pub blocks: Vec<(u64, Record)>,
+    /// Set for a snapshot that is whole.
+    pub span: Option<Span>,
+    /// It could not be read back, so nothing is recovered from it.
+    pub is_suspect: bool,
+    /// It was written here and never surveyed, so no misread can have hidden any of it.
+    pub is_own: bool,
 }
 
-impl Appender {
-    pub fn new(file: Box<dyn WriteFile>, identity: Identity, name: FileName) -> Self {
-        Self { name, size: 0, file, identity }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Span {
+    pub begin: Position,
+    pub end: Position,
+}
+
+impl Contents {
+    pub fn suspect(Stat { size, stamp }: Stat) -> Contents {
+        Contents { size, stamp: Some(stamp), is_suspect: true, ..Contents::default() }
     }
 
-    /// Appends `records` in one padded write, and returns where each went.
-    pub fn append(&mut self, records: &[(Record, Payload)]) -> io::Result<Vec<(u64, Record)>> {
-        let salt = Salt::new(self.identity, self.name);
-        let file_header = FileHeader::encode(self.identity, self.name);
-        let mut parts: Vec<&[u8]> = Vec::with_capacity(2 * records.len() + 2);
-        let mut at = self.size;
-        if at == 0 {
-            parts.push(&file_header);
-            at = HEADER_BYTES as u64;
-        }
-
-        let mut placed = Vec::with_capacity(records.len());
-        for &(record, _) in records {
-            placed.push((at, record));
-            at += HEADER_BYTES as u64 + record.len;
-        }
-        let headers: Vec<Header> =
-            placed.iter().map(|(at, record)| record.encode(salt, *at)).collect();
-        for (header, (_, payload)) in headers.iter().zip(records) {
-            parts.extend([&header[..], &payload.bytes[..]]);
-        }
-
-        let size = at.next_multiple_of(SECTOR_BYTES as u64);
-        parts.push(&PADDING[..(size - at) as usize]);
-        self.file.append(&parts)?;
-        self.size = size;
-        Ok(placed)
+    /// Whether the file listed as `stat` is the one described here. A failed write may leave more.
+    pub fn is_in(&self, stat: &Stat) -> bool {
+        stat.size >= self.size && self.stamp.is_none_or(|stamp| stamp == stat.stamp)
     }
 
-    pub fn sync(&mut self) -> io::Result<()> {
-        self.file.sync()
-    }
-
-    pub fn stamp(&self) -> Option<Stamp> {
-        self.file.stamp()
+    /// The highest offset that the file says anything about, or `None` if it is of no use.
+    pub fn extent(&self) -> Option<u64> {
+        let ends = self.blocks.iter().map(|(_, block)| block.position.offset + block.len);
+        ends.chain(self.span.map(|span| span.end.offset)).max()
     }
 }
 
@@ -143,4 +123,54 @@ pub(super) fn survey(
         }
     }
     Ok(Contents { size, stamp: Some(stamp), blocks, span: snapshot.span, ..Contents::default() })
+}
+
+/// How far the [scrub](super::scrub) has come. Files are taken in the order of their numbers.
+#[derive(Default)]
+pub(super) struct Scrub {
+    pub number: u64,
+    pub at: u64,
+    snapshot: SnapshotCheck,
+}
+
+impl Scrub {
+    pub fn start_of(number: u64) -> Self {
+        Self { number, ..Self::default() }
+    }
+
+    /// Goes back to the start of its file, which may have changed.
+    pub fn restart_file(&mut self) {
+        *self = Self::start_of(self.number);
+    }
+
+    /// Checks records until one ends past `until`. Says whether they were as indexed.
+    pub fn advance(
+        &mut self,
+        mut records: Records,
+        file: &Contents,
+        until: u64,
+    ) -> io::Result<bool> {
+        records.skip_to(self.at);
+        while file.span.is_some() && self.snapshot.span != file.span {
+            if self.at >= until {
+                return Ok(true);
+            }
+            match records.next()? {
+                Some((_, record)) if self.snapshot.accept(&record, records.payload()) => {}
+                _ => return Ok(false),
+            }
+            self.at = records.offset();
+        }
+        for (at, block) in &file.blocks[file.blocks.partition_point(|(at, _)| *at < self.at)..] {
+            self.at = *at;
+            if *at >= until {
+                return Ok(true);
+            }
+            if !records.revisit(*at, block)? {
+                return Ok(false);
+            }
+        }
+        self.at = file.size;
+        Ok(true)
+    }
 }

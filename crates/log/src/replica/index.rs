@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_dpr::Position;
 use tidemark_proto::copy::Reach;
 
-use super::scrub::Scrub;
+use super::files::{Contents, Scrub, Span};
 use crate::format::{FileKind, FileName, Footprint, Record};
-use crate::fs::{Stamp, Stat};
 use crate::shared_log::StagedBlock;
 
 /// Stands for the shared log in a [`Place`], whose `at` then indexes [`Index::staged`].
@@ -22,40 +21,6 @@ pub(super) struct Index {
     pub staged: Vec<StagedBlock>,
 }
 
-#[derive(Default)]
-pub(super) struct Contents {
-    pub size: u64,
-    /// As it was when last read or written. `None` for a snapshot that is being written.
-    pub stamp: Option<Stamp>,
-    /// A segment's blocks, each with its offset in the file.
-    pub blocks: Vec<(u64, Record)>,
-    /// Set for a snapshot that is whole.
-    pub span: Option<Span>,
-    /// It could not be read back, so nothing is recovered from it.
-    pub is_suspect: bool,
-    /// It was written here and never surveyed, so no misread can have hidden any of it.
-    pub is_own: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Span {
-    pub begin: Position,
-    pub end: Position,
-}
-
-impl Contents {
-    /// Whether the file listed as `stat` is the one described here. A failed write may leave more.
-    pub fn is_in(&self, stat: &Stat) -> bool {
-        stat.size >= self.size && self.stamp.is_none_or(|stamp| stamp == stat.stamp)
-    }
-
-    /// The highest offset that the file says anything about, or `None` if it is of no use.
-    pub fn extent(&self) -> Option<u64> {
-        let ends = self.blocks.iter().map(|(_, block)| block.position.offset + block.len);
-        ends.chain(self.span.map(|span| span.end.offset)).max()
-    }
-}
-
 /// Where a block is.
 #[derive(Clone, Copy)]
 pub(super) struct Place {
@@ -65,7 +30,7 @@ pub(super) struct Place {
 }
 
 /// The shortest way to recover a position.
-pub(super) struct Route {
+pub(super) struct RecoveryPlan {
     /// `None` to start from the empty log.
     pub snapshot: Option<(FileName, Span)>,
     pub blocks: Vec<Place>,
@@ -74,12 +39,12 @@ pub(super) struct Route {
 }
 
 impl Index {
-    /// The route to `target`, or else the position at which the walk backward was stranded.
-    pub fn route(&self, target: Position) -> Result<Route, Position> {
-        self.route_in(&self.blocks_by_end(), target)
+    /// The plan that recovers `target`, or else the position at which the walk backward stopped.
+    pub fn plan(&self, target: Position) -> Result<RecoveryPlan, Position> {
+        self.plan_in(&self.blocks_by_end(), target)
     }
 
-    /// The blocks that lead from `base` to `target`, or else where the walk backward was stranded.
+    /// The blocks that lead from `base` to `target`, or else where the walk backward stopped.
     pub fn path(&self, base: Position, target: Position) -> Result<Vec<Place>, Position> {
         let (blocks, mut path, mut oldest) = (self.blocks_by_end(), Vec::new(), target);
         while oldest != base {
@@ -96,7 +61,7 @@ impl Index {
         let blocks = self.blocks_by_end();
         offers.sort_unstable();
         offers.into_iter().rev().find_map(|tip| {
-            self.route_in(&blocks, tip).ok().map(|route| Reach { floor: route.floor, tip })
+            self.plan_in(&blocks, tip).ok().map(|plan| Reach { floor: plan.floor, tip })
         })
     }
 
@@ -105,7 +70,8 @@ impl Index {
     /// This does not rely on fencing. A file that reaches past `committed` is kept, so even a
     /// deposed owner with an old idea of what is committed cannot destroy its successor's blocks.
     pub fn obsolete(&self, committed: Position) -> Vec<FileName> {
-        let Ok(Route { snapshot: Some((snapshot, _)), blocks, .. }) = self.route(committed) else {
+        let Ok(RecoveryPlan { snapshot: Some((snapshot, _)), blocks, .. }) = self.plan(committed)
+        else {
             return Vec::new();
         };
         let needed: BTreeSet<_> = blocks.iter().map(|place| place.file).collect();
@@ -129,8 +95,8 @@ impl Index {
         self.files.values().filter_map(Contents::extent).chain(staged).max().unwrap_or(0)
     }
 
-    pub fn footprint(&self, route: &Route) -> Footprint {
-        let snapshot = route.snapshot.map(|(name, _)| name);
+    pub fn footprint(&self, plan: &RecoveryPlan) -> Footprint {
+        let snapshot = plan.snapshot.map(|(name, _)| name);
         let since = |name: FileName| name.kind == FileKind::Segment && Some(name) > snapshot;
         let segments = self.files.iter().filter(|&(&name, _)| since(name));
         Footprint {
@@ -157,11 +123,11 @@ impl Index {
         blocks
     }
 
-    fn route_in(
+    fn plan_in(
         &self,
         blocks: &BTreeMap<Position, Place>,
         target: Position,
-    ) -> Result<Route, Position> {
+    ) -> Result<RecoveryPlan, Position> {
         // No block is empty, so offsets fall and the walk ends.
         let mut path = Vec::new();
         let mut oldest = target;
@@ -183,6 +149,6 @@ impl Index {
         let start = snapshot.map_or(0, |(_, span)| span.begin.offset);
         path.retain(|place| place.block.position.offset >= start);
         path.reverse();
-        Ok(Route { snapshot, blocks: path, floor })
+        Ok(RecoveryPlan { snapshot, blocks: path, floor })
     }
 }

@@ -1,4 +1,4 @@
-//! Reading a position back: the route that the index finds to it, record by record, each checked
+//! Reading a position back: the index's plan for it, record by record, each checked
 //! again as it is read.
 
 use std::io;
@@ -9,7 +9,8 @@ use tidemark_dpr::probe::reached;
 use super::LoadError;
 use super::directory::{Directory, Result};
 use super::files::SnapshotCheck;
-use super::index::{IN_SHARED_LOG, Route, Span};
+use super::files::Span;
+use super::index::{IN_SHARED_LOG, RecoveryPlan};
 use crate::format::{FileKind, FileName, Footprint, Kind, padded};
 use crate::hashed::Recent;
 
@@ -17,8 +18,8 @@ pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), 
 
 impl Directory {
     pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
-        let route = self.read_to(target, apply)?;
-        Ok(self.take_over(&route))
+        let plan = self.read_to(target, apply)?;
+        Ok(self.take_over(&plan))
     }
 
     /// The rest of a load, after one that only read as far as `base`.
@@ -43,59 +44,59 @@ impl Directory {
         target: Position,
         apply: Apply<'_>,
     ) -> Result<Footprint> {
-        let no_route = |stranded| self.no_route(target, stranded);
-        let whole = self.index.route(target).map_err(no_route)?;
-        let blocks = self.index.path(base, target).map_err(no_route)?;
-        self.replay(&Route { snapshot: None, blocks, floor: base }, apply)?;
+        let no_plan = |stopped_at| self.no_plan(target, stopped_at);
+        let whole = self.index.plan(target).map_err(no_plan)?;
+        let blocks = self.index.path(base, target).map_err(no_plan)?;
+        self.replay(&RecoveryPlan { snapshot: None, blocks, floor: base }, apply)?;
         Ok(self.take_over(&whole))
     }
 
     /// Gives `apply` all that leads to `target`, and writes nothing.
-    pub fn read_to(&mut self, target: Position, apply: Apply<'_>) -> Result<Route> {
+    pub fn read_to(&mut self, target: Position, apply: Apply<'_>) -> Result<RecoveryPlan> {
         self.refresh()?;
-        let route = self.index.route(target).map_err(|stranded| self.no_route(target, stranded));
+        let plan = self.index.plan(target).map_err(|stopped_at| self.no_plan(target, stopped_at));
         // An operator may restore the files, and their names and sizes would not show it.
-        let route = route.inspect_err(|_| self.forget())?;
-        if let Err(error) = self.replay(&route, apply) {
+        let plan = plan.inspect_err(|_| self.forget())?;
+        if let Err(error) = self.replay(&plan, apply) {
             // The next survey will see any new damage, and may find a way round it.
             self.forget();
             return Err(error);
         }
-        Ok(route)
+        Ok(plan)
     }
 
     /// It cannot fail, so that a disk that takes no writes can still be read. The stream that opens
     /// next tries the writes again, and tells the owner.
-    pub fn take_over(&mut self, route: &Route) -> Footprint {
+    pub fn take_over(&mut self, plan: &RecoveryPlan) -> Footprint {
         self.end_segment();
         self.release_shared_logs();
         self.sweep();
         let _ = self.append_blocks(&[]);
-        self.index.footprint(route)
+        self.index.footprint(plan)
     }
 
     pub fn recent(&mut self, target: Position, mut bytes: u64) -> Option<Recent> {
-        let mut blocks = self.index.route(target).ok()?.blocks;
+        let mut blocks = self.index.plan(target).ok()?.blocks;
         let fitting = blocks
             .iter()
             .rev()
             .map_while(|place| bytes.checked_sub(padded(place.block.len)).map(|left| bytes = left));
         blocks.drain(..blocks.len() - fitting.count());
         let mut recent = Recent { base: blocks.first()?.block.position, blocks: Vec::new() };
-        let route = Route { snapshot: None, blocks, floor: recent.base };
+        let plan = RecoveryPlan { snapshot: None, blocks, floor: recent.base };
         let mut keep = |block: &[u8]| {
             recent.blocks.push(block.to_vec());
             Ok(())
         };
-        self.replay(&route, &mut keep).ok().map(|()| recent)
+        self.replay(&plan, &mut keep).ok().map(|()| recent)
     }
 
-    pub fn replay(&mut self, route: &Route, apply: Apply<'_>) -> Result<()> {
-        if let Some((name, span)) = route.snapshot {
+    pub fn replay(&mut self, plan: &RecoveryPlan, apply: Apply<'_>) -> Result<()> {
+        if let Some((name, span)) = plan.snapshot {
             reached("log: a shard loads from a snapshot");
             self.replay_snapshot(name, span, apply)?;
         }
-        for run in route.blocks.chunk_by(|a, b| a.file == b.file) {
+        for run in plan.blocks.chunk_by(|a, b| a.file == b.file) {
             let name = run[0].file;
             if name == IN_SHARED_LOG {
                 let mut blocks = run.iter().map(|place| &self.index.staged[place.at as usize].1);
@@ -131,14 +132,14 @@ impl Directory {
         Ok(())
     }
 
-    fn no_route(&self, target: Position, stranded: Position) -> LoadError {
+    fn no_plan(&self, target: Position, stopped_at: Position) -> LoadError {
         let (shard, dir, ends_at) = (self.identity.shard, self.fs.location(), self.index.extent());
         if let Some((name, error)) = &self.bad_sector {
             self.unreadable(name, io::Error::new(error.kind(), error.to_string()))
         } else if ends_at < target.offset {
             LoadError::Behind { shard, dir, ends_at, target }
         } else {
-            LoadError::Broken { shard, dir, breaks_at: stranded.offset, target }
+            LoadError::Broken { shard, dir, breaks_at: stopped_at.offset, target }
         }
     }
 

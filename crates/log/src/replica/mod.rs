@@ -23,8 +23,7 @@ use tidemark_proto::copy::{Ack, Job, Payload, Reach, Reply, StreamId, Work};
 
 use self::directory::Directory;
 pub use self::error::LoadError;
-pub(crate) use self::files::Appender;
-use self::index::Span;
+use self::files::Span;
 pub(crate) use self::room::MIN_FREE_BYTES;
 pub use self::room::room_for;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
@@ -108,7 +107,7 @@ impl Replica {
     }
 
     /// Does the jobs, all but writing the last blocks and acknowledging them.
-    pub(crate) fn stage(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
+    fn stage(&mut self, jobs: Vec<Job>) -> Vec<Ack> {
         let mut acks = Vec::new();
         // A garbled job cannot even be trusted for its epoch, so it is treated as lost.
         for job in jobs.into_iter().filter(|job| !job.is_garbled()) {
@@ -337,14 +336,15 @@ impl Stream {
                     directory.prune(committed)?;
                 }
                 directory.measure_room();
-                self.has_committed = self.has_committed || directory.index.route(committed).is_ok();
+                self.has_committed = self.has_committed || directory.index.plan(committed).is_ok();
             }
             _ => return Err(refusal(directory, "a job does not follow from the one before it")),
         }
         Ok(())
     }
 
-    /// Blocks go first: if the disk has room for only one of the two, it is they that matter.
+    /// Writes the batch. Blocks go before snapshot chunks, because commits need the blocks and the
+    /// disk may have room for only one of the two.
     fn flush(&mut self, directory: &mut Directory) -> Result<(), LoadError> {
         if !self.blocks.is_empty() {
             directory.append_blocks(&mem::take(&mut self.blocks))?;

@@ -1,9 +1,9 @@
 //! Loading files that nobody has verified yet, and reading them only once.
 //!
-//! The route to a position is found backward, so it is known only when every file has been read.
+//! The plan for a position is found backward, so it is known only when every file has been read.
 //! But it is nearly always the obvious one: the oldest snapshot, and then each block that continues
-//! the last. So a [`Guess`] applies those as the survey meets them, and is checked against the index
-//! afterwards. A wrong guess costs an ordinary load, and nothing else.
+//! the last. So a [`Guess`] applies those as the survey meets them, and is checked against the
+//! index afterwards. A wrong guess costs an ordinary load, and nothing else.
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ use tidemark_dpr::probe::reached;
 
 use super::Replica;
 use super::directory::Directory;
-use super::index::{Index, Route};
+use super::index::{Index, RecoveryPlan};
 use super::loading::Apply;
 use crate::format::{FileName, Footprint, Kind, Record};
 
@@ -48,7 +48,8 @@ impl Guess<'_> {
         }
     }
 
-    /// Of two blocks that continue from the same position, the later is the likelier to have stood.
+    /// Of two blocks that continue from the same position, the later is the likelier to have been
+    /// committed.
     fn see_block(&mut self, block: &Record, payload: &[u8]) {
         let mut ends = self.applied.iter().chain(self.held.iter().map(|(end, _)| end));
         let Some(before) = ends.position(|&end| end == block.position) else { return };
@@ -79,8 +80,8 @@ impl Guess<'_> {
     }
 
     /// What is left to replay, if all that has been applied does lead to the target.
-    fn rest(&mut self, index: &Index) -> Option<Route> {
-        let Some(applied) = self.applied else { return index.route(self.target).ok() };
+    fn rest(&mut self, index: &Index) -> Option<RecoveryPlan> {
+        let Some(applied) = self.applied else { return index.plan(self.target).ok() };
         if let Some(file) = self.snapshot {
             // The survey saw the same bytes, so its verdict is about the chunks that were applied.
             index.path(index.files[&file].span?.end, self.target).ok()?;
@@ -91,7 +92,7 @@ impl Guess<'_> {
         for _ in blocks.drain(..right.count()) {
             self.apply_oldest();
         }
-        (!self.is_rejected).then_some(Route { snapshot: None, blocks, floor: applied })
+        (!self.is_rejected).then_some(RecoveryPlan { snapshot: None, blocks, floor: applied })
     }
 }
 
@@ -100,7 +101,7 @@ impl Directory {
         let (held, is_rejected) = (VecDeque::new(), false);
         let mut guess = Guess { target, apply, snapshot: None, applied: None, held, is_rejected };
         self.refresh_with(&mut |file, record, payload| guess.see(file, record, payload)).ok()?;
-        let (whole, rest) = self.index.route(target).ok().zip(guess.rest(&self.index))?;
+        let (whole, rest) = self.index.plan(target).ok().zip(guess.rest(&self.index))?;
         self.replay(&rest, guess.apply).ok()?;
         Some(self.take_over(&whole))
     }

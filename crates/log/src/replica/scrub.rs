@@ -2,67 +2,19 @@
 //! the data in memory.
 //!
 //! A file that fails is not deleted, since the fault may have been in the reading. It becomes
-//! *suspect*: no route passes through it, so the copy claims less when its stream reopens, and is
+//! *suspect*: no recovery uses it, so the copy claims less when its stream reopens, and is
 //! refilled. The file then goes with the next prune, like any that a snapshot has replaced.
-
-use std::io;
 
 use tidemark_dpr::probe::reached;
 
 use super::LoadError;
 use super::directory::Directory;
-use super::files::SnapshotCheck;
-use super::index::Contents;
-use crate::format::{FileName, Records};
+use super::files::{Contents, Scrub};
+use crate::format::FileName;
 use crate::fs::is_media_error;
 
 /// Opening a file costs a read, however small it is.
 const MAX_FILES_IN_A_STEP: usize = 4;
-
-/// How far the scrub has come. Files are taken in the order of their numbers.
-#[derive(Default)]
-pub(super) struct Scrub {
-    number: u64,
-    at: u64,
-    snapshot: SnapshotCheck,
-}
-
-impl Scrub {
-    fn start_of(number: u64) -> Self {
-        Self { number, ..Self::default() }
-    }
-
-    /// Goes back to the start of its file, which may have changed.
-    pub fn restart_file(&mut self) {
-        *self = Self::start_of(self.number);
-    }
-
-    /// Checks records until one ends past `until`. Says whether they were as indexed.
-    fn advance(&mut self, mut records: Records, file: &Contents, until: u64) -> io::Result<bool> {
-        records.skip_to(self.at);
-        while file.span.is_some() && self.snapshot.span != file.span {
-            if self.at >= until {
-                return Ok(true);
-            }
-            match records.next()? {
-                Some((_, record)) if self.snapshot.accept(&record, records.payload()) => {}
-                _ => return Ok(false),
-            }
-            self.at = records.offset();
-        }
-        for (at, block) in &file.blocks[file.blocks.partition_point(|(at, _)| *at < self.at)..] {
-            self.at = *at;
-            if *at >= until {
-                return Ok(true);
-            }
-            if !records.revisit(*at, block)? {
-                return Ok(false);
-            }
-        }
-        self.at = file.size;
-        Ok(true)
-    }
-}
 
 impl Directory {
     /// Verifies about `bytes` more, and at least one record. After the last file it starts again.

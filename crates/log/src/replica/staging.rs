@@ -1,4 +1,5 @@
-//! A copy's dealings with [shared logs](crate::shared log): its markers, and the blocks that it has yet to file.
+//! A copy's use of [shared logs](crate::shared_log): its markers, and the blocks that it has yet to
+//! file.
 //!
 //! A block counts as held in a shared log only while a durable marker names that shared log, and a marker goes
 //! only after the blocks are synced in a segment.
@@ -7,29 +8,28 @@ use std::collections::BTreeSet;
 use std::{io, mem};
 
 use bytes::Bytes;
-use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::reached;
 use tidemark_proto::copy::{Ack, Job, Payload, Reply, Work};
 
 use super::directory::Directory;
 use super::index::Index;
 use super::{LoadError, Replica};
-use crate::format::HEADER_BYTES;
+use crate::format::{HEADER_BYTES, Kind, Record};
 use crate::fs::WriteFile;
-use crate::shared_log::{SharedLogDir, SharedLogId, StagedBlock};
+use crate::shared_log::{SharedLog, SharedLogDir, SharedLogId, StagedBlock};
 
 #[derive(Default)]
 pub(super) struct Markers {
     /// `None` for a replica that neither writes to a shared log nor can read one.
-    shared_log_dir: Option<SharedLogDir>,
+    shared: Option<SharedLogDir>,
     /// The markers in the directory.
     pub known: BTreeSet<SharedLogId>,
     /// This process's marker, once it is durable.
     own: Option<Box<dyn WriteFile>>,
     /// The oldest file of this process's shared log that holds a block which is not yet filed.
     pin: Option<u64>,
-    /// The directory was let go before those blocks could be filed. Whoever has it now files them.
-    is_bequeathed: bool,
+    /// The directory was handed over before those blocks could be filed. Its next user files them.
+    is_handed_over: bool,
     /// It was asked to file its blocks, perhaps because their shared log is gone, and could not.
     is_overdue: bool,
     /// The shared logs that have been read. A read may have failed or gone wrong, so their markers and the
@@ -45,16 +45,15 @@ impl Directory {
         index: &mut Index,
     ) -> Result<(), LoadError> {
         self.check_markers(markers)?;
-        let Some(shared_log_dir) = self.markers.shared_log_dir.clone() else { return Ok(()) };
+        let Some(shared) = self.markers.shared.clone() else { return Ok(()) };
         let filed = index.files.values().flat_map(|file| &file.blocks);
         let mut seen: BTreeSet<_> = filed.map(|(_, block)| block.end()).collect();
         for &id in markers {
             // Our own shared log's files may go at any moment, unless they are pinned.
-            let Some(first) = (if id == shared_log_dir.id { self.markers.pin } else { Some(0) })
-            else {
+            let Some(first) = (if id == shared.id { self.markers.pin } else { Some(0) }) else {
                 continue;
             };
-            let found = shared_log_dir.read(id, first, self.identity.shard);
+            let found = shared.read(id, first, self.identity.shard);
             let (blocks, bad_sector) =
                 found.map_err(|error| self.unreadable(id.marker(), error))?;
             if let Some(error) = bad_sector {
@@ -92,11 +91,10 @@ impl Directory {
 
     /// Has these shared logs kept for this copy, whatever is filed. Its own was read only if it is pinned.
     pub(super) fn keep_shared_logs(&mut self, markers: &BTreeSet<SharedLogId>) {
-        let Markers { shared_log_dir: Some(shared_log_dir), pin, kept, .. } = &mut self.markers
-        else {
+        let Markers { shared: Some(shared), pin, kept, .. } = &mut self.markers else {
             return;
         };
-        kept.extend(markers.iter().filter(|&&id| id != shared_log_dir.id || pin.is_some()));
+        kept.extend(markers.iter().filter(|&&id| id != shared.id || pin.is_some()));
     }
 
     /// Lets the next filing remove their markers.
@@ -106,12 +104,7 @@ impl Directory {
 
     /// Without its marker, nobody would find what this process has staged.
     pub(super) fn notice_lost_marker(&mut self, listed: &BTreeSet<SharedLogId>) {
-        if self
-            .markers
-            .shared_log_dir
-            .as_ref()
-            .is_some_and(|shared_log_dir| !listed.contains(&shared_log_dir.id))
-        {
+        if self.markers.shared.as_ref().is_some_and(|shared| !listed.contains(&shared.id)) {
             self.disown_shared_log();
         }
     }
@@ -140,7 +133,7 @@ impl Directory {
 
     /// Makes this process's marker if it has none. It is of use once it and its name are synced.
     pub(super) fn create_marker(&mut self) -> io::Result<Option<Box<dyn WriteFile>>> {
-        let id = self.markers.shared_log_dir.as_ref().map(|shared_log_dir| shared_log_dir.id);
+        let id = self.markers.shared.as_ref().map(|shared| shared.id);
         let Some(id) = id.filter(|id| !self.markers.known.contains(id)) else { return Ok(None) };
         let marker = self.fs.create(&id.marker())?;
         self.markers.known.insert(id);
@@ -152,22 +145,18 @@ impl Directory {
         let is_own_kept = self.is_own_shared_log_kept();
         self.index.staged = Vec::new();
         self.markers.pin.take_if(|_| !is_own_kept);
-        (self.markers.is_bequeathed, self.markers.is_overdue) = (false, false);
+        (self.markers.is_handed_over, self.markers.is_overdue) = (false, false);
     }
 
     fn is_own_shared_log_kept(&self) -> bool {
-        self.markers
-            .shared_log_dir
-            .as_ref()
-            .is_some_and(|shared_log_dir| self.markers.kept.contains(&shared_log_dir.id))
+        self.markers.shared.as_ref().is_some_and(|shared| self.markers.kept.contains(&shared.id))
     }
 
     /// Every staged block is now synced in a segment, and so is `marker` if there is one.
     pub(super) fn note_filed(&mut self, marker: Option<Box<dyn WriteFile>>) {
         self.drop_staged();
         self.markers.own = marker.or(self.markers.own.take());
-        let in_use =
-            self.markers.own.as_ref().and(self.markers.shared_log_dir.as_ref()).map(|s| s.id);
+        let in_use = self.markers.own.as_ref().and(self.markers.shared.as_ref()).map(|s| s.id);
         let released = &self.markers.known - &self.markers.kept;
         for id in released.into_iter().filter(|&id| Some(id) != in_use) {
             // If this fails, the next filing tries again.
@@ -176,12 +165,7 @@ impl Directory {
     }
 
     pub(super) fn remove_marker(&mut self, id: SharedLogId) -> Result<(), LoadError> {
-        if self
-            .markers
-            .shared_log_dir
-            .as_ref()
-            .is_some_and(|shared_log_dir| shared_log_dir.id == id)
-        {
+        if self.markers.shared.as_ref().is_some_and(|shared| shared.id == id) {
             self.disown_shared_log();
         }
         self.fs.remove(&id.marker()).map_err(|error| self.unwritable(id.marker(), error))?;
@@ -207,16 +191,14 @@ impl Directory {
 impl Replica {
     /// Lets it write to this process's shared log, and read those of others.
     #[must_use]
-    pub fn with_shared_log_dir(mut self, shared_log_dir: SharedLogDir) -> Self {
-        self.directory.markers.shared_log_dir = Some(shared_log_dir);
+    pub fn with_shared_log_dir(mut self, shared: SharedLogDir) -> Self {
+        self.directory.markers.shared = Some(shared);
         self
     }
 
-    /// Whether [`SharedLog::run`](crate::SharedLog::run) may be given these jobs. Does no I/O.
+    /// Whether [`run_staged`](Self::run_staged) may be given these jobs. Does no I/O.
     pub fn can_stage<'a>(&self, jobs: impl IntoIterator<Item = &'a Job>) -> bool {
-        let Markers { shared_log_dir: Some(shared_log_dir), own: Some(_), .. } =
-            &self.directory.markers
-        else {
+        let Markers { shared: Some(shared), own: Some(_), .. } = &self.directory.markers else {
             return false;
         };
         let Some(stream) = self.stream.as_ref().filter(|stream| stream.pieces.is_empty()) else {
@@ -235,10 +217,12 @@ impl Replica {
                 _ => return false,
             }
         }
-        let held = self.directory.index.staged.iter();
-        let held: u64 = held.map(|(block, _)| HEADER_BYTES as u64 + block.len).sum();
-        bytes < shared_log_dir.limits.direct_bytes
-            && held + bytes < shared_log_dir.limits.held_bytes
+        bytes < shared.limits.direct_bytes && self.held_bytes() + bytes < shared.limits.held_bytes
+    }
+
+    /// How much it has staged and not yet filed.
+    pub fn held_bytes(&self) -> u64 {
+        self.directory.index.staged.iter().map(|(block, _)| HEADER_BYTES as u64 + block.len).sum()
     }
 
     /// The oldest file of this process's shared log that this copy needs.
@@ -257,7 +241,7 @@ impl Replica {
             self.close();
             self.directory.forget();
         }
-        if self.pin().is_none() || self.directory.markers.is_bequeathed {
+        if self.pin().is_none() || self.directory.markers.is_handed_over {
             return Ok(());
         }
         if self.stream.is_none() {
@@ -266,14 +250,15 @@ impl Replica {
         self.directory.append_blocks(&[]).inspect_err(|_| self.directory.markers.is_overdue = true)
     }
 
-    /// Leaves the directory whole in itself. If the disk will not have that, the marker and the pin
-    /// stay, and the next process to open it finds the blocks as it would after a crash.
+    /// Files the staged blocks, so that the directory needs no shared log. If the disk refuses the
+    /// write, the marker and the pin stay, and the next process to open the directory finds the
+    /// blocks as it would after a crash.
     pub(super) fn leave_shared_log(&mut self) {
         let left = self.file_staged().and_then(|()| match &self.directory.markers {
-            Markers { shared_log_dir: Some(shared_log_dir), own: Some(_), kept, .. }
-                if !kept.contains(&shared_log_dir.id) =>
+            Markers { shared: Some(shared), own: Some(_), kept, .. }
+                if !kept.contains(&shared.id) =>
             {
-                self.directory.remove_marker(shared_log_dir.id)
+                self.directory.remove_marker(shared.id)
             }
             _ => Ok(()),
         });
@@ -281,21 +266,31 @@ impl Replica {
             reached("shared log: a shard is let go before it is filed");
             tracing::warn!("some blocks stay in the shared log: {error}");
         }
-        (self.directory.markers.own, self.directory.markers.is_bequeathed) = (None, true);
+        (self.directory.markers.own, self.directory.markers.is_handed_over) = (None, true);
     }
 
-    pub(crate) fn shard(&self) -> ShardId {
-        self.directory.identity.shard
-    }
-
-    /// The blocks that [`stage`](Self::stage) has accepted.
-    pub(crate) fn staged(&self) -> &[StagedBlock] {
-        self.stream.as_ref().map_or(&[], |stream| &stream.blocks)
+    /// Does for each replica what [`run`](Self::run) would, with one write and one sync for all.
+    /// Each must have said that it [can stage](Self::can_stage) its jobs.
+    pub fn run_staged(
+        shared_log: &mut SharedLog,
+        batches: Vec<(&mut Replica, Vec<Job>)>,
+    ) -> Vec<Vec<Ack>> {
+        let mut records = Vec::new();
+        let mut staged = Vec::with_capacity(batches.len());
+        for (replica, jobs) in batches {
+            let acks = replica.stage(jobs);
+            let kind = Kind::StagedBlock(replica.directory.identity.shard);
+            let blocks = replica.stream.iter().flat_map(|stream| &stream.blocks);
+            records.extend(blocks.map(|(block, bytes)| (Record { kind, ..*block }, bytes.clone())));
+            staged.push((replica, acks));
+        }
+        let written = shared_log.write(&records);
+        staged.into_iter().map(|(replica, acks)| replica.settle(&written, acks)).collect()
     }
 
     /// Ends a batch whose blocks were `written` to the shared log file of that number, or were not.
-    pub(crate) fn settle(&mut self, written: &Result<u64, String>, mut acks: Vec<Ack>) -> Vec<Ack> {
-        let shard = self.shard();
+    fn settle(&mut self, written: &Result<u64, String>, mut acks: Vec<Ack>) -> Vec<Ack> {
+        let shard = self.directory.identity.shard;
         if let Some(stream) = self.stream.as_mut().filter(|stream| !stream.blocks.is_empty()) {
             let (id, blocks) = (stream.id, mem::take(&mut stream.blocks));
             let noted = match written {

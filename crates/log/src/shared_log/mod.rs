@@ -10,21 +10,19 @@
 //! another's shards, and it does not matter which worker gets the shard next, or whether the shared log's
 //! owner is dead or only paused. A dead process's shared log goes when no marker names it.
 
+mod dir;
 mod names;
-mod shared_log_dir;
 
 use std::collections::BTreeMap;
 use std::io;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_proto::copy::{Ack, Job, Payload};
 
+pub(crate) use self::dir::StagedBlock;
+use self::dir::Written;
+pub use self::dir::{SharedLogDir, Tidying};
 pub use self::names::SharedLogId;
-pub(crate) use self::shared_log_dir::StagedBlock;
-use self::shared_log_dir::Written;
-pub use self::shared_log_dir::{SharedLogDir, Tidying};
-use crate::format::{Kind, Record};
-use crate::replica::{Appender, Replica};
+use crate::appender::Appender;
 
 /// What goes through the shared log, and for how long. Every sync of a segment carries at least the
 /// least of these sizes on average, so their number follows the bytes written and not the shards.
@@ -61,7 +59,7 @@ impl SharedLogLimits {
 
 /// The writing end of this process's shared log.
 pub struct SharedLog {
-    shared_log_dir: SharedLogDir,
+    dir: SharedLogDir,
     file: Option<Appender>,
     /// The files that may still be needed, by number.
     files: BTreeMap<u64, Written>,
@@ -71,14 +69,8 @@ pub struct SharedLog {
 
 impl SharedLog {
     /// Does no I/O.
-    pub fn new(shared_log_dir: SharedLogDir) -> Self {
-        Self {
-            shared_log_dir,
-            file: None,
-            files: BTreeMap::new(),
-            last_number: 0,
-            is_failing: false,
-        }
+    pub fn new(dir: SharedLogDir) -> Self {
+        Self { dir, file: None, files: BTreeMap::new(), last_number: 0, is_failing: false }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -96,28 +88,17 @@ impl SharedLog {
         let _ = self.append(&[]);
     }
 
-    /// Does for each replica what [`Replica::run`] would, with one write and one sync for all.
-    /// Each must have said that it [can shared log](Replica::can_spool) its jobs.
-    pub fn run(&mut self, batches: Vec<(&mut Replica, Vec<Job>)>) -> Vec<Vec<Ack>> {
-        let mut records = Vec::new();
-        let mut staged = Vec::with_capacity(batches.len());
-        for (replica, jobs) in batches {
-            let acks = replica.stage(jobs);
-            let kind = Kind::StagedBlock(replica.shard());
-            let blocks = replica.staged().iter();
-            records.extend(blocks.map(|(block, bytes)| (Record { kind, ..*block }, bytes.clone())));
-            staged.push((replica, acks));
-        }
-        let written = if records.is_empty() { Ok(self.last_number) } else { self.append(&records) };
-        let written = written.map_err(|error| {
-            let path = self.shared_log_dir.fs().location();
+    /// Syncs the records, and returns the number of the file that holds them.
+    pub(crate) fn write(&mut self, records: &[StagedBlock]) -> Result<u64, String> {
+        let written = if records.is_empty() { Ok(self.last_number) } else { self.append(records) };
+        written.map_err(|error| {
+            let path = self.dir.fs().location();
             format!("cannot write to {path}: {error}; free some space or replace the disk")
-        });
-        staged.into_iter().map(|(replica, acks)| replica.settle(&written, acks)).collect()
+        })
     }
 
     /// Lets go of the files before `oldest_needed`, which is the least of all the replicas'
-    /// [pins](Replica::pin). Says whether there were any. The next tidying deletes them.
+    /// [pins](crate::Replica::pin). Says whether there were any. The next tidying deletes them.
     pub fn release(&mut self, oldest_needed: Option<u64>) -> bool {
         let open = self.file.as_ref().map(|file| file.name.number);
         let oldest_needed =
@@ -136,19 +117,14 @@ impl SharedLog {
     /// Work for another thread, which may run while the shared log is being written.
     pub fn tidying(&self) -> Tidying {
         let open = self.file.as_ref().map(|file| file.name.number);
-        Tidying {
-            shared_log_dir: self.shared_log_dir.clone(),
-            needed: self.files.clone(),
-            open,
-            last: self.last_number,
-        }
+        Tidying { dir: self.dir.clone(), needed: self.files.clone(), open, last: self.last_number }
     }
 
     /// Returns the number of the file. After a failure that file is never written again.
-    fn append(&mut self, records: &[(Record, Payload)]) -> io::Result<u64> {
+    fn append(&mut self, records: &[StagedBlock]) -> io::Result<u64> {
         self.is_failing = true;
         let mut file = match self.file.take() {
-            Some(file) if file.size < self.shared_log_dir.limits.file_bytes => file,
+            Some(file) if file.size < self.dir.limits.file_bytes => file,
             _ => self.create()?,
         };
         let (number, is_new) = (file.name.number, file.size == 0);
@@ -156,7 +132,7 @@ impl SharedLog {
             if !planted("skip the shared log's fsync") {
                 file.sync()?;
             }
-            if is_new { self.shared_log_dir.fs().sync_dir() } else { Ok(()) }
+            if is_new { self.dir.fs().sync_dir() } else { Ok(()) }
         });
         if written.is_ok() {
             reached("shared log: blocks share a sync");
@@ -164,9 +140,7 @@ impl SharedLog {
             (self.file, self.is_failing) = (Some(file), false);
         } else if let Some(before) = self.files.get_mut(&number) {
             before.stamp = file.stamp();
-        } else if is_new
-            && self.shared_log_dir.fs().remove(&self.shared_log_dir.id.file(number)).is_err()
-        {
+        } else if is_new && self.dir.fs().remove(&self.dir.id.file(number)).is_err() {
             // Retries on a full disk should leave no trail. What does stay may be found, and pinned.
             self.files.insert(number, Written::default());
         }
@@ -175,8 +149,8 @@ impl SharedLog {
 
     fn create(&mut self) -> io::Result<Appender> {
         self.last_number += 1;
-        let (id, number) = (self.shared_log_dir.id, self.last_number);
+        let (id, number) = (self.dir.id, self.last_number);
         let (identity, name) = id.salted(number);
-        Ok(Appender::new(self.shared_log_dir.fs().create(&id.file(number))?, identity, name))
+        Ok(Appender::new(self.dir.fs().create(&id.file(number))?, identity, name))
     }
 }

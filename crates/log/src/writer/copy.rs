@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Position, Time};
-use tidemark_proto::copy::{Ack, Job, Reach, Reply, StreamId, Work};
-use tidemark_proto::{CopyState, CopyStatus};
+use tidemark_proto::copy::{Ack, CopyState, CopyStatus, Job, Reach, Reply, StreamId, Work};
 
 use super::Limits;
+use super::retained::Retained;
 use super::stream::{Progress, Stream};
-use super::tail::Tail;
 use crate::replica::{MIN_FREE_BYTES, room_for};
 
 /// The first wait after a failure. It doubles with each failure that follows.
@@ -30,7 +29,8 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(10);
 /// An unanswered `Open` is repeated after as long as it has waited already, within these bounds.
 const MIN_REPEAT: Duration = Duration::from_millis(100);
 const MAX_REPEAT: Duration = Duration::from_secs(1);
-/// Busy or not: a write that succeeds says nothing about the files that came before it.
+/// How often a copy is asked to check its files. Busy copies are asked too, since a write that
+/// succeeds says nothing about older files.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A copy that has work, and for this long neither acknowledges any nor makes progress, is reported as failed.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
@@ -83,11 +83,11 @@ enum Link {
 }
 
 impl Follower {
-    pub fn new(node: NodeId, tail: &Tail, now: Time) -> Self {
+    pub fn new(node: NodeId, retained: &Retained, now: Time) -> Self {
         Self {
             node,
             link: Link::Closed { until: now },
-            last_seen: Some(Progress::at(tail.base())),
+            last_seen: Some(Progress::at(retained.base())),
             is_whole: None,
             question: Question::Unanswerable,
             snapshots_owed: 0,
@@ -180,8 +180,9 @@ impl Follower {
         self.full_since.is_some_and(|since| now - since > STUCK_AFTER)
     }
 
-    pub fn status(&self, tail: &Tail, now: Time) -> CopyStatus {
-        let settled = |stream: &Stream| stream.floor.is_some_and(|floor| floor <= tail.committed());
+    pub fn status(&self, retained: &Retained, now: Time) -> CopyStatus {
+        let settled =
+            |stream: &Stream| stream.floor.is_some_and(|floor| floor <= retained.committed());
         let state = match (self.stream(), self.unwritable.as_ref().or(self.trouble.as_ref())) {
             (_, Some(reason)) => CopyState::Failed(reason.clone()),
             (None, _) if self.read_at.is_some_and(|at| now - at <= FROZEN_AFTER) => {
@@ -194,12 +195,12 @@ impl Follower {
             (Some(stream), _) if settled(stream) => CopyState::Current,
             (Some(_), _) => CopyState::Refilling,
         };
-        CopyStatus { node: self.node, state, lag_bytes: self.lag_bytes(tail) }
+        CopyStatus { node: self.node, state, lag_bytes: self.lag_bytes(retained) }
     }
 
-    fn lag_bytes(&self, tail: &Tail) -> u64 {
+    fn lag_bytes(&self, retained: &Retained) -> u64 {
         let synced = self.progress().map_or(0, |progress| progress.synced.offset);
-        tail.tip().offset.saturating_sub(synced)
+        retained.tip().offset.saturating_sub(synced)
     }
 
     /// Ends the stream. Another opens at `until`, or when a backoff that is running ends.
@@ -211,7 +212,8 @@ impl Follower {
         }
     }
 
-    /// Ends a stream that has not kept up. Once may be a stall, but twice running is its pace.
+    /// Ends a stream that has not kept up. One such end may be a passing stall, but two in a row
+    /// show that the copy is too slow.
     pub fn leave_behind(&mut self, now: Time) {
         if self.left_behind_at.replace(now).is_some_and(|last| now - last < FORGIVE_AFTER) {
             self.trouble = Some("its disk or link is slower than the shard's writes".to_owned());
@@ -224,7 +226,7 @@ impl Follower {
         self.close(now + RECONNECT_AFTER);
     }
 
-    pub fn handle_ack(&mut self, ack: Ack, tail: &Tail, now: Time) {
+    pub fn handle_ack(&mut self, ack: Ack, retained: &Retained, now: Time) {
         let (Link::Opening { id, .. } | Link::Open { id, .. }) = self.link else { return };
         if ack.stream != id {
             return;
@@ -233,8 +235,8 @@ impl Follower {
             Reply::Done { sequence, found, unwritable, free_bytes } => {
                 self.free = free_bytes.map(|bytes| (now, bytes)).or(self.free);
                 self.unwritable = unwritable;
-                self.handle_done(id, sequence, found, tail, now);
-                let wanted = MIN_FREE_BYTES + room_for(self.lag_bytes(tail));
+                self.handle_done(id, sequence, found, retained, now);
+                let wanted = MIN_FREE_BYTES + room_for(self.lag_bytes(retained));
                 let is_full = self.is_unwritable() && self.free.is_some_and(|it| it.1 < wanted);
                 self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
                 if self.stream().is_some_and(|stream| !stream.is_checking()) {
@@ -287,18 +289,18 @@ impl Follower {
         id: StreamId,
         sequence: u64,
         found: Option<Reach>,
-        tail: &Tail,
+        retained: &Retained,
         now: Time,
     ) {
         let wrote = match &mut self.link {
-            Link::Opening { .. } if found.is_none_or(|reach| tail.contains(reach.tip)) => {
-                let stream = Box::new(Stream::new(found, tail.committed(), now));
+            Link::Opening { .. } if found.is_none_or(|reach| retained.contains(reach.tip)) => {
+                let stream = Box::new(Stream::new(found, retained.committed(), now));
                 self.link = Link::Open { id, stream, probe_after: now + PROBE_EVERY };
                 false
             }
             Link::Open { stream, .. } if stream.found == found => {
                 let piece_bytes = stream.unacked_piece_bytes;
-                let wrote = stream.acknowledge(sequence, tail, now);
+                let wrote = stream.acknowledge(sequence, retained, now);
                 // Blocks wait while a large payload crosses the link, and no disk works on it yet.
                 if stream.unacked_piece_bytes < piece_bytes {
                     self.worked_at = now;
@@ -308,7 +310,8 @@ impl Follower {
             // The log moved on while it answered, or it has answered twice from different disks.
             _ => return self.close(now),
         };
-        let works = |stream: &Stream| (wrote && stream.floor.is_some()) || stream.holds(tail.tip());
+        let works =
+            |stream: &Stream| (wrote && stream.floor.is_some()) || stream.holds(retained.tip());
         if self.trouble.is_some() && self.stream().is_some_and(works) {
             self.trouble = None;
         }
@@ -318,7 +321,7 @@ impl Follower {
     pub fn poll(
         &mut self,
         last_id: &mut StreamId,
-        tail: &Tail,
+        retained: &Retained,
         limits: &Limits,
         now: Time,
     ) -> Option<Job> {
@@ -330,9 +333,9 @@ impl Follower {
             // A repeat keeps its id, so that a slow answer to the first still counts.
             Link::Opening { id, since, repeat_at } if *repeat_at <= now => {
                 *repeat_at = now + (now - *since).clamp(MIN_REPEAT, MAX_REPEAT);
-                let last = self.last_seen.unwrap_or(Progress::at(tail.base()));
-                let offers = tail.offers([last.synced, last.sent]);
-                Some(Job::new(*id, 0, Work::Open { offers, committed: tail.committed() }))
+                let last = self.last_seen.unwrap_or(Progress::at(retained.base()));
+                let offers = retained.offers([last.synced, last.sent]);
+                Some(Job::new(*id, 0, Work::Open { offers, committed: retained.committed() }))
             }
             Link::Open { id, stream, probe_after } => {
                 let is_due = now > *probe_after
@@ -341,7 +344,7 @@ impl Follower {
                     *probe_after = now + PROBE_EVERY;
                     Work::Probe
                 } else {
-                    stream.poll(tail, limits, now)?
+                    stream.poll(retained, limits, now)?
                 };
                 self.work_done += if self.trouble.is_none() { work.bytes() as u64 } else { 0 };
                 Some(Job::new(*id, stream.sequence, work))

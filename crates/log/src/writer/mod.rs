@@ -6,8 +6,8 @@
 //! is committed. A copy that then cannot continue is refilled with a fresh snapshot.
 
 mod copy;
+mod retained;
 mod stream;
-mod tail;
 
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ use tidemark_proto::CopyStatus;
 use tidemark_proto::copy::{Ack, Job, Payload, StreamId};
 
 use self::copy::{Follower, Question};
+use self::retained::Retained;
 use self::stream::Stream;
-use self::tail::Tail;
 use crate::format::{Footprint, chain, padded};
 use crate::hashed::{Hashed, Recent};
 
@@ -69,7 +69,7 @@ pub enum SnapshotPhase {
 pub struct Writer {
     needed: usize,
     limits: Limits,
-    tail: Tail,
+    retained: Retained,
     copies: Vec<Follower>,
     last_stream: StreamId,
     footprint: Footprint,
@@ -87,10 +87,12 @@ pub struct Writer {
 /// What a snapshot will do to the footprint.
 #[derive(Clone, Copy)]
 struct Compaction {
-    /// A refill shrinks nobody else's files.
+    /// Whether it is a refill, which does not shrink the other copies' files.
     is_refill: bool,
     snapshot_bytes: u64,
     log_bytes_since: u64,
+    /// See [`Writer::widen_snapshot_window`].
+    window_bytes: u64,
 }
 
 struct Finishing {
@@ -106,7 +108,7 @@ impl Writer {
         Self {
             needed,
             limits: Limits::default(),
-            tail: Tail::new(committed),
+            retained: Retained::new(committed),
             copies: Vec::new(),
             last_stream: StreamId { epoch, number: 0 },
             footprint,
@@ -127,16 +129,17 @@ impl Writer {
     /// made and committed them. A copy that lacks only some of these then needs no refill.
     #[must_use]
     pub fn with_recent(mut self, recent: Recent) -> Self {
-        let mut tail = Tail::new(recent.base);
-        recent.blocks.into_iter().for_each(|block| tail.push(block.into()));
-        if tail.tip() == self.committed() {
-            tail.commit(tail.tip());
-            self.tail = tail;
+        let mut retained = Retained::new(recent.base);
+        recent.blocks.into_iter().for_each(|block| retained.push(block.into()));
+        if retained.tip() == self.committed() {
+            retained.commit(retained.tip());
+            self.retained = retained;
         }
         self
     }
 
-    /// For the process that carries on an epoch after `generation` others. Its streams replace theirs.
+    /// For the process that carries on an epoch after `generation` others, with their blocks but
+    /// without their data. Its streams replace theirs.
     #[must_use]
     pub fn with_generation(mut self, generation: u32) -> Self {
         self.last_stream.number = u64::from(generation) << 32;
@@ -151,7 +154,7 @@ impl Writer {
 
     /// What the next writer of the same shard should [start with](Self::with_recent).
     pub fn into_recent(self, bytes: u64) -> Recent {
-        self.tail.into_recent(bytes)
+        self.retained.into_recent(bytes)
     }
 
     /// Sets the nodes that keep a copy. Those that already did are not disturbed.
@@ -160,7 +163,7 @@ impl Writer {
         self.copies.retain(|copy| nodes.contains(&copy.node));
         for &node in nodes {
             if self.copy(node).is_none() {
-                self.copies.push(Follower::new(node, &self.tail, now));
+                self.copies.push(Follower::new(node, &self.retained, now));
             }
         }
         self.settle();
@@ -175,7 +178,7 @@ impl Writer {
             for compaction in self.producing.iter_mut().chain(finishing) {
                 compaction.log_bytes_since += bytes;
             }
-            self.tail.push(payload);
+            self.retained.push(payload);
         }
         self.tip()
     }
@@ -189,11 +192,11 @@ impl Writer {
     }
 
     pub fn tip(&self) -> Position {
-        self.tail.tip()
+        self.retained.tip()
     }
 
     pub fn committed(&self) -> Position {
-        self.tail.committed()
+        self.retained.committed()
     }
 
     /// Whether enough copies can each recover exactly `position`.
@@ -204,7 +207,7 @@ impl Writer {
     pub fn is_persisted(&self, position: Position) -> bool {
         let needed = if planted("count one copy as enough") { 1 } else { self.needed };
         self.streams().filter(|stream| stream.holds(position)).count() >= needed
-            && self.tail.contains(position)
+            && self.retained.contains(position)
     }
 
     /// Whether `position` may be reported: it is persisted, or it confirms no write. So reads commit
@@ -219,14 +222,15 @@ impl Writer {
         self.repair.1
     }
 
-    /// Whether, by their last word, no copy has what is committed. A copy that is merely out of
+    /// Whether, by their last answers, no copy has what is committed. A copy that is merely out of
     /// reach is taken to have what it had.
     pub fn is_only_in_memory(&self) -> bool {
         let has_said = |word| self.copies.iter().any(|copy| copy.is_whole == Some(word));
         !has_said(true) && (has_said(false) || !self.began_on_disk)
     }
 
-    /// Asks every copy whether its files are still there, since its last word may be a second old.
+    /// Asks every copy whether its files are still there, since its last answer may be a second
+    /// old.
     pub fn probe(&mut self, now: Time) {
         self.now = now;
         self.copies.iter_mut().for_each(|copy| copy.probe(now));
@@ -279,7 +283,7 @@ impl Writer {
     /// Whether `node` is known to be able to recover exactly `position`.
     pub fn holds(&self, node: NodeId, position: Position) -> bool {
         self.copy(node).and_then(Follower::stream).is_some_and(|stream| stream.holds(position))
-            && self.tail.contains(position)
+            && self.retained.contains(position)
     }
 
     /// Records that no recovery will ever go back before `position`. Old news is ignored.
@@ -288,7 +292,7 @@ impl Writer {
     /// If `position` is news but is not in this log.
     pub fn commit(&mut self, position: Position) {
         if position.offset >= self.committed().offset && position != self.committed() {
-            self.tail.commit(position);
+            self.retained.commit(position);
             self.settle();
         }
     }
@@ -300,7 +304,7 @@ impl Writer {
     pub fn roll_back(&mut self, position: Position) {
         self.commit(position);
         assert_eq!(position, self.committed(), "a rollback may not undo committed blocks");
-        self.tail.drop_uncommitted();
+        self.retained.drop_uncommitted();
         self.finishing = None;
         // A stream is one unbroken chain, so one that has heard of an undone position ends here.
         for copy in &mut self.copies {
@@ -317,7 +321,7 @@ impl Writer {
     pub fn handle_ack(&mut self, node: NodeId, ack: Ack, now: Time) {
         self.now = now;
         if let Some(copy) = self.copies.iter_mut().find(|copy| copy.node == node) {
-            copy.handle_ack(ack, &self.tail, now);
+            copy.handle_ack(ack, &self.retained, now);
             self.settle();
         }
     }
@@ -338,13 +342,14 @@ impl Writer {
             return;
         }
         let wanting = self.streams().filter(|it| it.in_snapshot || it.needs_refill).count();
+        let window_bytes = self.snapshot_window_bytes();
         for copy in &mut self.copies {
             let is_needed = wanting == 1 || copy.snapshots_owed > 1;
             let timeout = if is_needed { LONE_SNAPSHOT_TIMEOUT } else { SNAPSHOT_TIMEOUT };
             let stalled = |stream: &Stream| {
                 // One that is needed is waited for as long as its disk makes progress.
                 let waited = if is_needed { copy.silent_for(now) } else { now - stream.heard_at };
-                stream.blocks_snapshot(&self.limits) && stream.is_waiting() && waited > timeout
+                stream.blocks_snapshot(window_bytes) && stream.is_waiting() && waited > timeout
             };
             if copy.stream().is_some_and(stalled) {
                 reached("log: a stalled copy is left out of a snapshot");
@@ -356,14 +361,15 @@ impl Writer {
 
     /// The next job to send. Any other call may make more.
     pub fn poll_job(&mut self) -> Option<(NodeId, Job)> {
-        self.copies.iter_mut().find_map(|copy| {
-            let job = copy.poll(&mut self.last_stream, &self.tail, &self.limits, self.now)?;
+        let Self { copies, last_stream, retained, limits, now, .. } = self;
+        copies.iter_mut().find_map(|copy| {
+            let job = copy.poll(last_stream, retained, limits, *now)?;
             Some((copy.node, job))
         })
     }
 
     pub fn copies(&self) -> impl Iterator<Item = CopyStatus> {
-        self.copies.iter().map(|copy| copy.status(&self.tail, self.now))
+        self.copies.iter().map(|copy| copy.status(&self.retained, self.now))
     }
 
     /// What a copy takes on disk, if each block is padded alone. It shrinks when the end of a
@@ -415,7 +421,7 @@ impl Writer {
 
     pub fn snapshot_phase(&self) -> SnapshotPhase {
         if self.producing.is_some() {
-            let blocked = self.streams().any(|stream| stream.blocks_snapshot(&self.limits));
+            let blocked = self.streams().any(|it| it.blocks_snapshot(self.snapshot_window_bytes()));
             if blocked { SnapshotPhase::Blocked } else { SnapshotPhase::WantsChunk }
         } else if self.finishing.is_some() && !self.needs_refill() {
             // Without the refill, there may be too few copies ever to commit the end.
@@ -423,6 +429,16 @@ impl Writer {
         } else {
             SnapshotPhase::Idle
         }
+    }
+
+    /// Lets the snapshot that is being produced have this much unacknowledged, if that is more than
+    /// its usual window.
+    pub fn widen_snapshot_window(&mut self, bytes: u64) {
+        self.producing.iter_mut().for_each(|compaction| compaction.window_bytes = bytes);
+    }
+
+    fn snapshot_window_bytes(&self) -> u64 {
+        self.limits.snapshot_window_bytes.max(self.producing.map_or(0, |it| it.window_bytes))
     }
 
     /// Begins a snapshot at the tip: for the copies that need a refill if any do, or else for all
@@ -464,8 +480,12 @@ impl Writer {
                 stream.begin_snapshot(begin);
             }
         }
-        self.producing =
-            Some(Compaction { is_refill: !for_all, snapshot_bytes: padded(0), log_bytes_since: 0 });
+        self.producing = Some(Compaction {
+            is_refill: !for_all,
+            snapshot_bytes: padded(0),
+            log_bytes_since: 0,
+            window_bytes: 0,
+        });
         self.settle();
     }
 
@@ -496,7 +516,7 @@ impl Writer {
         self.settle();
     }
 
-    /// Draws the consequences of any change in the copies or in what is committed.
+    /// Updates the writer's state after any change in the copies or in what is committed.
     fn settle(&mut self) {
         self.trim();
         if !self.streams().any(|stream| stream.in_snapshot) {
@@ -508,7 +528,7 @@ impl Writer {
             self.repair.0 = 0;
         }
         if let Some(done) = self.finishing.take_if(|finishing| finishing.end <= committed) {
-            let Compaction { is_refill, snapshot_bytes, log_bytes_since } = done.compaction;
+            let Compaction { is_refill, snapshot_bytes, log_bytes_since, .. } = done.compaction;
             if !is_refill {
                 self.footprint = Footprint { snapshot_bytes, log_bytes: log_bytes_since };
             }
@@ -518,17 +538,18 @@ impl Writer {
         }
     }
 
-    /// Frees the blocks that no copy can use, and ends the streams that fall off the back.
+    /// Frees the blocks that no copy can use, and ends the streams that need blocks which are no
+    /// longer kept.
     fn trim(&mut self) {
-        let base = self.tail.base().offset;
+        let base = self.retained.base().offset;
         let following = self.copies.iter().filter(|copy| !copy.is_stuck(self.now));
         let within_reach = following.filter_map(Follower::progress);
         let wanted = within_reach.filter(|at| at.sent.offset >= base).map(|at| at.synced.offset);
-        self.tail.trim(wanted.min().unwrap_or(u64::MAX), self.limits.retained_bytes);
+        self.retained.trim(wanted.min().unwrap_or(u64::MAX), self.limits.retained_bytes);
 
         for copy in &mut self.copies {
             let progress = copy.stream().and_then(|stream| stream.progress);
-            if progress.is_some_and(|at| at.sent < self.tail.base()) {
+            if progress.is_some_and(|at| at.sent < self.retained.base()) {
                 reached("log: a copy falls too far behind");
                 copy.leave_behind(self.now);
             }

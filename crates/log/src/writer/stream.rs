@@ -1,6 +1,6 @@
 //! The owner's end of one open stream: what has been sent, what is acknowledged, and what is next.
 //!
-//! Blocks are not queued for each copy. A stream is a cursor into the shared [`Tail`], and a short
+//! Blocks are not queued for each copy. A stream is a cursor into the shared [`Retained`], and a short
 //! queue of snapshot jobs, each waiting for the cursor to reach its place in the log.
 
 use std::collections::VecDeque;
@@ -10,7 +10,7 @@ use tidemark_dpr::{Position, Time};
 use tidemark_proto::copy::{Payload, Reach, Work};
 
 use super::Limits;
-use super::tail::Tail;
+use super::retained::Retained;
 use crate::format::padded;
 
 pub(super) struct Stream {
@@ -116,8 +116,8 @@ impl Stream {
         !self.unacked.is_empty()
     }
 
-    pub fn blocks_snapshot(&self, limits: &Limits) -> bool {
-        self.in_snapshot && self.snapshot_bytes >= limits.snapshot_window_bytes
+    pub fn blocks_snapshot(&self, window_bytes: u64) -> bool {
+        self.in_snapshot && self.snapshot_bytes >= window_bytes
     }
 
     pub fn clear(&mut self) {
@@ -150,7 +150,7 @@ impl Stream {
         self.floor.is_some() && !self.in_snapshot && self.snapshot_bytes == 0
     }
 
-    /// Only a whole copy with no other disk job is asked, so these never pile up behind a slow disk.
+    /// Only a whole copy with no snapshot job waiting is asked, so scrubs never pile up.
     pub fn scrub(&mut self, bytes: u64) {
         if self.is_at_rest() {
             self.enqueue(0, Work::Scrub { bytes });
@@ -158,11 +158,12 @@ impl Stream {
     }
 
     /// The next job, which takes the next `sequence`.
-    pub fn poll(&mut self, tail: &Tail, limits: &Limits, now: Time) -> Option<Work> {
+    pub fn poll(&mut self, retained: &Retained, limits: &Limits, now: Time) -> Option<Work> {
         if self.unacked_piece_bytes >= limits.log_window_bytes {
             return None;
         }
-        let (mut work, mut unacked) = self.remainder.take().or_else(|| self.next(tail, limits))?;
+        let (mut work, mut unacked) =
+            self.remainder.take().or_else(|| self.next(retained, limits))?;
         if let Some(payload) = work.payload_mut().filter(|it| it.bytes.len() > limits.piece_bytes) {
             reached("log: a payload goes in pieces");
             let (piece, bytes) =
@@ -180,7 +181,7 @@ impl Stream {
     }
 
     /// A queued job if its place in the log has been reached, or else a block.
-    fn next(&mut self, tail: &Tail, limits: &Limits) -> Option<(Work, Unacked)> {
+    fn next(&mut self, retained: &Retained, limits: &Limits) -> Option<(Work, Unacked)> {
         let progress = self.progress.as_mut()?;
         let due = self.queued.front().is_some_and(|(after, _)| *after <= progress.sent.offset);
         if due {
@@ -195,7 +196,7 @@ impl Stream {
             let bytes = padded(work.bytes() as u64);
             Some((work, Unacked::Other { bytes, ends_snapshot }))
         } else if self.unacked_log_bytes < limits.log_window_bytes {
-            let block = tail.after(progress.sent)?;
+            let block = retained.after(progress.sent)?;
             let prev = std::mem::replace(&mut progress.sent, block.end);
             let bytes = padded(block.payload.len());
             self.unacked_log_bytes += bytes;
@@ -207,7 +208,7 @@ impl Stream {
     }
 
     /// Takes in that every job up to `sequence` is done. Says whether that covered a block.
-    pub fn acknowledge(&mut self, sequence: u64, tail: &Tail, now: Time) -> bool {
+    pub fn acknowledge(&mut self, sequence: u64, retained: &Retained, now: Time) -> bool {
         let still_unacked = self.sequence.saturating_sub(sequence) as usize;
         let done = self.unacked.len().saturating_sub(still_unacked);
         let Some(progress) = &mut self.progress else { return false };
@@ -223,7 +224,8 @@ impl Stream {
                     self.snapshot_bytes -= bytes;
                     self.has_new_snapshot |= ends_snapshot.is_some();
                     // A prune may already be on its way, so claim nothing below what is committed.
-                    self.floor = self.floor.or(ends_snapshot.map(|end| end.max(tail.committed())));
+                    self.floor =
+                        self.floor.or(ends_snapshot.map(|end| end.max(retained.committed())));
                 }
                 Unacked::Piece { bytes } => self.unacked_piece_bytes -= bytes,
                 Unacked::Check => self.checks -= 1,

@@ -218,6 +218,6 @@ fn run_staged<'a>(
         let replica = disk.replica.as_mut().expect("it has an open stream");
         batches.push((replica, tasks.into_iter().filter_map(DiskTask::into_job).collect()));
     }
-    let acks = origins.into_iter().zip(shared_log.run(batches));
+    let acks = origins.into_iter().zip(Replica::run_staged(shared_log, batches));
     acks.map(|(origin, acks)| DiskDone(Done::Acks { origin, acks })).collect()
 }

@@ -11,7 +11,7 @@ use crate::hashed::{Hashed, Recent};
 /// About the most positions that a copy is asked to choose from.
 const MAX_OFFERS: usize = 32;
 
-pub(super) struct Tail {
+pub(super) struct Retained {
     /// The position before the first block. Never past `committed`.
     base: Position,
     committed: Position,
@@ -26,7 +26,7 @@ pub(super) struct Block {
     memory: u64,
 }
 
-impl Tail {
+impl Retained {
     pub fn new(committed: Position) -> Self {
         Self { base: committed, committed, blocks: VecDeque::new(), committed_memory: 0 }
     }
@@ -37,6 +37,10 @@ impl Tail {
 
     pub fn committed(&self) -> Position {
         self.committed
+    }
+
+    pub fn committed_memory(&self) -> u64 {
+        self.committed_memory
     }
 
     pub fn tip(&self) -> Position {

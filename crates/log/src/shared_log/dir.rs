@@ -12,6 +12,7 @@ use super::{SharedLogId, SharedLogLimits};
 use crate::format::{Kind, Record, Records, Salt};
 use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error, is_read_only};
 
+/// The name is part of the format on disk, as is the markers' extension.
 const DIR: &str = "spool";
 
 /// One worker's handle to its node's shared logs. Clones share what has been read.
@@ -110,7 +111,7 @@ pub(super) struct Written {
 
 /// A shared log's files as they were at one moment. A crash may bring back what is deleted, harmlessly.
 pub struct Tidying {
-    pub(super) shared_log_dir: SharedLogDir,
+    pub(super) dir: SharedLogDir,
     /// The files that must still be there.
     pub(super) needed: BTreeMap<u64, Written>,
     /// The one that may have been written since.
@@ -122,11 +123,11 @@ impl Tidying {
     /// Deletes this process's released files, and says whether the others are as they were left.
     /// If not, every staged block must be filed from memory.
     pub fn tidy_own(&self) -> io::Result<bool> {
-        let (id, files) = (self.shared_log_dir.id, self.shared_log_dir.list()?);
+        let (id, files) = (self.dir.id, self.dir.list()?);
         for (&(_, number), _) in files.range((id, 0)..=(id, self.last)) {
             if !self.needed.contains_key(&number) {
                 reached("shared log: a file is deleted");
-                self.shared_log_dir.fs().remove(&id.file(number))?;
+                self.dir.fs().remove(&id.file(number))?;
             }
         }
         Ok(self.needed.iter().all(|(&number, written)| {
@@ -142,7 +143,7 @@ impl Tidying {
 
     /// Frees the memory of the shared logs that have been read, unless one is being read now.
     pub fn drop_cache(&self) {
-        if let Ok(mut cache) = self.shared_log_dir.cache.try_lock() {
+        if let Ok(mut cache) = self.dir.cache.try_lock() {
             cache.clear();
         }
     }
@@ -152,25 +153,23 @@ impl Tidying {
     /// One run of one node has the disk, so any other process with this worker's index is dead. So is
     /// one whose index the node no longer has, which is left to worker 0.
     pub fn collect(&self, node_workers: u16, shards: usize) -> io::Result<()> {
-        let (me, files) = (self.shared_log_dir.id, self.shared_log_dir.list()?);
-        let migration_target =
-            |id: SharedLogId| if id.worker < node_workers { id.worker } else { 0 };
-        let is_dead = |&id: &SharedLogId| {
-            id != me && id.cluster == me.cluster && migration_target(id) == me.worker
-        };
+        let (me, files) = (self.dir.id, self.dir.list()?);
+        let collector = |id: SharedLogId| if id.worker < node_workers { id.worker } else { 0 };
+        let is_dead =
+            |&id: &SharedLogId| id != me && id.cluster == me.cluster && collector(id) == me.worker;
         let mut unwanted: BTreeSet<_> = files.keys().map(|&(id, _)| id).filter(is_dead).collect();
         for shard in ShardId::all(shards) {
             if unwanted.is_empty() || planted("collect a shared log that is still named") {
                 break;
             }
-            let names = self.shared_log_dir.volume.shard(shard).list()?;
+            let names = self.dir.volume.shard(shard).list()?;
             for id in names.iter().filter_map(|(name, _)| SharedLogId::parse_marker(name)) {
                 unwanted.remove(&id);
             }
         }
         for &(id, number) in files.keys().filter(|(id, _)| unwanted.contains(id)) {
             reached("shared log: a dead worker's is collected");
-            self.shared_log_dir.fs().remove(&id.file(number))?;
+            self.dir.fs().remove(&id.file(number))?;
         }
         Ok(())
     }
