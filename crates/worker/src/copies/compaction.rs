@@ -164,7 +164,7 @@ impl Compactor {
         space.note_snapshot(shard, cx.config.worker.index, now);
         let has_room = |node| space.has_room_for(bytes, node);
         shard.writer.begin_snapshot_within(is_refill, has_room, now);
-        shard.due_since.take_if(|_| !is_refill);
+        shard.files.due_since.take_if(|_| !is_refill);
         self.was_refill = is_refill;
         cx.timers.set(Timer::SnapshotStep, step_at);
         self.current = Some(Snapshot {
@@ -174,7 +174,7 @@ impl Compactor {
             receipts: None,
             chunk: Vec::new(),
             hash: RunningHash::default(),
-            padded_bytes: if is_refill { 0 } else { shard.padded_bytes },
+            padded_bytes: if is_refill { 0 } else { shard.files.padded_bytes },
             read_in: None,
             pace: Pace { bytes_per_s, share, stepped_at: now, step_at, logged },
         });
@@ -217,7 +217,7 @@ impl Compactor {
                         || planted("end a snapshot before its writes") =>
                 {
                     shard.writer.end_snapshot(now);
-                    shard.padded_bytes -= snapshot.padded_bytes;
+                    shard.files.padded_bytes -= snapshot.padded_bytes;
                     cx.timers.set_by(Timer::Tend, now);
                     return cx.timers.set_by(Timer::Chores, now);
                 }
@@ -271,12 +271,12 @@ fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
         let bytes = space.bytes_to_begin(shard, now);
         let is_in_the_way = is_in_the_way(shard, bytes, space, shards);
         let is_due = is_long || is_slow || is_in_the_way;
-        shard.due_since = is_due.then(|| shard.due_since.unwrap_or(now));
+        shard.files.due_since = is_due.then(|| shard.files.due_since.unwrap_or(now));
         if ((is_long && is_triggered) || is_slow || is_in_the_way)
             && nodes_of(shard).any(|node| space.has_room_for(bytes, node))
         {
             let is_for_effects = is_slow && !(is_long && is_triggered);
-            let place = (shard.due_since, shard.id, is_for_effects);
+            let place = (shard.files.due_since, shard.id, is_for_effects);
             first = Some(first.map_or(place, |first| place.min(first)));
         }
     }
@@ -308,7 +308,7 @@ fn is_in_the_way(shard: &Shard, snapshot_bytes: u64, space: &Space, shards: usiz
         }
         let has_changed = shard.writer.footprint().log_bytes > 0;
         // Padding counts as the log that it stands for.
-        let gain = files - live + shard.padded_bytes as f64;
+        let gain = files - live + shard.files.padded_bytes as f64;
         space.has_room_for(snapshot_bytes, node)
             && ((has_changed && gain > least_gain) || shard.writer.has_missed_snapshot(node))
     })
@@ -318,7 +318,9 @@ fn is_in_the_way(shard: &Shard, snapshot_bytes: u64, space: &Space, shards: usiz
 fn haste(shard: &Shard, space: &Space) -> u64 {
     let (files, live) = files_and_live_bytes(shard);
     match nodes_of(shard).any(|node| space.is_short(node)) {
-        true if shard.full_since.is_some() && files - live > live / 16.0 => REFILL_BYTES_PER_S,
+        true if shard.files.full_since.is_some() && files - live > live / 16.0 => {
+            REFILL_BYTES_PER_S
+        }
         true => SHORT_BYTES_PER_S,
         false => 0,
     }

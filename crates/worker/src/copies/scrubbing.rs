@@ -29,13 +29,16 @@ impl Scrubber {
         self.due = now + tuning.scrub_every;
         let (step, mut spent) = (tuning.scrub_step_bytes, 0);
         for _ in 0..cx.shards.iter().count() {
-            let next = cx.shards.iter_mut().min_by(|a, b| a.scrub_turn.total_cmp(&b.scrub_turn));
+            let next = cx
+                .shards
+                .iter_mut()
+                .min_by(|a, b| a.files.scrub_turn.total_cmp(&b.files.scrub_turn));
             let shard = next.expect("there are shards");
             let footprint = shard.writer.footprint();
             let bytes = footprint.snapshot_bytes + footprint.log_bytes;
             shard.writer.scrub(step);
-            self.turn = self.turn.max(shard.scrub_turn);
-            shard.scrub_turn = self.turn + step as f64 / bytes.max(step) as f64;
+            self.turn = self.turn.max(shard.files.scrub_turn);
+            shard.files.scrub_turn = self.turn + step as f64 / bytes.max(step) as f64;
             spent += bytes.max(step.div_ceil(MAX_SHARDS_IN_A_STEP));
             if spent >= step {
                 break;

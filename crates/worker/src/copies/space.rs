@@ -118,7 +118,7 @@ impl Removals {
     /// The shard's allowance, if a read could pass it by deleting the expired keys that it meets.
     #[inline]
     pub fn limit_on_reads(&self, shard: &Shard, now: WallTime) -> Option<Allowance> {
-        let allowance = self.throttle(shard, shard.allowance?.snapshot_bytes as usize)?;
+        let allowance = self.throttle(shard, shard.files.allowance?.snapshot_bytes as usize)?;
         let is_any_due = shard.store.next_expiry().is_some_and(|at| at <= now);
         (is_any_due && shard.is_writable).then_some(allowance)
     }
@@ -163,7 +163,7 @@ impl Removals {
     /// The shard's allowance, if removals have used it up, or would with `bytes` more.
     #[inline]
     fn throttle(&self, shard: &Shard, bytes: usize) -> Option<Allowance> {
-        shard.allowance.filter(|it| self.logged_bytes + bytes as u64 >= it.removal_bytes)
+        shard.files.allowance.filter(|it| self.logged_bytes + bytes as u64 >= it.removal_bytes)
     }
 
     fn delay_next(&mut self, allowance: Allowance, bytes: u64, now: Time) {
@@ -336,7 +336,7 @@ impl Space {
 
     /// The size for which a disk must have room, for a snapshot of the shard to begin there.
     pub fn bytes_to_begin(&self, shard: &Shard, now: Time) -> u64 {
-        let is_stuck = shard.full_since.is_some_and(|since| now - since > TRY_AFTER);
+        let is_stuck = shard.files.full_since.is_some_and(|since| now - since > TRY_AFTER);
         snapshot_bytes(shard) / if is_stuck && now >= self.try_at { 4 } else { 1 }
     }
 
@@ -447,9 +447,10 @@ impl Space {
         self.is_throttling = now < budget.removals.throttled_until;
         for shard in cx.shards.iter_mut() {
             let node = self.limiting_node(shard, view.settings.copies);
-            shard.room_bytes = self.room_bytes(node);
-            shard.allowance = node.map(|node| self.allowance(shard, node, writers));
-            shard.full_since = (shard.room_bytes == 0).then(|| shard.full_since.unwrap_or(now));
+            shard.files.room_bytes = self.room_bytes(node);
+            shard.files.allowance = node.map(|node| self.allowance(shard, node, writers));
+            shard.files.full_since =
+                (shard.files.room_bytes == 0).then(|| shard.files.full_since.unwrap_or(now));
             if now >= self.measure_at && nodes_of(shard).any(|node| self.is_short(node)) {
                 shard.writer.measure_room();
                 self.measure_at = now + MEASURE_EVERY;
@@ -464,7 +465,7 @@ pub(super) fn nodes_of(shard: &Shard) -> impl Iterator<Item = NodeId> + Clone {
 
 /// About the most that a snapshot of the shard would take.
 fn snapshot_bytes(shard: &Shard) -> u64 {
-    (file_bytes(shard) + shard.padded_bytes).min(shard.memory_bytes() as u64)
+    (file_bytes(shard) + shard.files.padded_bytes).min(shard.memory_bytes() as u64)
 }
 
 fn file_bytes(shard: &Shard) -> u64 {

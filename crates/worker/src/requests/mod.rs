@@ -82,7 +82,7 @@ impl Requests {
             if shard.versions.oldest_uncommitted().is_some_and(|oldest| now >= oldest + max_age) {
                 stalled_bytes = stalled_bytes.max(shard.uncommitted_bytes());
             } else {
-                overdue_work += shard.overdue_work;
+                overdue_work += shard.throttle.overdue_work();
             }
             if shard.versions.is_used() && shard.versions.open() == cx.highest {
                 unsealed_bytes += shard.unsealed_bytes();

@@ -116,7 +116,7 @@ impl Shard {
         let room_bytes = request.reply_limit.bytes();
         limits.reply_bytes = limits.reply_bytes.min(room_bytes);
         let spent = budget.excess_bytes;
-        let allowance = self.allowance.filter(|it| run.is_write && it.is_tight(spent));
+        let allowance = self.files.allowance.filter(|it| run.is_write && it.is_tight(spent));
         let (redo_start, mut lacks_disk) = (self.changes.redo_len(), false);
         let charged_bytes = Allowance::charged_bytes(run, request.commands.len());
         let excess = |written, reply| Allowance::excess_bytes(written, reply, charged_bytes);
@@ -152,7 +152,7 @@ impl Shard {
         if refusal.is_none() && run.is_write {
             let written_bytes = self.changes.redo_len() - redo_start + padded_bytes;
             budget.excess_bytes += excess(written_bytes, reply_bytes);
-            self.padded_bytes += padded_bytes as u64;
+            self.files.padded_bytes += padded_bytes as u64;
         }
         if refusal.is_none() && !run.may_grow {
             budget.removals.logged_bytes += (self.changes.redo_len() - redo_start) as u64;
@@ -160,10 +160,7 @@ impl Shard {
         // What a transaction had written is not counted once it has failed.
         let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
         match refusal {
-            None if is_spared => {
-                (self.overdue_work, self.overdue_until) =
-                    (self.overdue_work + work, self.versions.open());
-            }
+            None if is_spared => self.throttle.note_overdue(work, self.versions.open()),
             None => {}
             Some(_) if lacks_disk && (cannot_record || !run.is_write) => {
                 return Some(Outcome::Deferred);

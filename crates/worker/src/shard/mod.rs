@@ -3,9 +3,11 @@
 mod adoption;
 mod bound;
 mod execute;
+mod files;
 mod refusals;
 mod table;
 mod tap;
+mod throttle;
 
 use std::time::Duration;
 
@@ -20,9 +22,10 @@ use tidemark_store::{Changes, Store, Undo};
 
 use self::adoption::Adoption;
 use self::bound::Bound;
+use self::files::Files;
 pub(super) use self::table::Shards;
 pub(super) use self::tap::Tap;
-use super::copies::Allowance;
+use self::throttle::Throttle;
 use super::disk::Recovered;
 use super::import::Import;
 use super::load_meter::LoadMeter;
@@ -91,18 +94,7 @@ pub(super) struct Shard {
     pub writer: Writer,
     /// False while its disks take no writes. It then serves only reads.
     pub is_writable: bool,
-    /// How much more it takes of requests that may add data, until its disks are next looked at.
-    pub room_bytes: u64,
-    /// The same for what requests write beyond their own size, once its disks have been looked at.
-    pub allowance: Option<Allowance>,
-    /// The zeros that strings have been padded with, and that no snapshot has written out yet.
-    pub padded_bytes: u64,
-    /// Since when its disks have had only their reserve left.
-    pub full_since: Option<Time>,
-    /// Since when its log has been due for compaction.
-    pub due_since: Option<Time>,
-    /// When its files are next scrubbed, counted in passes over all the worker's files.
-    pub scrub_turn: f64,
+    pub files: Files,
     /// The end of the log as last reported, and when it last moved or its disks made progress.
     pub reported: (Position, Time),
     pub retiring: Option<Retiring>,
@@ -110,6 +102,7 @@ pub(super) struct Shard {
     pub import: Option<Import>,
     pub load_meter: LoadMeter,
     pub bound: Bound,
+    pub throttle: Throttle,
     /// Set if the worker keeps a tail.
     pub tail: Option<ShardTail>,
     /// Set if it comes from a dead worker's tail. Its store and receipts are then empty.
@@ -117,11 +110,6 @@ pub(super) struct Shard {
     /// What the open version has done to the store.
     changes: Changes,
     hash: RunningHash,
-    /// What it had uncommitted when its worker was last throttled, less what it has committed since.
-    bytes_before_throttle: usize,
-    /// The work of the overdue writes that have passed the throttle, until `overdue_until` commits.
-    pub overdue_work: usize,
-    overdue_until: Version,
     /// The replies that the open version has put in receipts, which are logged too.
     receipt_bytes: usize,
     pub counts: Counts,
@@ -158,12 +146,7 @@ impl Shard {
             losses: Losses::default(),
             versions,
             is_writable: true,
-            room_bytes: u64::MAX,
-            allowance: None,
-            padded_bytes: 0,
-            full_since: None,
-            due_since: None,
-            scrub_turn: 0.0,
+            files: Files::default(),
             reported: (writer.committed(), Time::default()),
             writer,
             retiring: None,
@@ -175,9 +158,7 @@ impl Shard {
             adoption: None,
             changes,
             hash: RunningHash::default(),
-            bytes_before_throttle: 0,
-            overdue_work: 0,
-            overdue_until: Version(0),
+            throttle: Throttle::default(),
             receipt_bytes: 0,
             counts: Counts::default(),
         }
@@ -264,10 +245,10 @@ impl Shard {
     #[inline]
     pub fn can_log(&mut self, run: &Run, request_bytes: usize) -> bool {
         if run.may_grow || run.is_import {
-            let Some(left) = self.room_bytes.checked_sub(request_bytes as u64) else {
+            let Some(left) = self.files.room_bytes.checked_sub(request_bytes as u64) else {
                 return false;
             };
-            self.room_bytes = left;
+            self.files.room_bytes = left;
         }
         self.is_writable || !run.is_write
     }
@@ -295,7 +276,7 @@ impl Shard {
     }
 
     pub fn note_throttled(&mut self) {
-        self.bytes_before_throttle = self.uncommitted_bytes();
+        self.throttle.begin(self.uncommitted_bytes());
     }
 
     /// Whether it takes a request while its worker is throttled. A restore has a limit of its own.
@@ -303,7 +284,7 @@ impl Shard {
     pub fn has_share_for(&self, run: &Run, share_bytes: usize) -> bool {
         !run.is_write
             || run.is_import
-            || self.uncommitted_bytes() < self.bytes_before_throttle + share_bytes
+            || self.throttle.is_within(self.uncommitted_bytes(), share_bytes)
     }
 
     pub fn unpersisted_bytes(&self) -> u64 {
@@ -399,13 +380,10 @@ impl Shard {
                 garbage.push(Box::new(undo.store));
             }
         });
-        if version >= self.overdue_until {
-            self.overdue_work = 0;
-        }
         let freed_bytes = held_bytes - self.versions.sealed_bytes();
+        self.throttle.note_commit(version, freed_bytes);
         if freed_bytes > 0 {
             self.bound.note_commit();
-            self.bytes_before_throttle = self.bytes_before_throttle.saturating_sub(freed_bytes);
             if !self.versions.is_used() {
                 self.changes.shrink();
             }
@@ -441,7 +419,7 @@ impl Shard {
                 self.receipts.undo(undo.receipts);
             }
         });
-        (self.bytes_before_throttle, self.overdue_work) = (0, 0);
+        self.throttle = Throttle::default();
         let committed = self.versions.committed_position();
         // If nothing was undone, a snapshot that is under way can go on.
         if self.writer.tip() != committed {
@@ -496,7 +474,10 @@ impl Shard {
                 - self.versions.oldest_unpersisted().unwrap_or(now).max(self.reported.1),
             retired: self.retiring.filter(is_covered).map(|copy| copy.node),
             is_read_only: !self.is_writable,
-            is_disk_full: self.full_since.is_some_and(|since| now - since > NOTABLE_WAIT_FOR_ROOM),
+            is_disk_full: self
+                .files
+                .full_since
+                .is_some_and(|since| now - since > NOTABLE_WAIT_FOR_ROOM),
             copies,
             holders,
             keys: self.store.len() as u64,

@@ -1,0 +1,34 @@
+//! What the worker's upkeep of the disks knows of one shard: the room that is left for it, and when
+//! its files are due for compaction and for a scrub.
+
+use tidemark_dpr::Time;
+
+use crate::copies::Allowance;
+
+pub(crate) struct Files {
+    /// How much more it takes of requests that may add data, until its disks are next looked at.
+    pub room_bytes: u64,
+    /// The same for what requests write beyond their own size, once its disks have been looked at.
+    pub allowance: Option<Allowance>,
+    /// The zeros that strings have been padded with, and that no snapshot has written out yet.
+    pub padded_bytes: u64,
+    /// Since when its disks have had only their reserve left.
+    pub full_since: Option<Time>,
+    /// Since when its log has been due for compaction.
+    pub due_since: Option<Time>,
+    /// When its files are next scrubbed, counted in passes over all the worker's files.
+    pub scrub_turn: f64,
+}
+
+impl Default for Files {
+    fn default() -> Files {
+        Files {
+            room_bytes: u64::MAX,
+            allowance: None,
+            padded_bytes: 0,
+            full_since: None,
+            due_since: None,
+            scrub_turn: 0.0,
+        }
+    }
+}
