@@ -1,5 +1,5 @@
-//! Sessions, receipts and keys number in the millions and fit in no cache. Every layer hides its
-//! misses the same way: ask for a batch's memory first, and use it afterwards.
+//! Memory prefetching. Sessions, receipts and keys number in the millions and fit in no cache, so
+//! every layer prefetches the memory for a whole batch before it uses any of it.
 
 const LINE_BYTES: usize = 64;
 

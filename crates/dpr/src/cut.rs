@@ -36,7 +36,7 @@ impl Cut {
         self.0.iter().copied().max().unwrap_or_default()
     }
 
-    /// How many runs of shards stand at one version. Its length on the wire goes with this.
+    /// The number of runs of consecutive shards at one version. The encoded size grows with it.
     pub fn runs(&self) -> usize {
         self.0.chunk_by(Version::eq).count()
     }
@@ -94,7 +94,7 @@ impl<'de> Deserialize<'de> for Cut {
 pub struct Recovery {
     /// What survived of it.
     pub cut: Cut,
-    /// When, so that the record can go once every session that could need it has expired.
+    /// When it ended. The record is deleted once every session that could need it has expired.
     pub at: WallTime,
     /// The shards that were taken out of service for it, as ascending runs from a first to a last.
     failed: Vec<(ShardId, ShardId)>,

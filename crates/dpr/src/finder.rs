@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Cut, Deps, Position, ShardId, Version};
 
-/// A shard's word that its versions in `after + 1 ..= through` are persisted.
+/// A shard's statement that its versions in `after + 1 ..= through` are persisted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
-    /// Where the previous report ended. The cut advances only along unbroken chains.
+    /// Where the previous report ended. The cut advances only along reports with no gap.
     pub after: Version,
     pub through: Version,
     /// The last version here that holds operations; the numbers above it were skipped by a jump.
@@ -28,14 +28,14 @@ pub struct Report {
 
 /// One shard's reports above the cut.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Chain {
+struct Reported {
     reports: VecDeque<Report>,
     /// A shard out of service is frozen at the cut. All that survives of it is committed, so a
     /// dependency on it is always met.
     in_service: bool,
 }
 
-impl Chain {
+impl Reported {
     fn count_within(&self, ceiling: Version) -> usize {
         self.reports.partition_point(|report| report.through <= ceiling)
     }
@@ -60,7 +60,7 @@ impl Chain {
 pub struct CutFinder {
     cut: Cut,
     positions: Vec<Position>,
-    chains: Vec<Chain>,
+    shards: Vec<Reported>,
 }
 
 /// The standing of a shard that holds nothing back.
@@ -70,8 +70,8 @@ impl CutFinder {
     /// Resumes from a durable cut, with every shard in service.
     pub fn new(cut: Cut, positions: Vec<Position>) -> CutFinder {
         assert_eq!(cut.shards(), positions.len());
-        let chains = vec![Chain { reports: VecDeque::new(), in_service: true }; positions.len()];
-        CutFinder { cut, positions, chains }
+        let shards = vec![Reported { reports: VecDeque::new(), in_service: true }; positions.len()];
+        CutFinder { cut, positions, shards }
     }
 
     /// The newest cut found. It must be made durable before anyone hears of it.
@@ -85,7 +85,7 @@ impl CutFinder {
     }
 
     pub fn persisted(&self, shard: ShardId) -> Version {
-        self.chains[shard.index()].reports.back().map_or(self.cut[shard], |last| last.through)
+        self.shards[shard.index()].reports.back().map_or(self.cut[shard], |last| last.through)
     }
 
     /// Whether every shard in service has reported up to the same version. The greatest cut then
@@ -97,23 +97,23 @@ impl CutFinder {
 
     /// How far each shard in service has reported.
     fn ends(&self) -> impl Iterator<Item = Version> {
-        let chains = ShardId::all(self.chains.len()).zip(&self.chains);
-        chains.filter(|(_, chain)| chain.in_service).map(|(shard, _)| self.persisted(shard))
+        let shards = ShardId::all(self.shards.len()).zip(&self.shards);
+        shards.filter(|(_, reported)| reported.in_service).map(|(shard, _)| self.persisted(shard))
     }
 
-    /// Takes a report, unless it is old news or leaves a gap. Returns whether it was taken.
+    /// Takes a report, unless it is already covered or leaves a gap. Returns whether it was taken.
     pub fn report(&mut self, shard: ShardId, report: Report) -> bool {
         let persisted = self.persisted(shard);
-        let chain = &mut self.chains[shard.index()];
-        if !chain.in_service || report.after > persisted || report.through <= persisted {
+        let reported = &mut self.shards[shard.index()];
+        if !reported.in_service || report.after > persisted || report.through <= persisted {
             return false;
         }
-        match chain.reports.back_mut() {
+        match reported.reports.back_mut() {
             // Folding empty versions keeps memory flat however long the cut is stuck.
             Some(last) if report.deps.is_empty() && report.position == last.position => {
                 last.through = report.through;
             }
-            _ => chain.reports.push_back(report),
+            _ => reported.reports.push_back(report),
         }
         true
     }
@@ -121,7 +121,7 @@ impl CutFinder {
     /// Counts the numbers up to `through` as empty, for a shard that has reported all that it will
     /// ever run in this world-line.
     pub fn close(&mut self, shard: ShardId, through: Version) {
-        let last = self.chains[shard.index()].reports.back();
+        let last = self.shards[shard.index()].reports.back();
         let position = last.map_or(self.positions[shard.index()], |last| last.position);
         let after = self.persisted(shard);
         self.report(
@@ -133,12 +133,12 @@ impl CutFinder {
     /// Freezes a shard at the cut, or lets it go on. Freezing is safe only at a rollback, or once
     /// everything that the shard ran is in the cut.
     pub fn set_in_service(&mut self, shard: ShardId, in_service: bool) {
-        self.chains[shard.index()] = Chain { reports: VecDeque::new(), in_service };
+        self.shards[shard.index()] = Reported { reports: VecDeque::new(), in_service };
     }
 
     /// Forgets everything above the cut, whose numbers the next world-line will use again.
     pub fn roll_back(&mut self) {
-        self.chains.iter_mut().for_each(|chain| chain.reports.clear());
+        self.shards.iter_mut().for_each(|reported| reported.reports.clear());
     }
 
     /// Moves to the greatest consistent cut. Returns whether any shard advanced.
@@ -154,13 +154,13 @@ impl CutFinder {
     /// Like `advance`, but takes no shard above the level, so that the cut is short to send.
     pub fn advance_to_level(&mut self) -> bool {
         let level = self.level();
-        let is_behind = |(chain, &at): (&Chain, &Version)| chain.in_service && at < level;
-        if !self.chains.iter().zip(self.cut.versions()).any(is_behind) {
+        let is_behind = |(reported, &at): (&Reported, &Version)| reported.in_service && at < level;
+        if !self.shards.iter().zip(self.cut.versions()).any(is_behind) {
             return false;
         }
-        for (chain, &committed) in self.chains.iter_mut().zip(self.cut.versions()) {
+        for (reported, &committed) in self.shards.iter_mut().zip(self.cut.versions()) {
             if committed < level {
-                chain.split_at(level);
+                reported.split_at(level);
             }
         }
         self.advance_within(level)
@@ -170,7 +170,7 @@ impl CutFinder {
         let kept = self.greatest(ceiling);
         let mut advanced = false;
         for (shard, kept) in ShardId::all(kept.len()).zip(kept) {
-            if let Some(last) = self.chains[shard.index()].reports.drain(..kept).next_back() {
+            if let Some(last) = self.shards[shard.index()].reports.drain(..kept).next_back() {
                 self.cut[shard] = last.through;
                 self.positions[shard.index()] = last.position;
                 advanced = true;
@@ -181,15 +181,15 @@ impl CutFinder {
 
     /// How many of each shard's reports lie inside the greatest consistent cut up to `ceiling`.
     fn greatest(&self, ceiling: Version) -> Vec<usize> {
-        let shards = ShardId::all(self.chains.len());
-        let mut kept: Vec<usize> = self.chains.iter().map(|it| it.count_within(ceiling)).collect();
+        let shards = ShardId::all(self.shards.len());
+        let mut kept: Vec<usize> = self.shards.iter().map(|it| it.count_within(ceiling)).collect();
         let mut standing = MinTree::new(shards.clone().map(|s| self.standing(s, kept[s.index()])));
         let mut waiting: Vec<ShardId> = shards.filter(|shard| kept[shard.index()] > 0).collect();
         loop {
             let mut lowered = false;
             waiting.retain(|&shard| {
                 let kept = &mut kept[shard.index()];
-                let mut reports = self.chains[shard.index()].reports.iter().take(*kept);
+                let mut reports = self.shards[shard.index()].reports.iter().take(*kept);
                 let is_unmet = |r: &Report| r.deps.runs().any(|run| standing.min(run) < r.needs);
                 if let Some(first_unmet) = reports.position(is_unmet) {
                     *kept = first_unmet;
@@ -201,18 +201,18 @@ impl CutFinder {
             if !lowered {
                 return kept;
             }
-            // Alternating direction settles a chain of dependencies that runs either way.
+            // Alternating direction settles a series of dependencies that runs either way.
             waiting.reverse();
         }
     }
 
     /// The version at which a shard stands if `kept` of its reports are in the cut.
     fn standing(&self, shard: ShardId, kept: usize) -> Version {
-        let chain = &self.chains[shard.index()];
+        let reported = &self.shards[shard.index()];
         match kept {
-            _ if !chain.in_service => UNBOUNDED,
+            _ if !reported.in_service => UNBOUNDED,
             0 => self.cut[shard],
-            _ => chain.reports[kept - 1].through,
+            _ => reported.reports[kept - 1].through,
         }
     }
 }

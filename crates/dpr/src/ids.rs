@@ -1,4 +1,4 @@
-//! The names of things. Each is its own type, so that one is never passed for another.
+//! Identifiers and counters. Each is its own type, so that one is never passed for another.
 
 use std::fmt;
 
@@ -57,7 +57,7 @@ id!(
     counts
 );
 id!(
-    /// One owner's turn at a shard. It grows whenever the shard is given to a worker to load.
+    /// Counts a shard's owners. It grows whenever the shard is given to a worker to load.
     Epoch(u32),
     counts
 );

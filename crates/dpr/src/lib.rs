@@ -4,7 +4,7 @@
 //! version depends on. Once a version is on disk the shard sends a [`Report`]. The [`CutFinder`]
 //! turns reports into the greatest [`Cut`] that no dependency leaves: the commit point. After a
 //! failure the cluster returns to that cut and starts a new [`WorldLine`]. A [`Session`] learns
-//! what it kept by holding its own few versions against the [`Frontier`], and [`Receipts`] make a
+//! what it kept by comparing its own few versions with the [`Frontier`], and [`Receipts`] make a
 //! request that was sent twice take effect once.
 
 pub mod append;

@@ -10,7 +10,7 @@ use crate::deps::DepBits;
 use crate::probe::planted;
 use crate::{Deps, Edge, Position, Report, ShardId, Time, Version};
 
-/// What the shard's owner made of a version when it was sealed.
+/// The log position, size and undo of a sealed version, as the shard's owner supplied them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Checkpoint<U> {
     /// Where the log ends with this version in it.
@@ -32,7 +32,7 @@ struct Sealed<U> {
 
 /// A version, and where the log ends with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Mark {
+struct Point {
     version: Version,
     position: Position,
 }
@@ -47,14 +47,14 @@ pub struct Versions<U> {
     opened_at: Time,
     sealed: VecDeque<Sealed<U>>,
     sealed_bytes: usize,
-    reported: Mark,
-    committed: Mark,
+    reported: Point,
+    committed: Point,
 }
 
 impl<U> Versions<U> {
     /// A shard that stands at its committed version and log position.
     pub fn new(shard: ShardId, shards: usize, version: Version, position: Position) -> Self {
-        let committed = Mark { version, position };
+        let committed = Point { version, position };
         Versions {
             shard,
             open: version.next(),
@@ -100,6 +100,7 @@ impl<U> Versions<U> {
     }
 
     /// Whether the open version holds an operation, and so needs a checkpoint when it ends.
+    #[inline]
     pub fn is_used(&self) -> bool {
         self.first_used.is_some()
     }
@@ -135,7 +136,8 @@ impl<U> Versions<U> {
     /// Seals the open version if `floor` is ahead of it, so that no version depends on a higher
     /// one. Touches only memory: a stalled disk must not stall replies.
     ///
-    /// It restarts the timer. Otherwise every shard's timer would drive the one shared clock.
+    /// The jump restarts the checkpoint timer. Otherwise every shard's timer would end a version
+    /// for the whole cluster, since all shards follow the highest version.
     pub fn advance_to(&mut self, floor: Version, now: Time, seal: impl FnOnce() -> Checkpoint<U>) {
         if floor <= self.open {
             return;
@@ -159,7 +161,7 @@ impl<U> Versions<U> {
     /// A copy that was refilled from a snapshot can recover later positions but not earlier ones.
     /// Versions that cannot be recovered alone are then reported as one with the first that can.
     pub fn poll_report(&mut self, is_persisted: impl Fn(Position) -> bool) -> Option<Report> {
-        let Mark { version: after, mut position } = self.reported;
+        let Point { version: after, mut position } = self.reported;
         let is_safe = |at: Position| at == self.reported.position || is_persisted(at);
         let first_safe = self.unreported().position(|sealed| is_safe(sealed.checkpoint.position));
         let (mut needs, mut deps) = (after, Deps::default());
@@ -171,7 +173,7 @@ impl<U> Versions<U> {
         let through = Version(unreported.next().map_or(self.open, |next| next.version).0 - 1);
         drop(unreported);
         (through > after).then(|| {
-            self.reported = Mark { version: through, position };
+            self.reported = Point { version: through, position };
             Report { after, through, needs, deps, position }
         })
     }

@@ -31,7 +31,7 @@ impl Process {
             direct_bytes: 32 << 10,
             held_bytes: 256 << 10,
             file_bytes: 8192,
-            busy_file_bytes: 8192,
+
             ..SharedLogLimits::default()
         };
         let shared_log_dir = SharedLogDir::new(Arc::new(disk.clone()), id, limits);

@@ -2,6 +2,9 @@
 //!
 //! A log position here spells out the operations before it, so the properties compare what
 //! sessions are told with what the committed logs really hold, and never trust version numbers.
+//!
+//! A shard's process may also be killed, and its successor then adopts its tail. The model leaves out
+//! receipts, the copies and the tail's encoding, which the simulator covers.
 
 use stateright::{Model, Property};
 use tidemark_dpr::*;
@@ -23,6 +26,11 @@ enum Rule {
     RefuseOldWorldLines,
     JudgeByOwnCut,
     FenceBeforeTelling,
+    PublishBeforeReplying,
+    AdoptWithEveryDependency,
+    AdoptInTheTailsWorldLine,
+    AdoptBeforeClosing,
+    ReleaseOnceCommitted,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +41,7 @@ struct Cluster {
     last_version: u64,
     failures: u8,
     lost_reports: u8,
+    kills: u8,
     without: Option<Rule>,
 }
 
@@ -55,6 +64,16 @@ enum Life {
     Dead,
 }
 
+/// Which process has the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Process {
+    Loaded,
+    /// It has been admitted in a killed one's place, and has not heard so.
+    Successor,
+    /// It has the tail's versions and no data.
+    Adopter,
+}
+
 /// What the coordinator believes. A shard that it suspects or has evicted may well be serving.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Belief {
@@ -68,6 +87,9 @@ struct Shard {
     worldline: WorldLine,
     life: Life,
     belief: Belief,
+    process: Process,
+    /// For each operation since the load, its version and the log's length after it.
+    tail: Vec<(Version, usize)>,
     /// A version's undo is the length of the log before it.
     versions: Versions<usize>,
     memory: Vec<Op>,
@@ -82,6 +104,8 @@ impl Shard {
             worldline: frontier.worldline,
             life: Life::Serving,
             belief: Belief::InService,
+            process: Process::Loaded,
+            tail: vec![],
             versions: Versions::new(id, frontier.cut.shards(), frontier.cut[id], position),
             memory: read(position),
             sealed: position.offset as usize,
@@ -102,6 +126,7 @@ impl Shard {
         self.versions.roll_back(|length| self.memory.truncate(length));
         self.sealed = self.memory.len();
         self.disk.truncate(self.sealed);
+        self.tail.clear();
         (self.worldline, self.life) = (frontier.worldline, Life::Serving);
     }
 }
@@ -125,6 +150,7 @@ struct State {
     told_lost: Vec<Op>,
     failures: u8,
     lost_reports: u8,
+    kills: u8,
     answered_after_told: bool,
 }
 
@@ -178,6 +204,9 @@ enum ShardStep {
     LearnOfRollback,
     Lapse,
     Load,
+    Kill,
+    Adopt,
+    Release,
 }
 
 impl Cluster {
@@ -193,7 +222,8 @@ impl Cluster {
             std::cmp::Ordering::Less => self.has(Rule::RefuseOldWorldLines),
             order => order.is_gt(),
         };
-        if shard.life == Life::Dead || is_stopped || is_refused {
+        if shard.life == Life::Dead || shard.process != Process::Loaded || is_stopped || is_refused
+        {
             return None;
         }
         let after = player.session.after();
@@ -202,6 +232,7 @@ impl Cluster {
         state.previous.push(player.ops.last().copied());
         let op = state.previous.len() as Op;
         shard.memory.push(op);
+        shard.tail.extend((self.kills > 0).then_some((shard.versions.open(), shard.memory.len())));
         player.ops.push(op);
         player.session.record(Edge { shard: id, version: shard.versions.open() }, 1, NOW);
         state.answered_after_told |= player.is_told;
@@ -239,61 +270,133 @@ impl Cluster {
         Some(())
     }
 
-    fn step_shard(&self, state: &mut State, id: ShardId, step: ShardStep) -> Option<()> {
-        let (highest, is_failing) = (state.highest(), state.is_failing());
+    /// Builds the versions again from the tail alone, as `Shard::adopt` does in the worker.
+    fn adopt(&self, state: &mut State, id: ShardId) {
         let shard = &mut state.shards[id.index()];
-        let (open, is_current) =
-            (shard.versions.open(), shard.worldline == state.frontier.worldline);
+        if !self.has(Rule::PublishBeforeReplying) && shard.versions.is_used() {
+            shard.tail.pop();
+        }
+        let (base, position) = shard.versions.committed();
+        let mut versions = Versions::new(id, self.shards, base, position);
+        let mut length = position.offset as usize;
+        for run in shard.tail.chunk_by(|a, b| a.0 == b.0).filter(|run| run[0].0 > base) {
+            let (version, end) = run[run.len() - 1];
+            versions.advance_to(version, NOW, || unreachable!("the one before is sealed"));
+            versions.record(None, NOW);
+            for on in ShardId::all(self.shards).filter(|_| self.has(Rule::AdoptWithEveryDependency))
+            {
+                versions.record(Some(Edge { shard: on, version }), NOW);
+            }
+            let (position, undo) =
+                (spell(&shard.memory[..end]), std::mem::replace(&mut length, end));
+            versions.advance_to(version.next(), NOW, || Checkpoint { position, bytes: 0, undo });
+        }
+        shard.memory.truncate(length);
+        (shard.versions, shard.sealed, shard.process) = (versions, length, Process::Adopter);
+        if !self.has(Rule::AdoptInTheTailsWorldLine) {
+            shard.worldline = state.frontier.worldline;
+        } else if shard.worldline == state.frontier.worldline {
+            shard.versions.commit(state.frontier.cut[id], drop);
+        }
+    }
+
+    /// Most steps are not, and copying a state to find that out would be most of the check's time.
+    fn is_enabled(&self, state: &State, id: ShardId, step: ShardStep) -> bool {
+        let (shard, is_failing) = (&state.shards[id.index()], state.is_failing());
+        let is_current = shard.worldline == state.frontier.worldline;
         let is_alive = shard.life != Life::Dead;
         let is_trusted = is_current && shard.belief == Belief::InService;
-        let is_reported = shard.versions.oldest_uncommitted().is_none()
-            || state.finder.persisted(id).next() >= open
-            || !self.has(Rule::CloseOnlyOnceReported);
+        let is_successor = shard.process == Process::Successor;
         match step {
-            ShardStep::Seal if shard.versions.is_used() && open.0 <= self.last_version => {
-                shard.advance_to(open.next());
+            ShardStep::Kill => is_alive && state.kills < self.kills,
+            ShardStep::Adopt => is_successor,
+            ShardStep::Close if is_successor => {
+                is_failing && is_trusted && !self.has(Rule::AdoptBeforeClosing)
             }
-            ShardStep::Follow if is_trusted => shard.advance_to(highest),
-            ShardStep::Report if is_alive => self.report(state, id, true)?,
-            ShardStep::LoseReport if is_trusted && state.lost_reports < self.lost_reports => {
+            // It may as well have adopted first, which tells nobody anything.
+            _ if is_successor => false,
+            ShardStep::Release => shard.process == Process::Adopter && is_trusted && !is_failing,
+            ShardStep::Seal => {
+                shard.versions.is_used() && shard.versions.open().0 <= self.last_version
+            }
+            ShardStep::Follow => is_trusted && shard.versions.open() < state.highest(),
+            ShardStep::Report => is_alive,
+            ShardStep::LoseReport => is_trusted && state.lost_reports < self.lost_reports,
+            ShardStep::ReportAgain => is_trusted && state.lost_reports > 0,
+            ShardStep::Suspect => {
+                shard.belief == Belief::InService && state.failures < self.failures
+            }
+            ShardStep::Flush => is_failing && is_trusted && shard.life == Life::Serving,
+            ShardStep::Close => {
+                is_trusted && shard.life == Life::Flushing && self.is_reported(state, id)
+            }
+            ShardStep::LearnOfRollback => !is_current && shard.belief != Belief::Evicted,
+            ShardStep::Lapse => shard.belief == Belief::Evicted,
+            ShardStep::Load => !is_alive || !self.has(Rule::RestartForcesRollback),
+        }
+    }
+
+    fn is_reported(&self, state: &State, id: ShardId) -> bool {
+        let versions = &state.shards[id.index()].versions;
+        versions.oldest_uncommitted().is_none()
+            || state.finder.persisted(id).next() >= versions.open()
+            || !self.has(Rule::CloseOnlyOnceReported)
+    }
+
+    fn step_shard(&self, state: &mut State, id: ShardId, step: ShardStep) -> Option<()> {
+        let (highest, is_reported) = (state.highest(), self.is_reported(state, id));
+        let shard = &mut state.shards[id.index()];
+        let open = shard.versions.open();
+        match step {
+            ShardStep::Kill => {
+                (shard.process, shard.life) = (Process::Successor, Life::Serving);
+                state.kills += 1;
+            }
+            ShardStep::Adopt => self.adopt(state, id),
+            ShardStep::Release => {
+                shard.versions.commit(state.frontier.cut[id], drop);
+                let is_early = is_reported && !self.has(Rule::ReleaseOnceCommitted);
+                (shard.versions.oldest_uncommitted().is_none() || is_early).then_some(())?;
+                shard.belief = Belief::Evicted;
+                state.finder.set_in_service(id, false);
+            }
+            ShardStep::Seal => shard.advance_to(open.next()),
+            ShardStep::Follow => shard.advance_to(highest),
+            ShardStep::Report => self.report(state, id, true)?,
+            ShardStep::LoseReport => {
                 state.lost_reports += 1;
                 self.report(state, id, false)?;
             }
-            ShardStep::ReportAgain if is_trusted && state.lost_reports > 0 => {
+            ShardStep::ReportAgain => {
                 shard.versions.commit(state.frontier.cut[id], drop);
                 shard.versions.report_again();
             }
-            ShardStep::Suspect if shard.belief == Belief::InService => {
-                state.failures = Some(state.failures + 1).filter(|&n| n <= self.failures)?;
+            ShardStep::Suspect => {
+                state.failures += 1;
                 shard.belief = Belief::Suspected;
                 if !self.has(Rule::FreezeOnlyAtTheRollback) {
                     state.finder.set_in_service(id, false);
                 }
             }
-            ShardStep::Flush if is_failing && is_trusted && shard.life == Life::Serving => {
+            ShardStep::Flush => {
                 shard.life = Life::Flushing;
                 if shard.versions.is_used() {
                     shard.advance_to(open.next());
                 }
             }
-            ShardStep::Close if is_trusted && shard.life == Life::Flushing && is_reported => {
-                state.finder.close(id, Version(highest.0 - 1));
-            }
-            ShardStep::LearnOfRollback if !is_current && shard.belief != Belief::Evicted => {
-                shard.roll_back(id, &state.frontier);
-            }
-            ShardStep::Lapse if shard.belief == Belief::Evicted => {
+            ShardStep::Close => state.finder.close(id, Version(highest.0 - 1)),
+            ShardStep::LearnOfRollback => shard.roll_back(id, &state.frontier),
+            ShardStep::Lapse => {
                 // Nothing of a dead shard matters but its disk, so such states are made equal.
                 let disk = std::mem::take(&mut shard.disk);
                 let (life, belief, worldline) = (Life::Dead, Belief::Evicted, WorldLine(0));
                 state.shards[id.index()] =
                     Shard { life, belief, worldline, disk, ..Shard::load(id, state) };
             }
-            ShardStep::Load if !is_alive || !self.has(Rule::RestartForcesRollback) => {
+            ShardStep::Load => {
                 state.shards[id.index()] = Shard::load(id, state);
                 state.finder.set_in_service(id, true);
             }
-            _ => return None,
         }
         Some(())
     }
@@ -314,6 +417,7 @@ impl Model for Cluster {
             told_lost: vec![],
             failures: 0,
             lost_reports: 0,
+            kills: 0,
             answered_after_told: false,
         };
         state.shards = ShardId::all(self.shards).map(|id| Shard::load(id, &state)).collect();
@@ -332,8 +436,11 @@ impl Model for Cluster {
         }
         for id in ShardId::all(self.shards) {
             let work = [Seal, Follow, Report, LoseReport, ReportAgain];
-            let failure = [Suspect, Flush, Close, LearnOfRollback, Lapse, Load];
-            steps.extend(work.into_iter().chain(failure).map(|step| Step::On(id, step)));
+            let failure =
+                [Suspect, Flush, Close, LearnOfRollback, Lapse, Load, Kill, Adopt, Release];
+            let enabled =
+                work.into_iter().chain(failure).filter(|&it| self.is_enabled(state, id, it));
+            steps.extend(enabled.map(|step| Step::On(id, step)));
         }
         steps.extend(state.is_failing().then_some(Step::RollBack));
     }
@@ -380,6 +487,16 @@ impl Model for Cluster {
                 !state.told_lost.iter().any(|&op| state.is_committed(op))
             }),
             Property::always(REFUSED, |_, state: &State| !state.answered_after_told),
+            Property::sometimes(
+                "a tail is committed and released",
+                |model: &Self, state: &State| {
+                    let is_done =
+                        |it: &Shard| it.process == Process::Adopter && it.belief == Belief::Evicted;
+                    model.kills == 0
+                        || state.failures == 0
+                            && state.shards.iter().any(|it| is_done(it) && !it.tail.is_empty())
+                },
+            ),
             Property::sometimes("a session is told", |_, state: &State| {
                 !state.told_lost.is_empty()
             }),
@@ -405,6 +522,7 @@ const SMALL: Cluster = Cluster {
     last_version: 2,
     failures: 1,
     lost_reports: 0,
+    kills: 0,
     without: None,
 };
 
@@ -449,5 +567,29 @@ fn every_rule_of_the_cut_is_needed() {
             Cluster { shards, sessions, lost_reports: 1, without: Some(rule), ..SMALL },
             property,
         );
+    }
+}
+
+#[test]
+fn a_session_keeps_an_exact_prefix_through_two_kills_and_a_failure() {
+    prove(Cluster { kills: 2, ..SMALL });
+}
+
+#[test]
+fn every_rule_of_the_tail_is_needed() {
+    for (rule, property) in [
+        (Rule::PublishBeforeReplying, COMMITTED),
+        (Rule::AdoptWithEveryDependency, CLOSED),
+        (Rule::AdoptInTheTailsWorldLine, LOST),
+        (Rule::AdoptBeforeClosing, COMMITTED),
+        (Rule::ReleaseOnceCommitted, COMMITTED),
+    ] {
+        let size = match rule {
+            Rule::AdoptInTheTailsWorldLine => {
+                Cluster { shards: 3, operations: 2, last_version: 1, ..SMALL }
+            }
+            _ => SMALL,
+        };
+        refute(Cluster { kills: 1, without: Some(rule), ..size }, property);
     }
 }
