@@ -1,6 +1,6 @@
 # B20. A stock client that names no library can commit a credit whose debit was rolled back
 
-**Open.** It is what is left of [B4](bug-B4-default-clients-reconnect-unseen.md).
+**Fixed** by [journal 203](203-the-client-says.md), which took the option that this entry turned down. The rest is as it was written while the bug was open. It was what was left of [B4](bug-B4-default-clients-reconnect-unseen.md).
 
 **How it shows.** On the session port, redis-py 4 is answered from memory. The machine dies, the client reconnects without a word, and its credit commits in a new session.
 

@@ -1,6 +1,6 @@
 # B45. A library sends a pipeline again that is too long to read ahead
 
-**Open, after a fix that was undone.** The author of the fix for [B42](bug-B42-slow-pipeline-is-sent-again.md) found it by reading. It was later shown on real processes.
+**Not fixed: it is [a limit](../docs/guarantees.md#limits-that-no-fix-can-remove).** The author of the fix for [B42](bug-B42-slow-pipeline-is-sent-again.md) found it by reading. It was later shown on real processes.
 
 **How it shows.** Default `redis.asyncio` sent 200,000 commands, 190 MB in all, to the session port of a sound cluster on a busy machine. It returned with no error, and its 20,000 `RPUSH`es left 32,623 elements.
 The script of [B49](bug-B49-slowed-libraries-take-the-room.md) showed it with 37 MB, beside three long pipelines. Default go-redis repeats a pipeline of four million commands too.
@@ -22,4 +22,18 @@ No reply can stop the repeat, since the client reads none until it has written a
 
 **What to do.** Keep a pipeline well under 64 MiB, or [turn retries off](../clients/stock/README.md).
 
-**Test.** `a_library_can_soon_write_a_pipeline_that_is_too_long_to_read_ahead`, in `crates/server/tests/gateway/intake.rs`, is expected to fail.
+**An independent check.** That some pipelines are repeated stands, whatever the server does. Where that begins is our own choice, and is sooner than with Redis.
+Default `redis.asyncio` 8.2 sent an `INCR` and then `SET`s of 1 kB, on a very busy machine, and was stopped after 40 s. The `INCR` ran this often:
+
+| Pipeline | Redis 7.0.15 | Fast port | Session port |
+| --- | --- | --- | --- |
+| 50 MB, over a link of 5 MB/s | 7 | 8 | 7 |
+| 190 MB, on loopback | 1 | 1 | 6 |
+
+- *Read at the speed of the link, and refuse the excess.* This is the strongest objection, since a refusal is a true answer to both clients, and by reading it would mend the second row. It does nothing for the first.
+  And with no fault it would fail every bulk load that gets 64 MiB ahead, from `redis-cli --pipe` or the blocking client, which the docs promise to run if their replies are small.
+- *Run nothing until the pipeline has ended.* Nothing marks its end, a shared connection may never pause, and it needs memory without bound.
+- *Know the second attempt by its bytes.* A loader that is killed and started again sends the same, and may reach another gateway.
+
+**Test.** `a_pipeline_that_is_too_long_to_read_ahead_is_slowed_and_none_of_it_is_refused`, in `crates/gateway/tests/gateway/intake.rs`, pins the limit.
+It replaces `a_library_can_soon_write_a_pipeline_that_is_too_long_to_read_ahead`, which was expected to fail.

@@ -1,6 +1,7 @@
 # B51. A repeat that pauses between two short writes is told that it did not run
 
-**Open**, for a pause of over a second. The author of the fix for [B43](bug-B43-repeated-write-told-not-run.md) found it by reading. It was later shown on real processes.
+**Fixed** by [journal 203](203-the-client-says.md), which doubts every write. The rest is as it was written while the bug was open, for a pause of over a second.
+The author of the fix for [B43](bug-B43-repeated-write-told-not-run.md) found it by reading. It was later shown on real processes.
 
 **How it showed.** 300 default ioredis clients on the session port each had two writes in flight, to two shards. Both committed, the replies were lost, the second shard went down and the connections broke.
 The network then lost a tenth of its packets. In two runs, 9 and 8 of the second writes got `TRYAGAIN`, and were in the committed data. With no loss, none of 100 did.

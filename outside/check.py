@@ -373,7 +373,8 @@ class PlainReplay(Replay):
             is_read = all(command[0] in ("LINDEX", "LLEN", "MGET") for command in exchange.commands)
             self.expect(error == "TRYAGAIN" or error == "INDOUBT" and not is_read, PLAIN, "a wrong error")
             self.expect(exchange.replied - exchange.sent >= 0.99 * self.checker.history["op_timeout_s"], PLAIN, "it gave up early")
-            self.expect(error == "INDOUBT" or not is_present, PLAIN, "it was refused, but ran")
+            may_have_run = error == "INDOUBT" and "this attempt failed" not in exchange.reply.text
+            self.expect(may_have_run or not is_present, PLAIN, "it was refused, but ran")
         if error or exchange.reply == SILENCE:
             if is_present:
                 # It keeps no order with the rest of its pipeline.

@@ -257,5 +257,5 @@ class Cluster:
         described = [p["pid"] for p in self.status()["processes"] if wanted.items() <= p.items()]
         return [pid for pid in self.children() if pid in described]
 
-    def connect(self, node=0, protocol=2, timeout=15, offset=0):
-        return Connection((host(node), self.port + offset), protocol, timeout, tls=self.tls)
+    def connect(self, node=0, protocol=2, timeout=15, offset=0, begins=True):
+        return Connection((host(node), self.port + offset), protocol, timeout, tls=self.tls, begins=begins and offset == 0)

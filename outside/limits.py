@@ -89,7 +89,7 @@ def a_stranger_gets_little_room_and_half_a_minute(cluster):
     cluster.stop()
     cluster.flags["password_file"] = f"{cluster.dir}-password"
     sh("install", "-m600", "/dev/stdin", cluster.flags["password_file"], input=PASSWORD, text=True)
-    member, idle, chatty = (cluster.start().connect(timeout=40), cluster.connect(timeout=40), cluster.connect())
+    member, idle, chatty = (cluster.start().connect(timeout=40), cluster.connect(timeout=40, begins=False), cluster.connect())
     started = time.monotonic()
     same([code(member.call("SET", A, "x" * 15 * KIB)), code(member.call("RPUSH", B, *range(8)))], ["NOAUTH"] * 2)
     assert is_cut_off(cluster.connect(), "SET", A, "x" * 17 * KIB)
@@ -153,7 +153,7 @@ def a_connection_too_many_is_refused_and_the_rest_are_served(cluster):
     cluster.start()
     clients = [cluster.connect() for _ in range(300)]
     same([client.call("INCR", A) for client in clients], list(range(1, 301)))
-    for extra in (cluster.connect() for _ in range(200)):
+    for extra in (cluster.connect(begins=False) for _ in range(200)):
         same((extra.read(), extra.is_closed_by_peer()), (Error("ERR max number of clients reached"), True))
     same([client.call("SESSION", "WAIT", 5000) for client in clients], [1] * 300)
     clients.pop().close()

@@ -44,7 +44,7 @@ class Machines:
 
     def connect(self, node=0, protocol=2, timeout=15, offset=0):
         address, port = self.addresses[node]
-        return Connection((address, port + offset), protocol, timeout, self.password, self.tls)
+        return Connection((address, port + offset), protocol, timeout, self.password, self.tls, begins=offset == 0)
 
     def status(self):
         done = subprocess.run([self.binary, "status", "--config", self.path, "--json"], capture_output=True, timeout=60)

@@ -49,7 +49,7 @@ def trusting(authority):
 class Connection:
     """Every way in which a connection can break, or time out, is an `OSError`."""
 
-    def __init__(self, address, protocol=2, timeout=15, password=None, tls=None):
+    def __init__(self, address, protocol=2, timeout=15, password=None, tls=None, begins=False):
         self.socket = socket.create_connection(address, timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls:
@@ -60,6 +60,8 @@ class Connection:
             raise ValueError(f"AUTH got {reply}")
         if protocol == 3:
             self.call("HELLO", 3)
+        if begins:
+            self.call("SESSION", "BEGIN")
 
     def send(self, *commands):
         out = []

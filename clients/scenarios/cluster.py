@@ -89,7 +89,7 @@ class Cluster:
             f"127.0.0.{10 + node}", self.port, password=self._password, socket_timeout=60
         )
         try:
-            # Without this, a library that names itself is answered only once its work is committed.
+            # Without this, a connection is answered only once its work is committed.
             for command in (("SESSION", "BEGIN"), *commands):
                 connection.send_command(*command)
                 reply = connection.read_response()

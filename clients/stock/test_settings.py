@@ -30,15 +30,14 @@ class DefaultSettings(unittest.TestCase):
         calls = {library: connect(self, library, cluster.port) for library in LIBRARIES}
         for library, call in calls.items():
             call(f"INCRBY {library}:{{b}} 100", f"INCRBY {library}:{{a}} 0")
-        time.sleep(1)  # Until then a connection's writes may be repeats, and do not get HALTED.
         cluster.pause(cluster.pid("worker", 1))
 
         def trade(library):
-            return calls[library](f"DEBIT {library}:{{b}} 30", f"INCRBY {library}:{{a}} 30", "INCR trades:{b}")
+            return calls[library](f"DEBIT {library}:{{b}} 30", f"INCRBY {library}:{{a}} 30", "INCR trades:{b}", "GET trades:{b}")
 
         with ThreadPoolExecutor() as threads:
             replies = [codes(replies) for replies in threads.map(trade, LIBRARIES)]
-        self.assertEqual(replies, [[70, "-INDOUBT", "-HALTED"]] * 3)
+        self.assertEqual(replies, [[70, "-INDOUBT", "-INDOUBT", "-HALTED"]] * 3)
         cluster.resume()
         self.assertEqual([cluster.call(f"GET {library}:{{b}}") for library in LIBRARIES], ["70"] * 3)
         self.assertIsNone(cluster.call("GET trades:{b}"))

@@ -124,8 +124,11 @@ impl Cluster {
         cluster
     }
 
+    /// It is answered from memory, unless it needs a password.
     pub fn connect(&mut self) -> ConnectionId {
-        self.connect_to(Port::Session)
+        let id = self.connect_to(Port::Session);
+        self.say(id, b"SESSION BEGIN\r\n");
+        id
     }
 
     pub fn connect_to(&mut self, port: Port) -> ConnectionId {

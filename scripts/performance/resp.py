@@ -76,7 +76,7 @@ def converse(process, has_token):
     tail = b"$3\r\nSET\r\n$10\r\nkey:%06d\r\n" + rig.encode(VALUE)[4:]
     for _ in range(CONNECTIONS_EACH):
         link = socket.create_connection(("127.0.0.1", rig.PORT))
-        link.sendall(rig.encode("SESSION", "NEW"))
+        link.sendall(rig.encode("SESSION", "NEW" if has_token else "BEGIN"))
         token = tuple(link.recv(4096).split(b"\r\n")[:2])
         link.sendall((head % token if has_token else head) + tail % 0)
         links[link.fileno()] = link
@@ -107,7 +107,8 @@ def unpipelined(label, cluster, key, flags=()):
 
 
 def through_gateway(label, cluster, flags=()):
-    """Returns the unpipelined rates."""
+    """Returns the unpipelined rates. redis-benchmark cannot send SESSION BEGIN, so it uses the fast port."""
+    flags = [*FAST, *flags]
     shards, workers = len(cluster.status()["shards"]), cluster.workers()
     tags = [rig.tag_on(workers[i % len(workers)]["shards"][0], shards) for i in range(PROCESSES)]
     rates = unpipelined(label, cluster, ANY_KEY, flags)

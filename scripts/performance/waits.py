@@ -13,6 +13,8 @@ def measure_waits(count, pause_s):
     with socket.create_connection(("127.0.0.1", rig.PORT), rig.PATIENCE_S) as link:
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         replies = link.makefile("rb")
+        link.sendall(rig.encode("SESSION", "BEGIN"))
+        replies.readline()
         for number in range(1, count + 1):
             time.sleep(pause_s)
             began = time.perf_counter()

@@ -100,7 +100,6 @@ impl Connection {
                 self.input.bytes().is_empty() && self.conversation.output.bytes().is_empty();
             let was_all_answered = is_all_read && !self.is_owed();
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
-            self.conversation.first_pipeline.note_input(bytes.len(), was_all_answered);
             if let Some(stopping) = &mut self.conversation.stopping {
                 stopping.note_input(bytes.len());
             }
@@ -274,9 +273,6 @@ impl Connection {
     #[inline]
     fn begin_turn(&mut self, turn: &Turn) {
         self.resume_silence(turn);
-        let has_input = !self.input.bytes().is_empty() || !self.shed.is_empty();
-        let is_halted = self.conversation.halt.is_some();
-        self.conversation.first_pipeline.begin_turn(turn, is_halted, has_input);
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
         self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));
@@ -310,7 +306,6 @@ impl Connection {
             self.review_intake(turn);
         }
         self.cork(turn.now.time);
-        self.conversation.first_pipeline.end_turn(turn, self.conversation.has_sent_data);
         self.pause_silence(turn);
     }
 
@@ -319,7 +314,7 @@ impl Connection {
             is_backlogged: self.is_backlogged(),
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
             has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
-            may_resend: self.conversation.may_resend(),
+            may_resend: self.conversation.may_resend,
         };
         if let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) {
             while self.input.bytes().len() > kept_bytes && self.shed_next(false) {}
@@ -350,7 +345,7 @@ impl Connection {
         if !self.finish_skipping()? {
             return Ok(false);
         }
-        let (input, may_be_repeat) = (self.input.bytes(), self.conversation.may_be_repeat());
+        let (input, may_be_repeat) = (self.input.bytes(), self.conversation.may_resend);
         let kind = |args: &[&[u8]], is_whole| Shed::of(args, is_whole, may_be_repeat);
         let whole = self.parser.parse(input, Limits::TRUSTED);
         let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| kind(&it, true))));
@@ -400,7 +395,7 @@ impl Connection {
         let Conversation { port, session, plain, transaction, .. } = &self.conversation;
         // If its connection broke once `MULTI` was answered, a library would send the rest again
         // without it, and they would run singly.
-        let may_resend = self.conversation.may_resend();
+        let may_resend = self.conversation.may_resend;
         let (is_mid_pipeline, since) = match (transaction, port) {
             (Some(transaction), _) if may_resend => (true, transaction.opened_at),
             (_, Port::Session) => (session.is_none() && !self.input.bytes().is_empty(), now),

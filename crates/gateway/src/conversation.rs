@@ -20,14 +20,13 @@ use super::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES, Room};
 use super::outbox::{Deferred, Outbox, PlaceId, Running, SpareBuffers};
 use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
-use super::repeat::FirstPipeline;
 use super::resp::{Limits, Protocol, Writer};
 use super::session::{Confirming, Inquiry, TokenCall};
 use super::setup::{RefusedSetups, Setup};
 use super::silence::Silence;
 use super::stopping::Stopping;
 use super::sweep::Sweep;
-use super::withheld::{Answering, Withheld};
+use super::withheld::Withheld;
 use super::{ConnectionId, GatewayConfig, Port, Ports};
 
 /// How long a connection may hold its place without giving the password.
@@ -157,11 +156,12 @@ pub struct Conversation {
     pub session: Option<Session>,
     /// Set once one of that session's data commands has failed, until `SESSION RESET`.
     pub halt: Option<Halt>,
-    pub answering: Answering,
+    /// Its client may replace a broken connection unseen, and send commands again on the new one.
+    /// Any client may, until it denies that with `SESSION BEGIN`.
+    pub may_resend: bool,
     /// That session's replies that wait for their commit. No token's command starts behind them.
     pub withheld: Withheld,
     pub silence: Silence,
-    pub first_pipeline: FirstPipeline,
     /// That library repeats commands in ways that the others do not.
     pub is_go_redis: bool,
     /// What is unanswered. One or the other is empty.
@@ -216,10 +216,9 @@ impl Conversation {
             protocol: Protocol::Resp2,
             session: Some(session),
             halt: None,
-            answering: Answering::default(),
+            may_resend: true,
             withheld: Withheld::default(),
             silence: Silence::default(),
-            first_pipeline: FirstPipeline::default(),
             is_go_redis: false,
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
@@ -294,6 +293,12 @@ impl Conversation {
             Some(Verb::Session) => self.session_command(turn, rest),
             Some(verb) => self.local_command(turn, verb, args),
         }
+    }
+
+    /// What a data command without a token is told, if this attempt at it was refused.
+    #[cold]
+    pub fn of_attempt(&self, refusal: Refusal, is_write: bool) -> Refusal {
+        refusal.doubted_if(is_write && self.may_resend)
     }
 
     pub fn refuse_large(&mut self, first_args: &[&[u8]]) -> Step {
@@ -403,8 +408,7 @@ impl Conversation {
     ) {
         turn.reserve(grant);
         self.outbox.suspend(place, Running { reserved_bytes: grant.reserved_bytes, ..running });
-        let due = with_grace(due, turn.now.time, turn.config.op_timeout);
-        let due = due.min(self.last_moment(turn, true));
+        let due = self.step_end(turn, due, true);
         let tag = turn.tag(Purpose::Place(place));
         turn.core.resubmit(turn.now, session, &request, grant.limit, Some(due), tag);
     }
@@ -473,7 +477,7 @@ impl Conversation {
     pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
         let Dispatch { shard, operations, mode, deadline } = to;
         let is_first = self.is_first();
-        let deadline = deadline.min(self.last_moment(turn, is_first));
+        let deadline = self.step_end(turn, deadline, is_first);
         let demand = Demand {
             known_bytes: 0,
             expected_bytes: self.outbox.forecast.bytes() * operations as usize,
@@ -521,7 +525,6 @@ impl Conversation {
     #[inline]
     pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
         let last_moment = self.last_moment(turn, true);
-        self.plain.may_be_repeat = self.may_be_repeat();
         self.plain.is_for_go_redis = self.is_go_redis;
         self.plain.cutoff = self.plain_cutoff(turn);
         self.plain.answer(turn, &mut self.output, last_moment).unwrap_or_else(|error| {

@@ -8,7 +8,6 @@ use tidemark_proto::{MAX_REQUEST_BYTES, View};
 
 use super::catalog::Verb;
 use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
-use super::deadlines::with_grace;
 use super::intake::Shed;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
@@ -187,8 +186,6 @@ impl Conversation {
             return Some(Ok(Step::Later));
         }
         if let Some(refusal) = self.refusal_if_halted(turn) {
-            let is_repeat = matches!(refusal, Refusal::Halted(halt) if halt.is_repeat);
-            let refusal = refusal.doubted_if(is_repeat && may_write);
             return Some(Err(self.of_attempt(refusal, may_write)));
         }
         let outcome = turn.hold(may_write, Refusal::NotRun)?;
@@ -273,7 +270,7 @@ impl Conversation {
         let length = Command::parse(&run.commands).expect("it was checked").0.as_bytes().len();
         turn.scratch.clear();
         turn.scratch.extend(run.commands.drain(..length));
-        let deadline = with_grace(run.deadline, turn.now.time, turn.config.op_timeout);
+        let deadline = run.deadline;
         let to = Dispatch { shard: run.shard, operations: 1, mode: Mode::Native, deadline };
         let rest = SentRun { sent: 1, unsent: run.unsent - 1, ..run };
         let session = self.take_session();
@@ -319,7 +316,7 @@ impl Conversation {
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
         if self.transaction.as_ref().is_some_and(|transaction| transaction.is_shed) {
-            let shed = Shed::of(args, true, self.may_be_repeat());
+            let shed = Shed::of(args, true, self.may_resend);
             if shed.name().is_none() {
                 self.refuse_shed(turn, shed);
                 return Ok(Step::Taken);

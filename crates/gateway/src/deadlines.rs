@@ -1,13 +1,22 @@
-//! When each command of a connection is due to be answered.
+//! When each command of a connection must be answered.
 //!
-//! A client's timeout runs from when it sent its pipeline, and a stock client that times out sends
-//! the pipeline again. So a command's time runs from when it arrived, and not from when its turn
-//! came. One note is kept for each millisecond in which input arrived, and none for each command.
+//! A stock client that hears nothing for its own timeout sends its whole pipeline again, even the
+//! writes that ran. So there is one rule:
+//!
+//! > A command is *due* one timeout after it arrived. Each of its steps ends then, or a quarter of a
+//! > timeout after that step began if that is later, but never past the connection's *last moment*.
+//!
+//! [`Conversation::step_end`] applies it. A command that is asked to wait, such as `SESSION WAIT`,
+//! sets its own limit, and takes the lesser of that and [`Conversation::last_moment`].
+//!
+//! One note is kept for each millisecond in which input arrived, and none for each command.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::Time;
+
+use super::conversation::{Conversation, Turn};
 
 const GRAIN_NS: u64 = 1_000_000;
 /// What an empty queue of notes keeps allocated.
@@ -18,6 +27,23 @@ const KEPT_NOTES: usize = 16;
 #[inline]
 pub fn with_grace(due: Time, now: Time, op_timeout: Duration) -> Time {
     due.max(now + op_timeout / 4)
+}
+
+impl Conversation {
+    /// When a step that starts now must end, if its command is `due` then.
+    #[inline]
+    pub fn step_end(&self, turn: &Turn, due: Time, is_first: bool) -> Time {
+        with_grace(due, turn.now.time, turn.config.op_timeout).min(self.last_moment(turn, is_first))
+    }
+
+    /// When whatever the connection waits for must end, so that a withheld reply can leave, or so
+    /// that its client does not send a write again. With neither at stake, that is never.
+    /// `is_first` says that no other token's reply is owed before this command's.
+    #[inline]
+    pub fn last_moment(&self, turn: &Turn, is_first: bool) -> Time {
+        let limits = [self.withheld.latest(turn), self.resend_limit(turn, is_first)];
+        limits.into_iter().flatten().min().unwrap_or(Time(u64::MAX))
+    }
 }
 
 #[derive(Default)]

@@ -10,15 +10,15 @@
 //!
 //! A connection's commands are of three kinds, and one kind never overtakes another.
 //!
-//! - Those of its own session, on the session [`Port`], run one request at a time (`data`). A
-//!   library that may reconnect unseen gets their replies only once they are committed (`withheld`).
+//! - Those of its own session, on the session [`Port`], run one request at a time (`data`). Until
+//!   it sends `SESSION BEGIN`, it gets their replies only once they are committed (`withheld`).
 //! - Those of tokens run at the same time, one for each session (`session`, `outbox`).
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
 //!
-//! Whatever its commands, a library is not kept waiting until it sends a write again (`silence`).
-//! Nor is a fault said to have kept a write from running, if it may have been sent before (`repeat`).
 //! No command runs behind a refused one that was to change its meaning (`setup`).
 //! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
+//! A client that has not sent `SESSION BEGIN` may send commands again by itself. So it is not kept
+//! waiting until it does (`deadlines`), nor told that a fault kept its write from running (`refusal`).
 
 mod buffer;
 mod catalog;
@@ -34,7 +34,6 @@ mod outbox;
 mod plain;
 mod port;
 mod refusal;
-mod repeat;
 pub mod resp;
 mod session;
 mod setup;

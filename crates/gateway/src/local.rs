@@ -65,14 +65,7 @@ impl Conversation {
             }
             (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
             (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
-            (Verb::Info, sections) => {
-                // Older Node libraries give no name, but open with this very ready check. A program
-                // that asks in any other form is still answered from memory.
-                if args == [b"info"] {
-                    self.note_library();
-                }
-                catalog::info(&mut self.reply(), turn, sections);
-            }
+            (Verb::Info, sections) => catalog::info(&mut self.reply(), turn, sections),
             (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
                 catalog::config(&mut self.reply(), turn, names);
             }
@@ -117,11 +110,11 @@ impl Conversation {
     /// may end a transaction that has run.
     fn refuse_lone_exec(&mut self) -> Refusal {
         let is_first = !std::mem::replace(&mut self.has_sent_multi_or_exec, true);
-        if !(is_first && self.may_resend()) {
+        if !(is_first && self.may_resend) {
             return Refusal::other("EXEC without MULTI");
         }
         if self.port == Port::Session {
-            self.halt.get_or_insert(Halt::in_repeat(self.ports));
+            self.halt.get_or_insert(Halt::after(&Refusal::InDoubt, self.ports));
         }
         Refusal::InDoubt
     }
@@ -219,7 +212,6 @@ impl Conversation {
             }
             (b"SETINFO", [_, value]) => {
                 self.is_go_redis |= value.starts_with(b"go-redis");
-                self.note_library();
                 self.reply().ok();
                 return Ok(());
             }

@@ -11,11 +11,15 @@ use super::Ports;
 /// Why a connection's own session runs no more data commands. This is what keeps a credit from
 /// running behind its unexecuted debit. Closing the connection would not, since stock clients then
 /// connect again and send the credit on a new session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "an earlier command got {first_error}; send SESSION RESET on this same connection, or \
+     reconnect. A pool should use the durable port {} or the fast port {}",
+    .ports.durable,
+    .ports.fast
+)]
 pub struct Halt {
     first_error: &'static str,
-    /// The connection seems to repeat what was sent on one that broke, where its writes may have run.
-    pub is_repeat: bool,
     ports: Ports,
 }
 
@@ -23,15 +27,11 @@ impl Halt {
     pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
             Refusal::NotRun | Refusal::NoRoom | Refusal::Stopping | Refusal::TooLate => "TRYAGAIN",
-            Refusal::InDoubt | Refusal::MayHaveRun | Refusal::HaltedButMayHaveRun => "INDOUBT",
+            Refusal::InDoubt | Refusal::MayHaveRun | Refusal::HaltedButMayHaveRun(_) => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
         };
-        Halt { first_error, is_repeat: false, ports }
-    }
-
-    pub fn in_repeat(ports: Ports) -> Halt {
-        Halt { is_repeat: true, ..Halt::after(&Refusal::InDoubt, ports) }
+        Halt { first_error, ports }
     }
 }
 
@@ -45,13 +45,7 @@ pub enum Refusal {
         worldline = .0.worldline
     )]
     Rollback(#[from] Rollback),
-    #[error(
-        "HALTED not executed, because an earlier command got {}; send SESSION RESET on this same \
-         connection, or reconnect. A pool should use the durable port {} or the fast port {}",
-        .0.first_error,
-        .0.ports.durable,
-        .0.ports.fast
-    )]
+    #[error("HALTED not executed, because {0}")]
     Halted(Halt),
     /// For a wait on the fast port.
     #[error("ROLLBACK worldline={0}")]
@@ -88,14 +82,14 @@ pub enum Refusal {
     InDoubt,
     #[error(
         "INDOUBT this attempt failed, but your client may have sent the write before, \
-         on a connection that broke"
+         on a connection that broke; see whether it took effect before you send it again"
     )]
     MayHaveRun,
     #[error(
-        "INDOUBT this attempt was refused because the session is halted, but your client may have \
-         sent the write before; send SESSION RESET on this same connection, or reconnect"
+        "INDOUBT your client may have sent this write before, but this attempt was refused: the \
+         session is halted, because {0}"
     )]
-    HaltedButMayHaveRun,
+    HaltedButMayHaveRun(Halt),
     #[error("OOM command not allowed when used memory > 'maxmemory'.")]
     OutOfMemory,
     #[error("BADTOKEN {0}")]
@@ -146,15 +140,15 @@ impl Refusal {
     }
 
     /// Withdraws the claim that a fault kept a command from running, if an earlier attempt may have.
-    /// `OOM` stays, since the first write of every connection would otherwise never get it (B44).
+    /// `OOM` stays, and so does the halt behind it, or no stock client would hear that memory is full.
     pub fn doubted_if(self, may_have_run: bool) -> Refusal {
         match self {
-            _ if !may_have_run => self,
+            _ if !may_have_run || planted("call a repeated write not run") => self,
             Refusal::NotRun | Refusal::NoRoom | Refusal::Stopping | Refusal::TooLate => {
                 Refusal::MayHaveRun
             }
-            Refusal::Halted(Halt { first_error: "TRYAGAIN" | "INDOUBT", .. }) => {
-                Refusal::HaltedButMayHaveRun
+            Refusal::Halted(halt @ Halt { first_error: "TRYAGAIN" | "INDOUBT", .. }) => {
+                Refusal::HaltedButMayHaveRun(halt)
             }
             _ => self,
         }

@@ -22,7 +22,6 @@ use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
 use super::resp::Writer;
-use super::withheld::Answering;
 
 /// How long past its limit a `WAIT` may spend on confirming its figure.
 const WAIT_GRACE: Duration = Duration::from_secs(1);
@@ -151,7 +150,7 @@ impl Conversation {
                 return Err(Refusal::NoSession(self.ports));
             }
             (b"BEGIN", []) => {
-                self.answering = Answering::AsRequested;
+                self.may_resend = false;
                 self.reply().ok();
                 return Ok(Step::Taken);
             }

@@ -1,9 +1,7 @@
-//! How long a library may be left without a byte.
+//! How long a client has been left without a byte, and whether its pipeline has written meanwhile.
 //!
-//! A library that hears nothing for its own timeout sends its whole pipeline again, even the commands
-//! that were answered. Each step of a command has a deadline, but steps add up, and a cluster-wide
-//! command or a wait has no limit at all. So one rule stands above those deadlines: no write without
-//! a token shares a pipeline with a silence of over one and a half timeouts.
+//! That gives the last moment in `deadlines`. Before `SESSION BEGIN`, no write without a token shares
+//! a pipeline with a silence of over one and a half timeouts:
 //!
 //! - Once a write has started, whatever the connection waits for ends within that time.
 //! - Until then it may take as long as it needs. If it takes longer, the writes that waited behind it
@@ -98,16 +96,14 @@ impl Conversation {
         (if is_silent { self.silence.since } else { turn.now.time }) + max_silence(turn)
     }
 
-    /// When a step that starts now must end, whatever its own deadline. One that is not `first` among
-    /// the tokens' commands has the earlier ones' replies to break the silence.
+    /// When the client must hear something, if it might otherwise send a write again. A command that
+    /// is not first among the tokens' has the earlier ones' replies to break the silence.
     #[inline]
-    pub fn last_moment(&self, turn: &Turn, is_first: bool) -> Time {
+    pub fn resend_limit(&self, turn: &Turn, is_first: bool) -> Option<Time> {
         let Silence { has_written, has_hung_up, .. } = self.silence;
-        match (self.may_resend() && (has_written || has_hung_up), is_first) {
-            (false, _) => Time(u64::MAX),
-            (true, true) => self.silence_limit(turn),
-            (true, false) => turn.now.time + max_silence(turn),
-        }
+        (self.may_resend && (has_written || has_hung_up)).then(|| {
+            if is_first { self.silence_limit(turn) } else { turn.now.time + max_silence(turn) }
+        })
     }
 
     /// When all plain commands must have ended. Only go-redis needs that, since any reply breaks
@@ -133,6 +129,6 @@ impl Conversation {
     pub fn may_be_given_up(&self, due: Time) -> bool {
         let Silence { since, too_long_until, .. } = self.silence;
         let covers = |until| due <= until || (self.is_go_redis && since < until);
-        self.may_resend() && too_long_until.is_some_and(covers)
+        self.may_resend && too_long_until.is_some_and(covers)
     }
 }

@@ -174,10 +174,8 @@ impl Conversation {
 
     fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
         let shard = sweep.shards().next().expect("its reply is not yet known");
-        let deadline = with_grace(sweep.due, turn.now.time, turn.config.op_timeout);
-        let deadline = self.withheld.latest(turn).map_or(deadline, |latest| deadline.min(latest));
         turn.scratch.clone_from(&sweep.command);
-        let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline };
+        let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline: sweep.due };
         self.submit(turn, session, to, Pending::Sweep(sweep));
     }
 }

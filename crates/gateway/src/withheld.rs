@@ -2,8 +2,8 @@
 //!
 //! A session ends with its connection, and most libraries replace a broken connection without a
 //! word. The application would then credit on a new session what it debited on one that was rolled
-//! back. So a connection that names its library is given a reply only once that is committed, unless
-//! it sends `SESSION BEGIN` to say that it will notice its own end.
+//! back. So a connection is given a reply only once that is committed, until it sends `SESSION BEGIN`
+//! to say that it will notice its own end.
 //!
 //! It is a session in every other way. Its commands go on running while their replies wait, so a
 //! pipeline shares its commits, and what survives is a prefix. It never loses an answered operation,
@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 
 use tidemark_client_core::{Answer, Failure};
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, Time};
 
 use super::conversation::{Conversation, Pending, Turn};
@@ -19,17 +20,6 @@ use super::deadlines::with_grace;
 use super::limits::KEPT_DEPTH;
 use super::refusal::{Halt, Refusal};
 use super::resp::Writer;
-
-/// When a connection's own session is answered.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Answering {
-    /// From memory, since it has named no library.
-    #[default]
-    ByDefault,
-    AfterCommit,
-    /// From memory, whatever library it names.
-    AsRequested,
-}
 
 #[derive(Default)]
 pub struct Withheld {
@@ -47,24 +37,17 @@ struct Entry {
     due: Time,
 }
 
-impl Entry {
-    /// Later commands and the wait for its commit share one quarter of the timeout past `due`.
-    #[inline]
-    fn latest(&self, turn: &Turn) -> Time {
-        with_grace(Time(0), self.due, turn.config.op_timeout)
-    }
-}
-
 impl Withheld {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
-    /// When any request in flight must have ended, so that the oldest reply can leave.
+    /// When any request in flight must have ended, so that the oldest reply can leave. Later commands and
+    /// the wait for its commit share one quarter of the timeout past when it is due.
     #[inline]
     pub fn latest(&self, turn: &Turn) -> Option<Time> {
-        self.entries.front().map(|oldest| oldest.latest(turn))
+        self.entries.front().map(|oldest| with_grace(Time(0), oldest.due, turn.config.op_timeout))
     }
 
     /// Takes the replies that [`Conversation::withhold`] announced, or else one of the gateway's own.
@@ -95,26 +78,10 @@ impl Withheld {
 }
 
 impl Conversation {
-    /// Libraries name themselves before their first command. Any later, and the session could have
-    /// answered operations to lose.
-    pub fn note_library(&mut self) {
-        let is_unused = self.session.as_ref().is_some_and(|session| session.issued() == 0);
-        if self.answering == Answering::ByDefault && is_unused {
-            self.answering = Answering::AfterCommit;
-        }
-    }
-
-    /// Whether it has named a library, which may replace a broken connection unseen, and send on the
-    /// new one only what was unanswered.
-    #[inline]
-    pub fn may_resend(&self) -> bool {
-        self.answering == Answering::AfterCommit
-    }
-
     /// Call it before writing the replies, or the errors, to this many data commands.
     #[inline]
     pub fn withhold(&mut self, turn: &Turn, commands: u32, due: Time) {
-        if self.answering == Answering::AfterCommit {
+        if self.may_resend && !planted("answer from memory before SESSION BEGIN") {
             let operations = self.session.as_ref().expect("its request has come back").issued();
             let due = with_grace(due, turn.now.time, turn.config.op_timeout);
             self.withheld.entries.push_back(Entry {
@@ -162,8 +129,7 @@ impl Conversation {
     pub fn await_commit(&mut self, turn: &mut Turn) {
         let Some(oldest) = self.withheld.entries.front() else { return };
         let Some(session) = self.session.take() else { return };
-        let until = with_grace(oldest.due, turn.now.time, turn.config.op_timeout);
-        let until = until.min(oldest.latest(turn)).min(self.last_moment(turn, true));
+        let until = self.step_end(turn, oldest.due, true);
         let tag = self.suspend(turn, &session, Pending::Commit);
         turn.core.wait_committed(turn.now, session, Some(until), tag);
     }

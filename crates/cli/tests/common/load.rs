@@ -42,8 +42,7 @@ impl Client {
         let client = redis::Client::open(format!("redis://{gateway}")).unwrap();
         let mut connection = client.get_connection().unwrap();
         connection.set_read_timeout(Some(TIMEOUT)).unwrap();
-        // The library names itself, and would be answered only after each commit. The other two
-        // ports refuse this.
+        // It would otherwise be answered only after each commit. The other two ports refuse this.
         if uninterrupted(|| redis::cmd("SESSION").arg("BEGIN").exec(&mut connection)).is_err() {
             let _ = uninterrupted(|| redis::cmd("RESET").exec(&mut connection));
         }

@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::process::Command;
 
+use tidemark_gateway::Port;
+
 use crate::common::{Cluster, Running};
 use crate::raw::{Raw, assert_starts, socket};
 
@@ -70,7 +72,7 @@ fn strangers_cannot_take_every_place_at_a_gateway() {
     let mut running = Running::spawn(limited);
     running.wait_until_ready();
 
-    let mut early = Raw::to(&cluster, 0);
+    let mut early = Raw::on(&cluster, 0, Port::Session);
     assert_eq!(early.call("AUTH sesame"), "+OK");
     let stranger = |n| {
         let mut socket = socket(&cluster, 0);
@@ -78,6 +80,6 @@ fn strangers_cannot_take_every_place_at_a_gateway() {
         socket
     };
     let _strangers: Vec<_> = (0..600).map(stranger).collect();
-    assert_eq!(Raw::to(&cluster, 0).call("AUTH sesame; INCR gold"), "+OK; :1");
+    assert_eq!(Raw::on(&cluster, 0, Port::Session).call("AUTH sesame; INCR gold"), "+OK; :1");
     assert_eq!(early.call("INCR gold"), ":2");
 }

@@ -156,6 +156,8 @@ fn on_a_full_disk(shards: u16, test: impl FnOnce(&Cluster)) {
     cluster.crash();
 }
 
+const REFUSED: &str = "-INDOUBT this attempt failed";
+
 #[test]
 fn on_a_full_disk_a_command_that_must_wait_fails_no_read_that_is_pipelined_with_it() {
     on_a_full_disk(1, |cluster| {
@@ -167,10 +169,10 @@ fn on_a_full_disk_a_command_that_must_wait_fails_no_read_that_is_pipelined_with_
             raw
         });
         let began = Instant::now();
-        for mut raw in connections {
+        for (mut raw, error) in connections.into_iter().zip(["-TRYAGAIN", "-TRYAGAIN", REFUSED]) {
             for _ in 0..300 {
                 assert_eq!(raw.read(), "5");
-                assert_starts(raw.read(), "-TRYAGAIN");
+                assert_starts(raw.read(), error);
                 assert_eq!(raw.read(), "x");
                 assert!(began.elapsed() < Duration::from_secs(120), "they wait one after another");
             }
@@ -191,7 +193,7 @@ fn on_a_full_disk_writes_that_are_held_back_behind_large_replies_do_not_each_wai
         let began = Instant::now();
         for mut raw in connections {
             for _ in 0..200 {
-                assert_starts(raw.read(), "-TRYAGAIN");
+                assert_starts(raw.read(), REFUSED);
                 assert_eq!(raw.read().len(), BIG_BYTES);
                 assert!(began.elapsed() < Duration::from_secs(70), "they wait one after another");
             }

@@ -22,8 +22,11 @@ fn socket_on(cluster: &Cluster, node: u16, port: Port) -> TcpStream {
 }
 
 impl Raw {
+    /// A session that is answered from memory.
     pub fn to(cluster: &Cluster, node: u16) -> Raw {
-        Raw::on(cluster, node, Port::Session)
+        let mut raw = Raw::on(cluster, node, Port::Session);
+        assert_eq!(raw.call("SESSION BEGIN"), "+OK");
+        raw
     }
 
     pub fn on(cluster: &Cluster, node: u16, port: Port) -> Raw {

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
+use tidemark_gateway::Port;
+
 use crate::common::Cluster;
 use crate::raw::{Raw, assert_starts, socket};
 
@@ -65,7 +67,7 @@ fn nothing_runs_before_the_password_is_given() {
     let file = cluster.scratch().join("password");
     std::fs::write(&file, "sesame\n").unwrap();
     cluster.start(&format!("--shards 1 --password-file {}", file.display()));
-    let mut raw = Raw::to(&cluster, 0);
+    let mut raw = Raw::on(&cluster, 0, Port::Session);
     for command in ["SET k v", "SESSION NEW", "PING", "HELLO 3", "TIDEMARK SEEDS", "MULTI"] {
         assert_starts(raw.call(command), "-NOAUTH");
     }
@@ -99,7 +101,7 @@ fn with_tls_large_pipelines_pass_and_plain_text_does_not() {
     assert!((0..40).all(|_| raw.read() == value));
     assert_eq!(raw.read(), "+OK");
 
-    let mut plain = Raw::to(&cluster, 0);
+    let mut plain = Raw::on(&cluster, 0, Port::Session);
     plain.send("GET k");
     let mut heard = Vec::new();
     let _reset = std::io::Read::read_to_end(&mut plain.0, &mut heard);

@@ -93,7 +93,7 @@ impl Conversation {
     pub fn start_wait(&mut self, turn: &Turn, wait: Wait) -> Result<Step, Refusal> {
         self.hold_plain(turn, false, Refusal::CannotKnow).unwrap_or_else(|| {
             // It may be the end of a repeat, whose writes went on another connection and are lost.
-            if self.may_resend() && !self.has_sent_data {
+            if self.may_resend && !self.has_sent_data {
                 return Err(Refusal::NothingToAwait);
             }
             self.plain.push_wait(wait, self.protocol);

@@ -29,8 +29,6 @@ pub struct Pipeline {
     writes: Writes,
     /// Of the connection's tokens too.
     pub timeouts: Timeouts,
-    /// Its writes may also have been sent on a connection that broke.
-    pub may_be_repeat: bool,
     pub is_for_go_redis: bool,
     /// Everything ends by then, however much time it has been given.
     pub cutoff: Time,
@@ -59,7 +57,6 @@ impl Pipeline {
             lanes: Lanes::new(is_durable),
             writes: Writes::default(),
             timeouts: Timeouts::default(),
-            may_be_repeat: false,
             is_for_go_redis: false,
             cutoff: Time(u64::MAX),
             is_exclusive: false,
@@ -377,7 +374,7 @@ impl Pipeline {
 
     #[cold]
     fn refuse(&self, refusal: &Refusal, part: &Part, out: &mut Writer) {
-        out.error(refusal.clone().doubted_if(part.is_write && self.may_be_repeat));
+        out.error(refusal.clone().doubted_if(part.is_write));
     }
 
     #[inline]

@@ -177,7 +177,7 @@ fn a_cluster_wide_command_is_refused_if_its_copies_would_be_large() {
 #[test]
 fn a_stranger_gets_little_room_and_little_time() {
     let mut rig = Rig::without_view(Some("sesame"));
-    let [long, flooding, idle, known] = [(); 4].map(|()| rig.connect());
+    let [long, flooding, idle, known] = [(); 4].map(|()| rig.connect_stock(Port::Session));
     assert_starts(rig.say(long, "*2\r;$4\r;AUTH\r;$100000\r"), "-ERR Protocol error");
     assert!(rig.gateway.is_finished(long));
     assert!(flood(&mut rig, flooding, &b"PING\n".repeat(100)) < 100 << 10);
@@ -190,10 +190,10 @@ fn a_stranger_gets_little_room_and_little_time() {
 fn strangers_that_read_nothing_take_no_room_from_a_client_with_the_password() {
     let mut rig = Rig::without_view(Some("sesame"));
     rig.publish();
-    let (known, junk) = (rig.connect(), b"x      \n".repeat(4096));
+    let (known, junk) = (rig.connect_stock(Port::Session), b"x      \n".repeat(4096));
     assert_eq!(rig.say(known, "AUTH sesame"), "+OK");
     for _ in 0..5000 {
-        let stranger = rig.connect();
+        let stranger = rig.connect_stock(Port::Session);
         while rig.gateway.wants_input(stranger) {
             rig.gateway.handle_input(stranger, &junk);
             (0..8).for_each(|_| rig.turn());

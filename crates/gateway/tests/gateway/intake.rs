@@ -74,10 +74,12 @@ fn what_there_is_no_room_to_read_ahead_is_refused_and_does_not_run() {
     let (value, reply) = ("x".repeat(100_000), Reply::Bulk(vec![b'x'; 100_000]));
     for port in [Port::Session, Port::Fast] {
         let mut rig = Rig::new();
+        rig.shows_refused = true;
         let id = rig.connect_to(port);
         write(&mut rig, id, &encode(&["GETSET", "{a}", &value]).repeat(1200), Some(&reply));
         let heard = read(&mut rig, id, 1200, Some(&reply));
-        let [ran, refused, halted] = ["$", "-TRYAGAIN", "-HALTED"].map(|it| count(&heard, it));
+        let error = if port == Port::Session { "-TRYAGAIN" } else { "-REFUSED" };
+        let [ran, refused, halted] = ["$", error, "-HALTED"].map(|it| count(&heard, it));
         assert_eq!((ran, ran + refused + halted), (rig.ran, 1200));
         if port == Port::Session {
             assert_eq!((refused, count(&heard[..ran], "$")), (1, ran), "what ran is a prefix");
@@ -90,6 +92,7 @@ fn what_there_is_no_room_to_read_ahead_is_refused_and_does_not_run() {
 #[test]
 fn a_transaction_that_is_refused_in_part_runs_none_of_its_commands() {
     let mut rig = Rig::new();
+    rig.shows_refused = true;
     let id = rig.connect_to(Port::Fast);
     let (token, value) = (rig.new_token(id), "x".repeat(30_000));
     let (set, reply) = (encode(&["SET", "{a}", &value]), Reply::Bulk(vec![b'x'; 200_000]));
@@ -105,11 +108,11 @@ fn a_transaction_that_is_refused_in_part_runs_none_of_its_commands() {
     heard.retain(|line| !line.starts_with('$') || line == "$200000");
     heard.retain(|line| line != "*2");
     assert_eq!((heard.len(), count(&heard, "$")), (5000, rig.ran));
-    assert!(count(&heard, "-TRYAGAIN") > 0 && count(&heard, "-INDOUBT") > 0);
+    assert!(count(&heard, "-REFUSED") > 0 && count(&heard, "-INDOUBT") > 0);
     for (index, replies) in heard.chunks(5).enumerate() {
         assert_eq!(replies[0], "+OK");
         assert!(count(replies, "+QUEUED") == 3 || replies[4].starts_with('-'), "{replies:?}");
-        assert!(index % 2 == 0 || replies[4] != "-TRYAGAIN", "a token's write may be a repeat");
+        assert!(index % 2 == 0 || replies[4] != "-REFUSED", "a token's write may be a repeat");
     }
 }
 
@@ -129,6 +132,7 @@ fn a_select_that_was_shed_still_stops_the_commands_behind_it() {
 #[test]
 fn in_an_outage_every_pipeline_can_be_written_and_is_soon_answered() {
     let mut rig = Rig::new();
+    rig.shows_refused = true;
     rig.stop_serving();
     let pipeline = encode(&["SET", "{a}", &"x".repeat(1000)]).repeat(12_000);
     // Non-readers make the thread short of memory, and between them they fill its room for input.
@@ -140,7 +144,7 @@ fn in_an_outage_every_pipeline_can_be_written_and_is_soon_answered() {
         }
         let id = rig.connect_to(Port::Fast);
         write(&mut rig, id, &pipeline, None);
-        assert_eq!(count(&read(&mut rig, id, 12_000, None), "-TRYAGAIN"), 12_000);
+        assert_eq!(count(&read(&mut rig, id, 12_000, None), "-REFUSED"), 12_000);
     }
 }
 
@@ -149,6 +153,7 @@ fn in_an_outage_every_pipeline_can_be_written_and_is_soon_answered() {
 fn in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout() {
     const COMMANDS: usize = 6000;
     let mut rig = Rig::new();
+    rig.shows_refused = true;
     rig.stop_serving();
     let (id, set) = (rig.connect_to(Port::Fast), encode(&["SET", "{a}", &"x".repeat(30_000)]));
     let (mut sent_at, mut refused, mut now_ms) = (Vec::new(), 0, 0);
@@ -161,7 +166,7 @@ fn in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout() {
             sent_at.push(now_ms);
         }
         for line in rig.read(id) {
-            assert_eq!(line, "-TRYAGAIN");
+            assert_eq!(line, "-REFUSED");
             let waited_ms = now_ms - sent_at[refused];
             assert!(waited_ms >= OP_TIMEOUT_MS, "open bug E40: refused after {waited_ms} ms");
             refused += 1;
@@ -174,6 +179,7 @@ fn in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout() {
 #[test]
 fn a_large_command_that_waits_for_room_is_read_meanwhile_and_refused_in_time() {
     let mut rig = Rig::new();
+    rig.shows_refused = true;
     let set = encode(&["SET", "{a}", &"x".repeat(45_000_000)]);
     for _ in 0..3 {
         let id = rig.connect();
@@ -186,9 +192,9 @@ fn a_large_command_that_waits_for_room_is_read_meanwhile_and_refused_in_time() {
     assert!(rig.read(late).is_empty());
     // The three before it are still in flight, as they would be if others had taken their place.
     rig.pass_ms_without_timeouts(OP_TIMEOUT_MS / 2);
-    assert_eq!(rig.gateway.unsent(late)[..9], *b"-TRYAGAIN");
+    assert_eq!(rig.gateway.unsent(late)[..8], *b"-INDOUBT");
     write(&mut rig, late, &[&set[SOCKET_BYTES..], b"PING\r\n"].concat(), None);
-    assert_eq!(rig.read(late), ["-TRYAGAIN", "+PONG"]);
+    assert_eq!(rig.read(late), ["-REFUSED", "+PONG"]);
 }
 
 /// Has other connections take the thread past its room for input, with 30 MiB each.
@@ -208,6 +214,7 @@ fn a_short_command_that_has_arrived_in_part_is_not_taken_for_another_kind() {
     // The rest of its first command comes after all before that has been shed.
     let play = |before: &[&[u8]], after: &dyn Fn(&str) -> Vec<u8>| {
         let mut rig = Rig::new();
+        rig.shows_refused = true;
         let id = rig.connect_to(Port::Fast);
         let token = rig.new_token(id);
         let after = after(&token);
@@ -223,16 +230,17 @@ fn a_short_command_that_has_arrived_in_part_is_not_taken_for_another_kind() {
         heard[1..].join(" ")
     };
     let transaction = |_: &str| [&multi[..], &encode(&["DEBIT", "{a}", "1"]), &exec].concat();
-    assert_eq!(play(&[&large], &transaction), "-TRYAGAIN +OK +QUEUED :1");
+    assert_eq!(play(&[&large], &transaction), "-REFUSED +OK +QUEUED :1");
     let end = |_: &str| [&exec[..], &encode(&["PING"])].concat();
-    assert_eq!(play(&[&multi, &large], &end), "+OK +QUEUED -TRYAGAIN +PONG");
+    assert_eq!(play(&[&multi, &large], &end), "+OK +QUEUED -REFUSED +PONG");
     let retry = |token: &str| encode(&["SESSION", "DO", token, "INCR", "{a}"]);
-    assert_eq!(play(&[&large], &retry), "-TRYAGAIN :1");
+    assert_eq!(play(&[&large], &retry), "-REFUSED :1");
 }
 
 #[test]
 fn a_tokens_transaction_that_loses_a_command_is_in_doubt() {
     let mut rig = Rig::new();
+    rig.shows_refused = true;
     let id = rig.connect_to(Port::Fast);
     let token = rig.new_token(id);
     let set = encode(&["SET", "{a}", &"x".repeat(40 << 20)]);
@@ -247,7 +255,7 @@ fn a_tokens_transaction_that_loses_a_command_is_in_doubt() {
     rig.settle();
     rig.pass_ms_without_timeouts(OP_TIMEOUT_MS + 1);
     let heard = rig.say_codes(id, &format!("SESSION RETRY {token} EXEC;PING"));
-    assert_eq!(heard, "+OK -TRYAGAIN -INDOUBT +PONG", "an earlier attempt may have run");
+    assert_eq!(heard, "+OK -REFUSED -INDOUBT +PONG", "an earlier attempt may have run");
 }
 
 #[test]
@@ -274,8 +282,7 @@ fn a_client_that_only_ever_writes_takes_no_room_from_others() {
 /// that took. The cluster is sound, but runs and commits only `batch` requests every `every_ms`.
 fn write_to_a_slow_cluster(port: Port, sets: usize, batch: usize, every_ms: u64) -> u64 {
     let mut rig = Rig::new();
-    let id = rig.connect_to(port);
-    rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
+    let id = rig.connect_stock(port);
     let set = encode(&["SET", "{a}", &"x".repeat(16_000)]);
     let (mut unwritten, mut heard, mut written_ms) = (sets, Vec::new(), 0);
     while heard.len() < sets {
@@ -308,10 +315,12 @@ fn a_library_can_soon_write_a_long_pipeline_that_runs_slowly_but_never_stalls() 
 }
 
 #[test]
-#[should_panic(expected = "open bug B45:")]
-fn a_library_can_soon_write_a_pipeline_that_is_too_long_to_read_ahead() {
-    let written_ms = write_to_a_slow_cluster(Port::Session, 6000, 1, 20);
-    assert!(written_ms < WRITE_TIMEOUT_MS, "open bug B45: the write took {written_ms} ms");
+fn a_pipeline_that_is_too_long_to_read_ahead_is_slowed_and_none_of_it_is_refused() {
+    let (sets, every_ms) = (6000, 20);
+    let written_ms = write_to_a_slow_cluster(Port::Session, sets, 1, every_ms);
+    assert!(written_ms >= WRITE_TIMEOUT_MS, "docs/guarantees.md gives a limit that is gone");
+    let past_read_ahead = (sets - (63 << 20) / 16_000) as u64;
+    assert!(written_ms <= past_read_ahead * every_ms / 2, "the write took {written_ms} ms");
 }
 
 /// Writes up to `sets` commands of 16 kB while they are read, and returns how many that was.
@@ -325,12 +334,6 @@ fn write_ahead(rig: &mut Rig, id: ConnectionId, sets: usize) -> usize {
     written
 }
 
-fn connect_library(rig: &mut Rig) -> ConnectionId {
-    let id = rig.connect_to(Port::Session);
-    rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
-    id
-}
-
 /// Runs and commits the requests that the worker holds, and lets 20 ms pass.
 fn step(rig: &mut Rig) {
     (0..rig.requests().len()).for_each(|_| rig.serve());
@@ -342,7 +345,7 @@ fn step(rig: &mut Rig) {
 #[test]
 fn libraries_that_are_only_slowed_take_no_room_from_one_whose_replies_are_unread() {
     let mut rig = Rig::new();
-    let loaders = [(); 3].map(|_| connect_library(&mut rig));
+    let loaders = [(); 3].map(|_| rig.connect_stock(Port::Session));
     for _ in 0..75 {
         for id in loaders {
             write_ahead(&mut rig, id, usize::MAX);
@@ -363,7 +366,7 @@ fn libraries_that_are_only_slowed_take_no_room_from_one_whose_replies_are_unread
 fn a_stall_shorter_than_the_timeout_fails_nothing_that_was_read_early() {
     const SETS: usize = 3000;
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig);
+    let id = rig.connect_stock(Port::Session);
     let (mut unwritten, mut heard) = (SETS, Vec::new());
     for steps in 0.. {
         unwritten -= write_ahead(&mut rig, id, unwritten);

@@ -2,6 +2,7 @@
 
 use tidemark_command::Reply;
 use tidemark_dpr::Version;
+use tidemark_gateway::Port;
 use tidemark_proto::Outcome;
 
 use crate::assert_starts;
@@ -199,10 +200,11 @@ fn a_run_that_is_too_much_work_together_is_sent_again_one_by_one() {
 fn a_hash_of_the_password_gets_the_workers_addresses_and_nothing_else() {
     let mut rig = Rig::without_view(Some("sesame"));
     rig.publish();
-    let (id, ticket) = (rig.connect(), tidemark_proto::seeds_ticket);
+    let (id, ticket) = (rig.connect_stock(Port::Session), tidemark_proto::seeds_ticket);
     assert_starts(rig.say(id, "TIDEMARK SEEDS"), "-NOAUTH");
     assert_starts(rig.say(id, &format!("TIDEMARK SEEDS {}", ticket("guess"))), "-WRONGPASS");
     assert_starts(rig.say(id, &format!("TIDEMARK SEEDS {}", ticket("sesame"))), "*1");
-    let (id, auth) = (rig.connect(), format!("AUTH {}; GET gold", ticket("sesame")));
+    let (id, auth) =
+        (rig.connect_stock(Port::Session), format!("AUTH {}; GET gold", ticket("sesame")));
     assert_eq!(rig.say_codes(id, &auth), "-WRONGPASS -NOAUTH");
 }

@@ -60,6 +60,7 @@ fn replies_wait_briefly_for_the_rest_of_their_pipeline_unless_the_client_sends_m
 #[test]
 fn a_pipeline_that_takes_longer_than_the_timeout_fails_only_if_it_stops_moving() {
     let (mut rig, id) = connected(Port::Fast);
+    rig.shows_refused = true;
     let append = format!("APPEND {{a}} {};", "x".repeat(40_000));
     rig.send(id, &append.repeat(10));
     for _ in 0..8 {
@@ -68,7 +69,7 @@ fn a_pipeline_that_takes_longer_than_the_timeout_fails_only_if_it_stops_moving()
         assert_eq!(rig.hear(id), ":1");
     }
     rig.pass_ms(OP_TIMEOUT_MS / 4);
-    assert_eq!(rig.hear_codes(id), "-INDOUBT -TRYAGAIN");
+    assert_eq!(rig.hear_codes(id), "-INDOUBT -REFUSED");
 }
 
 #[test]
@@ -163,6 +164,7 @@ fn a_reply_is_judged_by_the_cut_that_ended_its_own_world_line() {
 fn a_dead_shard_fails_all_of_its_commands_at_the_timeout_and_stops_nothing_else() {
     for port in BOTH {
         let (mut rig, id) = connected(port);
+        rig.shows_refused = true;
         rig.send(id, "INCR {a}; GET {a}");
         rig.send(id, &["INCR {a}"; 1000].join(";"));
         rig.send(id, "INCR {b}");
@@ -172,7 +174,10 @@ fn a_dead_shard_fails_all_of_its_commands_at_the_timeout_and_stops_nothing_else(
         rig.pass_ms(OP_TIMEOUT_MS - 1);
         assert_eq!(rig.hear(id), "");
         rig.pass_ms(1);
-        assert_eq!(rig.hear_codes(id), format!("-INDOUBT {}:1", "-TRYAGAIN ".repeat(1001)));
+        assert_eq!(
+            rig.hear_codes(id),
+            format!("-INDOUBT -TRYAGAIN {}:1", "-REFUSED ".repeat(1000))
+        );
         assert_eq!(rig.requests(), [["incr", "get"]]);
 
         rig.serve();
@@ -259,11 +264,12 @@ fn a_part_that_is_lost_while_another_is_late_runs_again() {
 #[test]
 fn a_wait_covers_earlier_writes_and_not_reads_or_later_ones() {
     let (mut rig, id) = connected(Port::Fast);
-    rig.send(id, "GET {a}; SESSION WAIT 100; INCR {a}; SESSION WAIT 100; WAITAOF 1 0 0");
+    rig.send(id, "GET {a}; SESSION WAIT 100; INCR {a}; SESSION WAIT 100");
     rig.serve();
     assert_eq!(rig.hear(id), ":1 :1 :1");
     rig.pass_ms(100);
     assert_eq!(rig.hear(id), ":0");
+    rig.send(id, "WAITAOF 1 0 0");
     (0..10).for_each(|_| rig.pass_ms(OP_TIMEOUT_MS));
     assert_eq!(rig.hear(id), "");
     commit(&mut rig);
@@ -293,7 +299,6 @@ fn a_lost_write_is_reported_once_and_only_to_a_wait() {
 fn a_wait_that_a_library_may_have_repeated_without_its_write_is_refused() {
     for (port, has_token) in BOTH.into_iter().flat_map(|port| [(port, false), (port, true)]) {
         let (mut rig, id) = connected(port);
-        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
         assert_eq!(rig.say_codes(id, "WAITAOF 1 0 0; SESSION WAIT 100"), "-ERR -ERR");
         let token = rig.new_token(id);
         assert_eq!(rig.say_codes(id, "WAITAOF 1 0 0"), "-ERR");
@@ -311,23 +316,21 @@ fn a_wait_that_a_library_may_have_repeated_without_its_write_is_refused() {
 fn an_unknown_command_in_a_librarys_handshake_is_no_data_command() {
     for port in BOTH {
         let (mut rig, id) = connected(port);
-        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
         assert_eq!(rig.say_codes(id, "READONLY; WAITAOF 1 0 0"), "-ERR -ERR");
     }
 }
 
 #[test]
 fn an_exec_with_no_multi_is_in_doubt_only_where_a_library_may_have_repeated_it() {
-    const LIBRARY: &str = "CLIENT SETINFO LIB-NAME ioredis";
     for port in Port::ALL {
         let mut rig = Rig::new();
-        let [unnamed, fresh, used, cut_short] = [(); 4].map(|()| rig.connect_to(port));
-        assert_eq!(rig.say_codes(unnamed, "EXEC"), "-ERR");
-        rig.say(used, &format!("{LIBRARY}; MULTI; DISCARD"));
+        let [fresh, used, cut_short] = [(); 3].map(|()| rig.connect_stock(port));
+        let begun = rig.connect();
+        assert_eq!(rig.say_codes(begun, "EXEC"), "-ERR");
+        rig.say(used, "MULTI; DISCARD");
         assert_eq!(rig.say_codes(used, "EXEC"), "-ERR");
 
         // A repeat holds the end of at most one transaction whose `MULTI` was answered.
-        rig.say(fresh, LIBRARY);
         assert_eq!(rig.say_codes(fresh, "EXEC; EXEC"), "-INDOUBT -ERR");
         if port == Port::Session {
             // A write behind it may have run on the connection that broke.
@@ -337,7 +340,6 @@ fn an_exec_with_no_multi_is_in_doubt_only_where_a_library_may_have_repeated_it()
         }
 
         // It may begin among the queued commands.
-        rig.say(cut_short, LIBRARY);
         rig.send(cut_short, "INCR {a}; EXEC");
         rig.serve();
         commit(&mut rig);
@@ -406,10 +408,11 @@ fn errors_name_the_port_to_use() {
 #[test]
 fn without_a_view_a_command_fails_at_its_timeout_and_halts_nothing() {
     let mut rig = Rig::without_view(None);
+    rig.shows_refused = true;
     let id = rig.connect_to(Port::Fast);
     rig.send(id, "INCR {a}; MULTI; INCR {a}; EXEC");
     rig.pass_ms(OP_TIMEOUT_MS);
-    assert_eq!(rig.hear_codes(id), "-TRYAGAIN +OK +QUEUED -TRYAGAIN");
+    assert_eq!(rig.hear_codes(id), "-REFUSED +OK +QUEUED -REFUSED");
     rig.publish();
     rig.send(id, "INCR {a}");
     rig.serve();

@@ -1,16 +1,10 @@
-//! A library's first commands on a connection may have run on another, which broke.
+//! Before `SESSION BEGIN`, any command on a connection may have run on another, which broke.
 
 use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
-
-fn connect(rig: &mut Rig, port: Port) -> ConnectionId {
-    let id = rig.connect_to(port);
-    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
-    id
-}
 
 fn answer(rig: &mut Rig, id: ConnectionId, commands: &str) {
     rig.send(id, commands);
@@ -41,11 +35,11 @@ fn a_write_that_may_be_a_repeat_is_never_told_that_it_did_not_run() {
         (Port::Durable, "MULTI; GET {a}; EXEC", "+OK +QUEUED -TRYAGAIN"),
     ] {
         let mut rig = Rig::new();
-        let id = connect(&mut rig, port);
+        let id = rig.connect_stock(port);
         assert_eq!(in_outage(&mut rig, id, commands), codes, "{port:?}: {commands}");
 
         let mut rig = Rig::without_view(None);
-        let id = connect(&mut rig, port);
+        let id = rig.connect_stock(port);
         rig.send(id, commands);
         rig.pass_ms(OP_TIMEOUT_MS);
         assert_eq!(rig.hear_codes(id), codes, "{port:?}, with no view: {commands}");
@@ -56,7 +50,7 @@ fn a_write_that_may_be_a_repeat_is_never_told_that_it_did_not_run() {
 fn a_write_that_may_be_a_repeat_is_in_doubt_behind_a_long_wait_or_a_rollback() {
     for port in Port::ALL {
         let mut rig = Rig::new();
-        let (other, id) = (rig.connect(), connect(&mut rig, port));
+        let (other, id) = (rig.connect(), rig.connect_stock(port));
         let token = rig.new_token(other);
         let token = rig.run(other, &token, "INCR {a}");
         rig.send(id, &format!("SESSION WAIT 9000 {token}; INCR {{b}}"));
@@ -66,7 +60,7 @@ fn a_write_that_may_be_a_repeat_is_in_doubt_behind_a_long_wait_or_a_rollback() {
         assert_eq!((rig.hear_codes(id), rig.requests().len()), (":1 -INDOUBT".into(), 0));
     }
     let mut rig = Rig::new();
-    let id = connect(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "DEBIT {a} 30; INCRBY {b} 30; INCR {a}");
     rig.serve();
     rig.roll_back();
@@ -76,20 +70,9 @@ fn a_write_that_may_be_a_repeat_is_in_doubt_behind_a_long_wait_or_a_rollback() {
 
 #[test]
 fn a_write_that_cannot_be_a_repeat_keeps_its_exact_error() {
-    let long = format!("SET {{a}} {}", "x".repeat(2000));
-    for port in Port::ALL {
-        let codes = if port == Port::Session { "-TRYAGAIN -HALTED" } else { "-TRYAGAIN -TRYAGAIN" };
-        for (first, pause_ms) in [("INCR {a}", 1000), (&long, OP_TIMEOUT_MS)] {
-            let mut rig = Rig::new();
-            let id = connect(&mut rig, port);
-            answer(&mut rig, id, first);
-            rig.pass_ms(pause_ms);
-            assert_eq!(in_outage(&mut rig, id, "INCR {a}; INCR {b}"), codes, "{port:?}");
-        }
-        let mut rig = Rig::new();
-        let unnamed = rig.connect_to(port);
-        assert_eq!(in_outage(&mut rig, unnamed, "INCR {a}; INCR {b}"), codes, "{port:?}");
-    }
+    let mut rig = Rig::new();
+    let begun = rig.connect();
+    assert_eq!(in_outage(&mut rig, begun, "INCR {a}; INCR {b}"), "-TRYAGAIN -HALTED");
 }
 
 #[test]
@@ -98,7 +81,7 @@ fn a_repeat_may_go_on_after_its_start_is_answered() {
     let pieces = Port::ALL.map(|port| (port, long.as_str(), OP_TIMEOUT_MS - 1));
     for (port, first, pause_ms) in pieces.into_iter().chain([(Port::Fast, "INCR {a}", 999)]) {
         let mut rig = Rig::new();
-        let id = connect(&mut rig, port);
+        let id = rig.connect_stock(port);
         answer(&mut rig, id, first);
         rig.pass_ms(pause_ms);
         assert_eq!(in_outage(&mut rig, id, "INCR {a}"), "-INDOUBT", "{port:?}");
@@ -111,7 +94,7 @@ fn a_repeated_write_that_is_shed_is_in_doubt_and_a_read_is_not() {
     let commands =
         format!("SET {{a}} {value}\nGET {{a}}\nMULTI\nSET {{a}} {value}\nGET {{a}}\nEXEC\n");
     let (mut rig, reply) = (Rig::new(), Reply::Bulk(vec![b'x'; 200_000]));
-    let id = connect(&mut rig, Port::Fast);
+    let id = rig.connect_stock(Port::Fast);
     for _ in 0..2000 {
         while !rig.gateway.wants_input(id) {
             rig.pass_ms(50);
@@ -133,28 +116,35 @@ fn a_repeated_write_that_is_shed_is_in_doubt_and_a_read_is_not() {
     }
 }
 
+/// A limit in docs/guarantees.md: the second write may as well be a new one.
 #[test]
-#[should_panic(expected = "open bug B44:")]
-fn a_repeated_write_that_ran_does_not_get_oom() {
-    let mut rig = Rig::new();
-    let broken = connect(&mut rig, Port::Durable);
-    rig.send(broken, "RPUSH {a} x");
-    rig.serve();
-    rig.gateway.handle_reset(broken);
-    rig.commit();
-    rig.publish();
+fn oom_speaks_only_of_the_attempt_that_it_answers() {
+    for port in Port::ALL {
+        let mut rig = Rig::new();
+        let broken = rig.connect_stock(port);
+        rig.send(broken, "RPUSH {a} x");
+        rig.serve();
+        rig.gateway.handle_reset(broken);
+        rig.commit();
+        rig.publish();
 
-    let replacement = connect(&mut rig, Port::Durable);
-    rig.send(replacement, "RPUSH {a} x");
-    rig.respond(Outcome::OutOfMemory, &Reply::Nil);
-    assert_ne!(rig.hear_codes(replacement), "-OOM", "open bug B44: the write is committed");
+        let replacement = rig.connect_stock(port);
+        rig.send(replacement, "RPUSH {a} x");
+        rig.respond(Outcome::OutOfMemory, &Reply::Nil);
+        assert_eq!(rig.hear_codes(replacement), "-OOM", "{port:?}");
+        if port == Port::Session {
+            assert_eq!(rig.say_codes(replacement, "INCR {b}"), "-HALTED");
+        }
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert!(rig.requests().is_empty(), "{port:?}");
+    }
 }
 
 #[test]
 fn a_repeat_may_go_on_with_a_long_piece_after_a_short_one_is_answered() {
     for port in Port::ALL {
         let mut rig = Rig::new();
-        let id = connect(&mut rig, port);
+        let id = rig.connect_stock(port);
         answer(&mut rig, id, "INCR {a}");
         rig.pass_ms(1000);
         let long = format!("SET {{b}} {}", "x".repeat(2000));
@@ -165,18 +155,21 @@ fn a_repeat_may_go_on_with_a_long_piece_after_a_short_one_is_answered() {
 #[test]
 fn a_library_whose_writes_are_all_long_hears_that_a_timeout_has_halted_it() {
     let (mut rig, long) = (Rig::new(), format!("SET {{a}} {}", "x".repeat(2000)));
-    let id = connect(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.stop_serving();
     rig.send(id, &long);
     (0..31).for_each(|_| rig.pass_ms(OP_TIMEOUT_MS / 30));
     assert_eq!(rig.hear_codes(id), "-INDOUBT");
-    assert_eq!(rig.say_codes(id, &long), "-HALTED");
+    let error = rig.say(id, &long);
+    for words in ["-INDOUBT ", "halted", "got INDOUBT", "send SESSION RESET", "7004", "7005"] {
+        assert!(error.contains(words), "{error}");
+    }
 }
 
 #[test]
 fn a_write_that_is_in_doubt_behind_a_halt_is_told_how_to_end_the_halt() {
     let mut rig = Rig::new();
-    let id = connect(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.stop_serving();
     rig.send(id, "INCR {a}; INCR {b}");
     rig.pass_ms(OP_TIMEOUT_MS + 1);
@@ -186,7 +179,7 @@ fn a_write_that_is_in_doubt_behind_a_halt_is_told_how_to_end_the_halt() {
 }
 
 fn connect_go_redis(rig: &mut Rig, port: Port) -> ConnectionId {
-    let id = rig.connect_to(port);
+    let id = rig.connect_stock(port);
     rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
     rig.say(id, "CLIENT SETINFO LIB-VER 9.22.0");
     id
@@ -221,7 +214,7 @@ fn any_write_of_go_redis_may_be_a_repeat() {
 #[test]
 fn a_write_behind_a_lone_exec_is_told_how_to_end_the_halt() {
     let mut rig = Rig::new();
-    let id = connect(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.say(id, "EXEC");
     let error = rig.say(id, "INCR {a}");
     assert!(error.starts_with("-INDOUBT ") && error.contains("SESSION RESET"), "{error}");
@@ -230,7 +223,7 @@ fn a_write_behind_a_lone_exec_is_told_how_to_end_the_halt() {
 /// What a write is told in an outage, if it comes that long after a short one was answered.
 fn after_a_pause(port: Port, pause_ms: u64) -> String {
     let mut rig = Rig::new();
-    let id = connect(&mut rig, port);
+    let id = rig.connect_stock(port);
     answer(&mut rig, id, "INCR {a}");
     rig.pass_ms(pause_ms);
     in_outage(&mut rig, id, "INCR {b}")
@@ -244,8 +237,10 @@ fn a_repeat_may_go_on_once_a_lost_packet_has_been_sent_again() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B51:")]
 fn a_repeat_may_go_on_after_a_long_pause() {
-    let code = after_a_pause(Port::Session, 1500);
-    assert_eq!(code, "-INDOUBT", "open bug B51: the write may have run on another connection");
+    for port in Port::ALL {
+        for pause_ms in [1500, 100 * OP_TIMEOUT_MS] {
+            assert_eq!(after_a_pause(port, pause_ms), "-INDOUBT", "{port:?}");
+        }
+    }
 }

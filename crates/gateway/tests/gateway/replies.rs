@@ -59,9 +59,9 @@ fn every_value_that_a_pipeline_pops_is_delivered() {
 
 #[test]
 fn a_run_that_is_sent_singly_waits_for_its_client_to_read() {
-    for greeting in ["PING", "CLIENT SETINFO LIB-NAME stock"] {
+    for greeting in ["SESSION BEGIN", "PING"] {
         let mut rig = Rig::new();
-        let id = rig.connect();
+        let id = rig.connect_stock(Port::Session);
         rig.say(id, greeting);
         warm_up(&mut rig, id, &["GET {a}"; 21].join(";"));
         rig.send(id, &["GET {a}"; 64].join(";"));
@@ -185,7 +185,7 @@ fn a_flood_of_small_unread_replies_is_bounded_and_drops_no_popped_value() {
 fn a_reset_ends_no_connection_before_its_replies_have_been_taken() {
     let mut rig = Rig::without_view(Some("sesame"));
     rig.publish();
-    let id = rig.connect_to(Port::Fast);
+    let id = rig.connect_stock(Port::Fast);
     rig.send(id, "AUTH sesame; GETDEL {a}; RESET");
     rig.respond(tidemark_proto::Outcome::Ran(tidemark_dpr::Version(1)), &value(50_000));
     rig.pass_ms(60_000);

@@ -36,6 +36,8 @@ pub struct Rig {
     pub has_asked_time: bool,
     /// How many commands the worker has run.
     pub ran: usize,
+    /// Whether an `INDOUBT` which says that this attempt did not run is given as `-REFUSED`.
+    pub shows_refused: bool,
 }
 
 impl Rig {
@@ -73,6 +75,7 @@ impl Rig {
             releases: Vec::new(),
             has_asked_time: false,
             ran: 0,
+            shows_refused: false,
         };
         rig.settle();
         rig
@@ -82,7 +85,17 @@ impl Rig {
         self.connect_to(Port::Session)
     }
 
+    /// On the session port, it asks to be answered from memory.
     pub fn connect_to(&mut self, port: Port) -> ConnectionId {
+        let id = self.connect_stock(port);
+        if port == Port::Session {
+            assert_eq!(self.say(id, "SESSION BEGIN"), "+OK");
+        }
+        id
+    }
+
+    /// A client that says nothing as it connects.
+    pub fn connect_stock(&mut self, port: Port) -> ConnectionId {
         let id = ConnectionId(self.connections);
         self.connections += 1;
         self.gateway.handle_accept(self.now, &mut self.core, id, address(), port);
@@ -108,7 +121,12 @@ impl Rig {
         self.settle();
         let heard = String::from_utf8_lossy(self.gateway.unsent(id)).into_owned();
         self.gateway.handle_sent(id, heard.len());
-        heard.lines().filter_map(|line| line.split(' ').next()).collect::<Vec<_>>().join(" ")
+        heard.lines().map(|line| self.code(line)).collect::<Vec<_>>().join(" ")
+    }
+
+    fn code<'a>(&self, line: &'a str) -> &'a str {
+        let is_refused = self.shows_refused && line.starts_with("-INDOUBT this attempt failed");
+        if is_refused { "-REFUSED" } else { line.split(' ').next().unwrap() }
     }
 
     pub fn send(&mut self, id: ConnectionId, commands: &str) {
@@ -130,16 +148,6 @@ impl Rig {
         self.say(id, &format!("SESSION DO {token} {command}"));
         self.serve();
         self.hear(id).split(' ').nth(2).unwrap().to_owned()
-    }
-
-    /// Has a read answered, so that nothing which follows can be a library's repeat.
-    pub fn end_first_pipeline(&mut self, id: ConnectionId) {
-        self.send(id, "DBSIZE");
-        (0..SHARDS).for_each(|_| self.serve());
-        self.commit();
-        self.publish();
-        assert_eq!(self.hear(id), ":2");
-        self.pass_ms(1000);
     }
 
     /// The names of the commands in each request that the worker holds.
@@ -213,7 +221,7 @@ impl Rig {
         while let Some(end) = rest.iter().position(|&byte| byte == b'\r') {
             let line = str::from_utf8(&rest[..end]).unwrap();
             let length = line.strip_prefix('$').and_then(|it| it.parse::<usize>().ok());
-            starts.push(line.split(' ').next().unwrap().to_owned());
+            starts.push(self.code(line).to_owned());
             rest = &rest[end + 2 + length.map_or(0, |it| it + 2)..];
         }
         self.gateway.handle_sent(id, count);

@@ -130,7 +130,7 @@ fn a_setting_that_was_refused_for_want_of_the_password_counts_too() {
     ] {
         let rig = &mut Rig::without_view(Some("sesame"));
         rig.publish();
-        let id = rig.connect();
+        let id = rig.connect_stock(Port::Session);
         assert_eq!(run(rig, id, &format!("{setting}; AUTH sesame; {PURCHASE}")), replies);
     }
 }

@@ -31,6 +31,7 @@ fn first_heard(
 #[test]
 fn a_rollback_gives_the_first_command_no_new_time_though_others_are_held_back() {
     let (mut rig, large) = (Rig::new(), Reply::Bulk(vec![b'x'; 1 << 20]));
+    rig.shows_refused = true;
     let id = rig.connect_to(Port::Durable);
     rig.send(id, &format!("INCR {{a}}{}", "; GET {b}".repeat(40)));
     rig.serve();
@@ -41,12 +42,13 @@ fn a_rollback_gives_the_first_command_no_new_time_though_others_are_held_back() 
         }
         rig.serve_all(|_| Some(&large));
     });
-    assert_eq!(heard, (OP_TIMEOUT_MS, "-TRYAGAIN".into()));
+    assert_eq!(heard, (OP_TIMEOUT_MS, "-REFUSED".into()));
 }
 
 #[test]
 fn commands_that_were_held_back_have_their_whole_time_once_the_first_is_answered() {
     let (mut rig, large) = (Rig::new(), Reply::Bulk(vec![b'x'; 1 << 20]));
+    rig.shows_refused = true;
     let id = rig.connect_to(Port::Fast);
     rig.set_second_shard_serving(false);
     rig.send(id, &format!("INCR {{a}}{}", "; GET {b}".repeat(40)));
@@ -58,7 +60,7 @@ fn commands_that_were_held_back_have_their_whole_time_once_the_first_is_answered
         rig.serve_all(|_| Some(&large));
         heard.extend(rig.read(id));
     }
-    assert_eq!(heard, [&["-TRYAGAIN"][..], &["$1048576"; 40]].concat());
+    assert_eq!(heard, [&["-REFUSED"][..], &["$1048576"; 40]].concat());
 }
 
 #[test]
@@ -98,8 +100,7 @@ fn a_wait_for_room_does_not_add_a_timeout_to_a_wait_for_the_shard() {
 #[test]
 fn a_reply_that_awaits_its_commit_does_not_also_wait_for_a_much_later_command() {
     let mut rig = Rig::new();
-    let id = rig.connect();
-    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "INCR {a}; INCR {b}");
     rig.serve();
     let heard = first_heard(&mut rig, id, |rig, now_ms| {
@@ -114,8 +115,7 @@ fn a_reply_that_awaits_its_commit_does_not_also_wait_for_a_much_later_command() 
 #[test]
 fn a_late_reply_that_has_waited_for_later_commands_gets_no_more_time_for_its_commit() {
     let mut rig = Rig::new();
-    let id = rig.connect();
-    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "INCR {a}; INCR {b}; INCR {a}");
     let heard = first_heard(&mut rig, id, |rig, now_ms| {
         if now_ms == 2900 || now_ms == 3600 {
@@ -128,8 +128,7 @@ fn a_late_reply_that_has_waited_for_later_commands_gets_no_more_time_for_its_com
 #[test]
 fn a_cluster_wide_command_keeps_no_earlier_reply_past_its_last_moment() {
     let mut rig = Rig::new();
-    let id = rig.connect();
-    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "INCR {a}; GET {b}; DBSIZE");
     let heard = first_heard(&mut rig, id, |rig, now_ms| {
         if [0, 2900, 3600].contains(&now_ms) {
@@ -146,8 +145,7 @@ fn a_cluster_wide_command_keeps_no_earlier_reply_past_its_last_moment() {
 #[test]
 fn a_cluster_wide_command_at_the_front_lets_no_write_run_unanswered_for_five_seconds() {
     let mut rig = Rig::new();
-    let id = rig.connect();
-    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "DBSIZE; INCR {a}");
     let (heard_ms, _) = first_heard(&mut rig, id, |rig, now_ms| {
         if [2900, 3600, 4300].contains(&now_ms) {
@@ -155,12 +153,6 @@ fn a_cluster_wide_command_at_the_front_lets_no_write_run_unanswered_for_five_sec
         }
     });
     assert!(heard_ms < 5000 || rig.ran < 3, "nothing came for {heard_ms} ms");
-}
-
-fn connect_library(rig: &mut Rig, port: Port) -> ConnectionId {
-    let id = rig.connect_to(port);
-    rig.say(id, "CLIENT SETINFO LIB-NAME stock");
-    id
 }
 
 fn serve_and_commit(rig: &mut Rig) {
@@ -182,39 +174,14 @@ fn sweep_slowly(rig: &mut Rig, now_ms: u64) {
 #[test]
 fn a_long_cluster_wide_command_is_answered_but_no_write_behind_it_runs() {
     for (behind, codes) in [
-        ("INCR {a}; INCR {b}", ":2 -TRYAGAIN -HALTED"),
-        ("MULTI; INCR {a}; EXEC", ":2 +OK +QUEUED -TRYAGAIN"),
-        ("FLUSHALL", ":2 -TRYAGAIN"),
-        ("GET {a}; GET {a}; INCR {a}", ":2 :1 :1 -TRYAGAIN"),
+        ("INCR {a}; INCR {b}", ":2 -REFUSED -INDOUBT"),
+        ("MULTI; INCR {a}; EXEC", ":2 +OK +QUEUED -REFUSED"),
+        ("FLUSHALL", ":2 -REFUSED"),
+        ("GET {a}; GET {a}; INCR {a}", ":2 :1 :1 -REFUSED"),
     ] {
         let mut rig = Rig::new();
-        let id = connect_library(&mut rig, Port::Session);
-        rig.end_first_pipeline(id);
-        rig.send(id, &format!("DBSIZE; {behind}"));
-        for now_ms in (STEP_MS..=5000).step_by(STEP_MS as usize) {
-            rig.pass_ms(STEP_MS);
-            sweep_slowly(&mut rig, now_ms);
-        }
-        while let Some(request) = rig.requests().first() {
-            assert_eq!(request, &["get"], "{behind}");
-            serve_and_commit(&mut rig);
-        }
-        assert_eq!(rig.hear_codes(id), codes);
-        rig.send(id, "SESSION RESET; INCR {a}");
-        assert_eq!(rig.requests(), [["incr"]]);
-    }
-}
-
-#[test]
-fn a_long_cluster_wide_command_is_answered_in_a_first_pipeline_and_no_write_behind_it_runs() {
-    for (behind, codes) in [
-        ("INCR {a}; INCR {b}", ":2 -INDOUBT -INDOUBT"),
-        ("MULTI; INCR {a}; EXEC", ":2 +OK +QUEUED -INDOUBT"),
-        ("FLUSHALL", ":2 -INDOUBT"),
-        ("GET {a}; GET {a}; INCR {a}", ":2 :1 :1 -INDOUBT"),
-    ] {
-        let mut rig = Rig::new();
-        let id = connect_library(&mut rig, Port::Session);
+        rig.shows_refused = true;
+        let id = rig.connect_stock(Port::Session);
         rig.send(id, &format!("DBSIZE; {behind}"));
         for now_ms in (STEP_MS..=5000).step_by(STEP_MS as usize) {
             rig.pass_ms(STEP_MS);
@@ -236,7 +203,7 @@ fn a_long_cluster_wide_command_that_is_sent_alone_has_no_limit() {
     for (before, pause_ms) in [("INCR {a}", 0), (&*large, OP_TIMEOUT_MS + STEP_MS)] {
         for (command, reply) in [("DBSIZE", ":2"), ("FLUSHALL", ":1")] {
             let mut rig = Rig::new();
-            let id = connect_library(&mut rig, Port::Session);
+            let id = rig.connect_stock(Port::Session);
             rig.send(id, before);
             serve_and_commit(&mut rig);
             assert_eq!(rig.hear(id), ":1");
@@ -264,7 +231,7 @@ fn a_client_that_is_no_library_may_write_behind_a_long_cluster_wide_command() {
 #[test]
 fn a_cluster_wide_command_ends_in_time_behind_a_write_that_is_already_answered() {
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "INCR {a}; SESSION INFO; DBSIZE");
     serve_and_commit(&mut rig);
     assert_eq!(rig.read(id)[0], ":1");
@@ -274,7 +241,7 @@ fn a_cluster_wide_command_ends_in_time_behind_a_write_that_is_already_answered()
 #[test]
 fn a_cluster_wide_command_ends_in_time_behind_a_flush() {
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "FLUSHALL; SESSION INFO; DBSIZE");
     rig.serve();
     serve_and_commit(&mut rig);
@@ -285,7 +252,7 @@ fn a_cluster_wide_command_ends_in_time_behind_a_flush() {
 #[test]
 fn a_large_pipeline_is_still_one_if_its_start_is_answered_before_its_end_comes() {
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, &format!("APPEND {{a}} {}", "x".repeat(2000)));
     serve_and_commit(&mut rig);
     assert_eq!(rig.hear(id), ":1");
@@ -297,7 +264,7 @@ fn a_large_pipeline_is_still_one_if_its_start_is_answered_before_its_end_comes()
 #[test]
 fn a_flush_goes_no_further_once_its_library_has_given_up() {
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "FLUSHALL");
     for (ms, bytes) in [(2900, 1 << 20), (700, 2 << 20), (700, 4 << 20)] {
         rig.pass_ms(ms);
@@ -312,7 +279,7 @@ fn a_flush_goes_no_further_once_its_library_has_given_up() {
 #[test]
 fn a_second_request_for_a_long_reply_and_the_wait_for_its_commit_end_in_time() {
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig, Port::Session);
+    let id = rig.connect_stock(Port::Session);
     rig.send(id, "LPOP {a}");
     let heard = first_heard(&mut rig, id, |rig, now_ms| match now_ms {
         2900 => rig.respond(Outcome::TooLong(1 << 20), &Reply::Int(1)),
@@ -327,7 +294,7 @@ fn a_second_request_for_a_long_reply_and_the_wait_for_its_commit_end_in_time() {
 fn a_reply_that_keeps_growing_does_not_keep_a_library_waiting_behind_its_write() {
     for port in Port::ALL {
         let mut rig = Rig::new();
-        let id = connect_library(&mut rig, port);
+        let id = rig.connect_stock(port);
         let token = rig.new_token(id);
         rig.send(id, &format!("INCR {{a}}; SESSION DO {token} GET {{a}}"));
         serve_and_commit(&mut rig);
@@ -364,7 +331,7 @@ fn a_series_of_rollbacks_does_not_put_off_a_command_for_several_shards_without_e
 fn a_wait_ends_in_time_if_its_pipeline_has_written() {
     for wait in ["WAITAOF 1 0 0", "SESSION WAIT 9000", "SESSION WAIT 9000 token"] {
         let mut rig = Rig::new();
-        let id = connect_library(&mut rig, Port::Fast);
+        let id = rig.connect_stock(Port::Fast);
         let token = rig.new_token(id);
         let wait = wait.replace("token", &rig.run(id, &token, "INCR {a}"));
         rig.send(id, &format!("INCR {{b}}; {wait}"));
@@ -379,7 +346,7 @@ fn a_wait_ends_in_time_if_its_pipeline_has_written() {
 fn a_wait_ends_in_time_if_a_short_piece_has_written_just_before_its_long_one() {
     for (pause_ms, expected) in [(0, "-TRYAGAIN"), (OP_TIMEOUT_MS + 1, ":1")] {
         let mut rig = Rig::new();
-        let id = connect_library(&mut rig, Port::Fast);
+        let id = rig.connect_stock(Port::Fast);
         rig.send(id, "INCR {a}");
         rig.serve();
         assert_eq!(rig.hear(id), ":1");
@@ -400,7 +367,7 @@ fn a_wait_ends_in_time_if_a_short_piece_has_written_just_before_its_long_one() {
 #[test]
 fn a_wait_at_the_front_ends_in_time_if_a_write_has_run_behind_it() {
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig, Port::Fast);
+    let id = rig.connect_stock(Port::Fast);
     rig.send(id, "INCR {a}");
     rig.serve();
     rig.hear(id);
@@ -413,8 +380,8 @@ fn a_wait_at_the_front_ends_in_time_if_a_write_has_run_behind_it() {
 fn a_long_wait_at_the_front_is_answered_but_no_write_that_waited_with_it_runs() {
     for port in Port::ALL {
         let mut rig = Rig::new();
-        let id = connect_library(&mut rig, port);
-        rig.end_first_pipeline(id);
+        rig.shows_refused = true;
+        let id = rig.connect_stock(port);
         let token = rig.new_token(id);
         let token = rig.run(id, &token, "INCR {a}");
         rig.send(id, &format!("SESSION WAIT 9000 {token}; INCR {{b}}"));
@@ -422,14 +389,14 @@ fn a_long_wait_at_the_front_is_answered_but_no_write_that_waited_with_it_runs() 
         rig.commit();
         rig.publish();
         assert!(rig.requests().is_empty(), "{port:?}");
-        assert_eq!(rig.hear_codes(id), ":1 -TRYAGAIN", "{port:?}");
+        assert_eq!(rig.hear_codes(id), ":1 -REFUSED", "{port:?}");
     }
 }
 
 #[test]
 fn a_wait_that_is_sent_alone_has_no_limit() {
     let mut rig = Rig::new();
-    let id = connect_library(&mut rig, Port::Fast);
+    let id = rig.connect_stock(Port::Fast);
     rig.send(id, "INCR {a}");
     rig.serve();
     rig.hear(id);
@@ -447,7 +414,7 @@ fn a_wait_that_is_sent_alone_has_no_limit() {
 fn the_time_that_a_library_takes_to_write_or_to_read_is_no_silence() {
     for port in Port::ALL {
         let (mut rig, huge) = (Rig::new(), Reply::Bulk(vec![b'x'; 20 << 20]));
-        let id = connect_library(&mut rig, port);
+        let id = rig.connect_stock(port);
         rig.gateway.handle_input(id, b"GET {a");
         rig.settle();
         rig.pass_ms(10_000);
@@ -474,7 +441,7 @@ fn the_time_that_a_library_takes_to_write_or_to_read_is_no_silence() {
 fn go_redis_has_every_reply_to_a_pipeline_of_writes_within_its_one_timeout() {
     for (library, is_cut_short) in [("go-redis(,go1.24)", true), ("stock", false)] {
         let mut rig = Rig::new();
-        let id = rig.connect();
+        let id = rig.connect_stock(Port::Session);
         rig.say(id, &format!("CLIENT SETINFO LIB-NAME {library}"));
         // The second pipeline has all of its time too.
         for commands in [30, 200] {
@@ -502,7 +469,7 @@ fn go_redis_has_every_reply_to_a_pipeline_of_writes_within_its_one_timeout() {
 fn no_write_of_go_redis_starts_on_a_plain_port_once_its_pipeline_has_taken_too_long() {
     for port in [Port::Fast, Port::Durable] {
         let mut rig = Rig::new();
-        let id = rig.connect_to(port);
+        let id = rig.connect_stock(port);
         rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
         rig.send(id, "GET {a}");
         // Something is always unanswered, and no command has waited for long.
@@ -535,7 +502,7 @@ fn reads_behind_a_write_of_go_redis_end_within_its_one_timeout() {
     for port in [Port::Fast, Port::Durable] {
         for behind in ["; DBSIZE".repeat(6), held_back.clone()] {
             let mut rig = Rig::new();
-            let id = rig.connect_to(port);
+            let id = rig.connect_stock(port);
             rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
             rig.set_second_shard_serving(false);
             rig.send(id, &format!("INCR {{b}}{behind}"));
@@ -562,7 +529,7 @@ fn reads_behind_a_write_of_go_redis_end_within_its_one_timeout() {
 fn a_write_of_go_redis_that_starts_late_ends_within_its_one_timeout() {
     for port in [Port::Fast, Port::Durable] {
         let mut rig = Rig::new();
-        let id = rig.connect_to(port);
+        let id = rig.connect_stock(port);
         rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
         rig.send(id, "INCR {a}");
         for now_ms in (500..MAX_SILENCE_MS).step_by(500) {
@@ -580,7 +547,7 @@ fn no_write_of_go_redis_starts_behind_a_read_that_could_outlast_its_one_timeout(
     for port in [Port::Fast, Port::Durable] {
         for write in ["INCR {b}", "MULTI; INCR {b}; EXEC"] {
             let mut rig = Rig::new();
-            let id = rig.connect_to(port);
+            let id = rig.connect_stock(port);
             rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
             rig.set_second_shard_serving(false);
             for (command, pause_ms) in [("GET {a}", 2700), ("GET {a}", 600)] {
@@ -600,7 +567,7 @@ fn no_write_of_go_redis_starts_behind_a_read_that_could_outlast_its_one_timeout(
 #[test]
 fn a_late_write_of_go_redis_starts_once_the_reads_before_it_are_answered() {
     let mut rig = Rig::new();
-    let id = rig.connect_to(Port::Fast);
+    let id = rig.connect_stock(Port::Fast);
     rig.say(id, "CLIENT SETINFO LIB-NAME go-redis(,go1.24)");
     rig.send(id, "GET {a}");
     rig.pass_ms(2000);

@@ -10,8 +10,7 @@ const PAUSE_MS: u64 = 250;
 fn on_each_port(test: impl Fn(&mut Rig, ConnectionId)) {
     for port in Port::ALL {
         let mut rig = Rig::new();
-        let id = rig.connect_to(port);
-        assert_eq!(rig.say(id, "CLIENT SETINFO LIB-NAME redis-py"), "+OK");
+        let id = rig.connect_stock(port);
         test(&mut rig, id);
     }
 }

@@ -592,10 +592,9 @@ fn the_end_of_a_transaction_that_comes_alone_is_in_doubt() {
 fn a_library_is_answered_for_no_part_of_a_transaction_that_it_is_still_writing() {
     for port in [Port::Session, Port::Fast, Port::Durable] {
         let mut rig = Rig::new();
-        let id = rig.connect_to(port);
+        let (begun, id) = (rig.connect(), rig.connect_stock(port));
         let token = rig.new_token(id);
-        assert_eq!(rig.say(id, "MULTI") + &rig.say(id, "DISCARD"), "+OK+OK");
-        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        assert_eq!(rig.say(begun, "MULTI") + &rig.say(begun, "DISCARD"), "+OK+OK");
         for command in ["MULTI", "INCR {a}", "INCR {a}"] {
             assert_eq!(rig.say(id, command), "");
         }

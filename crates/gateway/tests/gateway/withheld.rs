@@ -1,7 +1,7 @@
-//! A library that names itself may reconnect unseen, so it is told only what is committed.
+//! Any client may reconnect unseen, so until it sends `SESSION BEGIN` it is told only what is committed.
 
 use tidemark_command::Reply;
-use tidemark_gateway::ConnectionId;
+use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
 
 use crate::assert_starts;
@@ -9,8 +9,7 @@ use crate::rig::{OP_TIMEOUT_MS, Rig};
 
 fn library() -> (Rig, ConnectionId) {
     let mut rig = Rig::new();
-    let id = rig.connect();
-    assert_eq!(rig.say(id, "CLIENT SETINFO LIB-NAME redis-py"), "+OK");
+    let id = rig.connect_stock(Port::Session);
     (rig, id)
 }
 
@@ -40,7 +39,8 @@ fn a_debit_that_is_rolled_back_is_never_given_as_done() {
     rig.roll_back();
     rig.publish();
     assert_eq!(rig.hear_codes(id), ":1 -INDOUBT +PONG");
-    assert_eq!(rig.say_codes(id, "INCRBY {b} 30; SESSION WAIT 0"), "-HALTED -HALTED");
+    assert_eq!(rig.say_codes(id, "INCRBY {b} 30; SESSION WAIT 0"), "-INDOUBT -HALTED");
+    assert!(rig.requests().is_empty());
     assert!(rig.say(id, "SESSION INFO").ends_with("issued :1 $9 committed :1"));
 
     assert_eq!(rig.say(id, "SESSION RESET; INCR {a}"), "+OK");
@@ -52,12 +52,12 @@ fn a_debit_that_is_rolled_back_is_never_given_as_done() {
 #[test]
 fn a_command_in_flight_at_a_rollback_is_not_told_of_operations_that_were_never_answered() {
     let (mut rig, id) = library();
-    rig.end_first_pipeline(id);
     rig.send(id, "DEBIT {a} 30; INCRBY {b} 30; INCR {a}");
     rig.serve();
     rig.roll_back();
     rig.publish();
-    assert_eq!(rig.hear_codes(id), "-INDOUBT -INDOUBT -HALTED");
+    assert_eq!(rig.hear_codes(id), "-INDOUBT -INDOUBT -INDOUBT");
+    assert!(!rig.requests().concat().contains(&"incr"));
 }
 
 #[test]
@@ -71,7 +71,8 @@ fn a_commit_that_does_not_come_in_time_halts_the_session() {
     assert_eq!(rig.hear_codes(id), "-INDOUBT");
     rig.roll_back();
     rig.publish();
-    assert_eq!(rig.say_codes(id, "INCRBY {b} 30"), "-HALTED");
+    assert_eq!(rig.say_codes(id, "INCRBY {b} 30; GET {b}"), "-INDOUBT -HALTED");
+    assert!(rig.requests().is_empty());
 }
 
 #[test]
@@ -91,7 +92,7 @@ fn tokens_and_connections_that_ask_for_a_session_are_answered_from_memory() {
     let token = rig.new_token(id);
     assert_ne!(rig.run(id, &token, "INCR {a}"), token);
 
-    let asked_first = rig.connect();
+    let asked_first = rig.connect_stock(Port::Session);
     rig.say(asked_first, "SESSION BEGIN; CLIENT SETINFO LIB-NAME ioredis");
     assert_eq!(rig.say(id, "SESSION BEGIN"), "+OK");
     for id in [id, asked_first] {
@@ -105,19 +106,22 @@ fn tokens_and_connections_that_ask_for_a_session_are_answered_from_memory() {
 }
 
 #[test]
-fn an_older_library_is_known_by_its_ready_check() {
+fn nothing_but_session_begin_brings_answers_from_memory() {
     for (opening, is_withheld) in [
         ("info", true),
-        ("INFO", false),
-        ("info server", false),
+        ("CLIENT SETINFO LIB-NAME redis-py", true),
+        ("INFO", true),
+        ("info server", true),
         ("info; SESSION BEGIN", false),
         ("SESSION BEGIN; info", false),
-        ("GET {a}; info", false),
+        ("GET {a}; info", true),
+        ("SESSION BEGIN; RESET; SESSION RESET", false),
     ] {
         let mut rig = Rig::new();
-        let id = rig.connect();
+        let id = rig.connect_stock(Port::Session);
         rig.send(id, opening);
         rig.serve_all(|_| Some(&Reply::Int(1)));
+        commit(&mut rig);
         rig.hear(id);
         rig.send(id, "DEBIT {a} 30");
         rig.serve();
@@ -126,10 +130,9 @@ fn an_older_library_is_known_by_its_ready_check() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B20")]
 fn a_client_that_names_no_library_and_reconnects_unseen_commits_no_credit_without_its_debit() {
     let mut rig = Rig::new();
-    let broken = rig.connect();
+    let broken = rig.connect_stock(Port::Session);
     rig.send(broken, "DEBIT {a} 30");
     rig.serve();
     let is_debited = rig.hear(broken) == ":1";
@@ -137,10 +140,10 @@ fn a_client_that_names_no_library_and_reconnects_unseen_commits_no_credit_withou
     rig.roll_back();
     rig.publish();
 
-    let replacement = rig.connect();
+    let replacement = rig.connect_stock(Port::Session);
     rig.send(replacement, "INCRBY {b} 30; SESSION WAIT 1000");
     rig.serve_all(|_| Some(&Reply::Int(30)));
     commit(&mut rig);
     let is_credited = rig.hear(replacement) == ":30 :1";
-    assert!(!(is_debited && is_credited), "open bug B20: a credit outlived its answered debit");
+    assert!(!(is_debited && is_credited), "a credit outlived its answered debit");
 }

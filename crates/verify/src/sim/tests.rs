@@ -108,6 +108,8 @@ mod planted {
         a_late_attempt_after_oom_is_caught: "keep no receipt of a token's OOM",
         a_late_attempt_after_oom_with_no_receipt_is_caught: "run a write whose stamp is closed",
         a_halted_session_that_goes_on_is_caught: "go on after a halt",
+        an_uncommitted_answer_to_a_stock_client_is_caught: "answer from memory before SESSION BEGIN",
+        a_repeated_write_called_not_run_is_caught: "call a repeated write not run",
         an_old_store_claimed_unchecked_is_caught: "trust any store",
         a_durable_reply_before_its_commit_is_caught: "answer before the commit",
         a_durable_read_of_an_uncommitted_change_is_caught: "overlook a sealed change",

@@ -1,6 +1,8 @@
 //! Sessions that are connections. They pipeline, and sometimes hang up without waiting. One that is
 //! halted goes on asking for a while, and then gives its connection to a new session.
 
+use std::io;
+use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use rand::seq::IndexedRandom;
 use tidemark_command::Reply;
 use tidemark_dpr::WorldLine;
 
-use super::resp::{Redis, TIMEOUT, outcome, session_command};
+use super::resp::{CONNECT_TIMEOUT, Redis, TIMEOUT, outcome, session_command};
 use super::{Habit, Shared};
 use crate::history::{Ask, Outcome, SessionKind, SessionLog};
 
@@ -21,7 +23,7 @@ pub fn run(shared: &Shared, mut rng: SmallRng) -> Vec<SessionLog> {
     while !shared.is_stopping() {
         let gateway = *shared.target.gateways.choose(&mut rng).expect("there is a gateway");
         let password = shared.target.security.password.as_deref();
-        let Ok(redis) = reused.take().map_or_else(|| Redis::connect(gateway, password), Ok) else {
+        let Ok(redis) = reused.take().map_or_else(|| begin(gateway, password), Ok) else {
             sleep(Duration::from_millis(20));
             continue;
         };
@@ -36,6 +38,14 @@ pub fn run(shared: &Shared, mut rng: SmallRng) -> Vec<SessionLog> {
         logs.push(player.log);
     }
     logs
+}
+
+/// A connection that is answered from memory.
+fn begin(gateway: SocketAddr, password: Option<&str>) -> io::Result<Redis> {
+    let mut redis = Redis::connect(gateway, password)?;
+    redis.send(&[session_command(["BEGIN"])])?;
+    redis.receive(CONNECT_TIMEOUT)?;
+    Ok(redis)
 }
 
 struct Player<'a> {

@@ -94,6 +94,8 @@ pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
             Some("ROLLBACK") => rollback(error).map(Outcome::Rollback),
             Some("TRYAGAIN" | "OOM") => Some(Outcome::NotRun),
             Some("HALTED") => Some(Outcome::Halted),
+            // It allows for an earlier attempt, but no command without a token is sent twice here.
+            Some("INDOUBT") if error.contains("the session is halted") => Some(Outcome::Halted),
             Some("INDOUBT") => Some(Outcome::Unknown),
             Some("BADTOKEN") => Some(Outcome::Expired),
             Some("INSUFFICIENT") => Some(Outcome::Value(reply.into())),

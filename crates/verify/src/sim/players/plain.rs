@@ -81,7 +81,8 @@ impl PlainClient {
                 shard = env.dice.pick(&shards);
             }
         }
-        if env.dice.chance(0.2) {
+        // A wait is refused on a connection that has sent nothing else.
+        if env.dice.chance(0.2) && (self.socket.is_some() || !bytes.is_empty()) {
             bytes += &render(&match env.dice.pick(&[0, 20, LONGEST_WAIT_MS]) {
                 ms if ms > 0 && env.dice.chance(0.5) => format!("WAITAOF 1 0 {ms}"),
                 ms => format!("SESSION WAIT {ms}"),
@@ -176,7 +177,11 @@ impl PlainClient {
 }
 
 fn read(env: &Env, ask: Ask, reply: Reply) -> Outcome {
-    interpret(&env.history.workload, ask, reply, false).0
+    match reply {
+        // This client makes no other attempt.
+        Reply::Error(error) if error.starts_with("INDOUBT this attempt failed") => Outcome::NotRun,
+        reply => interpret(&env.history.workload, ask, reply, false).0,
+    }
 }
 
 impl Program for PlainClient {

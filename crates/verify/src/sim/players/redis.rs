@@ -1,5 +1,7 @@
 //! A Redis client with one session: its connection's own, or a token.
 //!
+//! Some connections never send `SESSION BEGIN`, and take every answer to be committed.
+//!
 //! A token player sometimes has an attempt held up in the network, gives up on it, and retries
 //! elsewhere. It keeps listening to the first connection, so that the late reply is checked too.
 //!
@@ -27,7 +29,9 @@ pub struct RedisClient {
     player: Player,
     token: Option<String>,
     socket: Option<Socket>,
-    /// What has been asked on `socket`, oldest first. `None` is `SESSION NEW` or `SESSION RESET`.
+    /// Its session is that of a connection which has not sent `SESSION BEGIN`.
+    is_stock: bool,
+    /// What has been asked on `socket`, oldest first. `None` is `SESSION NEW`, `BEGIN` or `RESET`.
     asked: VecDeque<(Time, Option<Ask>)>,
     /// When it stops waiting, and what it then records.
     timeout: Option<(Time, Outcome)>,
@@ -46,6 +50,7 @@ impl RedisClient {
             player,
             token: None,
             socket: None,
+            is_stock: false,
             asked,
             timeout: None,
             strays,
@@ -123,12 +128,18 @@ impl RedisClient {
         }
     }
 
-    fn send(&mut self, env: &mut Env, me: Me, lines: Vec<(Option<Ask>, String)>) -> Socket {
+    fn send(&mut self, env: &mut Env, me: Me, mut lines: Vec<(Option<Ask>, String)>) -> Socket {
         if self.has_token() && (self.player.told.is_some() || env.dice.chance(0.3)) {
             self.socket.take().inspect(|&socket| env.close(socket));
         }
-        let socket = *self.socket.get_or_insert_with(|| env.connect_to_gateway(me, Port::Session));
         let (mut bytes, timeouts) = (String::new(), lines.len() as u32);
+        if self.socket.is_none() && !self.has_token() {
+            self.is_stock = env.dice.chance(0.3);
+            if !self.is_stock {
+                lines.insert(0, (None, render("SESSION BEGIN")));
+            }
+        }
+        let socket = *self.socket.get_or_insert_with(|| env.connect_to_gateway(me, Port::Session));
         for (ask, line) in lines {
             bytes += &line;
             self.asked.push_back((env.now, ask));
@@ -159,12 +170,21 @@ impl RedisClient {
             return;
         }
         let (sent, ask) = self.asked.pop_front().expect("a gateway answers only what it is asked");
+        let reply = match ask {
+            Some(Ask::Do(op)) if self.is_stock => of_only_attempt(workload, op, reply),
+            _ => reply,
+        };
         let (outcome, token) =
             interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply, self.has_token());
         self.token = token.or(self.token.take());
         let is_over = matches!(outcome, Outcome::Expired | Outcome::Error(_));
+        let is_final = self.is_stock && matches!(outcome, Outcome::Value(_));
         if let Some(ask) = ask {
             self.player.record(env, sent, ask, outcome);
+        }
+        if is_final {
+            let (committed, issued) = (self.player.issued, Some(self.player.issued));
+            self.player.record(env, sent, Ask::Info, Outcome::Progress { committed, issued });
         }
         if is_over {
             self.hang_up(env, Outcome::Dropped);
@@ -249,6 +269,15 @@ impl Program for RedisClient {
         self.play(env, me);
         self.player.due.or(self.timeout.as_ref().map(|(until, _)| *until))
     }
+}
+
+/// The gateway must allow that a stock client has sent a write before. This one has not, so it knows
+/// that an attempt which a halt refused has no effect.
+fn of_only_attempt(workload: &Workload, op: OpId, reply: Reply) -> Reply {
+    let Reply::Error(error) = &reply else { return reply };
+    let denies = error.starts_with("TRYAGAIN") && workload.action(op).is_write();
+    assert!(!denies, "a write that may be a repeat got {error}");
+    if error.contains("the session is halted") { Reply::Error("HALTED".into()) } else { reply }
 }
 
 /// Whether a reply is `MULTI`'s, or a queued command's. `EXEC` never gives a status.

@@ -305,6 +305,12 @@ impl<'a> Proxy<'a> {
             Reply::Error(error) if self.kind.is_plain() && is_timeout(error) && is_early => {
                 Outcome::Error(format!("before the timeout: {error}").into())
             }
+            // Each attempt is an operation of its own.
+            Reply::Error(error)
+                if self.kind.is_plain() && error.starts_with("INDOUBT this attempt failed") =>
+            {
+                Outcome::NotRun
+            }
             _ => outcome(attempt.ask, reply),
         }
     }
