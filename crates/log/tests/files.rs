@@ -5,13 +5,12 @@ mod common;
 use std::fs;
 use std::path::PathBuf;
 
+use common::{CLUSTER, Rig, SHARD, load, replica};
 use tempfile::TempDir;
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
 use tidemark_log::{DiskFs, Fs, LoadError, Replica};
 use tidemark_proto::CopyState;
 use xxhash_rust::xxh3::xxh3_64;
-
-use common::{CLUSTER, Rig, SHARD, load, replica};
 
 /// A shard's directory, which does not exist yet.
 struct Dir(TempDir);
@@ -92,7 +91,8 @@ fn a_torn_tail_loses_only_itself_and_is_left_in_place() {
 
     let error = dir.load(c).unwrap_err().to_string();
     assert!(error.starts_with("shard 17: the log in"), "{error}");
-    assert!(error.ends_with("ends at byte 2 but 3 is committed"), "{error}");
+    let parts = ["ends at byte 2 but 3 is committed", "may only have lagged", "restore this disk"];
+    assert!(parts.iter().all(|part| error.contains(part)), "{error}");
 }
 
 #[test]

@@ -27,13 +27,7 @@ struct Process {
 impl Process {
     fn idle(disk: &MemDisk, worker: u16, incarnation: u64) -> Process {
         let id = SharedLogId { cluster: CLUSTER, worker, incarnation: Incarnation(incarnation) };
-        let limits = SharedLogLimits {
-            direct_bytes: 32 << 10,
-            held_bytes: 256 << 10,
-            file_bytes: 8192,
-
-            ..SharedLogLimits::default()
-        };
+        let limits = SharedLogLimits { file_bytes: 8192, ..SharedLogLimits::default() };
         let shared_log_dir = SharedLogDir::new(Arc::new(disk.clone()), id, limits);
         let shared_log = SharedLog::new(shared_log_dir.clone());
         Process { shared_log_dir, shared_log, disk: disk.clone(), shards: Vec::new(), now: Time(0) }
