@@ -114,6 +114,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
 | 200 | [Moving today's files into the crates of e20c5aa](200-moving-the-files.md) |
 | 203 | [The client says when it may be answered from memory](203-the-client-says.md) |
+| 204 | [Tokens age by how long the cluster has served](204-tokens-age-by-uptime.md) |
 
 ## Bugs
 

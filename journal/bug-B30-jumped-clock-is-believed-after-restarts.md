@@ -1,6 +1,6 @@
 # B30. A clock that has jumped is believed if the other workers have restarted
 
-**Open, after three fixes. Each mended the scene, and let an expired token run in another that is refused today.**
+**Fixed** by [entry 204](204-tokens-age-by-uptime.md), which removed the cluster's clock. What follows was written while it was open, after three fixes. Each of those mended the scene, and let an expired token run in another.
 
 **How it shows.** A tester of the fix for [B26](bug-B26-replaced-clock-comes-back.md) froze one of three nodes, moved its monotonic clock two days ahead, and restarted the other two nodes or their workers.
 When the node was thawed, a token that was 20 s old got `BADTOKEN` at every gateway, for good, although every wall clock was right. That breaks P32.
@@ -56,4 +56,4 @@ The first differs from the others after a sleep of the machine, but by the same 
 
 A jump of up to 5 s is believed even if other workers contradict it, and takes that much from each token's life. It looks like a short suspension of the other machines, as in [B21](bug-B21-suspended-leader-keeps-the-clock-behind.md).
 
-**Test.** `a_clock_that_has_jumped_ages_no_token_even_if_no_worker_contradicts_it`, in `coordinator/leader/tests/retention.rs`, is expected to fail.
+**Test.** `a_clock_that_has_jumped_ages_no_token_even_if_no_worker_contradicts_it`, in `crates/coordinator/src/leader/tests/retention.rs`, failed until then.

@@ -1,6 +1,6 @@
 # E60. A native client that has long been cut off hands over a token that is too old to write with
 
-**Open.**
+**Fixed** by [entry 204](204-tokens-age-by-uptime.md). A token's date and its stamp now come from one view, so a token is either good for a write or expired for every command. What follows was written while it was open.
 
 **Found by** reading, as what the fixes of [E50](bug-E50-old-view-sets-a-stamp-back.md) and [E52](bug-E52-new-token-from-an-old-view.md) left, and then shown on real processes.
 
@@ -20,6 +20,6 @@ The refusal was built in two forms, and run with the C library and a TTL of 5 s.
 With the margin as its limit, it refused after an outage of 12 s. With the receipts' whole life as its limit, it refused after one of 25 s, and still gave a token after a cut of 14 s. Neither was kept.
 That client lacked the peer secret, so these runs do not show which tokens a gateway would have run.
 
-**Test.** `no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt` in `crates/client/tests/sessions.rs` is expected to fail.
+**Test.** `no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt` in `crates/client/tests/sessions.rs` failed until then.
 
 **What to do.** The token can still be used to wait for its session's writes. Then start a new session.

@@ -173,6 +173,7 @@ enum tidemark_status tidemark_acknowledge(struct tidemark_session session);
 
 // Ends the session here, and gives what `tidemark_resume` needs to go on with it elsewhere.
 // The string is good until the session is freed. It does not wait.
+// `UNAVAILABLE` means that the cluster has been silent for over its session TTL. The session stays.
 enum tidemark_status tidemark_token(struct tidemark_session session, const char **token);
 
 // The number of the last command that was answered. The first is 1.

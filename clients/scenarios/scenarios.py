@@ -390,7 +390,7 @@ class Scenarios(unittest.TestCase):
     def test_resuming_does_not_wait_for_the_coordinator_and_an_expired_token_runs_nothing(self):
         token = self.start("--session-ttl", "3", patience_ms=0)("token")
         time.sleep(5)
-        # The client refuses it at once if it still trusts its clock. If not, its first call does.
+        # The client refuses it at once if its view shows that it has expired. If not, its first call does.
         with self.fails("bad token"):
             with paused(self.cluster.pid("coordinator", 0)):
                 time.sleep(1)

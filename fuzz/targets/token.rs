@@ -3,8 +3,6 @@
 
 #![no_main]
 
-use std::time::Duration;
-
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use libfuzzer_sys::fuzz_target;
@@ -14,7 +12,7 @@ use tidemark_proto::Token;
 const USES: [&str; 5] = ["DO @ INCR a", "RETRY @ INCR b", "INFO @", "WAIT 10 @", "ACK 1 @"];
 
 fuzz_target!(|input: &[u8]| {
-    let decode = |text: &[u8]| Token::decode(text, &token_key(), Duration::MAX, START);
+    let decode = |text: &[u8]| Token::decode(text, &token_key(), START);
     assert!(decode(input).is_err() && decode(BASE64.encode(input).as_bytes()).is_err());
     let mac = blake3::keyed_hash(&token_key().0, input);
     let signed = BASE64.encode([input, &mac.as_bytes()[..16]].concat());

@@ -248,6 +248,7 @@ pub extern "C" fn tidemark_acknowledge(session: tidemark_session) -> tidemark_st
 
 /// Ends the session here, and gives what `tidemark_resume` needs to go on with it elsewhere.
 /// The string is good until the session is freed. It does not wait.
+/// `UNAVAILABLE` means that the cluster has been silent for over its session TTL. The session stays.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_token(
     session: tidemark_session,

@@ -420,13 +420,7 @@ fn etcd_does_not_show_the_key_for_tokens_and_they_outlive_a_change_of_the_peer_s
     let StoreReply::Contents(found) = found else { panic!("no contents") };
     let is_key = |bytes: &[u8]| {
         let key = TokenKey(bytes.try_into().unwrap());
-        Token::decode(
-            token.as_bytes(),
-            &key,
-            std::time::Duration::MAX,
-            tidemark_dpr::Now::default(),
-        )
-        .is_ok()
+        Token::decode(token.as_bytes(), &key, tidemark_dpr::Now::default()).is_ok()
     };
     assert!(!found.entries.values().any(|value| value.windows(32).any(is_key)));
 

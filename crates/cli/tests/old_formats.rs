@@ -114,7 +114,7 @@ fn use_tokens(release: &str) {
     }
     let tokens = std::fs::read(cluster.scratch().join("tokens.json")).unwrap();
     let tokens: HashMap<String, String> = serde_json::from_slice(&tokens).unwrap();
-    // Tokens expire, so the cluster's clock is set to an hour after they were made.
+    // They keep their age through the upgrade, so the wall clock is set to an hour after they were made.
     let then = tokens["made-at"].parse::<i64>().unwrap() + 3600;
     let offset = then - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     let mut up = cluster.command(&format!("up --port {} {OLD_FLAGS}", cluster.ports.first));

@@ -17,10 +17,10 @@ mod meter;
 mod peers;
 mod probes;
 mod requests;
-mod silences;
 mod subscription;
 mod suspensions;
 mod table;
+mod token_age;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -41,9 +41,10 @@ use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_proto::{
-    Clocks, Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release,
-    ReplyLimit, RestoreId, Token, View,
+    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, ReplyLimit,
+    RestoreId, View,
 };
+pub use token_age::TokenAge;
 
 /// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
 const DEADLINE_GRAIN_NS: u64 = 1_000_000;
@@ -201,28 +202,6 @@ impl<T> Core<T> {
         }
     }
 
-    /// For dating a token, or judging its age.
-    #[inline]
-    pub fn clocks(&self, now: Now) -> Clocks {
-        Clocks { own: now, cluster: self.subscription.clock.map(|clock| clock.read(now.time)) }
-    }
-
-    /// Unless it has, a token that seems to have expired may be good, since the clock may have jumped,
-    /// or wall clocks may disagree. It has not been idle for the time that a session has `held` it.
-    pub fn has_surely_expired(&self, now: Now, token: &[u8], held: Duration) -> bool {
-        self.view().zip(self.subscription.clock_error(now.time)).is_some_and(|(view, error)| {
-            let ttl = view.settings.session_ttl.saturating_add(held + error);
-            Token::has_expired(token, &view.token_key, ttl, self.clocks(now))
-        })
-    }
-
-    /// Whether its copy of the cluster's clock may have stood still. While it may, a token that seems
-    /// to be good may have expired, and a new one may be dated too early.
-    #[inline]
-    pub fn may_be_behind(&self, now: Now) -> bool {
-        self.subscription.may_be_behind(now)
-    }
-
     /// Makes a session's replies older by the time for which the machine may since have been
     /// suspended. The next holder of its token would not know of that.
     #[inline]
@@ -230,13 +209,6 @@ impl<T> Core<T> {
         let mut suspensions = self.suspensions;
         suspensions.watch(now, self.max_exposure);
         suspensions.age(session, now.time);
-    }
-
-    /// Whether a token that is made now would live for the session TTL. The clock may be a new
-    /// leader's own, which is about to be given up. Or the view may be so old that shards will soon
-    /// refuse its stamp.
-    pub fn may_make_token(&self, now: Time) -> bool {
-        self.subscription.may_make_token(now)
     }
 
     /// Like [`confirm`](Self::confirm), with no session. Returns a number for
@@ -409,12 +381,6 @@ impl<T> Core<T> {
         self.await_confirmation(key);
     }
 
-    /// Fails with `NotRun` at the deadline. It waits for a confirmation that is never asked for.
-    pub fn sleep(&mut self, now: Now, session: Lent, deadline: Option<Time>, tag: T) {
-        let key = self.admit(now.time, session, Goal::Decide, &[], deadline, tag);
-        self.park(key, Until::Confirmed(u64::MAX));
-    }
-
     /// A view that lacks what a new entry has seen may only be behind, so it is confirmed first.
     #[inline]
     fn begin(&mut self, now: Time, key: Key) {
@@ -472,7 +438,6 @@ impl<T> Core<T> {
     }
 
     pub fn tick(&mut self, now: Now) {
-        self.subscription.watch_clock(now, &mut self.links);
         self.suspensions.watch(now, self.max_exposure);
         let now = now.time;
         self.latest = now;
@@ -515,7 +480,7 @@ impl<T> Core<T> {
         self.latest = now.time;
         self.suspensions.watch(now, self.max_exposure);
         let handled = if self.subscription.is_on(link) {
-            self.handle_feed(now.time, bytes)
+            self.handle_feed(now, bytes)
         } else {
             self.handle_replies(now.time, link, bytes)
         };
@@ -586,14 +551,15 @@ impl<T> Core<T> {
         }
     }
 
-    fn handle_feed(&mut self, now: Time, bytes: &[u8]) -> Result<(), String> {
+    fn handle_feed(&mut self, clocks: Now, bytes: &[u8]) -> Result<(), String> {
+        let now = clocks.time;
         for frame in Frames(bytes) {
             let Frame::Message(message) = frame.map_err(|error| error.to_string())? else {
                 continue;
             };
             match *message {
                 Message::Feed(feed) => {
-                    let news = self.subscription.follow(now, feed)?;
+                    let news = self.subscription.follow(clocks, feed)?;
                     self.handle_news(now, news);
                 }
                 Message::Confirmed(number) => {
@@ -604,14 +570,13 @@ impl<T> Core<T> {
                     for (ended, lost) in self.meter.lost.drain(..) {
                         self.subscription.send(&Message::Lost(ended, lost), &mut self.links);
                     }
-                    if self.subscription.confirm(now, number, &mut self.links) {
+                    if self.subscription.confirm(clocks, number, &mut self.links) {
                         let answered = self.parked.take_from(Until::Confirmed(0), |until| {
                             until <= Until::Confirmed(number)
                         });
                         answered.into_iter().for_each(|key| self.advance(now, key));
                     }
                 }
-                Message::Clock(told) => self.subscription.set_clock(now, told),
                 other => check_not_refused(other)?,
             }
         }

@@ -8,21 +8,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, Incarnation, Now, ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_proto::{
-    ClusterClock, ClusterTime, Eras, Feed, Link, Links, Message, Point, TokenKey, View,
-};
+use tidemark_proto::{Eras, Feed, Link, Links, Message, Point, TokenKey, View};
 
 use super::peers::reconnect_delay;
-use super::silences::{MAX_SILENCE, Silences};
 
+/// A feed that has not been confirmed for this long is given up.
+pub const MAX_SILENCE: Duration = Duration::from_millis(400);
 /// A new feed is given this many times as long at most, once every worker has been too slow.
 const MAX_TIMEOUT: u32 = 3;
-/// After a longer gap, a confirmation that was not asked for may have waited through a pause.
-const MAX_CONFIRMATION_GAP: Duration = Duration::from_secs(5);
-/// How many confirmations in a row put right a clock that has stood still. The worker's may have too.
-/// The leader tells it the time after the first, may replace the clock by the second, and has heard
-/// of the wall clocks by the third.
-const WAKING_ROUNDS: u8 = 3;
 
 /// What a feed item changed, beyond the cut.
 #[derive(Clone, Copy, Default)]
@@ -65,20 +58,6 @@ struct Source {
     has_whole: bool,
 }
 
-/// How far its copy of the clock has been ahead of every time that it was told `since`.
-#[derive(Clone, Copy)]
-struct Lead {
-    since: Time,
-    least_ms: u64,
-    latest_ms: u64,
-}
-
-impl Lead {
-    fn new(since: Time, ms: u64) -> Lead {
-        Lead { since, least_ms: ms, latest_ms: ms }
-    }
-}
-
 #[derive(Default)]
 pub struct Subscription {
     pub view: Option<View>,
@@ -86,18 +65,6 @@ pub struct Subscription {
     pub stamp: Stamp,
     /// Of the view.
     pub point: Point,
-    pub clock: Option<ClusterClock>,
-    /// Whether a confirmation has come since it was told of that clock. A new leader starts one of its
-    /// own, and grants nothing until its witnesses have answered, and so have offered the old one.
-    is_clock_confirmed: bool,
-    /// The clock may have jumped. If it did, the leader will have replaced it by this time.
-    clock_doubted_until: Time,
-    clock_lead: Option<Lead>,
-    /// Between confirmations, since it has had a clock.
-    silences: Silences,
-    watched_at: Option<Now>,
-    /// The clock may have stood still. The confirmation that is awaited, and how many are left with it.
-    waking: Option<(u64, u8)>,
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
     pub seeds: Vec<SocketAddr>,
@@ -113,10 +80,12 @@ pub struct Subscription {
     failures: u32,
     asked: u64,
     confirmed: u64,
-    /// When the view was last known to be up to date.
-    current_at: Option<Time>,
+    /// Until it has been, the view may be of any age.
+    pub was_confirmed: bool,
+    /// When the view was last known to be up to date, or else when the first came.
+    current_at: Now,
     /// The confirmation that will show that again after a gap, and when it was asked for.
-    recheck: Option<(u64, Time)>,
+    recheck: Option<(u64, Now)>,
     /// The newest version that a session has waited for.
     awaited: Option<(WorldLine, Version)>,
 }
@@ -222,112 +191,40 @@ impl Subscription {
     }
 
     /// Takes the source's `Confirmed`. Returns whether it answers anything new.
-    pub fn confirm(&mut self, now: Time, number: u64, links: &mut Links) -> bool {
+    pub fn confirm(&mut self, now: Now, number: u64, links: &mut Links) -> bool {
         if !self.source.as_ref().is_some_and(|source| source.has_whole) || number > self.asked {
             return false;
         }
-        (self.heard_at, self.is_clock_confirmed) = (Some(now), true);
-        (self.due, self.failures, self.failed_rounds) = (now + MAX_SILENCE, 0, 0);
+        self.heard_at = Some(now.time);
+        (self.due, self.failures, self.failed_rounds) = (now.time + MAX_SILENCE, 0, 0);
         self.tried.retain(|&address| Some(address) == self.latest);
         let is_new = number > self.confirmed;
         self.confirmed = self.confirmed.max(number);
         self.note_current(now, links);
-        if let Some((_, left)) = self.waking.take_if(|(number, _)| *number <= self.confirmed)
-            && left > 1
-        {
-            self.waking = Some((self.ask(links), left - 1));
-        }
-        if self.clock.is_some() {
-            if self.silences.is_silent(now) {
-                self.send(&Message::Subscribe, links);
-            }
-            self.silences.note_heard(now);
-        }
         is_new
     }
 
-    fn note_current(&mut self, now: Time, links: &mut Links) {
+    /// After a gap, a confirmation may itself have waited through a pause, so one is asked for.
+    fn note_current(&mut self, now: Now, links: &mut Links) {
         if let Some((_, asked_at)) = self.recheck.take_if(|(number, _)| *number <= self.confirmed) {
-            self.current_at = Some(asked_at);
+            self.current_at = asked_at;
         }
-        if self.current_at.is_none_or(|at| now <= at + MAX_CONFIRMATION_GAP) {
-            self.current_at = Some(now);
+        if !std::mem::replace(&mut self.was_confirmed, true) || self.lag(now) <= MAX_SILENCE {
+            self.current_at = now;
         } else if self.recheck.is_none() {
             self.recheck = Some((self.ask(links), now));
         }
     }
 
-    /// Asks for the time if the machine may have been suspended since the last call.
-    pub fn watch_clock(&mut self, now: Now, links: &mut Links) {
-        if self.may_have_just_woken(now) {
-            self.send(&Message::Subscribe, links);
-            self.waking = Some((self.ask(links), WAKING_ROUNDS));
-        }
-        self.watched_at = Some(now);
-    }
-
+    /// How far the view may be behind. Only the wall clock shows a suspension, so the greater gain counts.
     #[inline]
-    fn may_have_just_woken(&self, now: Now) -> bool {
-        self.clock.is_some()
-            && self.watched_at.is_some_and(|at| ClusterClock::may_have_stood_still(at, now))
-    }
-
-    #[inline]
-    pub fn may_be_behind(&self, now: Now) -> bool {
-        self.waking.is_some() || self.may_have_just_woken(now)
-    }
-
-    pub fn may_make_token(&self, now: Time) -> bool {
-        let Some(view) = &self.view else { return false };
-        self.clock.is_none_or(|it| self.is_clock_confirmed && it.read(now).spread_ms.is_some())
-            && self.current_at.is_none_or(|at| now <= at + view.settings.retention_margin())
-    }
-
-    /// Takes the source's `Clock`.
-    pub fn set_clock(&mut self, now: Time, told: ClusterTime) {
-        if !self.source.as_ref().is_some_and(|source| source.has_whole) {
-            return;
-        }
-        if self.clock.is_none() {
-            self.silences.note_heard(now);
-        }
-        self.drop_lead(now, told);
-        match self.clock.map(|clock| (clock.read(now), clock.is_stale(now))) {
-            Some((own, is_stale)) if own.began == told.began => {
-                if is_stale || (told.outranks(own) && told.contradicts(own)) {
-                    self.clock_doubted_until = now + 2 * ClusterClock::TELL_EVERY;
-                }
-            }
-            _ => self.is_clock_confirmed = false,
-        }
-        self.clock = Some(ClusterClock::follow(self.clock, told, now));
-    }
-
-    /// Messages that have waited come all at once. If the copy stays ahead, it is the wrong one, and
-    /// no leader will hear of that. So it is set back by the least that it was seen to be ahead.
-    fn drop_lead(&mut self, now: Time, told: ClusterTime) {
-        let Some(clock) = &mut self.clock else { return };
-        let Some(lead_ms) = clock.read(now).lead_ms(told) else { return self.clock_lead = None };
-        let lead = self.clock_lead.get_or_insert(Lead::new(now, lead_ms));
-        (lead.least_ms, lead.latest_ms) = (lead_ms.min(lead.least_ms), lead_ms);
-        // A worker that is out of touch with the leader may itself be a little behind.
-        let is_shown = clock.read(now).contradicts(told) || !self.silences.is_silent(now);
-        if is_shown && now >= lead.since + ClusterClock::TELL_EVERY / 2 {
-            clock.set_back(lead.least_ms);
-            self.clock_lead = clock.read(now).lead_ms(told).map(|ms| Lead::new(now, ms));
-        }
-    }
-
-    /// The most by which a jump may have put the clock ahead, if that is known.
-    pub fn clock_error(&self, now: Time) -> Option<Duration> {
-        let is_stale = self.clock.is_some_and(|clock| clock.is_stale(now));
-        let is_known = self.is_clock_confirmed && !is_stale && now >= self.clock_doubted_until;
-        let lead = Duration::from_millis(self.clock_lead.map_or(0, |lead| lead.latest_ms));
-        is_known.then(|| lead + self.silences.total(now))
+    pub fn lag(&self, now: Now) -> Duration {
+        let by_wall = Duration::from_millis(now.wall.0.saturating_sub(self.current_at.wall.0));
+        by_wall.max(now.time - self.current_at.time)
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.
-    pub fn follow(&mut self, now: Time, feed: Feed) -> Result<News, &'static str> {
+    pub fn follow(&mut self, now: Now, feed: Feed) -> Result<News, &'static str> {
         let source = self.source.as_mut().expect("the item came from it");
         let has_layout = match (&feed, &self.view) {
             (Feed::Whole(whole), None)
@@ -359,7 +256,7 @@ impl Subscription {
             (Feed::Step(step), _) if source.has_whole => step.changes_layout(),
             (Feed::Step(_), _) => return Err("its feed did not begin with a whole view"),
         };
-        (source.has_whole, self.heard_at) = (true, Some(now));
+        (source.has_whole, self.heard_at) = (true, Some(now.time));
         let before = self.view.as_ref().map(|view| (view.frontier.worldline, view.frontier.fenced));
         match (&mut self.view, feed) {
             (Some(view), Feed::Whole(mut whole)) if has_layout => {
@@ -367,7 +264,7 @@ impl Subscription {
                 *view = *whole;
             }
             (Some(view), feed) => view.follow(&feed),
-            (None, Feed::Whole(whole)) => self.view = Some(*whole),
+            (None, Feed::Whole(whole)) => (self.view, self.current_at) = (Some(*whole), now),
             (None, Feed::Step(_)) => unreachable!("a step follows a whole view"),
         }
         let view = self.view.as_ref().expect("it was just fed");

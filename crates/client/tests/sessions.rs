@@ -19,7 +19,7 @@ use tidemark_client::{
 use tidemark_command::Command;
 use tidemark_dpr::{ClientId, ClusterId, Recovery, Version, WallTime};
 use tidemark_proto::{
-    BadToken, Change, ClusterTime, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Message,
+    BadToken, Change, Date, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Made, Message,
     Outcome, Phase, TokenKey, Trust, View,
 };
 use tidemark_runtime::Hub;
@@ -47,10 +47,6 @@ struct Worker {
     next_cluster: Option<ClusterId>,
     /// One that begins only when a client asks whether its view is up to date.
     unannounced_era: Option<EraId>,
-    /// What it says of the cluster's clock, before any other news.
-    time: Option<ClusterTime>,
-    /// The number of the newest confirmation that it was asked for.
-    asked: u64,
 }
 
 impl Worker {
@@ -72,7 +68,6 @@ impl Worker {
                 Message::Hello { client, .. } => self.clients.push((link, client)),
                 Message::Subscribe => self.subscribers.push(link),
                 Message::Confirm(number) => {
-                    self.asked = number;
                     let Some(era) = self.unannounced_era else { return };
                     self.view.eras.begin(era, &self.view.frontier);
                     self.view.revision.0 += 1;
@@ -116,8 +111,6 @@ impl Cluster {
             subscribers: Vec::new(),
             next_cluster: None,
             unannounced_era: None,
-            time: None,
-            asked: 0,
         };
         let worker = Arc::new(Mutex::new(worker));
         let shared = Arc::downgrade(&worker);
@@ -134,9 +127,6 @@ impl Cluster {
                 }
                 if worker.is_gone {
                     continue;
-                }
-                if let Some(time) = worker.time {
-                    links.broadcast(worker.subscribers.iter().copied(), &Message::Clock(time));
                 }
                 worker.view.revision.0 += 1;
                 let fed = worker.subscribers.iter().copied().filter(|&link| worker.is_fed(link));
@@ -646,18 +636,17 @@ fn a_token_counts_nothing_as_committed_until_it_is_judged_good() {
 fn a_token_is_judged_by_its_age_when_it_was_resumed() {
     let pause = Duration::from_millis(100);
     for was_expired in [false, true] {
-        let began = std::time::Instant::now();
         let token = committed_token_of_first_era();
         let (cluster, client) = Cluster::with_client();
-        std::thread::sleep(pause);
         let mut session = client.resume_at_once(&token).unwrap();
-        let ttl = if was_expired { pause / 2 } else { began.elapsed() + pause };
-        std::thread::sleep(ttl);
+        std::thread::sleep(pause);
 
         cluster.commit();
         {
             let worker = &mut *cluster.worker.lock().unwrap();
-            (worker.view.settings.session_ttl, worker.unannounced_era) = (ttl, Some(EraId(1)));
+            let past = if was_expired { Duration::from_secs(3600) } else { pause };
+            worker.view.uptime.horizon = date_of(&token, &worker.view) + past;
+            worker.unannounced_era = Some(EraId(1));
         }
         let refusal = was_expired.then_some(Error::from(BadToken::Expired));
         assert_eq!(block_on(session.wait_committed()).err(), refusal);
@@ -758,32 +747,32 @@ fn a_client_whose_drivers_disagree_about_a_snapshot_runs_no_credit_there_and_end
     }
 }
 
+fn date_of(token: &str, view: &View) -> Date {
+    let token =
+        tidemark_proto::Token::decode(token.as_bytes(), &view.token_key, Default::default());
+    let Made::At(date) = token.unwrap().made else { panic!("it has no date") };
+    date
+}
+
 #[test]
-fn a_token_is_not_called_expired_by_a_clock_that_has_just_jumped() {
+fn a_token_is_resumed_until_the_horizon_has_passed_it() {
     let cluster = Cluster::start(&Security::default());
     let client = Client::connect_to_workers(vec![cluster.address], Config::default());
     let client = block_on(client).unwrap();
     cluster.worker.lock().unwrap().unannounced_era = Some(EraId(1));
-    let tell_time = |began, elapsed_ms| {
-        let time =
-            ClusterTime { began: WallTime(began), elapsed_ms, ahead_ms: 0, spread_ms: Some(0) };
-        cluster.worker.lock().unwrap().time = Some(time);
+    let token = block_on(client.session().token()).unwrap();
+    for (past_ms, refusal) in [(0, None), (1, Some(BadToken::Expired.into()))] {
+        {
+            let view = &mut cluster.worker.lock().unwrap().view;
+            view.uptime.horizon = date_of(&token, view) + Duration::from_millis(past_ms);
+        }
         // The client has heard it by the time that it hears of a later commit.
         let mut session = client.session();
         block_on(session.incr("n")).unwrap();
         cluster.commit();
         block_on(session.wait_committed()).unwrap();
-    };
-    tell_time(2 * 86_400_000, 0);
-    let token = block_on(client.session().token()).unwrap();
-    tell_time(2 * 86_400_000, 86_400_000);
-    let (mut session, brief) = (client.resume_at_once(&token).unwrap(), Duration::from_millis(200));
-    assert_eq!(block_on(session.within(brief).wait_committed()), Err(Error::Unavailable));
-    let asked = cluster.worker.lock().unwrap().asked;
-    assert!(asked <= 5, "it asked for {asked} confirmations, with no pause between them");
-    // The leader replaces that clock.
-    tell_time(0, 2 * 86_400_000);
-    assert_eq!(block_on(session.wait_committed()), Ok(()));
+        assert_eq!(block_on(client.resume(&token)).err(), refusal);
+    }
 }
 
 #[test]
@@ -800,7 +789,7 @@ fn a_client_whose_view_is_old_does_not_set_a_tokens_stamp_back() {
     let key = original.worker.lock().unwrap().view.token_key.clone();
     let [given, next] = [given, next].map(|text| {
         let now = tidemark_dpr::Now::default();
-        tidemark_proto::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap().stamp
+        tidemark_proto::Token::decode(text.as_bytes(), &key, now).unwrap().stamp
     });
     assert_eq!((given.version(), next), (Version(1), given));
 }
@@ -848,12 +837,11 @@ fn a_token_is_written_by_the_driver_with_most_progress_whatever_its_revision() {
     while on_a_new_thread(session.within(Duration::from_millis(20)).wait_committed()).is_err() {}
 
     let (text, now) = (block_on(client.session().token()).unwrap(), tidemark_dpr::Now::default());
-    let token = tidemark_proto::Token::decode(text.as_bytes(), &key, Duration::MAX, now).unwrap();
+    let token = tidemark_proto::Token::decode(text.as_bytes(), &key, now).unwrap();
     assert_eq!(token.basis.point.era, EraId(1));
 }
 
 #[test]
-#[should_panic(expected = "open bug E60:")]
 fn no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt() {
     let cluster = Cluster::start(&Security::default());
     let view = {
@@ -870,9 +858,20 @@ fn no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt() {
     cluster.commit();
     std::thread::sleep(view.settings.retention());
 
-    let Ok(text) = block_on(session.token()) else { return };
+    assert_eq!(block_on(session.token()), Err(Error::Unavailable));
+
+    {
+        let worker = &mut *cluster.worker.lock().unwrap();
+        (worker.is_gone, worker.unannounced_era) = (false, Some(EraId(1)));
+    }
+    let text = loop {
+        match block_on(session.token()) {
+            Err(Error::Unavailable) => std::thread::sleep(Duration::from_millis(10)),
+            outcome => break outcome.unwrap(),
+        }
+    };
     let now = tidemark_dpr::Now::default();
-    let token = tidemark_proto::Token::decode(text.as_bytes(), &view.token_key, Duration::MAX, now);
+    let token = tidemark_proto::Token::decode(text.as_bytes(), &view.token_key, now);
     let current = cluster.worker.lock().unwrap().view.frontier.stamp();
-    assert_eq!(token.unwrap().stamp, current, "open bug E60: shards may refuse this stamp");
+    assert_eq!(token.unwrap().stamp, current, "shards may refuse this stamp");
 }

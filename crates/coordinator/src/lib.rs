@@ -549,11 +549,6 @@ impl Coordinator {
                     self.links.send(link, &Message::MayDelete(allowed));
                 }
             }
-            (Message::Clock(theirs), Role::Leader(leader)) => {
-                if let Some(Some(_)) = self.visitors.get(&link) {
-                    leader.handle_clock(now, theirs, &mut self.links);
-                }
-            }
             (Message::Verdict(verdict), _) => self.handle_verdict(now, link, verdict),
             (Message::LogChecked(check, outcome), _) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {

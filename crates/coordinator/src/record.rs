@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,8 +10,8 @@ use tidemark_dpr::{
     ClusterId, Cut, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
 };
 use tidemark_proto::{
-    Change, Copies, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement, Revision,
-    Settings, Term, TokenKey, View,
+    Change, Copies, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement,
+    Revision, Settings, Term, TokenKey, Uptime, View,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,7 +22,7 @@ use super::witnesses::Marking;
 use super::{Contents, CoordinatorConfig, Swap};
 
 /// It is also raised when the nodes' files change, so that an older release stops before it reads them.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const OLDEST_FORMAT: u32 = 2;
 const HEAD: &str = "head";
 const CUT: &str = "cut";
@@ -36,7 +35,7 @@ const RESTORED: &str = "restored";
 /// One from before there were eras lacks this.
 const ERAS: &str = "eras";
 /// Only one that has had many eras has this.
-const DATED_ERA: &str = "dated-era";
+const DATED_ERA: &str = "era-date";
 /// Only a store that has been rewound, and not claimed since, may have this.
 const UNCHECKED: &str = "unchecked";
 /// An earlier release had the key in the head, in the clear.
@@ -53,7 +52,11 @@ const ALONE_SINCE: &str = "alone-since";
 /// Only a store that was upgraded from before there were terms has this, and not if it was rewound first.
 const UPGRADED_AT: &str = "upgraded-at";
 /// Only a leader that keeps a recovery cut writes this.
-const WATCHED: &str = "watched";
+const WATCHED: &str = "watched-since";
+/// A store of format 5 or earlier lacks this.
+const UPTIME: &str = "uptime";
+/// Such a store may have these, which are dated by clocks. Its cuts and eras are dated anew.
+const CLOCK_DATED: [&str; 2] = ["watched", "dated-era"];
 /// Only one that has heard of lost operations writes this.
 const LOST: &str = "lost-operations";
 /// Only a shared store has this. It names its coordinator too, since an earlier release leaves it behind.
@@ -90,11 +93,11 @@ pub(super) struct Lineage {
     pub copied_by: Option<CoordinatorId>,
 }
 
-/// Leaders have led for `span` since every world-line below this one had ended.
+/// Every world-line `below` this one had ended by that date.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Watched {
     pub below: WorldLine,
-    pub span: Duration,
+    pub since: Date,
 }
 
 pub(super) struct Record {
@@ -120,7 +123,7 @@ pub(super) struct Record {
     /// If its latest claims each had a single witness, the edition that the first of them found.
     pub alone_since: Option<Edition>,
     /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
-    pub dated_era: Option<(EraId, WallTime)>,
+    pub dated_era: Option<(EraId, Date)>,
     /// The last change that a release from before there were terms made to it. A rewind gives it its own time.
     pub upgraded_at: Option<Mark>,
     pub watched: Watched,
@@ -197,6 +200,7 @@ impl Record {
             restore: None,
             restored: None,
             eras: Default::default(),
+            uptime: Uptime::default(),
         };
         let (positions, marking) = (vec![Position::default(); shards], Marking::first(&view));
         let sealed_key = Some(config.seal(&view.token_key, view.cluster));
@@ -248,6 +252,8 @@ impl Record {
         let restored = if has_restored { read(contents, RESTORED)? } else { None };
         let has_eras = contents.entries.contains_key(ERAS);
         let eras = if has_eras { read(contents, ERAS)? } else { Eras::default() };
+        let has_uptime = contents.entries.contains_key(UPTIME);
+        let uptime = if has_uptime { read(contents, UPTIME)? } else { Uptime::default() };
         let revision = contents.revision;
         let view = View {
             revision,
@@ -259,6 +265,7 @@ impl Record {
             restore,
             restored,
             eras,
+            uptime,
         };
         let has_mark = contents.entries.contains_key(MARK);
         let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
@@ -359,11 +366,12 @@ impl Record {
         self.alone_since = (self.marking.audience().count() == 1).then_some(since);
     }
 
-    /// For a claim that has begun its era at that time.
-    pub fn forget_old_eras(&mut self, now: WallTime) {
-        let retention_ms = self.view.settings.retention().as_millis() as u64;
+    /// For a claim that has begun its era. The first begins the uptime, and later ones forget old eras.
+    pub fn date_claim(&mut self, wall: WallTime) {
+        self.view.uptime.begin(wall, &self.view.settings);
+        let now = self.view.uptime.now;
         match self.dated_era.filter(|&(_, began)| began <= now) {
-            Some((_, began)) if now.0 - began.0 <= retention_ms => return,
+            Some((_, began)) if now <= began + self.view.settings.retention() => return,
             Some((era, _)) => self.view.eras.forget_before(era),
             None => {}
         }
@@ -397,6 +405,7 @@ impl Record {
             entry(RESTORED, &view.restored),
             entry(MARK, marking),
             entry(ERAS, &view.eras),
+            entry(UPTIME, &view.uptime),
             entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
             entry(TERM, &marking.term),
             entry(LINEAGE, lineage),
@@ -413,6 +422,7 @@ impl Record {
         let is_stale = |name: &&String| {
             ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT, PASSED_OVER]
                 .contains(&name.as_str())
+                || CLOCK_DATED.contains(&name.as_str())
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
         };
@@ -448,6 +458,7 @@ pub(super) fn write(
                 swap.puts.push(entry(&recovery_name(ended), recovery))
             }
             Change::Era(..) => swap.puts.push(entry(ERAS, &view.eras)),
+            Change::Uptime(uptime) => swap.puts.push(entry(UPTIME, uptime)),
             Change::Forget(ended) => swap.deletes.push(recovery_name(ended)),
             Change::Cut(_)
             | Change::Node(..)

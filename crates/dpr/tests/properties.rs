@@ -100,7 +100,14 @@ impl Shard {
                 let (now, stamp) = (Time(0) + Duration::from_secs(open.0), Stamp(open.0));
                 let (retention, tombstones) = (Duration::from_secs(10), Default::default());
                 self.receipts.sweep(
-                    Sweep { now, stamp, retention, is_short_of_memory: false, tombstones },
+                    Sweep {
+                        now,
+                        cluster_uptime: now,
+                        stamp,
+                        retention,
+                        is_short_of_memory: false,
+                        tombstones,
+                    },
                     4,
                 );
             }

@@ -15,6 +15,7 @@ struct Shard {
     log: Vec<u8>,
     frontier: Frontier,
     now: Time,
+    cluster_uptime: Time,
     is_short_of_memory: bool,
 }
 
@@ -27,6 +28,7 @@ impl Shard {
             log: Vec::new(),
             frontier,
             now: Time(0),
+            cluster_uptime: Time(0),
             is_short_of_memory: false,
         }
     }
@@ -67,9 +69,16 @@ impl Shard {
     fn idle(&mut self, span: Duration) {
         let (end, is_short_of_memory) = (self.now + span, self.is_short_of_memory);
         while self.now < end {
-            self.now = self.now + SECOND;
+            (self.now, self.cluster_uptime) = (self.now + SECOND, self.cluster_uptime + SECOND);
             let (now, stamp, tombstones) = (self.now, self.frontier.stamp(), Default::default());
-            let sweep = Sweep { now, stamp, retention: RETENTION, is_short_of_memory, tombstones };
+            let sweep = Sweep {
+                now,
+                cluster_uptime: self.cluster_uptime,
+                stamp,
+                retention: RETENTION,
+                is_short_of_memory,
+                tombstones,
+            };
             while self.receipts.sweep(sweep, 128) {}
             self.commit();
         }
@@ -309,4 +318,19 @@ fn receipts_expire_while_another_shard_commits_nothing() {
         shard.idle(RETENTION * 5 / 4);
         assert!(shard.receipts.is_empty(), "on shard {id}");
     }
+}
+
+/// An earlier release dated its notes by the shard's own uptime, and the cluster's begins at the upgrade.
+#[test]
+fn a_receipt_that_is_dated_after_the_clusters_uptime_lasts_for_one_more_retention() {
+    let mut shard = Shard::new();
+    shard.cluster_uptime = Time(0) + 1000 * RETENTION;
+    shard.write(session(1), 1, b"ok");
+    shard.idle(RETENTION / 2);
+    shard.restart();
+    shard.cluster_uptime = Time(0);
+    shard.idle(RETENTION);
+    assert_eq!(shard.receipts.len(), 1);
+    shard.idle(RETENTION / 8);
+    assert!(shard.receipts.is_empty());
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_client_core::{Answer, Failure, Mode, TokenAge};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
@@ -189,13 +189,13 @@ impl Conversation {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }
-        let mut token = token.map(|&text| (text, decode(turn, text)));
-        if let Some((text, token)) = &mut token
-            && self.awaits_history(turn, text, token, Refusal::CannotKnow)
+        let mut token = token.map(|&text| decode(turn, text));
+        if let Some(token) = &mut token
+            && self.awaits_view(turn, token, Refusal::CannotKnow)
         {
             return Ok(Step::NeedsView);
         }
-        let (session, holder) = match token.map(|(_, token)| token).transpose()? {
+        let (session, holder) = match token.transpose()? {
             Some(Token { session, receipt, basis, .. }) => {
                 (session, Holder::Token { receipt, basis })
             }
@@ -231,27 +231,22 @@ impl Conversation {
         }
     }
 
-    /// Turns a token from another history into a refusal. This view may only lack the newest era,
-    /// so it is confirmed first, and so is a clock that may have jumped or stood still. Returns whether
-    /// that is still under way.
+    /// Turns a token that has expired, or is from another history, into a refusal. This view may lag
+    /// too far to tell, and is then confirmed first. Returns whether that is still under way.
     #[inline]
-    fn awaits_history(
+    fn awaits_view(
         &mut self,
         turn: &mut Turn,
-        text: &[u8],
         token: &mut Result<Token, Refusal>,
         too_late: Refusal,
     ) -> bool {
-        let is_age_in_doubt = match token {
-            Ok(_) => turn.core.may_be_behind(turn.now),
-            Err(Refusal::BadToken(BadToken::Expired)) => {
-                !turn.core.has_surely_expired(turn.now, text, Duration::ZERO)
+        match token.as_ref().map(|it| turn.core.token_age(turn.now, it.made, Duration::ZERO)) {
+            Ok(TokenAge::Expired) => *token = Err(BadToken::Expired.into()),
+            Ok(TokenAge::InDoubt) => {
+                *token = Err(too_late);
+                return !turn.is_overdue;
             }
-            Err(_) => false,
-        };
-        if is_age_in_doubt {
-            *token = Err(too_late);
-            return !turn.is_overdue;
+            Ok(TokenAge::Good) | Err(_) => {}
         }
         let point = token.as_ref().ok().map(|token| token.basis.point);
         let Some(point) = point.filter(|&it| !turn.view().eras.include(it)) else { return false };
@@ -299,8 +294,14 @@ impl Conversation {
             return outcome;
         }
         let mut token = decode(turn, text);
-        if self.awaits_history(turn, text, &mut token, Refusal::InDoubt) {
+        if self.awaits_view(turn, &mut token, Refusal::InDoubt) {
             return Ok(Step::NeedsView);
+        }
+        if token.is_ok() && !turn.core.may_make_token(turn.now) {
+            if !turn.is_overdue {
+                return Ok(Step::NeedsView);
+            }
+            token = Err(Refusal::InDoubt);
         }
         let is_busy = |token: &Token| self.outbox.is_running(token.session.id());
         if !self.plain.is_empty() || token.as_ref().is_ok_and(is_busy) {
@@ -468,14 +469,13 @@ impl Conversation {
 
 #[inline]
 fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
-    let view = turn.view();
-    Ok(Token::decode(text, &view.token_key, view.settings.session_ttl, turn.core.clocks(turn.now))?)
+    Ok(Token::decode(text, &turn.view().token_key, turn.now)?)
 }
 
 /// `NEW` and `ACK` give a token without asking a shard, so they wait until it would be a sound one.
 fn unfit_to_make_token(turn: &Turn) -> Option<Result<Step, Refusal>> {
     let outcome = || if turn.is_overdue { Err(Refusal::CannotKnow) } else { Ok(Step::NeedsView) };
-    (!turn.core.may_make_token(turn.now.time) || turn.core.may_be_behind(turn.now)).then(outcome)
+    (!turn.core.may_make_token(turn.now)).then(outcome)
 }
 
 /// Catching up first keeps the token short, and carries what this gateway knows to the next.
@@ -492,7 +492,9 @@ fn write_token(
         session.catch_up(&view.frontier);
     }
     turn.core.age_for_token(turn.now, session);
-    let (stamp, key) = (turn.core.stamp(), &view.token_key);
-    let clocks = turn.core.clocks(turn.now);
-    Token::encode_for(session, receipt, stamp, basis, key, clocks, |text| _ = out.bulk(text));
+    let (stamp_and_date, key) =
+        ((turn.core.stamp(), turn.core.token_date(turn.now)), &view.token_key);
+    Token::encode_for(session, receipt, stamp_and_date, basis, key, turn.now, |text| {
+        _ = out.bulk(text)
+    });
 }

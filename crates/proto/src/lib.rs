@@ -5,7 +5,6 @@
 //! so the same code runs over real sockets and in the simulator.
 
 mod bundle;
-mod clock;
 pub mod copy;
 mod eras;
 mod frame;
@@ -17,10 +16,10 @@ mod readings;
 mod ticket;
 mod token;
 pub mod trunk;
+mod uptime;
 mod view;
 
 pub use bundle::{Bundle, RelayChannel, RelayChannels};
-pub use clock::{Clocks, ClusterClock, ClusterTime, WallClocks, WallReading};
 pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
@@ -37,6 +36,7 @@ pub use message::{
 pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
+pub use uptime::{Date, Made, Uptime};
 pub use view::{
     Change, Copies, Feed, Layout, Member, MigrationTarget, Node, Outline, Phase, Placement,
     Restore, RestoreId, Revision, Settings, Step, View, WorkerId, even_share,

@@ -12,9 +12,8 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, Bundle, ClusterTime, CopyStatus, Edition, Feed, Job, Lost, LostCounts, Mark, Member,
-    Outline, Phase, Placement, Readings, RestoreId, Revision, Settings, Show, Term, Verdict,
-    WallReading, WorkerId,
+    Ack, Bundle, CopyStatus, Edition, Feed, Job, Lost, LostCounts, Mark, Member, Outline, Phase,
+    Placement, Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +25,6 @@ pub enum Message {
         cluster: Option<ClusterId>,
     },
     /// Asks for the feed, and a `Confirmed` several times a second while the feed is live.
-    /// Sent again on the same link, it asks only for a `Clock`.
     Subscribe,
     /// Asks for word that the feed has everything announced to anyone before this was sent.
     /// The numbers on one link grow, from 1.
@@ -175,10 +173,6 @@ pub enum Message {
     Leading(ClusterId),
     /// A standby on this node to the others, over and over: it has known no leader for a while.
     Leaderless(ClusterId, NodeId),
-
-    /// The leader to a worker, and a worker to a client that it feeds. A worker whose clock outranks
-    /// the leader's answers with its own.
-    Clock(ClusterTime),
 
     /// A client to the worker that feeds it: what it was answered in this world-line, and has lost.
     Lost(WorldLine, Lost),
@@ -405,8 +399,6 @@ pub struct ProgressReport {
     pub unreachable: Vec<(NodeId, Incarnation)>,
     /// Its link is slow, but that may be a relay's fault, and it has others left to try.
     pub is_rerouting: bool,
-    /// Sent with `renewal`.
-    pub wall: Option<WallReading>,
 }
 
 /// The part of a [`ProgressReport`] that commits wait for. It may come late, twice or out of order.

@@ -12,11 +12,13 @@ use tidemark_dpr::{
     Edge, Incarnation, Now, Session, SessionId, ShardId, Stamp, Time, Version, WallTime, WorldLine,
 };
 
-use crate::{Clocks, ClusterTime, Point};
+use crate::{Date, Made, Point};
 
-/// A [`Head`], its spans, a stamp, a point, the cluster's time, and a SipHash of them all.
-const FORMAT: u8 = 4;
-/// From before the cluster had a clock.
+/// A [`Head`], its spans, a stamp, a point, a date, and a SipHash of them all.
+const FORMAT: u8 = 5;
+/// It has a [`ClockReading`] in place of the date.
+const CLOCKED_FORMAT: u8 = 4;
+/// It has neither.
 const UNTIMED_FORMAT: u8 = 3;
 /// From before there were eras.
 const UNPLACED_FORMAT: u8 = 2;
@@ -25,7 +27,7 @@ const UNSTAMPED_FORMAT: u8 = 1;
 const MAC_BYTES: usize = 16;
 /// The most that a span takes, and that everything else does, with every number at its largest.
 const MAX_SPAN_BYTES: usize = 33;
-const MAX_OTHER_BYTES: usize = 137;
+const MAX_OTHER_BYTES: usize = 116;
 const STACK_BUFFER_BYTES: usize = 304;
 /// Two clocks that tick at different instants may count an interval differently by this much.
 const CLOCK_SLACK_MS: u64 = 2;
@@ -126,6 +128,7 @@ pub struct Token {
     pub session: Session,
     /// For every attempt at the session's next request.
     pub stamp: Stamp,
+    pub made: Made,
     /// The shard and number of the last request, if that was a write and so left a receipt.
     pub receipt: Option<(ShardId, u64)>,
     /// The session must not be used with a view whose eras do not include its point.
@@ -147,28 +150,21 @@ struct Head {
 /// Operations from here on, shard, version's step up, and the age of its reply at `made`.
 type Span = (u64, ShardId, u64, u64);
 
-/// The cluster's time in a token: `began`, `elapsed_ms`, and `ahead_ms` in two's complement.
-type Date = (WallTime, u64, u64);
-
-/// Which to go by, while the nodes' wall clocks leave a token's age in doubt.
-#[derive(Clone, Copy, PartialEq)]
-enum Age {
-    Least,
-    Most,
-}
+/// Its parts add up, in two's complement, to the middle one of the nodes' wall clocks.
+type ClockReading = [u64; 3];
 
 impl Token {
     /// Writes out `session` as of `now`.
     pub fn encode(
         session: &Session,
         receipt: Option<(ShardId, u64)>,
-        stamp: Stamp,
+        stamp_and_date: (Stamp, Date),
         basis: Basis,
         key: &TokenKey,
-        now: impl Into<Clocks>,
+        now: Now,
     ) -> String {
         let own = |text: &[u8]| String::from_utf8_lossy(text).into_owned();
-        Token::encode_for(session, receipt, stamp, basis, key, now.into(), own)
+        Token::encode_for(session, receipt, stamp_and_date, basis, key, now, own)
     }
 
     /// The same, but only lends the text to `reader`.
@@ -176,10 +172,10 @@ impl Token {
     pub fn encode_for<R>(
         session: &Session,
         receipt: Option<(ShardId, u64)>,
-        stamp: Stamp,
+        (stamp, date): (Stamp, Date),
         basis: Basis,
         key: &TokenKey,
-        Clocks { own: now, cluster }: Clocks,
+        now: Now,
         reader: impl FnOnce(&[u8]) -> R,
     ) -> R {
         let (id, worldline, issued) = (session.id(), session.worldline(), session.issued());
@@ -193,8 +189,6 @@ impl Token {
                 let span: Span = (issued - first, shard, step, age.as_millis() as u64);
                 length += put(&span, &mut bytes[length..]);
             }
-            let time = cluster.map(|it| it.guessing(made.0));
-            let date: Option<Date> = time.map(|it| (it.began, it.elapsed_ms, it.ahead_ms as u64));
             length += put(&(stamp.max(basis.stamp), basis.point, date), &mut bytes[length..]);
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
@@ -205,30 +199,9 @@ impl Token {
         })
     }
 
-    /// A token that only may have expired is an error too.
+    /// Its age is for the caller to judge, by a view.
     #[inline]
-    pub fn decode(
-        text: &[u8],
-        key: &TokenKey,
-        ttl: Duration,
-        now: impl Into<Clocks>,
-    ) -> Result<Token, BadToken> {
-        Token::verify(text, key, ttl, now.into(), Age::Most)
-    }
-
-    /// Whether it has expired, whichever of the wall clocks that count is right.
-    pub fn has_expired(text: &[u8], key: &TokenKey, ttl: Duration, now: Clocks) -> bool {
-        Token::verify(text, key, ttl, now, Age::Least) == Err(BadToken::Expired)
-    }
-
-    #[inline]
-    fn verify(
-        text: &[u8],
-        key: &TokenKey,
-        ttl: Duration,
-        now: Clocks,
-        age: Age,
-    ) -> Result<Token, BadToken> {
+    pub fn decode(text: &[u8], key: &TokenKey, now: Now) -> Result<Token, BadToken> {
         with_buffer(BASE64.estimated_decoded_length(text.len()), |bytes| {
             let bytes = BASE64.decode(text, bytes.as_out()).map_err(|_| BadToken::Invalid)?;
             let (body, mac) = bytes.split_last_chunk().ok_or(BadToken::Invalid)?;
@@ -236,14 +209,13 @@ impl Token {
             if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(body)) {
                 return Err(BadToken::Invalid);
             }
-            Token::read(body, ttl, now, age)
+            Token::read(body, now)
         })
     }
 
     /// Native clients sign tokens too, so a good MAC does not show that the numbers are honest.
     #[inline]
-    fn read(mut body: &[u8], ttl: Duration, clocks: Clocks, age: Age) -> Result<Token, BadToken> {
-        let now = clocks.own;
+    fn read(mut body: &[u8], now: Now) -> Result<Token, BadToken> {
         let head: Head = take(&mut body).ok_or(BadToken::Invalid)?;
         let wall = near(head.made.0, now.wall).max(now.wall);
         let idle = Duration::from_millis(wall.0.saturating_sub(head.made.0));
@@ -256,54 +228,28 @@ impl Token {
             })
         });
         let session = Session::restore(head.id, head.worldline, head.issued, spans, now.time);
+        let undated = Made::Earlier(head.made);
         let end = match head.format {
-            FORMAT => take(&mut body),
-            UNTIMED_FORMAT => take(&mut body).map(|(stamp, point)| (stamp, point, None)),
-            UNPLACED_FORMAT => take(&mut body).map(|stamp| (stamp, Point::default(), None)),
-            UNSTAMPED_FORMAT => Some((Stamp::of_first_release(head.made), Point::default(), None)),
+            FORMAT => take(&mut body).map(|(stamp, point, date)| (stamp, point, Made::At(date))),
+            CLOCKED_FORMAT => {
+                take(&mut body).map(|(stamp, point, reading): (_, _, Option<ClockReading>)| {
+                    let wall =
+                        reading.map(|parts| WallTime(parts.into_iter().fold(0, u64::wrapping_add)));
+                    (stamp, point, wall.map_or(undated, Made::Earlier))
+                })
+            }
+            UNTIMED_FORMAT => take(&mut body).map(|(stamp, point)| (stamp, point, undated)),
+            UNPLACED_FORMAT => take(&mut body).map(|stamp| (stamp, Point::default(), undated)),
+            UNSTAMPED_FORMAT => {
+                Some((Stamp::of_first_release(head.made), Point::default(), undated))
+            }
             _ => None,
         };
         let is_possible = missing == 0 && head.issued < u64::MAX / 2;
-        let (stamp, point, date) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
-        if idle_ms(head.made, date, clocks, age).map_or(idle, Duration::from_millis) > ttl {
-            return Err(BadToken::Expired);
-        }
+        let (stamp, point, made) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
         let basis = Basis { point, stamp, clock_offset_ms: wall.0.wrapping_sub(monotonic_ms(now)) };
-        Ok(Token { session, stamp, receipt: head.receipt, basis })
+        Ok(Token { session, stamp, made, receipt: head.receipt, basis })
     }
-}
-
-/// The cluster's clock decides, if the one that dated the token still runs. If not, only wall clocks
-/// can say how long has passed, and the nodes' middle one does. `made` is by its writer's own.
-/// A token from before the cluster had a clock has no other date. `None` if the reader has none either.
-#[inline]
-fn idle_ms(made: WallTime, date: Option<Date>, clocks: Clocks, age: Age) -> Option<u64> {
-    match (date, clocks.cluster) {
-        (None, None) => return None,
-        (Some((began, elapsed_ms, _)), Some(now)) if now.began == began => {
-            return Some(now.elapsed_ms.saturating_sub(elapsed_ms));
-        }
-        _ => {}
-    }
-    let (began, elapsed_ms, ahead_ms) = date.unwrap_or((made, 0, 0));
-    let Some((now, spread_ms)) = clocks.cluster.and_then(|now| Some((now, now.spread_ms?))) else {
-        return Some(if age == Age::Most { u64::MAX } else { 0 });
-    };
-    // A process's own wall clock is more exact, if the nodes bear it out.
-    let refine = |ms: u64, own: WallTime| {
-        if ms.abs_diff(own.0) < ClusterTime::WALL_TOLERANCE_MS { own.0 } else { ms }
-    };
-    let then = ClusterTime { began, elapsed_ms, ahead_ms: ahead_ms as i64, spread_ms: None };
-    let [later, earlier] =
-        [0, spread_ms].map(|ms| refine(now.wall_ms().saturating_sub(ms), clocks.own.wall));
-    let is_before = |a: u64, b: u64| a.saturating_add(ClusterTime::MAX_GAP_MS) < b;
-    // A date in the future came from a clock that was ahead, so the writer's is all that is left.
-    let then = if is_before(later, then.wall_ms()) { made.0 } else { refine(then.wall_ms(), made) };
-    // A clock by which the token has not been made yet is the wrong one of the two. That must hold
-    // by its writer's clock too, since the date may have come from the one that is ahead.
-    let is_wrong = is_before(earlier, then.min(made.0));
-    let now = if age == Age::Most || is_wrong { later } else { earlier };
-    Some(now.saturating_sub(then))
 }
 
 /// Lends a buffer of at least `length` bytes, from the stack if it is short.
@@ -371,7 +317,7 @@ mod tests {
 
     fn decode(body: &[u8], mac: [u8; MAC_BYTES]) -> Result<(), BadToken> {
         let text = BASE64.encode_to_string([body, &mac].concat());
-        Token::decode(text.as_bytes(), &KEY, Duration::MAX, Now::default()).map(drop)
+        Token::decode(text.as_bytes(), &KEY, Now::default()).map(drop)
     }
 
     #[test]
@@ -383,7 +329,7 @@ mod tests {
                 span,
                 Stamp(1),
                 Point::default(),
-                None::<Date>,
+                Date(0),
             ))
             .unwrap();
             decode(&body, KEY.mac(&body))
@@ -408,6 +354,14 @@ mod tests {
     }
 
     #[test]
+    fn a_token_of_format_4_is_dated_by_the_nodes_wall_clocks_and_not_by_its_writers() {
+        let reading = Some((WallTime(9000), 500u64, -200i64 as u64));
+        let body = (head(CLOCKED_FORMAT, 0, 0), Stamp(1), Point::default(), reading);
+        let token = Token::read(&postcard::to_stdvec(&body).unwrap(), Now::default());
+        assert_eq!(token.unwrap().made, Made::Earlier(WallTime(9300)));
+    }
+
+    #[test]
     fn only_the_first_release_signs_with_blake3() {
         let outcomes = [UNSTAMPED_FORMAT, FORMAT].map(|format| {
             let body = postcard::to_stdvec(&(head(format, 0, 0), Stamp(1))).unwrap();
@@ -423,8 +377,8 @@ mod tests {
         let head = Head { worldline, made, receipt, ..head(FORMAT, most, usize::MAX) };
         let (span, bytes): (Span, _) = ((most, shard, most, most), &mut [0; 256]);
         let point = Point { progress: most, ..Point::default() };
-        let time: Option<Date> = Some((made, most, most));
-        assert_eq!(put(&(head, Stamp(most), point, time), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
+        let date = Date(i64::MAX);
+        assert_eq!(put(&(head, Stamp(most), point, date), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
         assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);
     }
 }

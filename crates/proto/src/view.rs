@@ -15,7 +15,9 @@ use tidemark_dpr::{
     ClusterId, Cut, Epoch, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, WorldLine,
 };
 
-use crate::{EraId, Eras, Point, TokenKey};
+use crate::{EraId, Eras, Point, TokenKey, Uptime};
+
+const MAX_MARGIN: Duration = Duration::from_secs(600);
 
 /// Counts the coordinators' writes to their store. Of two views, the higher revision is the newer.
 #[derive(
@@ -60,15 +62,27 @@ impl Settings {
         if self.copies == 1 { 1 } else { self.copies + 1 }
     }
 
-    /// How long receipts and recovery cuts are kept: a session's life, and a margin for gateways'
-    /// clocks and for a request that is under way as its token expires.
+    /// For how much uptime receipts and recovery cuts are kept: a token's life, which includes one lead,
+    /// another for the view that judges it, and a margin for the [lag](Self::max_view_lag) of the one that dated it.
     pub fn retention(&self) -> Duration {
-        self.session_ttl + self.retention_margin()
+        let margin = self.session_ttl.clamp(Duration::from_secs(10), MAX_MARGIN);
+        self.session_ttl + 2 * self.uptime_lead() + margin
     }
 
-    /// A token lives for the whole session TTL only if the view that stamps it is no older than this.
-    pub fn retention_margin(&self) -> Duration {
-        self.session_ttl.clamp(Duration::from_secs(10), Duration::from_secs(600))
+    /// A token lives for the whole session TTL only if the view that dates it lags by no more than this.
+    #[inline]
+    pub fn max_view_lag(&self) -> Duration {
+        (self.session_ttl / 6).clamp(Duration::from_secs(1), MAX_MARGIN)
+    }
+
+    /// How often the leader of an idle cluster stores and announces the uptime.
+    pub fn uptime_step(&self) -> Duration {
+        (self.session_ttl / 16).min(Duration::from_secs(60))
+    }
+
+    /// How far the leader may count past the announced uptime: a step, and time to store it.
+    pub fn uptime_lead(&self) -> Duration {
+        self.uptime_step() + Duration::from_millis(300)
     }
 }
 
@@ -223,6 +237,7 @@ pub struct View {
     /// The last restore that opened the cluster again. By this it knows that no other took its place.
     pub restored: Option<RestoreId>,
     pub eras: Eras,
+    pub uptime: Uptime,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -238,6 +253,7 @@ pub enum Change {
     Restored(RestoreId),
     /// An era has ended at this point, and this one has begun.
     Era(Point, EraId),
+    Uptime(Uptime),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -251,7 +267,9 @@ pub struct Step {
 impl Step {
     /// Whether it changes more than what is committed.
     pub fn changes_layout(&self) -> bool {
-        self.changes.iter().any(|change| !matches!(change, Change::Cut(_) | Change::Forget(_)))
+        let is_routine =
+            |it: &Change| matches!(it, Change::Cut(_) | Change::Forget(_) | Change::Uptime(_));
+        !self.changes.iter().all(is_routine)
     }
 }
 
@@ -288,7 +306,7 @@ impl View {
     }
 
     pub fn outline(&self) -> Outline {
-        let changes = vec![Change::Cut(self.frontier.cut.clone())];
+        let changes = vec![Change::Cut(self.frontier.cut.clone()), Change::Uptime(self.uptime)];
         let step = Step { revision: self.revision, changes, fenced: self.frontier.fenced };
         Outline { digest: self.digest(), eras: self.eras.newest(), step }
     }
@@ -312,6 +330,7 @@ impl View {
             restore,
             restored,
             eras,
+            uptime: _,
         } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
@@ -354,6 +373,7 @@ impl View {
             Change::Restore(restore) => self.restore = Some(*restore),
             Change::Restored(id) => (self.restore, self.restored) = (None, Some(*id)),
             Change::Era(end, next) => self.eras.begin_after(*end, *next),
+            Change::Uptime(uptime) => self.uptime = *uptime,
         }
     }
 }

@@ -7,17 +7,18 @@ use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use tidemark_dpr::{
-    Attempt, ClientId, ClusterId, Edge, NodeId, Now, Session, SessionId, ShardId, Stamp, Time,
-    Version, WallTime, WorldLine,
+    Attempt, ClientId, ClusterId, Edge, Now, Session, SessionId, ShardId, Stamp, Time, Version,
+    WallTime, WorldLine,
 };
 use tidemark_proto::{
-    BadToken, Basis, Change, Clocks, ClusterClock, ClusterTime, EraId, Feed, Frame, FrameError,
-    Frames, Message, Outcome, Point, Release, Reply, ReplyLimit, Request, Revision, Step, Token,
-    TokenClaim, TokenKey, WallClocks, whole_frames,
+    BadToken, Basis, Change, Date, EraId, Feed, Frame, FrameError, Frames, Made, Message, Outcome,
+    Point, Release, Reply, ReplyLimit, Request, Revision, Settings, Step, Token, TokenClaim,
+    TokenKey, Uptime, whole_frames,
 };
 
 const KEY: TokenKey = TokenKey([7; 32]);
 const TTL: Duration = Duration::from_secs(60);
+const DATE: Date = Date(77_000);
 const STAMP: Stamp = Stamp(1 << 40);
 const NOW: Now = Now { time: Time(5_000_000_000), wall: WallTime(1_800_000_000_000) };
 
@@ -166,35 +167,35 @@ proptest! {
         let point = Point { era: EraId(era), progress };
         let mut basis = Basis::default();
         basis.point = point;
-        let text = Token::encode(&session, receipt, STAMP, basis, &KEY, NOW);
+        let text = Token::encode(&session, receipt, (STAMP, DATE), basis, &KEY, NOW);
         prop_assert!(text.bytes().all(|byte| byte.is_ascii_graphic()));
-        let token = Token::decode(text.as_bytes(), &KEY, TTL, NOW);
-        prop_assert_eq!(token.map(|it| (it.session, it.stamp, it.receipt, it.basis.point)), Ok((session, STAMP, receipt, point)));
+        let token = Token::decode(text.as_bytes(), &KEY, NOW);
+        prop_assert_eq!(token.map(|it| (it.session, it.stamp, it.made, it.receipt, it.basis.point)), Ok((session, STAMP, Made::At(DATE), receipt, point)));
     }
 
     #[test]
     fn a_token_that_is_changed_cut_short_or_foreign_is_refused(session in session(), at: Index, flip in 1..=255u8) {
-        let text = Token::encode(&session, None, STAMP, Basis::default(), &KEY, NOW).into_bytes();
+        let text = Token::encode(&session, None, (STAMP, DATE), Basis::default(), &KEY, NOW).into_bytes();
         let mut changed = text.clone();
         *at.get_mut(&mut changed) ^= flip;
         let short = &text[..at.index(text.len())];
         for (text, key) in [(&changed[..], KEY), (short, KEY), (&text[..], TokenKey([8; 32]))] {
-            prop_assert_eq!(Token::decode(text, &key, TTL, NOW), Err(BadToken::Invalid));
+            prop_assert_eq!(Token::decode(text, &key, NOW), Err(BadToken::Invalid));
         }
     }
 }
 
 #[test]
-fn a_token_ages_while_it_is_idle_and_then_expires() {
+fn a_tokens_replies_age_while_it_is_idle() {
     let mut session = Session::new(SessionId(1));
     session.record(Edge { shard: ShardId(0), version: Version(1) }, 1, NOW.time);
-    let text = Token::encode(&session, None, STAMP, Basis::default(), &KEY, NOW);
+    let text = Token::encode(&session, None, (STAMP, DATE), Basis::default(), &KEY, NOW);
     let elsewhere = |idle_ms| {
         let now = Now { time: Time(0), wall: WallTime(NOW.wall.0 + idle_ms) };
-        let token = Token::decode(text.as_bytes(), &KEY, TTL, now);
+        let token = Token::decode(text.as_bytes(), &KEY, now);
         token.map(|token| token.session.may_send(now.time, Duration::from_millis(900)))
     };
-    assert_eq!([899, 900, 60_001].map(elsewhere), [Ok(true), Ok(false), Err(BadToken::Expired)]);
+    assert_eq!([899, 900, 60_001].map(elsewhere), [Ok(true), Ok(false), Ok(false)]);
 }
 
 #[test]
@@ -207,155 +208,59 @@ fn a_reply_ages_truly_whichever_clock_ticks_while_each_command_runs() {
     for phase in (0..1000).step_by(50) {
         let mut session = Session::new(SessionId(1));
         session.record(Edge { shard: ShardId(0), version: Version(1) }, 1, at(0).time);
-        let mut text = Token::encode(&session, None, STAMP, Basis::default(), &KEY, at(0));
+        let mut text = Token::encode(&session, None, (STAMP, DATE), Basis::default(), &KEY, at(0));
         for ms in 0..900 {
             let [begun, ended] = [0, 100].map(|micros| at(ms * 1000 + phase + micros));
-            let Token { session, basis, .. } =
-                Token::decode(text.as_bytes(), &KEY, TTL, begun).unwrap();
+            let Token { session, basis, .. } = Token::decode(text.as_bytes(), &KEY, begun).unwrap();
             let (.., age) = session.spans(begun.time).next().unwrap();
             assert!(ms.abs_diff(age.as_millis() as u64) <= 2, "{age:?} after {ms} ms");
-            text = Token::encode(&session, None, STAMP, basis, &KEY, ended);
+            text = Token::encode(&session, None, (STAMP, DATE), basis, &KEY, ended);
         }
     }
 }
 
-/// A gateway's clocks, `after` the start, if its wall clock is ahead by `error` TTLs. The cluster's
-/// clock was started at `began`, by a leader whose wall clock was right.
-fn clocks(began: Duration, after: Duration, error: i64) -> Clocks {
-    let wall = |after: Duration| NOW.wall.0 + after.as_millis() as u64;
-    let own = wall(after).saturating_add_signed(error * TTL.as_millis() as i64);
-    let elapsed_ms = (after - began).as_millis() as u64;
-    let cluster = Some(ClusterTime {
-        began: WallTime(wall(began)),
-        elapsed_ms,
-        ahead_ms: 0,
-        spread_ms: Some(0),
-    });
-    Clocks { own: Now { time: NOW.time + after, wall: WallTime(own) }, cluster }
-}
-
-fn is_good(made: Clocks, used: Clocks) -> bool {
-    let text =
-        Token::encode(&Session::new(SessionId(1)), None, STAMP, Basis::default(), &KEY, made);
-    let token = Token::decode(text.as_bytes(), &KEY, TTL, used);
-    token.inspect_err(|error| assert_eq!(*error, BadToken::Expired)).is_ok()
+fn settings(session_ttl: Duration) -> Settings {
+    Settings { shards: 1, copies: 1, max_loss: TTL, session_ttl, lease: TTL }
 }
 
 #[test]
-fn a_token_lives_for_its_ttl_whatever_the_gateways_clocks_say() {
-    let (start, too_long) = (Duration::ZERO, TTL + Duration::from_millis(1));
-    for (makers, users) in [(0, 0), (-2, 0), (2, 0), (0, -2), (0, 2), (-2, 2)] {
-        let made = clocks(start, start, makers);
-        let outcomes = [start, TTL, too_long].map(|idle| is_good(made, clocks(start, idle, users)));
-        assert_eq!(outcomes, [true, true, false], "{makers} {users}");
-    }
+fn raising_the_ttl_brings_no_token_back() {
+    let uptime = Uptime::default().advanced_by(3 * TTL, &settings(TTL));
+    assert!(uptime.horizon > Date(0) + TTL);
+    assert_eq!(uptime.advanced_by(TTL, &settings(10 * TTL)).horizon, uptime.horizon);
 }
 
 #[test]
-fn the_time_for_which_the_whole_cluster_was_stopped_ages_a_token() {
-    for error in [0, -2] {
-        let made = clocks(Duration::ZERO, Duration::ZERO, error);
-        let outcomes = [TTL / 2, TTL * 2].map(|stop| is_good(made, clocks(stop, stop, 0)));
-        assert_eq!(outcomes, [true, false], "{error}");
-    }
-}
-
-#[test]
-fn one_slow_wall_clock_does_not_keep_a_token_alive_after_a_stop() {
-    let (made, stop) = (clocks(Duration::ZERO, Duration::ZERO, 0), TTL * 2);
-    assert!(!is_good(made, clocks(stop, stop, -2)), "an expired token is taken");
-}
-
-#[test]
-fn one_fast_wall_clock_does_not_end_a_token_after_a_stop() {
-    let (made, stop) = (clocks(Duration::ZERO, Duration::ZERO, -2), TTL / 2);
-    assert!(is_good(made, clocks(stop, stop, 2)));
-}
-
-/// The clocks of node `gateway` once a leader on node 0 has started a clock and heard every node.
-/// Each node's wall clock is ahead by its number of TTLs.
-fn started(after: Duration, errors: &[i64], gateway: usize) -> Clocks {
-    let nows: Vec<_> = errors.iter().map(|&error| clocks(after, after, error).own).collect();
-    let (time, mut walls) =
-        (ClusterClock::start(nows[0]).read(nows[0].time), WallClocks::default());
-    (0..)
-        .zip(&nows)
-        .for_each(|(node, now)| walls.note(now.time, NodeId(node), time.compare(now.wall)));
-    Clocks {
-        own: nows[gateway],
-        cluster: walls.correct(nows[0].time, time, || false).or(Some(time)),
-    }
-}
-
-/// Whether it is served, and whether it is refused. If neither, it waits.
-fn verdict(made: Clocks, used: Clocks) -> (bool, bool) {
-    let text =
-        Token::encode(&Session::new(SessionId(1)), None, STAMP, Basis::default(), &KEY, made);
-    (is_good(made, used), Token::has_expired(text.as_bytes(), &KEY, TTL, used))
-}
-
-#[test]
-fn one_wrong_wall_clock_of_three_decides_nothing_before_a_stop_or_after_it() {
-    let mut cases = vec![([0; 3], 0)];
-    for (node, error, gateway) in (0..18).map(|n| (n % 3, [-3, 3][n / 3 % 2], n / 6)) {
-        cases.push((std::array::from_fn(|it| if it == node { error } else { 0 }), gateway));
-    }
-    for (before, maker) in &cases {
-        for (after, user) in &cases {
-            let made = started(Duration::ZERO, before, *maker);
-            let verdicts = [TTL, TTL + Duration::from_millis(1)]
-                .map(|stop| verdict(made, started(stop, after, *user)));
-            assert_eq!(verdicts, [(true, false), (false, true)], "{before:?} {after:?}");
+fn an_earlier_releases_token_keeps_its_age_through_the_upgrade_and_one_fast_clock_does_not_end_it()
+{
+    // In quarters of the TTL: its age by the coordinator's clock and by the reader's, and the uptime since.
+    let is_good = |coordinators: u32, readers: u32, served: u32| {
+        let wall = |quarters: u32| WallTime(NOW.wall.0 + (TTL / 4 * quarters).as_millis() as u64);
+        let mut uptime = Uptime::default();
+        uptime.begin(wall(coordinators), &settings(TTL));
+        uptime.begin(wall(1000), &settings(TTL));
+        if served > 0 {
+            uptime = uptime.advanced_by(TTL / 4 * served, &settings(TTL));
         }
-    }
+        uptime.date_of(Made::Earlier(NOW.wall), wall(readers)) >= uptime.horizon
+    };
+    assert_eq!([is_good(4, 4, 0), is_good(5, 5, 0)], [true, false]);
+    assert_eq!([is_good(2, 4, 2), is_good(2, 5, 3)], [true, false]);
+    assert_eq!([is_good(99, 2, 0), is_good(2, 99, 0)], [true, true]);
+    assert!(!is_good(0, 0, 5), "slow clocks keep it for one TTL at most");
 }
 
-#[test]
-fn a_token_waits_while_too_few_wall_clocks_are_heard_to_judge_it() {
-    let made = started(Duration::ZERO, &[0; 3], 0);
-    let (served, refused, waits) = ((true, false), (false, true), (false, false));
-    for (errors, expected) in [
-        (&[0][..], [waits, waits]),
-        (&[0, 0], [served, refused]),
-        (&[0, 3], [waits, refused]),
-        (&[0, -2], [served, waits]),
-        // This one is before the token was made.
-        (&[0, -3], [served, refused]),
-    ] {
-        for gateway in 0..errors.len() {
-            let stops = [TTL / 2, TTL * 5 / 2];
-            let verdicts = stops.map(|stop| verdict(made, started(stop, errors, gateway)));
-            assert_eq!(verdicts, expected, "{errors:?}");
-        }
-    }
-}
-
-/// The token is written just then, for a command that was under way.
-#[test]
-fn a_wall_clock_that_dated_a_token_too_late_does_not_end_it_by_going_further_ahead() {
-    let made = started(Duration::ZERO, &[0, 1], 0);
-    for gateway in 0..2 {
-        assert_eq!(verdict(made, started(TTL / 2, &[0, 3], gateway)), (false, false));
-    }
-}
-
-#[test]
-fn a_new_leader_whose_wall_clock_is_behind_dates_no_token_before_it_has_heard_the_nodes() {
-    let (right, slow) = (started(Duration::ZERO, &[0; 3], 0), started(Duration::ZERO, &[-3], 0));
-    let (now, told) = (right.own.time, slow.cluster.unwrap());
-    let copy = right.cluster.map(|time| ClusterClock::showing(time, now));
-    for (own, copy) in [(right.own, None), (slow.own, copy)] {
-        let made = Clocks { own, cluster: Some(ClusterClock::follow(copy, told, now).read(now)) };
-        let outcomes = [TTL, TTL * 2].map(|idle| is_good(made, clocks(Duration::ZERO, idle, 0)));
-        assert_eq!(outcomes, [true, false]);
-    }
-}
-
-#[test]
-fn a_token_from_before_the_cluster_had_a_clock_goes_by_the_middle_wall_clock_too() {
-    for error in [-3, 0, 3] {
-        let verdicts =
-            [TTL / 2, TTL * 2].map(|it| verdict(NOW.into(), started(it, &[error, 0, 0], 0)));
-        assert_eq!(verdicts, [(true, false), (false, true)], "{error}");
+proptest! {
+    /// The token is dated as late as its view allows, and is judged by a view that lacks the last step.
+    #[test]
+    fn a_token_is_refused_before_its_receipt_may_be_dropped(
+        ttl_s in prop_oneof![1..100u64, 1..366 * 86_400u64],
+        served_ms in 0..1u64 << 40,
+    ) {
+        let settings = settings(Duration::from_secs(ttl_s));
+        let stamped = Uptime::default().advanced_by(Duration::from_millis(served_ms), &settings);
+        let date = stamped.now + settings.max_view_lag();
+        let judged = stamped.advanced_by(settings.retention() - settings.uptime_step(), &settings);
+        prop_assert!(date < judged.horizon);
     }
 }

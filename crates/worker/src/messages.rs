@@ -27,7 +27,7 @@ impl Worker {
             (None, Message::Ack(shard, ack)) => {
                 self.replication.handle_ack(&mut self.cx, now.time, link, shard, ack)
             }
-            (None, message) => self.handle_coordinator(now, link, message),
+            (None, message) => self.handle_coordinator(now.time, link, message),
         }
     }
 
@@ -37,7 +37,7 @@ impl Worker {
         match message {
             Message::Hello { client, cluster } => self.handle_hello(link, client, cluster),
             Message::Subscribe if !cx.links.is_carried(link) => {
-                self.subscribers.add(now, link, visitor.trust, cx.view.as_ref(), &mut cx.links);
+                self.subscribers.add(link, visitor.trust, cx.view.as_ref(), &mut cx.links);
             }
             Message::Awaited(worldline, version) => {
                 self.reporter.handle_awaited(cx, now, worldline, version)
@@ -116,8 +116,8 @@ impl Worker {
         }
     }
 
-    fn handle_coordinator(&mut self, both_clocks: Now, link: Link, message: Message) {
-        let (cx, now) = (&mut self.cx, both_clocks.time);
+    fn handle_coordinator(&mut self, now: Time, link: Link, message: Message) {
+        let cx = &mut self.cx;
         match cx.uplink.handle_message(now, link, message, cx.view.as_ref(), &mut cx.links) {
             Some(Message::Show(show)) => {
                 if !self.witness.handle_show(cx, link, show) {
@@ -129,11 +129,6 @@ impl Worker {
             Some(Message::Feed(feed)) => self.handle_feed(now, feed),
             Some(Message::Grant(renewal)) => {
                 self.subscribers.handle_grant(now, renewal, &mut cx.links)
-            }
-            Some(Message::Clock(told)) => {
-                if let Some(own) = self.subscribers.set_clock(both_clocks, told, &mut cx.links) {
-                    cx.links.send(link, &Message::Clock(own));
-                }
             }
             Some(Message::MayDelete(allowed)) => self.host.handle_may_delete(cx, allowed),
             Some(Message::ReleaseShards(shards)) => ownership::pause_for_release(cx, &shards),
@@ -166,7 +161,7 @@ impl Worker {
             // What gateways said while there was no leader may be long out of date.
             self.subscribers.unreachable.clear();
         }
-        self.subscribers.relay(now, feed, &mut cx.links);
+        self.subscribers.relay(feed, &mut cx.links);
     }
 
     fn follow(&mut self, now: Time, feed: &Feed) {

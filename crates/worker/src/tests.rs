@@ -219,6 +219,7 @@ fn founded(member: Member) -> View {
         restore: None,
         restored: None,
         eras: Default::default(),
+        uptime: Default::default(),
     }
 }
 

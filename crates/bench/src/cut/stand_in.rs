@@ -108,7 +108,7 @@ impl StandIn {
                 self.highest = self.highest.max(*version);
                 self.said_highest = self.said_highest.max(*version);
             }
-            Message::Noted | Message::Clock(_) | Message::Survey(_) | Message::OthersMayLog(_) => {}
+            Message::Noted | Message::Survey(_) | Message::OthersMayLog(_) => {}
             Message::Grant(renewal) => {
                 let last = self.lease_until.replace(renewal.sent + LEASE);
                 self.lapses += u64::from(last.is_some_and(|until| until < now));
@@ -145,6 +145,7 @@ impl StandIn {
             Change::RolledBack(..) => bail!("the coordinator rolled back, with no fault"),
             Change::Shard(..)
             | Change::Forget(_)
+            | Change::Uptime(_)
             | Change::Restore(_)
             | Change::Restored(_)
             | Change::Era(..) => {}

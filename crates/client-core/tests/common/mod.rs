@@ -36,5 +36,6 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
         restore: None,
         restored: None,
         eras: Default::default(),
+        uptime: Default::default(),
     }
 }

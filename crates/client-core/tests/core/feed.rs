@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use tidemark_client_core::{Failure, Mode};
-use tidemark_dpr::{ClusterId, Session, SessionId, WallTime, WorldLine};
-use tidemark_proto::{ClusterTime, EraId, Message, View};
+use tidemark_dpr::{ClusterId, Session, SessionId, WorldLine};
+use tidemark_proto::{EraId, Message, View};
 
 use crate::script::{Script, worker};
 
@@ -185,16 +185,15 @@ fn an_original_that_runs_on_beside_its_copy_commits_nothing_for_the_copys_client
 }
 
 #[test]
-fn a_worker_of_an_earlier_era_neither_confirms_the_view_nor_sets_the_clock() {
+fn a_worker_of_an_earlier_era_neither_confirms_the_view_nor_sets_the_uptime() {
     let mut script = Script::new();
     script.view = join_a_copy(&mut script);
     let number = confirm(&mut script, Session::new(SessionId(1)));
     script.pass_silently(400);
+    script.view.uptime.now.0 += 1;
     script.feed_whole();
-    let time = ClusterTime { began: WallTime(1), elapsed_ms: 0, ahead_ms: 0, spread_ms: Some(0) };
-    script.tell_feed(&Message::Clock(time));
     script.tell_feed(&Message::Confirmed(number));
-    assert_eq!(script.core.clocks(script.now).cluster, None);
+    assert_eq!(script.core.view().unwrap().uptime.now.0, 0);
     script.assert_quiet();
 }
 

@@ -47,7 +47,6 @@ pub struct Job {
 pub enum Awaits {
     Commit,
     Confirmation,
-    Timeout,
 }
 
 pub enum Outcome {
@@ -440,7 +439,6 @@ impl Inbox {
                 None => match awaits {
                     Awaits::Commit => core.wait_committed(now, state, deadline, tag),
                     Awaits::Confirmation => core.confirm(now, state, deadline, tag),
-                    Awaits::Timeout => core.sleep(now, state, deadline, tag),
                 },
             }
         }
@@ -474,10 +472,10 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_the_confirmations_and_pauses_of_dropped_resumes() {
+    fn nor_do_the_confirmations_of_dropped_resumes() {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let options = Options { seeds: vec![silent.local_addr().unwrap()], ..Options::default() };
-        for awaits in [Awaits::Confirmation, Awaits::Timeout] {
+        for awaits in [Awaits::Confirmation, Awaits::Commit] {
             let driver = Driver::new(Reactor::new(&options).unwrap(), Duration::ZERO).unwrap();
             let (mut session, waker) = (Session::new(SessionId(1)).into(), Waker::noop());
             let job = Job { shard: None, timeout: None, awaits };

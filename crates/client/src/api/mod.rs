@@ -26,6 +26,7 @@ use pool::Pool;
 use rand::Rng;
 pub use replies::{FromReply, Pending, Typed};
 pub use session::Session;
+use tidemark_client_core::TokenAge;
 use tidemark_dpr::{Now, SessionId};
 use tidemark_proto::{BadToken, Release, Token};
 use tidemark_runtime::{Security, os_rng};
@@ -149,46 +150,45 @@ impl Client {
         self.pool.check_process()?;
         self.pool.check_cluster()?;
         let (read, is_judged) = self.pool.driver(0).with_core(|core, now| {
-            match read_token(core, now, token, Duration::ZERO) {
-                Err(BadToken::Expired)
-                    if core.has_surely_expired(now, token.as_bytes(), Duration::ZERO) =>
-                {
-                    (Err(BadToken::Expired), true)
-                }
-                // That view may only lack the newest era, or have come with a clock that will be given up.
-                Err(BadToken::OtherHistory | BadToken::Expired) => {
-                    let key = &core.view().expect("a driver that is in use has one").token_key;
-                    (Token::decode(token.as_bytes(), key, Duration::MAX, core.clocks(now)), false)
-                }
-                read => (read, !core.may_be_behind(now)),
+            let read = read_token(core, now, token)?;
+            match is_surely_good(core, now, &read, Duration::ZERO) {
+                // That view may only lack the newest era.
+                Err(BadToken::OtherHistory) => Ok((read, false)),
+                verdict => verdict.map(|is_sure| (read, is_sure)),
             }
-        });
+        })?;
         let mut session = self.session();
-        session.take_over(read?);
+        session.take_over(read);
         session.unjudged_token = (!is_judged).then(|| Box::new((token.into(), Instant::now())));
         Ok(session)
     }
 }
 
-/// Judges a token by this core's view and clock, and releases its receipt if it is good.
+fn read_token<T>(core: &Core<T>, now: Now, text: &str) -> Result<Token, BadToken> {
+    let view = core.view().expect("a driver that is in use has one");
+    Token::decode(text.as_bytes(), &view.token_key, now)
+}
+
+/// Judges a token by this core's view, and releases its receipt if it is surely good.
 /// It has not been idle for the time that a session has `held` it.
-fn read_token<T>(
+fn is_surely_good<T>(
     core: &mut Core<T>,
     now: Now,
-    text: &str,
+    token: &Token,
     held: Duration,
-) -> Result<Token, BadToken> {
-    let view = core.view().expect("a driver that is in use has one");
-    let (ttl, clocks) = (view.settings.session_ttl.saturating_add(held), core.clocks(now));
-    let token = Token::decode(text.as_bytes(), &view.token_key, ttl, clocks)?;
-    if !view.eras.include(token.basis.point) {
-        return Err(BadToken::OtherHistory);
+) -> Result<bool, BadToken> {
+    let view = core.view().expect("the token was read by it");
+    match core.token_age(now, token.made, held) {
+        TokenAge::Expired => return Err(BadToken::Expired),
+        _ if !view.eras.include(token.basis.point) => return Err(BadToken::OtherHistory),
+        TokenAge::InDoubt => return Ok(false),
+        TokenAge::Good => {}
     }
-    if let Some((shard, number)) = token.receipt.filter(|_| !core.may_be_behind(now)) {
+    if let Some((shard, number)) = token.receipt {
         let (worldline, session) = (token.session.worldline(), token.session.id());
         core.release(Release { worldline, shard, session, number });
     }
-    Ok(token)
+    Ok(true)
 }
 
 /// Runs blocking work on a thread of its own, so as to stall no executor.

@@ -14,13 +14,11 @@ use super::driver::{Awaits, Job, Outcome};
 use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
 use super::uncommitted::Uncommitted;
-use super::{Args, Error, Rollback, read_token};
+use super::{Args, Error, Rollback, is_surely_good, read_token};
 use crate::{Failure, Lent, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
 const MAX_SCRATCH_BYTES: usize = 64 << 10;
-/// The pause between confirmations, while a token seems expired by a clock that is not trusted.
-const JUDGE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
@@ -212,8 +210,8 @@ impl Session {
         self.wait(Job { shard: None, timeout, awaits: Awaits::Commit }).await
     }
 
-    /// Judges any unjudged token by a view that has all that anyone has been told, and a clock
-    /// that is trusted. A bad one ends the session. Returns what is left of the timeout.
+    /// Judges any unjudged token by a view that has all that anyone has been told.
+    /// A bad one ends the session. Returns what is left of the timeout.
     pub(super) async fn judge_token(
         &mut self,
         timeout: Option<Duration>,
@@ -222,31 +220,12 @@ impl Session {
         let (began, blank) = (Instant::now(), tidemark_dpr::Session::new(self.state.session.id()));
         let mut asker = Session::new(self.pool.clone(), blank, None);
         let time_left = || timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
-        let read = loop {
-            asker
-                .wait(Job { shard: None, timeout: time_left(), awaits: Awaits::Confirmation })
-                .await?;
-            let (read, is_sure) = self.pool.driver(asker.driver).with_core(|core, now| {
-                let held = resumed_at.elapsed();
-                let read = read_token(core, now, token, held);
-                let is_sure = match read {
-                    Ok(_) => !core.may_be_behind(now),
-                    Err(BadToken::Expired) => core.has_surely_expired(now, token.as_bytes(), held),
-                    Err(_) => true,
-                };
-                (read, is_sure)
-            });
-            // A clock that has jumped or stood still is about to be put right or replaced.
-            if is_sure {
-                break read;
-            }
-            let pause = time_left().map_or(JUDGE_AGAIN_AFTER, |left| left.min(JUDGE_AGAIN_AFTER));
-            let sleep = Job { shard: None, timeout: Some(pause), awaits: Awaits::Timeout };
-            match asker.wait(sleep).await {
-                Err(Error::Unavailable) if pause == JUDGE_AGAIN_AFTER => {}
-                ended => ended?,
-            }
-        };
+        asker.wait(Job { shard: None, timeout, awaits: Awaits::Confirmation }).await?;
+        let read = self.pool.driver(asker.driver).with_core(|core, now| {
+            let read = read_token(core, now, token)?;
+            // That view is newer than the resumption, so it leaves no doubt.
+            is_surely_good(core, now, &read, resumed_at.elapsed()).map(|_| read)
+        });
         let token = read.map_err(|bad| self.end(bad.into()))?;
         self.take_over(token);
         (self.driver, self.unjudged_token) = (asker.driver, None);
@@ -320,6 +299,9 @@ impl Session {
     /// Hands the session over as a token, for [`resume`](super::Client::resume). Gateways accept it
     /// only if this client has the peer secret.
     /// This value is of no more use: two holders would each number their own operations.
+    ///
+    /// The session has been idle for as long as the client has not heard from the cluster. After more
+    /// than the session TTL of that, this fails with [`Error::Unavailable`], and the session stays here.
     pub async fn token(&mut self) -> Result<String, Error> {
         self.check_usable()?;
         // A new one would have this view's era and date, and so be good whatever the old one was.
@@ -332,20 +314,17 @@ impl Session {
         // The session may have been with any driver, so only the newest view has all that it saw.
         let token = self.pool.newest_driver().with_core(|core, now| {
             let view = core.view().expect("it is in use");
+            if core.is_too_far_behind_for_a_token(now) {
+                return Err(Error::Unavailable);
+            }
             basis.point = core.furthest(seen);
             if !core.lacks(basis.point) {
                 state.catch_up(&view.frontier);
             }
             core.age_for_token(now, &mut state);
-            Token::encode(
-                &state,
-                None,
-                view.frontier.stamp(),
-                basis,
-                &view.token_key,
-                core.clocks(now),
-            )
-        });
+            let stamp_and_date = (core.stamp(), core.token_date(now));
+            Ok(Token::encode(&state, None, stamp_and_date, basis, &view.token_key, now))
+        })?;
         self.end(Error::Exported);
         Ok(token)
     }

@@ -39,8 +39,8 @@ use tidemark_dpr::{
     ClusterId, CutFinder, Deps, Epoch, NodeId, Now, Position, ShardId, Time, Version, WorldLine,
 };
 use tidemark_proto::{
-    Change, ClusterClock, Edition, Feed, Link, Links, Message, Phase, Readings, Revision,
-    ShardState, Step, View, WallClocks, WorkerId,
+    Change, Edition, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View,
+    WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
@@ -148,13 +148,6 @@ pub(super) struct Leader {
     highest: Version,
     demand: Demand,
     since: Time,
-    clock: ClusterClock,
-    wall_clocks: WallClocks,
-    /// The review after which they were last looked at.
-    wall_clocks_reviewed_at: Time,
-    tell_time_at: Time,
-    /// The links on which the time is to go with the next grant, so that it costs no packet.
-    untold_time: BTreeSet<Link>,
     retention: Retention,
     term: Revision,
     /// The store's revision, which moves on without `announced` while nothing changes.
@@ -214,7 +207,7 @@ impl Leader {
             ..
         } = record;
         let marks = Marks::new(marking, witnesses, config.mark_seed(), now);
-        let (clock, now) = (ClusterClock::start(now), now.time);
+        let now = now.time;
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
             finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
@@ -241,11 +234,6 @@ impl Leader {
             highest: view.frontier.cut.highest().next(),
             demand: Demand::default(),
             since: now,
-            clock,
-            wall_clocks: WallClocks::default(),
-            wall_clocks_reviewed_at: now,
-            untold_time: BTreeSet::new(),
-            tell_time_at: now + ClusterClock::TELL_EVERY,
             retention: Retention::new(watched, now),
             term: view.revision,
             stored: view.revision,
@@ -368,7 +356,7 @@ impl Leader {
 
     pub fn tick(&mut self, now: Now, signs: &SignsOfLife, links: &mut Links) {
         if self.grants.as_ref().is_some_and(|(by, _)| *by <= now.time) {
-            self.send_grants(now.time, links);
+            self.send_grants(links);
         }
         if let Some(late) = self.stragglers.take_due(now.time, self.roster.links()) {
             links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
@@ -391,13 +379,9 @@ impl Leader {
                 self.review_balance(now.time);
             }
             self.review_space(now.time, links);
-            self.forget_old_recoveries(now.time);
+            self.review_retention(now.time);
             if self.must_save(now.time) && !self.marks.is_holding() {
                 self.write_within(now.time, Duration::ZERO);
-            }
-            if now.time >= self.tell_time_at {
-                self.tell_time_at = now.time + ClusterClock::TELL_EVERY;
-                self.untold_time = self.roster.links().collect();
             }
             self.review_witnesses(now);
             self.review_stops(now.time, links);
@@ -465,10 +449,12 @@ impl Leader {
             self.next.changes = std::mem::take(&mut batch.changes);
         } else if !batch.changes.is_empty() || self.marks.needs_change() || self.must_save(now) {
             batch.changes.extend(self.begin_era_of_service(now));
+            let uptime = self.retention.poll_uptime(&self.view).map(Change::Uptime);
+            batch.changes.extend(uptime.inspect(|change| self.view.apply(change)));
             let marking = self.marks.next(now, self.view.frontier.cut.highest());
             let (positions, leader) = (self.finder.positions(), self.config.process_id());
             record::write(&mut swap, &self.view, positions, leader, &marking, &batch.changes);
-            self.save(now, &mut swap, &batch.changes);
+            self.save(now, &mut swap);
             swap.next = Revision(expected.0 + 1);
             batch.marking = Some((marking, swap.clone()));
         }
@@ -514,7 +500,7 @@ impl Leader {
             self.view.revision = step.revision;
             self.announce(step, links);
         }
-        self.send_grants(now, links);
+        self.send_grants(links);
         self.announce_fence(now, links);
         if !self.next.changes.is_empty() {
             self.write_within(now, Duration::ZERO);
@@ -542,19 +528,15 @@ impl Leader {
         let by = now + self.gathering_time();
         self.grants.get_or_insert((by, Vec::new())).1.extend(requests);
         if !may_wait {
-            self.send_grants(now, links);
+            self.send_grants(links);
         }
     }
 
-    fn send_grants(&mut self, now: Time, links: &mut Links) {
+    fn send_grants(&mut self, links: &mut Links) {
         let Some((_, requests)) = self.grants.take() else { return };
-        self.review_wall_clocks(now);
         for LeaseRequest { link, holder, renewal, arrived } in requests {
             self.roster.grant(holder, arrived, self.announced.frontier.worldline);
             links.send(link, &Message::Grant(renewal));
-            if self.untold_time.remove(&link) {
-                links.send(link, &Message::Clock(self.clock.read(now)));
-            }
         }
     }
 
@@ -579,8 +561,7 @@ impl Leader {
 
     /// Whether what this leader has counted is worth a swap of its own.
     fn must_save(&self, now: Time) -> bool {
-        self.resignation.is_none()
-            && (self.is_lost_due(now) || self.retention.needs_write(&self.view.frontier, now))
+        self.resignation.is_none() && (self.is_lost_due(now) || self.retention.is_due(&self.view))
     }
 
     fn is_lost_due(&self, now: Time) -> bool {
@@ -588,9 +569,8 @@ impl Leader {
     }
 
     /// Adds to a swap what the next leader should go on counting from.
-    fn save(&mut self, now: Time, swap: &mut Swap, changes: &[Change]) {
-        let adds_cut = changes.iter().any(|change| matches!(change, Change::RolledBack(..)));
-        if let Some(watched) = self.retention.poll_save(&self.view.frontier, adds_cut, now) {
+    fn save(&mut self, now: Time, swap: &mut Swap) {
+        if let Some(watched) = self.retention.poll_save() {
             record::write_watched(swap, watched);
         }
         if self.is_lost_due(now) {
@@ -599,10 +579,9 @@ impl Leader {
         }
     }
 
-    fn forget_old_recoveries(&mut self, now: Time) {
-        let (frontier, keep) = (&self.view.frontier, self.view.settings.retention());
-        if let Some(ended) = self.retention.next_to_forget(frontier, keep, now) {
-            reached("coordinator: forgets a recovery cut");
+    fn review_retention(&mut self, now: Time) {
+        self.retention.count(now, &self.view, self.announced.uptime.now);
+        if let Some(ended) = self.retention.next_to_forget(&self.view) {
             self.decide(Change::Forget(ended));
         }
     }

@@ -7,19 +7,15 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, Time, Version};
 use tidemark_proto::{
-    ClusterClock, ClusterTime, Detour, Join, Link, Links, Message, ProgressReport, RenewalRequest,
-    Revision, ShardReport, ShardState, WorkerId,
+    Detour, Join, Link, Links, Message, ProgressReport, RenewalRequest, Revision, ShardReport,
+    ShardState, WorkerId,
 };
 
 use super::rollback::Failure;
-use super::roster::Presence;
 use super::{Leader, RENEWAL_TIMEOUT};
 
 /// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
-/// A longer gap between a worker's renewals, by its clock or the leader's, may be a jump of that clock.
-/// So the two compare the cluster's time at once, before any gateway has stopped allowing for a jump.
-const MAX_RENEWAL_GAP: Duration = Duration::from_millis(400);
 
 pub(super) struct LeaseRequest {
     pub link: Link,
@@ -45,43 +41,11 @@ impl Leader {
         links: &mut Links,
     ) -> Option<Link> {
         links.send(link, &Message::Lead(self.term));
-        links.send(link, &Message::Clock(self.clock.read(now)));
         links.share(link, self.greetings.outline(&self.announced));
         self.repeat_orders(link, links);
         self.review_soon();
         self.marks.witnesses.handle_join(join.worker.node, link);
         self.roster.join(now, link, join)
-    }
-
-    /// A worker has kept the clock running since an earlier leader, or while this one was suspended.
-    pub fn handle_clock(&mut self, now: Time, theirs: ClusterTime, links: &mut Links) {
-        if let Some(time) = self.clock.read(now).corrected_by(theirs) {
-            self.clock = ClusterClock::showing(time, now);
-            links.broadcast(self.roster.links(), &Message::Clock(time));
-        }
-    }
-
-    /// Done only as leases are granted. Before that, the witnesses may not have joined yet, and one
-    /// node would seem to be alone.
-    pub(super) fn review_wall_clocks(&mut self, now: Time) {
-        let time = self.clock.read(now);
-        let is_awaited = time.spread_ms.is_none();
-        let last = std::mem::replace(&mut self.wall_clocks_reviewed_at, self.reviewed_at);
-        if last == self.reviewed_at && !is_awaited {
-            return;
-        }
-        let is_alone = || {
-            // Tokens do not wait for a node that has joined and fallen silent.
-            let counts = |it: &Presence| {
-                it.link.is_some() && (!is_awaited || now - it.heard < self.view.settings.lease)
-            };
-            let joined = self.roster.workers.iter().filter(|(_, it)| counts(it));
-            joined.map(|(id, _)| id.node).collect::<BTreeSet<_>>().len() == 1
-        };
-        if let Some(time) = self.wall_clocks.correct(now, time, is_alone) {
-            self.clock = ClusterClock::showing(time, now);
-            self.untold_time = self.roster.links().collect();
-        }
     }
 
     /// A worker behind a relay waits for the review, when one copy does for all who have asked.
@@ -150,13 +114,6 @@ impl Leader {
             self.review_soon();
         }
         self.roster.note_worldline(member.incarnation, progress_report.worldline);
-        match progress_report.wall {
-            Some(wall) if wall.is_of(self.clock.read(now)) => {
-                self.wall_clocks.note(now, worker.node, wall);
-            }
-            Some(_) => _ = self.untold_time.insert(link),
-            None => {}
-        }
         if self.view.layout.member(worker) != Some(member) {
             return progress_report
                 .renewal
@@ -164,7 +121,6 @@ impl Leader {
                 .for_each(|_| links.send(link, &Message::Noted));
         }
         if let Some(renewal) = progress_report.renewal {
-            self.note_renewal(now, link, worker, renewal);
             let request = LeaseRequest { link, holder: member.incarnation, renewal, arrived: now };
             self.ask_for_lease(now, worker, request, progress_report.revision, links);
         }
@@ -208,14 +164,6 @@ impl Leader {
         if let Some(failure) = self.failure.as_mut().filter(|_| progress_report.is_flushed) {
             failure.note_flushed(worker);
             self.review_soon();
-        }
-    }
-
-    fn note_renewal(&mut self, now: Time, link: Link, worker: WorkerId, renewal: RenewalRequest) {
-        let presence = self.roster.workers.entry(worker).or_default();
-        let (sent, arrived) = std::mem::replace(&mut presence.last_renewal, (renewal.sent, now));
-        if (renewal.sent - sent).max(now - arrived) > MAX_RENEWAL_GAP {
-            self.untold_time.insert(link);
         }
     }
 

@@ -65,8 +65,6 @@ pub(super) struct Presence {
     pub has_answered: bool,
     /// When its event loop last spoke.
     pub heard: Time,
-    /// When its last renewal was sent, by its own clock, and when that arrived.
-    pub last_renewal: (Time, Time),
     /// Its latest sign of life, as of the last look.
     alive: Time,
     /// When it was last heard of by way of a standby.

@@ -526,7 +526,7 @@ impl Standby {
                     Plan::Wait => return Ok(()),
                     Plan::Search => None,
                     Plan::Claim(mut draft) => {
-                        draft.record.forget_old_eras(wall);
+                        draft.record.date_claim(wall);
                         Some(*draft)
                     }
                 };

@@ -160,7 +160,11 @@ fn a_rewind_that_most_witnesses_never_saw_is_refused_whatever_the_clocks_said() 
 }
 
 /// Has a new coordinator claim the store at that time, with no witnesses to ask, and gives its view.
+/// The cluster has served ever since time zero.
 fn claim_at(store: &mut Contents, wall: WallTime) -> tidemark_proto::View {
+    let mut served = Record::decode(store).unwrap();
+    served.view.uptime.now = tidemark_proto::Date(wall.0 as i64);
+    store.entries.extend(served.replace(store).puts);
     let (config, now) = (config(), Now { time: Time(store.revision.0), wall });
     let mut standby = Standby::new(now.time, None);
     let reply = store.call(standby.poll_store(now.time, &config, [].into_iter()).unwrap());

@@ -124,7 +124,10 @@ pub struct ReceiptsCursor {
 /// What a step of expiry goes by.
 #[derive(Clone, Copy, Debug)]
 pub struct Sweep {
+    /// The least life of tombstones goes by this.
     pub now: Time,
+    /// For how long the cluster has served. Stamps age by this, as tokens do.
+    pub cluster_uptime: Time,
     /// The stamp that a request made now would have.
     pub stamp: Stamp,
     /// How long after its stamp was current a receipt is kept.
@@ -349,7 +352,7 @@ impl Receipts {
     /// Returns whether there are more to look at.
     pub fn sweep(&mut self, by: Sweep, count: usize) -> bool {
         let is_empty = self.is_empty() && self.sessions.tombstones.is_empty();
-        if self.ages.advance(by.now, by.stamp, by.retention, is_empty) {
+        if self.ages.advance(by, is_empty) {
             self.sessions.tombstones.close_generation();
             if self.is_swept() {
                 self.sweep = Default::default();

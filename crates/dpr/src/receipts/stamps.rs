@@ -2,14 +2,15 @@
 //!
 //! A request is stamped with how far the cut had got when it, or its token, was made. The cut never
 //! goes back, so a new request's stamp is above every stamp that has expired, whatever any clock
-//! has said. To turn a stamp into an age, a shard counts the time for which it has served, and
-//! notes now and then which stamp is current.
+//! has said. To turn a stamp into an age, a shard notes now and then which stamp is current, and
+//! for how long the cluster has served.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Sweep;
 use crate::{Frontier, Time, Version, WallTime};
 
 /// The first release stamped requests with 32 bits of wall-clock seconds. Starting above those makes
@@ -17,8 +18,6 @@ use crate::{Frontier, Time, Version, WallTime};
 const FIRST: u64 = 1 << 32;
 /// So a receipt outlives its retention by an eighth at most.
 const NOTES_PER_RETENTION: u64 = 16;
-/// The most uptime that an idle shard forgets when it is loaded again.
-const MAX_UNLOGGED_MS: u64 = 60_000;
 
 /// Every attempt at one request carries the same stamp.
 #[derive(
@@ -47,7 +46,7 @@ impl Frontier {
     }
 }
 
-/// Milliseconds for which a shard has served, under all of its owners.
+/// Milliseconds for which a shard has served, under all of its owners, or the cluster has.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -62,16 +61,15 @@ impl Uptime {
 /// Which stamps were current when. That stays true through a rollback, so it is never undone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Ages {
+    /// The shard's.
     pub uptime: Uptime,
     /// Every stamp below this is older than the retention.
     pub expired_below: Stamp,
-    /// Oldest first.
+    /// By the cluster's uptime, oldest first.
     notes: VecDeque<(Uptime, Stamp)>,
     /// The moment up to which this process has counted.
     #[serde(skip)]
     counted_to: Option<Time>,
-    #[serde(skip)]
-    unlogged_ms: u64,
     #[serde(skip)]
     pub is_changed: bool,
 }
@@ -79,13 +77,8 @@ pub(super) struct Ages {
 impl Ages {
     /// Counts the time up to `now`, and returns whether it made a note. A shard that `is_empty` of
     /// receipts makes none, so it has nothing to log.
-    pub fn advance(
-        &mut self,
-        now: Time,
-        stamp: Stamp,
-        retention: Duration,
-        is_empty: bool,
-    ) -> bool {
+    pub fn advance(&mut self, by: Sweep, is_empty: bool) -> bool {
+        let Sweep { now, stamp, retention, .. } = by;
         let counted_to = self.counted_to.get_or_insert(now);
         let elapsed_ms = (now - *counted_to).as_millis() as u64;
         *counted_to = *counted_to + Duration::from_millis(elapsed_ms);
@@ -93,20 +86,22 @@ impl Ages {
         if is_empty {
             return false;
         }
+        let today = Uptime(by.cluster_uptime.0 / 1_000_000);
+        // An earlier release dated its notes by the shard's uptime, before the cluster's count began.
+        for (at, _) in self.notes.iter_mut().rev().take_while(|(at, _)| *at > today) {
+            (*at, self.is_changed) = (today, true);
+        }
         let gap = retention / NOTES_PER_RETENTION as u32;
-        let is_due = self.notes.back().is_none_or(|&(at, _)| self.uptime.since(at) >= gap);
+        let is_due = self.notes.back().is_none_or(|&(at, _)| today.since(at) >= gap);
         if is_due {
-            self.notes.push_back((self.uptime, stamp));
+            self.notes.push_back((today, stamp));
+            self.is_changed = true;
             while let Some(&(at, stamp)) = self.notes.front()
-                && self.uptime.since(at) >= retention
+                && today.since(at) >= retention
             {
                 self.expired_below = self.expired_below.max(stamp);
                 self.notes.pop_front();
             }
-        }
-        self.unlogged_ms += elapsed_ms;
-        if is_due || self.unlogged_ms >= MAX_UNLOGGED_MS {
-            (self.is_changed, self.unlogged_ms) = (true, 0);
         }
         is_due
     }

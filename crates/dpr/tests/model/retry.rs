@@ -290,9 +290,17 @@ impl Retries {
     /// Every receipt expires, however new it is.
     fn expire(state: &mut State) {
         let (stamp, retention, tombstones) = (Stamp(99), Duration::ZERO, Default::default());
-        state
-            .receipts
-            .sweep(Sweep { now: NOW, stamp, retention, is_short_of_memory: false, tombstones }, 2);
+        state.receipts.sweep(
+            Sweep {
+                now: NOW,
+                cluster_uptime: NOW,
+                stamp,
+                retention,
+                is_short_of_memory: false,
+                tombstones,
+            },
+            2,
+        );
         state.has_expired = true;
     }
 
@@ -300,9 +308,17 @@ impl Retries {
     fn drop_tombstones(state: &mut State) {
         let (stamp, retention, tombstones) = (Stamp(0), Duration::MAX, Default::default());
         for now in [NOW, NOW + MIN_TOMBSTONE_LIFE] {
-            state
-                .receipts
-                .sweep(Sweep { now, stamp, retention, is_short_of_memory: true, tombstones }, 2);
+            state.receipts.sweep(
+                Sweep {
+                    now,
+                    cluster_uptime: now,
+                    stamp,
+                    retention,
+                    is_short_of_memory: true,
+                    tombstones,
+                },
+                2,
+            );
         }
         state.has_dropped_tombstones = true;
     }

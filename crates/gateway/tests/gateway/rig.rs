@@ -12,8 +12,8 @@ use tidemark_dpr::{
 };
 use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_proto::{
-    ClusterTime, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase,
-    Placement, Release, Revision, Settings, TokenKey, View,
+    Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase, Placement,
+    Release, Revision, Settings, TokenKey, View,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -32,8 +32,6 @@ pub struct Rig {
     /// Frames that the worker has not answered.
     requests: VecDeque<(Link, Vec<u8>)>,
     pub releases: Vec<Release>,
-    /// Whether the gateway has subscribed again on its feed's link.
-    pub has_asked_time: bool,
     /// How many commands the worker has run.
     pub ran: usize,
     /// Whether an `INDOUBT` which says that this attempt did not run is given as `-REFUSED`.
@@ -43,7 +41,7 @@ pub struct Rig {
 impl Rig {
     pub fn new() -> Rig {
         let mut rig = Rig::without_view(None);
-        rig.publish();
+        rig.confirm();
         rig
     }
 
@@ -51,7 +49,7 @@ impl Rig {
         let mut rig = Rig::without_view(None);
         rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
         (rig.view.settings.shards, rig.view.frontier.cut) = (shards, Frontier::new(shards).cut);
-        rig.publish();
+        rig.confirm();
         rig
     }
 
@@ -73,10 +71,10 @@ impl Rig {
             asked: 0,
             requests: VecDeque::new(),
             releases: Vec::new(),
-            has_asked_time: false,
             ran: 0,
             shows_refused: false,
         };
+        rig.view.uptime.begin(rig.now.wall, &rig.view.settings);
         rig.settle();
         rig
     }
@@ -279,39 +277,24 @@ impl Rig {
         self.tell(&Message::Confirmed(self.asked));
     }
 
-    /// The worker says that the cluster's clock was started this many days from now, and has run for so many.
-    pub fn tell_time(&mut self, began_days: i64, elapsed_days: u64) {
-        const DAY_MS: u64 = 86_400_000;
-        let began = WallTime(self.now.wall.0.saturating_add_signed(began_days * DAY_MS as i64));
-        let elapsed_ms = elapsed_days * DAY_MS;
-        self.tell(&Message::Clock(ClusterTime {
-            began,
-            elapsed_ms,
-            ahead_ms: 0,
-            spread_ms: Some(0),
-        }));
-    }
-
-    /// The worker confirms this reading of a clock that began with the rig.
-    pub fn confirm_time(&mut self, elapsed_ms: u64) {
-        self.publish();
-        self.tell_elapsed(elapsed_ms);
+    /// The worker confirms that the cluster has served for this long.
+    pub fn confirm_uptime(&mut self, ms: u64) {
+        let View { uptime, settings, .. } = &mut self.view;
+        *uptime = uptime.advanced_by(Duration::from_millis(ms - uptime.now.0 as u64), settings);
         self.confirm();
     }
 
-    /// The same with no confirmation.
-    pub fn tell_elapsed(&mut self, elapsed_ms: u64) {
-        let began = WallTime(1_800_000_000_000);
-        self.tell(&Message::Clock(ClusterTime {
-            began,
-            elapsed_ms,
-            ahead_ms: 0,
-            spread_ms: Some(0),
-        }));
+    /// The view and a confirmation that nobody asked for, in one read. They may have waited through a pause.
+    pub fn keep_alive(&mut self) {
+        self.view.revision = Revision(self.view.revision.0 + 1);
+        let feed = Message::Feed(Feed::Whole(Box::new(self.view.clone()))).to_frame();
+        self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), feed));
+        self.tell(&Message::Confirmed(0));
     }
 
     pub fn set_session_ttl(&mut self, ttl: Duration) {
         self.view.settings.session_ttl = ttl;
+        self.view.uptime = self.view.uptime.advanced_by(Duration::ZERO, &self.view.settings);
         self.publish();
     }
 
@@ -377,7 +360,7 @@ impl Rig {
                 self.requests.push_back((link, frame));
             }
             Frame::Message(message) => match *message {
-                Message::Subscribe => self.has_asked_time = self.feed.replace(link) == Some(link),
+                Message::Subscribe => self.feed = Some(link),
                 Message::Confirm(number) => self.asked = number,
                 Message::Release(releases) => self.releases.extend(releases),
                 _ => {}
@@ -421,5 +404,6 @@ fn first_view() -> View {
         restore: None,
         restored: None,
         eras: Default::default(),
+        uptime: Default::default(),
     }
 }

@@ -75,7 +75,7 @@ fn the_time_that_a_wait_spends_without_a_view_comes_out_of_its_timeout() {
     let id = rig.connect();
     rig.say(id, &format!("SESSION WAIT 100 {token}"));
     rig.pass_ms(OP_TIMEOUT_MS - 100);
-    rig.publish();
+    rig.keep_alive();
     rig.pass_ms(100);
     assert_eq!(rig.hear(id), "");
     rig.pass_ms(OP_TIMEOUT_MS / 4);
@@ -188,8 +188,8 @@ fn a_lost_token_releases_nothing_because_its_numbers_are_used_again() {
 #[test]
 fn a_token_idle_past_the_ttl_is_refused() {
     let (mut rig, id, token) = after_one_write();
-    rig.confirm();
-    rig.pass_ms(3_600_001);
+    // The TTL, and the most that the leader may have counted past its date.
+    rig.confirm_uptime(3_600_001 + 60_300);
     for command in ["DO _ GET k", "RETRY _ GET k", "INFO _", "WAIT 1 _", "ACK 1 _"] {
         let command = command.replace('_', &token);
         assert_starts(rig.say(id, &format!("SESSION {command}")), "-BADTOKEN");
@@ -253,241 +253,121 @@ fn a_gateway_that_lags_does_not_make_a_token_forget_how_far_it_has_seen() {
     assert_starts(copy.hear(id), "-BADTOKEN");
 }
 
-/// The leader's machine has restarted with its wall clock two days ahead. The old clock began a week ago.
-#[test]
-fn a_live_token_is_not_refused_before_a_new_leader_has_taken_over_the_clusters_clock() {
-    let mut before = Rig::new();
-    before.tell_time(-7, 7);
-    before.confirm();
-    let id = before.connect();
-    let token = before.new_token(id);
-    for has_new_clock in [true, false] {
-        let mut rig = Rig::new();
-        rig.step_wall_days(2);
-        if has_new_clock {
-            rig.tell_time(0, 0);
-        }
-        let id = rig.connect();
-        for (command, code) in [("INFO _", "-TRYAGAIN"), ("DO _ INCR {a}", "-INDOUBT")] {
-            assert_eq!(rig.say(id, &format!("SESSION {}", command.replace('_', &token))), "");
-            rig.pass_ms(OP_TIMEOUT_MS);
-            assert_eq!(rig.hear_codes(id), code);
-        }
-    }
-    for (elapsed_days, answer) in [(7, ":0"), (8, "-BADTOKEN")] {
-        let mut rig = Rig::new();
-        rig.step_wall_days(2);
-        rig.tell_time(0, 0);
-        let id = rig.connect();
-        assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), "");
-        rig.tell_time(-9, elapsed_days);
-        rig.confirm();
-        rig.pass_ms(5);
-        assert_eq!(rig.hear_codes(id), answer);
-    }
-}
-
-/// The same, but that wall clock is two days behind, and then put right.
-#[test]
-fn no_token_is_dated_by_a_clock_that_a_new_leader_may_yet_give_up() {
+/// A token that was made when the cluster had served for this long.
+fn token_of(uptime_ms: u64) -> String {
     let mut rig = Rig::new();
-    rig.step_wall_days(-2);
-    rig.tell_time(0, 0);
-    let id = rig.connect();
-    rig.send(id, "SESSION NEW");
-    rig.tell_time(-5, 7);
-    rig.confirm();
-    rig.pass_ms(5);
-    let token = rig.hear(id).split(' ').nth(1).unwrap().to_owned();
-    rig.step_wall_days(2);
-    // The step may have been a suspension.
-    (0..3).for_each(|_| rig.confirm());
-    assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), ":0");
-}
-
-/// The monotonic clock that jumps is this gateway's, or that of the worker which tells it the time.
-#[test]
-fn a_gateway_calls_no_token_expired_just_after_the_clusters_clock_has_jumped() {
-    for (is_own, is_real) in [(true, false), (false, false), (true, true)] {
-        let mut rig = Rig::new();
-        rig.tell_time(0, 0);
-        rig.confirm();
-        let id = rig.connect();
-        let question = format!("SESSION WAIT 0 {}", rig.new_token(id));
-        if is_own {
-            rig.pass_ms(86_400_000);
-            rig.step_wall_days(-1);
-        }
-        assert_eq!(rig.say(id, &question), if is_own { "" } else { ":0" });
-        rig.publish();
-        rig.tell_time(0, 1);
-        rig.confirm();
-        assert_eq!(rig.say(id, if is_own { "" } else { &question }), "");
-        if is_real {
-            rig.pass_ms(OP_TIMEOUT_MS);
-            rig.pass_ms(20_000 - OP_TIMEOUT_MS);
-            assert_eq!(rig.say_codes(id, &question), "-TRYAGAIN -BADTOKEN");
-        } else {
-            rig.tell_time(-2, 2);
-            rig.pass_ms(5);
-            assert_eq!(rig.hear(id), ":0");
-        }
-    }
-}
-
-/// A native client decides by the same function whether to trust its clock.
-#[test]
-fn a_short_jump_of_the_clock_expires_no_fresh_token_under_a_shorter_ttl() {
-    let [(mut sound, there), (mut jumping, here)] = [(); 2].map(|()| {
-        let mut rig = Rig::new();
-        rig.set_session_ttl(Duration::from_secs(8));
-        rig.confirm_time(0);
-        let id = rig.connect();
-        (rig, id)
-    });
-    let question = format!("SESSION WAIT 0 {}", sound.new_token(there));
-    assert_eq!(jumping.say_codes(here, &question), ":0");
-    jumping.jump_ms(15_000);
-    assert_ne!(jumping.say_codes(here, &question), "-BADTOKEN", "it is fresh");
-}
-
-/// Lets the rig's clock run through these milliseconds, with a worker that is in touch with the leader.
-fn stay_in_touch(rig: &mut Rig, span_ms: std::ops::Range<u64>) {
-    for ms in span_ms.step_by(250) {
-        if ms % 10_000 == 0 {
-            rig.confirm_time(ms)
-        } else {
-            rig.confirm()
-        }
-        if std::mem::take(&mut rig.has_asked_time) {
-            rig.tell_elapsed(ms);
-        }
-        rig.pass_ms(250);
-    }
-}
-
-/// A token that was made when the cluster's clock showed this.
-fn token_of(elapsed_ms: u64) -> String {
-    let mut rig = Rig::new();
-    rig.confirm_time(elapsed_ms);
+    rig.confirm_uptime(uptime_ms);
     let id = rig.connect();
     rig.new_token(id)
 }
 
-#[test]
-fn a_gateway_whose_clock_jumped_a_little_waits_until_it_is_right_and_runs_no_expired_token() {
-    for jump_ms in [2500, 4500, 15_000, 29_000] {
-        let mut rig = Rig::new();
-        rig.set_session_ttl(Duration::from_secs(2));
-        stay_in_touch(&mut rig, 0..250);
-        rig.jump_ms(jump_ms);
-        for ms in (250..60_000u64).step_by(250) {
-            let [fresh, expired] = [ms, ms.saturating_sub(2250)].map(|made_ms| {
-                let id = rig.connect();
-                rig.say_codes(id, &format!("SESSION WAIT 0 {}", token_of(made_ms)))
-            });
-            let (is_right, is_sure) = (ms > 10_000, ms > 10_000);
-            assert!(fresh == ":0" || (fresh.is_empty() && !is_right), "{jump_ms} {ms}: {fresh}");
-            assert!(expired == "-BADTOKEN" || (expired.is_empty() && !is_sure), "{jump_ms} {ms}");
-            stay_in_touch(&mut rig, ms..ms + 250);
-        }
-    }
-}
-
-#[test]
-fn a_silence_puts_off_a_refusal_by_no_more_than_its_length() {
-    let mut rig = Rig::new();
-    rig.set_session_ttl(Duration::from_secs(8));
-    stay_in_touch(&mut rig, 0..7000);
-    rig.pass_ms(1750);
-    stay_in_touch(&mut rig, 8750..9000);
+/// What a gateway that is in touch says of a token at that uptime, if the TTL is 3 s.
+fn verdict_at(uptime_ms: u64, token: &str) -> String {
+    let mut rig = with_a_short_ttl();
+    rig.confirm_uptime(uptime_ms);
     let id = rig.connect();
-    assert_eq!(rig.say(id, &format!("SESSION DO {} INCR {{a}}", token_of(0))), "");
-    stay_in_touch(&mut rig, 9000..10_250);
-    assert_eq!((rig.hear_codes(id).as_str(), rig.requests().len()), ("-BADTOKEN", 0));
+    rig.say_codes(id, &format!("SESSION WAIT 0 {token}"))
 }
 
-/// The simulator found this, when a silence was allowed for during 30 s.
-#[test]
-fn a_token_that_expired_in_an_outage_is_refused_soon_after_it() {
-    let mut rig = Rig::new();
-    rig.set_session_ttl(Duration::from_secs(8));
-    stay_in_touch(&mut rig, 0..1000);
-    rig.pass_ms(20_000);
-    stay_in_touch(&mut rig, 21_000..23_500);
-    let id = rig.connect();
-    assert_eq!(rig.say_codes(id, &format!("SESSION WAIT 0 {}", token_of(15_000))), "-BADTOKEN");
-}
-
-/// That worker was suspended, and no leader has corrected it yet.
-#[test]
-fn a_worker_that_is_a_little_behind_and_out_of_touch_sets_no_gateway_back() {
-    let mut rig = Rig::new();
-    rig.set_session_ttl(Duration::from_secs(8));
-    rig.confirm_time(0);
-    rig.pass_ms(4000);
-    for elapsed_ms in [0, 6000] {
-        rig.publish();
-        rig.tell_elapsed(elapsed_ms);
-        rig.pass_ms(if elapsed_ms == 0 { 6000 } else { 0 });
-    }
-    let id = rig.connect();
-    assert_ne!(rig.say(id, &format!("SESSION WAIT 0 {}", token_of(0))), ":0");
-}
-
-/// Its worker was suspended too, and is told the time only after its first grant.
-#[test]
-fn a_gateway_that_wakes_from_a_suspension_runs_no_expired_token_and_dates_none_too_early() {
+fn with_a_short_ttl() -> Rig {
     let mut rig = Rig::new();
     rig.set_session_ttl(Duration::from_secs(3));
-    rig.confirm_time(0);
-    let [expired, live, new] = [(); 3].map(|()| rig.connect());
-    rig.suspend_ms(4000);
-    rig.send(expired, &format!("SESSION DO {} INCR {{a}}", token_of(0)));
-    assert_eq!(rig.requests().len(), 0, "it ran an expired token");
-    assert_eq!(rig.say(live, &format!("SESSION WAIT 0 {}", token_of(3900))), "");
-    assert_eq!(rig.say(new, "SESSION NEW"), "");
-    assert!(rig.has_asked_time);
-    for elapsed_ms in [0, 4000, 4000] {
-        rig.confirm_time(elapsed_ms);
+    rig
+}
+
+const CLOCK_FAULTS: [fn(&mut Rig); 8] = [
+    |rig| rig.jump_ms(2500),
+    |rig| rig.jump_ms(4500),
+    |rig| rig.jump_ms(15_000),
+    |rig| rig.jump_ms(86_400_000),
+    |rig| rig.step_wall_days(2),
+    |rig| rig.step_wall_days(-2),
+    |rig| rig.suspend_ms(8000),
+    |rig| rig.pass_ms(7_200_000),
+];
+
+#[test]
+fn no_fault_of_a_gateways_clocks_ends_a_live_token_or_runs_an_expired_one() {
+    for (nth, fault) in CLOCK_FAULTS.into_iter().enumerate() {
+        let mut rig = with_a_short_ttl();
+        rig.confirm_uptime(4000);
+        fault(&mut rig);
+        let [expired, live, new] = [(); 3].map(|()| rig.connect());
+        let write = format!("SESSION DO {} INCR {{a}}", token_of(0));
+        assert_eq!(rig.say_codes(expired, &write), "-BADTOKEN", "{nth}");
+        rig.send(live, &format!("SESSION WAIT 0 {}", token_of(1000)));
+        rig.send(new, "SESSION NEW");
+        rig.keep_alive();
+        rig.confirm();
         rig.pass_ms(5);
+        assert_eq!((rig.hear(live).as_str(), rig.requests().len()), (":0", 0), "{nth}");
+        let token = rig.hear(new).split(' ').nth(1).unwrap().to_owned();
+        assert_eq!([7000, 7500].map(|ms| verdict_at(ms, &token)), [":0", "-BADTOKEN"], "{nth}");
     }
-    assert_eq!([expired, live].map(|id| rig.hear_codes(id)), ["-BADTOKEN", ":0"]);
-    let token = rig.hear(new).split(' ').nth(1).unwrap().to_owned();
-    assert_eq!(rig.say(new, &format!("SESSION WAIT 0 {token}")), ":0");
-    assert_eq!(rig.requests().len(), 0);
-}
-
-/// The leader's copy has stood still too, so it confirms the old time.
-#[test]
-#[should_panic(expected = "open bug B48:")]
-fn a_token_expires_while_the_whole_cluster_is_suspended() {
-    let mut rig = Rig::new();
-    rig.set_session_ttl(Duration::from_secs(5));
-    rig.confirm_time(0);
-    let id = rig.connect();
-    rig.suspend_ms(8000);
-    rig.send(id, &format!("SESSION DO {} INCR {{a}}", token_of(0)));
-    stay_in_touch(&mut rig, 0..2000);
-    assert!(rig.requests().is_empty(), "open bug B48: an expired token runs");
 }
 
 #[test]
-fn a_step_of_the_wall_clock_costs_a_live_token_three_confirmations_at_most() {
-    for (days, expected) in [(2, ["", "", "", ":0"]), (-2, [":0", "", "", ""])] {
-        let mut rig = Rig::new();
-        rig.confirm_time(0);
+fn a_fault_of_the_clocks_while_a_command_runs_adds_at_most_a_second_to_its_tokens_life() {
+    for fault in &CLOCK_FAULTS[4..7] {
+        let mut rig = with_a_short_ttl();
         let id = rig.connect();
-        rig.step_wall_days(days);
-        rig.send(id, &format!("SESSION WAIT 0 {}", token_of(0)));
-        let heard = [(); 4].map(|()| {
-            let heard = rig.hear(id);
-            rig.confirm();
-            rig.pass_ms(5);
-            heard
-        });
-        assert_eq!(heard, expected);
+        rig.send(id, &format!("SESSION DO {} INCR {{a}}", token_of(0)));
+        fault(&mut rig);
+        rig.serve();
+        let token = rig.hear(id).split(' ').nth(2).unwrap().to_owned();
+        assert_eq!([3000, 4500].map(|ms| verdict_at(ms, &token) == "-BADTOKEN"), [false, true]);
     }
+}
+
+/// What its worker sent before the pause is the first thing that it reads.
+#[test]
+fn a_gateway_that_wakes_from_a_suspension_runs_no_expired_token_and_dates_none_too_early() {
+    for sleep_ms in [Rig::suspend_ms, Rig::pass_ms] {
+        let mut rig = with_a_short_ttl();
+        let [expired, live, new] = [(); 3].map(|()| rig.connect());
+        sleep_ms(&mut rig, 4000);
+        rig.send(expired, &format!("SESSION DO {} INCR {{a}}", token_of(0)));
+        rig.keep_alive();
+        rig.pass_ms(5);
+        assert_eq!(rig.requests().len(), 0, "it ran an expired token");
+        assert_eq!(rig.say(live, &format!("SESSION WAIT 0 {}", token_of(3900))), ":0");
+        assert_eq!(rig.say(new, "SESSION NEW"), "");
+        rig.confirm_uptime(4000);
+        rig.pass_ms(5);
+        assert_eq!(rig.hear_codes(expired), "-BADTOKEN");
+        let token = rig.hear(new).split(' ').nth(1).unwrap().to_owned();
+        assert_eq!((verdict_at(7000, &token).as_str(), rig.requests().len()), (":0", 0));
+    }
+}
+
+#[test]
+fn a_view_that_was_never_confirmed_neither_serves_a_token_nor_refuses_a_live_one() {
+    let mut rig = Rig::without_view(None);
+    rig.step_wall_days(2);
+    rig.publish();
+    let (id, token) = (rig.connect(), token_of(0));
+    for (command, code) in [("INFO _", "-TRYAGAIN"), ("DO _ INCR {a}", "-INDOUBT")] {
+        assert_eq!(rig.say(id, &format!("SESSION {}", command.replace('_', &token))), "");
+        rig.pass_ms(OP_TIMEOUT_MS);
+        assert_eq!(rig.hear_codes(id), code);
+    }
+    rig.confirm();
+    assert_eq!(rig.say(id, &format!("SESSION WAIT 0 {token}")), ":0");
+}
+
+/// The leader was suspended too, so it has counted none of that time.
+#[test]
+fn a_token_does_not_age_while_the_whole_cluster_is_suspended() {
+    let mut rig = with_a_short_ttl();
+    let (id, write) = (rig.connect(), format!("SESSION DO {} INCR {{a}}", token_of(0)));
+    rig.suspend_ms(8000);
+    rig.keep_alive();
+    rig.confirm_uptime(3000);
+    rig.send(id, &write);
+    rig.serve();
+    assert!(rig.hear(id).ends_with(":1"));
+    rig.confirm_uptime(3500);
+    assert_eq!((rig.say_codes(id, &write).as_str(), rig.requests().len()), ("-BADTOKEN", 0));
 }
 
 /// Shards may have dropped receipts with that view's stamp, and then refuse the token's first write.
@@ -495,7 +375,7 @@ fn a_step_of_the_wall_clock_costs_a_live_token_three_confirmations_at_most() {
 fn no_new_token_is_stamped_by_a_view_that_is_older_than_any_receipt() {
     let mut rig = Rig::new();
     rig.set_session_ttl(Duration::from_secs(3600));
-    rig.confirm_time(0);
+    rig.confirm_uptime(0);
     let id = rig.connect();
     rig.pass_ms(5000);
     assert_starts(rig.say(id, "SESSION NEW"), "$");
@@ -512,7 +392,7 @@ fn an_old_view_gives_tokens_again_once_it_is_confirmed_on_request() {
     for command in ["SESSION NEW", "SESSION ACK 2 _"] {
         let (mut rig, id, token) = after_one_write();
         rig.roll_back();
-        rig.confirm_time(0);
+        rig.confirm_uptime(0);
         rig.pass_ms(600_001);
         assert_eq!(rig.say(id, &command.replace('_', &token)), "", "{command}");
         for answer in ["", "$"] {
@@ -523,49 +403,16 @@ fn an_old_view_gives_tokens_again_once_it_is_confirmed_on_request() {
     }
 }
 
-/// The workers that jumped with it have restarted, so the leader replaces no clock.
-#[test]
-fn a_gateway_that_alone_is_ahead_goes_back_to_the_clusters_clock() {
-    let mut rig = Rig::new();
-    rig.confirm_time(0);
-    let id = rig.connect();
-    let question = format!("SESSION WAIT 0 {}", rig.new_token(id));
-    rig.pass_ms(86_400_000);
-    rig.step_wall_days(-1);
-    for elapsed_ms in [0, 10_000, 20_000] {
-        rig.confirm_time(elapsed_ms);
-        rig.pass_ms(10_000);
-    }
-    assert_eq!(rig.say_codes(id, &question), ":0");
-}
-
-/// Each pause lasts for twice the TTL, so a token that was dated by those messages would be dead.
-#[test]
-fn a_gateway_that_was_paused_is_not_set_back_by_the_times_that_waited_for_it() {
-    let mut rig = Rig::new();
-    rig.confirm_time(0);
-    let id = rig.connect();
-    for paused_at_ms in [0, 7_220_000] {
-        rig.pass_ms(7_200_000);
-        rig.confirm_time(paused_at_ms + 10_000);
-        rig.confirm_time(paused_at_ms + 20_000);
-        let question = format!("SESSION WAIT 0 {}", rig.new_token(id));
-        rig.pass_ms(20_000);
-        rig.confirm_time(paused_at_ms + 7_220_000);
-        assert_eq!(rig.say_codes(id, &question), ":0");
-    }
-}
-
 #[test]
 fn with_no_leader_only_a_gateway_that_was_never_confirmed_refuses_a_new_session() {
-    let mut rig = Rig::new();
-    rig.tell_time(0, 0);
+    let mut rig = Rig::without_view(None);
+    rig.publish();
     let id = rig.connect();
     assert_eq!(rig.say(id, "SESSION NEW"), "");
     rig.pass_ms(OP_TIMEOUT_MS);
     assert_eq!(rig.hear_codes(id), "-TRYAGAIN");
 
-    rig.confirm_time(OP_TIMEOUT_MS);
+    rig.confirm_uptime(OP_TIMEOUT_MS);
     rig.pass_ms(600_000);
     assert_starts(rig.say(id, "SESSION NEW"), "$");
 }

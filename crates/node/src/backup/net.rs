@@ -229,6 +229,7 @@ mod tests {
             restore: None,
             restored: None,
             eras,
+            uptime: Default::default(),
         }
     }
 

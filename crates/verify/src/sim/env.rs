@@ -55,6 +55,8 @@ pub struct Machine {
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
     pub wall_offset_ms: i64,
+    /// When its gateway's monotonic clock last jumped ahead, which brings timeouts forward.
+    pub gateway_jumped_at: Option<Time>,
     /// Each ends a run of its supervisor.
     pub power_losses: u64,
     /// The workers that its supervisor has seen exit.
@@ -177,8 +179,7 @@ impl Env {
         let settings = &shape.settings;
         let workload = Workload::new(dice.bits() >> 56, settings.shards).with(shape.extras);
         let mut history = History::new(workload, settings.max_loss);
-        history.may_expire =
-            shape.has_wild_clocks || settings.session_ttl < Duration::from_secs(60);
+        history.may_expire = settings.session_ttl < Duration::from_secs(60);
         history.may_forget = shape.forgets_tombstones();
         // The promise allows clocks to differ by a tenth of the most that may be lost.
         let skew_ms = settings.max_loss.as_millis() as usize / 12;

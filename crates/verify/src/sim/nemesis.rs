@@ -52,6 +52,10 @@ enum Fault {
     /// A shared store is out of reach, takes no writes or is split in two, for longer than other faults last.
     BreakStore,
     ClockJump,
+    /// Of any server but a coordinator, whose clock must not end a lease early.
+    MonotonicJump,
+    /// One node or all are paused, and their monotonic clocks stand still.
+    Suspend,
     Drain,
     AddNode,
     MemoryFull,
@@ -182,7 +186,12 @@ impl Nemesis {
         }
         let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
         faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
-        faults.extend(env.shape.has_wild_clocks.then_some(Fault::ClockJump));
+        if env.shape.has_wild_clocks {
+            faults.extend([Fault::ClockJump, Fault::MonotonicJump]);
+        } else if faults.contains(&Fault::ClockJump) {
+            // A lease outlasts a suspension that the wall clock hides, so the two are not mixed.
+            faults.push(Fault::Suspend);
+        }
         Nemesis { faults, harmed: env.lost, ..Nemesis::default() }
     }
 
@@ -294,6 +303,18 @@ impl Nemesis {
             Fault::StopWorker => victim(world, is_worker).map(|pid| world.stop(pid))?,
             Fault::StopAllWorkers => stop_all_workers(world),
             Fault::Pause => victim(world, |_| true).map(|pid| world.pause(pid, until))?,
+            Fault::MonotonicJump => {
+                let span = env.dice.pick(&[span, 2 * env.shape.settings.retention()]);
+                victim(world, |role| role != Role::Coordinator)
+                    .map(|pid| world.jump_clock(pid, span))?;
+            }
+            Fault::Suspend => {
+                let hosts = if env.dice.chance(0.3) { 0..env.nodes } else { host..host + 1 };
+                let asleep = world.processes().filter(|it| hosts.contains(&it.me.host));
+                for pid in asleep.map(|it| it.me.pid).collect::<Vec<_>>() {
+                    world.suspend(pid, until);
+                }
+            }
             Fault::PauseNode => pause_node(world, host, until),
             Fault::PowerLoss => return Some(lose_power(world, host)),
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),

@@ -45,6 +45,7 @@ mod ports;
 mod relays;
 mod repairs;
 mod stops;
+mod token_ages;
 mod wrong_disks;
 
 const SEEDS_PER_CORE: u64 = 334;

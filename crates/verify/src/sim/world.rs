@@ -43,6 +43,8 @@ pub struct Process {
     inbox: Vec<(Socket, Arrival)>,
     alarm: Option<Time>,
     paused_until: Time,
+    /// How much of that pause its monotonic clock will not have counted.
+    suspended_for: Duration,
     /// When its supervisor finds it still paused.
     stuck_at: Option<Time>,
 }
@@ -110,8 +112,17 @@ impl World {
         let incarnation = Incarnation(env.dice.bits());
         let program = Box::new(make(env, me, incarnation));
         let (inbox, alarm, paused_until) = (Vec::new(), None, Time(0));
-        let process =
-            Process { me, role, incarnation, program, inbox, alarm, paused_until, stuck_at: None };
+        let process = Process {
+            me,
+            role,
+            incarnation,
+            program,
+            inbox,
+            alarm,
+            paused_until,
+            suspended_for: Duration::ZERO,
+            stuck_at: None,
+        };
         self.processes.push(Some(Box::new(process)));
         self.wake(pid, self.env.now);
     }
@@ -200,6 +211,25 @@ impl World {
             process.stuck_at.get_or_insert(at);
             self.wake(pid, self.env.now);
         }
+    }
+
+    /// A pause in which its monotonic clock stands still, as a virtual machine's does.
+    pub fn suspend(&mut self, pid: Pid, until: Time) {
+        for pid in self.with_threads(pid) {
+            let process = self.processes[pid.0].as_mut().expect("it is alive");
+            process.suspended_for += until - process.paused_until.max(self.env.now);
+        }
+        self.pause(pid, until);
+    }
+
+    /// Moves its monotonic clock ahead.
+    pub fn jump_clock(&mut self, pid: Pid, span: Duration) {
+        let process = self.processes[pid.0].as_mut().expect("it is alive");
+        process.me.clock_offset_ns += span.as_nanos() as i64;
+        if process.role == Role::Gateway {
+            self.env.machines[process.me.host].gateway_jumped_at = Some(self.env.now);
+        }
+        self.wake(pid, self.env.now);
     }
 
     /// Kills a worker in the middle of a turn of its event loop, and soon starts another.
@@ -317,6 +347,8 @@ impl World {
         } else {
             let _span = tracing::info_span!("", on = %process).entered();
             self.turns += 1;
+            process.me.clock_offset_ns -=
+                std::mem::take(&mut process.suspended_for).as_nanos() as i64;
             process.program.run(&mut self.env, process.me, process.inbox.drain(..))
         };
         if process.role != Role::Client && process.program.is_done() {

@@ -118,7 +118,6 @@ impl Reporter {
                 load_per_s: self.load.per_s,
                 is_copy_behind: is_all_reported
                     && cx.shards.iter().any(|shard| shard.writer.is_copy_behind()),
-                wall: message.renewal.and_then(|_| sources.subscribers.wall_reading(now)),
                 ..message
             };
             if needs_states {

@@ -290,6 +290,11 @@ impl Requests {
         let max_bytes = cx.config.tuning.max_uncommitted_bytes;
         let sweep = Sweep {
             now: now.time,
+            cluster_uptime: if planted("age receipts by the worker's clock") {
+                now.time
+            } else {
+                view.uptime.time()
+            },
             stamp: view.frontier.stamp(),
             retention: view.settings.retention(),
             is_short_of_memory: self.budget.is_out_of_memory(),

@@ -44,6 +44,7 @@ fn view_without_members() -> Message {
         restore: None,
         restored: None,
         eras: Default::default(),
+        uptime: Default::default(),
     })))
 }
 

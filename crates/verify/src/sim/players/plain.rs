@@ -140,7 +140,8 @@ impl PlainClient {
         self.timeout = env.now + env.shape.op_timeout + GRACE;
         let is_timeout =
             |error: &str| ["TRYAGAIN", "INDOUBT"].iter().any(|it| error.starts_with(it));
-        let is_early = env.now - sent < env.shape.op_timeout;
+        let is_early = env.now - sent < env.shape.op_timeout
+            && env.machines.iter().all(|it| it.gateway_jumped_at < Some(sent));
         // A write that ran in part gets `INDOUBT` as soon as the other part is refused for memory.
         if matches!(&reply, Reply::Error(error) if is_timeout(error)) && is_early {
             assert!(ops.len() > 1 && env.shape.has_memory_limits, "{reply:?} before the timeout");

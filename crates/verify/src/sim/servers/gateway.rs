@@ -28,7 +28,7 @@ pub struct GatewayProcess {
 }
 
 /// The replies that a connection waits for. A client could not tell a gateway that is stuck from
-/// one that is paused or cut off, so this is checked at the gateway.
+/// one that is paused or cut off, so this is checked at the gateway, by its own clock.
 #[derive(Debug, Default)]
 struct Owed {
     arrivals: VecDeque<Time>,
@@ -86,14 +86,14 @@ impl GatewayProcess {
         ConnectionId(free)
     }
 
-    fn answer(&mut self, env: &mut Env) {
+    fn answer(&mut self, env: &mut Env, now: Time) {
         while let Some(id) = self.gateway.poll_changed() {
             let socket = self.sockets[id.0].expect("it has not been removed");
             let unsent = Bytes::copy_from_slice(self.gateway.unsent(id));
             if !unsent.is_empty() {
                 if let Some(owed) = self.owed.get_mut(&socket) {
                     owed.arrivals.drain(..values_in(&unsent));
-                    owed.last_reply = env.now;
+                    owed.last_reply = now;
                 }
                 self.gateway.handle_sent(id, unsent.len());
                 env.send(socket, unsent);
@@ -128,7 +128,7 @@ impl Program for GatewayProcess {
                 }
                 (Arrival::Data(bytes), Some(id)) => {
                     if let Some(owed) = self.owed.get_mut(&socket) {
-                        owed.arrivals.extend(std::iter::repeat_n(env.now, values_in(&bytes)));
+                        owed.arrivals.extend(std::iter::repeat_n(now.time, values_in(&bytes)));
                     }
                     self.gateway.handle_input(id, &bytes);
                 }
@@ -148,10 +148,10 @@ impl Program for GatewayProcess {
         }
         self.core.tick(now);
         self.gateway.advance(now, &mut self.core);
-        self.answer(env);
+        self.answer(env, now.time);
         for (socket, owed) in &mut self.owed {
             assert!(
-                !owed.is_stuck(env.now, env.shape.op_timeout),
+                !owed.is_stuck(now.time, env.shape.op_timeout),
                 "a gateway left a connection stuck: {socket:?} on {} at {:?}, with {owed:?}",
                 me.host,
                 env.now
