@@ -47,7 +47,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    fn resolve(config: &Config, node: &NodeConfig) -> Result<Machine, NodeError> {
+    pub(crate) fn resolve(config: &Config, node: &NodeConfig) -> Result<Machine, NodeError> {
         let ip = resolve(&node.address)?;
         require(
             !ip.is_unspecified(),

@@ -6,6 +6,7 @@
 //! A node's data directory may be frozen, full or wiped at any moment. The supervisor checks whose
 //! it is before it starts anything, and from then on only workers touch it.
 
+mod addresses;
 pub mod admin;
 mod announce;
 pub mod backup;

@@ -30,6 +30,7 @@ use tidemark_log::SharedMemory;
 use tidemark_membership::{BeingFreed, Heartbeats};
 use tidemark_proto::WorkerId;
 
+use super::addresses::Addresses;
 use super::{
     Cluster, LogForwarder, NodeError, OnCrash, Process, ProcessList, Role, State, announce, child,
     monitor,
@@ -112,6 +113,7 @@ struct Post {
 
 struct Supervisor {
     cluster: Arc<Cluster>,
+    addresses: Addresses,
     me: Process,
     posts: Vec<Post>,
     list: ProcessList,
@@ -147,6 +149,7 @@ pub fn supervise(
     monitor::start(&cluster, nodes, &list)?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor = Supervisor {
+        addresses: Addresses::follow(cluster.clone(), nodes)?,
         cluster,
         me,
         posts,
@@ -217,7 +220,7 @@ impl Supervisor {
             post.reap();
             post.stop_last_successor();
             if post.due().is_some_and(|due| due <= Instant::now()) {
-                post.start(&self.cluster, &self.log_forwarder);
+                post.start(&self.addresses.cluster(), &self.log_forwarder);
             }
         }
         for (&node, workers) in &self.being_freed {
@@ -579,8 +582,10 @@ mod tests {
             config.tuning.lease_ms = 10_000;
             let mut post = silent_worker(is_being_freed);
             let input = post.running.as_mut().unwrap().child.stdin.take();
+            let cluster = Arc::new(Cluster::new(config).unwrap());
             let mut supervisor = Supervisor {
-                cluster: Arc::new(Cluster::new(config).unwrap()),
+                addresses: Addresses::follow(cluster.clone(), &[NodeId(0)]).unwrap(),
+                cluster,
                 me: post.process.clone(),
                 posts: vec![post],
                 list: ProcessList::claim(dir.path(), "test").unwrap(),
