@@ -32,15 +32,19 @@ pub fn when_ready(
     let is_ready = Arc::new(AtomicBool::new(false));
     let flag = is_ready.clone();
     thread::Builder::new().name("announce".into()).spawn(move || {
-        wait(&cluster, &nodes, &list);
+        let (shards, configured) = (wait(&cluster, &nodes, &list), cluster.config.shards);
+        if shards != configured {
+            tracing::warn!(
+                "the config says {configured} shards, but the cluster has {shards}; correct the config"
+            );
+        }
         flag.store(true, Ordering::Relaxed);
         let ip = cluster.gateway_ips(nodes[0]).pop().expect("a gateway listens");
         let Ports { session, fast, durable } = cluster.machines[&nodes[0]].gateway_ports;
         let [session, fast, durable] = [session, fast, durable].map(|it| SocketAddr::new(ip, it));
         say(&format!(
-            "ready: {} shards on {}; Redis clients connect to {session} (session), \
+            "ready: {shards} shards on {}; Redis clients connect to {session} (session), \
              {fast} (fast) or {durable} (durable)",
-            cluster.config.shards,
             match cluster.config.nodes.len() {
                 1 => "1 node".into(),
                 nodes => format!("{nodes} nodes"),
@@ -50,7 +54,8 @@ pub fn when_ready(
     Ok(is_ready)
 }
 
-fn wait(cluster: &Cluster, nodes: &[NodeId], list: &ProcessList) {
+/// Returns how many shards the cluster has.
+fn wait(cluster: &Cluster, nodes: &[NodeId], list: &ProcessList) -> usize {
     let (admin, start) = (Admin::new(cluster), Instant::now());
     let (mut serving_since, mut explained_at, mut explained) = (None, start, Vec::new());
     loop {
@@ -61,8 +66,8 @@ fn wait(cluster: &Cluster, nodes: &[NodeId], list: &ProcessList) {
         if serving_since.is_some_and(|at| report.is_healthy() || at.elapsed() > SETTLE_TIMEOUT) {
             report.problems =
                 nodes.iter().filter_map(|&node| mute_gateway(cluster, node)).collect();
-            if report.problems.is_empty() {
-                return;
+            if let Some(status) = report.status.as_ref().filter(|_| report.problems.is_empty()) {
+                return status.settings.shards;
             }
         }
         report.problems.truncate(MAX_EXPLAINED_PROBLEMS);
