@@ -36,7 +36,7 @@ warmed: that is the climb from 378 to 434. Now the allocator notes which huge pa
 next. Side by side with the old build, an event loop took about 70 page faults during loading and at most one in the 16 s that followed, as it did before.
 
 **Buffers of 84 to 512 KiB** each took a 4 MiB page for each size and thread. `.cargo/config.toml` turns those pages off. A build
-that sets its own `CFLAGS` gets them back, and is only larger.
+that sets its own `CFLAGS` got them back, until [E72](bug-E72-installed-build-takes-more-memory.md) moved that setting.
 
 **Names that are numbers** take a byte or two in a small hash or set, as in Redis, up to 9,999. Snapshots that hold them have new
 opcodes, so an older release refuses them. Older snapshots still load.

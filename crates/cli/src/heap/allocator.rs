@@ -130,6 +130,14 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[cfg(test)]
 mod tests {
+    /// In a large page of 4 MiB they would lie 160 KiB apart. A page of its own begins at 64 KiB.
+    #[test]
+    fn buffers_of_a_few_hundred_kib_share_no_large_page() {
+        let blocks = [(); 4].map(|()| Vec::<u8>::with_capacity(160 << 10));
+        let offsets = blocks.each_ref().map(|block| block.as_ptr().addr() % (64 << 10));
+        assert_eq!(offsets, [offsets[0]; 4]);
+    }
+
     #[test]
     fn a_block_of_exactly_a_size_class_takes_no_more() {
         for bytes in [80, 1536, 8 << 10, 10 << 10, 24 << 10] {
