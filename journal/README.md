@@ -113,6 +113,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 113 | [Testers](113-testers.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
 | 200 | [Moving today's files into the crates of e20c5aa](200-moving-the-files.md) |
+| 202 | [Waiting instead of guessing](202-waiting-instead-of-guessing.md) |
 | 203 | [The client says when it may be answered from memory](203-the-client-says.md) |
 | 204 | [Tokens age by how long the cluster has served](204-tokens-age-by-uptime.md) |
 
@@ -375,6 +376,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D72 | [A transaction of `COPY`s on each worker overran a healthy disk](bug-D72-transaction-of-copies-overruns-the-disk.md) |
 | D73 | [Large writes to several idle workers at once can overrun their disk](bug-D73-idle-workers-give-out-the-same-room.md) |
 | D74 | [On a tight disk, a stream of removals kept expiry from running](bug-D74-removals-starve-expiry.md) |
+| D75 | [A restarted worker never rejoins once the coordinators' addresses have changed](bug-D75-worker-after-addresses-change.md) |
 | D78 | [The witnesses are sent the whole record](bug-D78-witnesses-get-the-whole-record.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
@@ -458,4 +460,6 @@ out of service, and E breaks another promise. Those that are still open are also
 | E68 | [A session on a suspended machine could lose more than a second's span](bug-E68-suspended-session-is-not-held-back.md) |
 | E69 | [The settings for node-redis could end the caller's program](bug-E69-node-redis-settings-end-the-program.md) |
 | E70 | [A step of the wall clock could halt a session on a healthy cluster](bug-E70-clock-step-halts-a-session.md) |
+| E72 | [A build by `cargo install --git` takes more memory](bug-E72-installed-build-takes-more-memory.md) |
+| E73 | [`ready` gives the config's number of shards](bug-E73-ready-gives-the-configs-shards.md) |
 | E74 | [Losing the leader's machine costs two waits](bug-E74-lost-leader-costs-two-waits.md) |

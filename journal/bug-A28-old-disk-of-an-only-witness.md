@@ -1,6 +1,6 @@
 # A28. With one copy, the old disk of an only witness is served
 
-**Fixed for three nodes or more, and open for two.** It is what the fix of [A23](bug-A23-store-goes-back-with-its-only-witness.md) left, and was found beside [D39](bug-D39-claim-from-an-old-disk.md).
+**Fixed** by [entry 202](202-waiting-instead-of-guessing.md), which replaced the rules below. It is what the fix of [A23](bug-A23-store-goes-back-with-its-only-witness.md) left, and was found beside [D39](bug-D39-claim-from-an-old-disk.md).
 
 **How it showed.** With one copy and no etcd, the other nodes went away, so the machine with the store became its only witness, and confirmed writes to its own shards. It then came back with an old disk and store.
 Every node joined, the cluster said `ready`, and those writes were missing. That breaks P1, P18 and P55.
@@ -84,7 +84,7 @@ To take it, make `Alone::of` give `Never` for one other node.
 
 A larger cluster is open to the same while at most one other node is not drained, or if the whole machine goes back to a time when it was the only witness, under an earlier release or before the cluster grew. It then serves until a node joins that has a later record.
 
-`with_one_copy_the_old_disk_of_an_only_witness_is_not_served` in `crates/cli/tests/wrong_disks.rs` is expected to fail.
+`with_one_copy_the_old_disk_of_an_only_witness_is_not_served` in `crates/cli/tests/wrong_disks.rs` failed until then.
 
 **An independent attempt.** After the second attempt was taken out, a tester ran 292 steps of stops, drains, kills, pauses, upgrades and old disks on two to four nodes under a checked load. Nothing confirmed was lost, and eight of eight snapshots from a healthy time were held back.
 In one timing, durable writes to the second node stalled for 1.03 s while the first node's worker was dead, where 7d9f33a took 0.07 s.

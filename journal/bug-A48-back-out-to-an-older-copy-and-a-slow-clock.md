@@ -1,6 +1,6 @@
 # A48. Two back-outs are still known only by their times
 
-**Mended, but for a back-out that most nodes took no part in, which is open.** The author of the attempt at [A47](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) found it, and that attempt did not cover it. [A30](bug-A30-upgrade-after-a-back-out.md) had noted the first case as a cost.
+**Fixed** by [entry 202](202-waiting-instead-of-guessing.md), which replaced the fix below. The author of the attempt at [A47](bug-A47-back-out-of-an-upgrade-that-began-with-a-rewind.md) found it, and that attempt did not cover it. [A30](bug-A30-upgrade-after-a-back-out.md) had noted the first case as a cost.
 
 **How it showed.** An upgrade is backed out, but a witness keeps its `record.*` files. The earlier release runs with a clock that shows a time before the upgrade. The next upgrade is not refused, and uses the abandoned record, in two cases:
 
@@ -24,7 +24,7 @@ and at least half of the record's witnesses show none. The abandoned record is t
   A claim does not wait for nodes that are not witnesses, so it would catch only those that happened to answer first.
 
 **Tests.** `an_earlier_release_that_went_on_from_an_older_copy_with_a_slow_clock_is_not_replaced` in `crates/server/src/coordinator/standby/tests.rs` now has the witnesses' reports, and fails without the fix.
-`an_earlier_release_that_ran_on_only_one_of_the_upgrades_witnesses_is_not_replaced`, beside it, is expected to fail.
+`an_earlier_release_that_ran_on_only_one_of_the_upgrades_witnesses_is_not_replaced`, beside it, failed until then.
 
 **What would not do,** by reading.
 

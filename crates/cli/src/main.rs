@@ -1,7 +1,9 @@
 //! The `tidemark` command. It parses arguments and calls the other crates.
 
+mod accept;
 mod backup;
 mod bench;
+mod confirm;
 mod demo;
 mod drain;
 mod heap;
@@ -45,6 +47,9 @@ enum Command {
     Restore(backup::RestoreArgs),
     /// Start a stopped cluster from an old copy of its store, and lose all that came after
     Rewind(rewind::Args),
+    /// Have a cluster go on without something that it waits for, at a stated risk
+    #[command(subcommand)]
+    Accept(accept::What),
     /// Check the promises on real processes, under load and real faults
     Chaos(Box<tidemark_verify::chaos::Args>),
     /// Run a workload against Tidemark or Redis, and check every answer
@@ -76,6 +81,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
         Command::Rewind(args) => rewind::run(args),
+        Command::Accept(what) => accept::run(what),
         Command::Chaos(args) => tidemark_verify::chaos::run(*args),
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => tidemark_bench::merge(&args),

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::ensure;
 use tidemark_node::admin::rewind::Plan;
 use tidemark_node::admin::runs;
 use tidemark_proto::Mark;
 
+use crate::confirm::confirm;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -54,11 +54,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     if !args.yes {
-        println!(
-            "A newer store will be of no use once the cluster has started. Type `rewind` to go on:"
-        );
-        let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
-        ensure!(answer.trim() == "rewind", "not confirmed, so nothing has been changed");
+        println!("A newer store will be of no use once the cluster has started.");
+        confirm("rewind")?;
     }
     plan.carry_out()?;
     println!("Rewound. Start every node.");

@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use tidemark_node::Role;
 use tidemark_node::admin::{Report, runs};
 use tidemark_proto::ShardState;
+use tidemark_proto::problems::last_witness;
 
 use crate::target::Target;
 
@@ -38,6 +39,11 @@ fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "{}", headline(report))?;
     for problem in &report.problems {
         writeln!(out, "  ! {problem}")?;
+    }
+    if let Some(status) = &report.status {
+        for &node in &status.last_witnesses {
+            writeln!(out, "  {}", last_witness(status, node))?;
+        }
     }
     if report.processes.is_empty() {
         return Ok(());

@@ -189,12 +189,13 @@ fn a_drain_goes_on_when_its_command_is_interrupted_and_the_emptied_disk_suits_an
     drop(drain);
     let is_only_on_node_0 = |shard: &serde_json::Value| shard["copies"] == serde_json::json!([0]);
     eventually("it to end", || fleet.wait_until_healthy().shards().iter().all(is_only_on_node_0));
-    nodes[1].stop();
+    fleet.remove_the_second_of_two(&mut nodes);
 
+    fleet.configure("founders = 2", 2);
     fleet.edit("id = 1\n", "id = 2\ndata_dir = 'data/node-1'\n");
     assert!(fleet.spawn(2).refusal().contains("is the disk of node 1"));
     fs::remove_dir_all(disk_of(&fleet, 1)).unwrap();
-    nodes[1] = fleet.spawn(2);
+    nodes.push(fleet.spawn(2));
     fleet.wait_until_it_owns_shards(2);
     assert_eq!((count(&fleet), fleet.status().worldline()), (2, 1));
 }
@@ -439,6 +440,32 @@ fn nothing_is_lost_while_a_majority_of_etcd_is_away() {
     assert_eq!((fleet.wait_until_healthy().worldline(), count(&fleet)), (1, 2));
 }
 
+#[test]
+fn a_cluster_that_has_restarted_waits_for_a_silent_etcd_until_the_risk_is_accepted() {
+    let Some(mut etcd) = Etcd::start() else { return };
+    let fleet = configured(&format!("copies = 2\netcd = {:?}", etcd.urls), 3);
+    let refusal = |words| Running::spawn(fleet.command(words)).refusal();
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    eventually("a refusal", || refusal("accept no-etcd --yes").contains("nothing to accept"));
+    stop_all(&mut nodes);
+    etcd.stop_members();
+
+    let nodes = [0, 1, 2].map(|id| fleet.spawn(id));
+    fleet.wait_for_problem("run `tidemark accept no-etcd`");
+    eventually("the question", || refusal("accept no-etcd").contains("not confirmed"));
+    assert!(!nodes.iter().any(|node| node.output().contains("leading")));
+    assert!(fleet.run("accept no-etcd --yes").contains("every write since then is lost"));
+    eventually("every shard to serve", || {
+        let status = fleet.status().0;
+        status["shards"].as_array().is_some_and(|it| it.iter().all(|it| it["serving"] == true))
+    });
+    assert_eq!(count(&fleet), 2);
+    etcd.start_members();
+    fleet.wait_until_healthy();
+    assert_eq!(count(&fleet), 3);
+}
+
 /// One release stands in for both.
 #[test]
 fn an_upgrade_is_backed_out_on_etcd_by_putting_its_members_back_with_the_nodes() {
@@ -497,10 +524,11 @@ fn a_backup_restores_on_the_same_etcd_under_a_new_name() {
 }
 
 /// Deletes node 1 from the config, and has node 0 recover alone from a crash.
-fn go_on_alone(fleet: &Fleet, node: &mut Running) {
-    crash(node);
+fn go_on_alone(fleet: &Fleet, nodes: &mut Vec<Running>) {
+    fleet.remove_the_second_of_two(nodes);
+    crash(&mut nodes[0]);
     fleet.configure("founders = 2", 1);
-    *node = fleet.spawn(0);
+    nodes[0] = fleet.spawn(0);
     fleet.wait_until_healthy();
 }
 
@@ -512,9 +540,8 @@ fn a_node_whose_disk_is_full_is_drained() {
     count(&fleet);
     disk.fill();
     fleet.wait_for_problem("serving only reads");
-    fleet.run("drain 1");
-    nodes[1].stop();
-    go_on_alone(&fleet, &mut nodes[0]);
+    fleet.drain_the_second_of_two();
+    go_on_alone(&fleet, &mut nodes);
     assert_eq!(count(&fleet), 2);
 }
 
@@ -559,9 +586,11 @@ fn a_node_that_is_not_stopping_yet_stops_at_a_second_signal() {
 #[test]
 fn a_node_that_is_not_stopping_yet_stops_once_it_is_drained() {
     let Some((fleet, _disk, mut nodes)) = not_stopping_yet() else { return };
-    fleet.run("drain 1");
+    let _drain = Running::spawn(fleet.command("drain 1"));
     assert!(nodes[1].wait_for_exit().success());
-    go_on_alone(&fleet, &mut nodes[0]);
+    nodes[1] = fleet.spawn(1);
+    fleet.wait_until_healthy();
+    go_on_alone(&fleet, &mut nodes);
     assert_eq!(fleet.0.connect().call(&format!("STRLEN {}", large_key())), Ok(1 << 20));
     assert_eq!(count(&fleet), 2);
 }
@@ -595,4 +624,48 @@ fn a_rewind_does_not_take_one_empty_disk_for_that_of_every_node_with_the_same_pa
     let _nodes: Vec<_> = (0..2).map(|id| fleet.spawn(id)).collect();
     fleet.wait_for_problem("restore this disk");
     assert_eq!(fleet.0.connect().call(&format!("GET {}", key_on(SHARDS - 1, SHARDS))), Ok(1));
+}
+
+#[test]
+fn a_restarted_worker_finds_a_coordinator_whose_name_has_moved_to_a_new_address() {
+    if !Command::new("unshare").args(["--mount", "true"]).status().is_ok_and(|it| it.success()) {
+        return skip("a private /etc/hosts needs a mount namespace");
+    }
+    let fleet = configured("", 2);
+    let [hosts, named] = ["hosts", "named.toml"].map(|name| fleet.0.scratch().join(name));
+    let config = fs::read_to_string(fleet.config()).unwrap();
+    fs::write(&named, config.replace("127.0.0.10", "first.test")).unwrap();
+    fs::write(&hosts, "127.0.0.10 first.test\n").unwrap();
+    let mut second = Command::new("unshare");
+    second
+        .args(["--mount", "sh", "-c", r#"mount --bind "$0" /etc/hosts && exec "$@""#])
+        .arg(&hosts);
+    second.args([env!("CARGO_BIN_EXE_tidemark"), "node", "--id", "1", "--config"]).arg(&named);
+    let mut nodes = [fleet.spawn(0), Running::spawn(second)];
+    nodes.iter_mut().for_each(Running::wait_until_ready);
+    count(&fleet);
+
+    nodes[0].stop();
+    fleet.edit("127.0.0.10", "127.0.0.20");
+    // It is written in place, so that no lookup finds it empty and asks a name server.
+    let mut file = fs::File::options().write(true).open(&hosts).unwrap();
+    std::io::Write::write_all(&mut file, b"127.0.0.20").unwrap();
+    nodes[0] = fleet.spawn(0);
+    wait_until_it_says(&nodes[1], "node 0 is now at 127.0.0.20");
+    let is_worker = |it: &serde_json::Value| it["role"] == "worker" && it["node"] == 1;
+    signal(wait_for("its worker", || fleet.status().pids_where(is_worker).pop()), Signal::KILL);
+    fleet.wait_until_healthy();
+    assert_eq!(Client::connect(&fleet.0.gateway(1)).counters(SHARDS), [1; SHARDS]);
+}
+
+#[test]
+fn a_node_says_how_many_shards_the_cluster_has_and_not_how_many_its_config_names() {
+    let fleet = configured("", 2);
+    let _first = fleet.spawn(0);
+    fleet.wait_for_problem("waits for node 1");
+    fleet.edit("shards = 6", "shards = 12");
+    let mut second = fleet.spawn(1);
+    second.wait_until_ready();
+    assert!(second.output().contains("ready: 6 shards"), "{}", second.output());
+    wait_until_it_says(&second, "the config says 12 shards, but the cluster has 6");
 }

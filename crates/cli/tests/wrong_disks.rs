@@ -1479,9 +1479,13 @@ impl Histories {
         }
     }
 
-    /// Stops the nodes after the first `count`.
+    /// Stops the nodes after the first `count`. To leave one, it also deletes the other from the config.
     fn keep_witnesses(&self, running: &mut Vec<Running>, count: u16) {
         self.fleet.wait_until_healthy();
+        if (count, self.nodes) == (1, 2) {
+            self.fleet.drain_the_second_of_two();
+            self.fleet.remove_the_second_of_two(running);
+        }
         running.drain(usize::from(count)..).for_each(|mut node| node.stop());
         if count < self.nodes {
             eventually("fewer witnesses", || are_all_witnesses(running) == Some(true));
@@ -1492,7 +1496,7 @@ impl Histories {
         }
     }
 
-    /// Returns whether those nodes were the witnesses.
+    /// Returns whether those nodes were the witnesses. The config then has every node again.
     fn crash(&self, running: Vec<Running>) -> bool {
         // The coordinator goes first, so that it drops none of them.
         let status = self.fleet.status();
@@ -1500,6 +1504,7 @@ impl Histories {
         let were_witnesses = are_all_witnesses(&running) != Some(false);
         drop(running);
         eventually("every process to die", || !status.pids("").into_iter().any(is_alive));
+        self.fleet.configure("", self.nodes);
         were_witnesses
     }
 
@@ -1636,74 +1641,73 @@ fn a_store_that_goes_back_with_its_only_witness_does_not_replace_what_its_leader
     signal(coordinator, Signal::STOP);
     copy(&fleet.0.dir(), &histories.aside("abandoned"));
     signal(coordinator, Signal::CONT);
+    fleet.configure("", 2);
     running.push(fleet.spawn(1));
-    fleet.wait_until_healthy();
+    fleet.run("drain 1 --undo");
+    fleet.wait_until_it_owns_shards(1);
     count_once(&fleet.0);
     histories.keep_witnesses(&mut running, 1);
     histories.crash(running);
 
     // A claim before node 1 is back gives the old store the higher term.
     histories.swap("abandoned", FIRST_MACHINE);
+    fleet.configure("", 1);
     let mut alone = fleet.spawn(0);
     wait_until_it_says(&alone, "leading");
     alone.stop();
+    fleet.configure("", 2);
     histories.swap("abandoned", FIRST_MACHINE);
     histories.assert_refused(FIRST_MACHINE, 2);
 }
 
-/// Node 0 confirms a write while node 1 is down, and is stopped. Its disk and store from just before
-/// the write are set aside as "old", and those from before node 1's last commit are in "snapshot".
-fn confirm_a_write_alone() -> Histories {
+#[test]
+fn with_one_copy_a_whole_machine_that_is_older_than_the_other_nodes_record_is_not_served() {
+    let histories = Histories::begin(2);
+    let fleet = &histories.fleet;
+    histories.count(1, 2);
+    histories.swap("snapshot", FIRST_MACHINE);
+    let mut running = [0, 1].map(|id| fleet.spawn(id));
+    let shard = || fleet.status().0["shards"][0].clone();
+    let is_refused =
+        |it: &serde_json::Value| it["problem"].to_string().contains("restore this disk");
+    assert_eq!(wait_for("a refusal", || Some(shard()).filter(is_refused))["serving"], false);
+    running.iter_mut().for_each(Running::stop);
+    histories.swap("snapshot", FIRST_MACHINE);
+    histories.assert_counters(2);
+}
+
+/// So a snapshot of node 0 from while node 1 is down lacks nothing that was confirmed without node 1.
+#[test]
+fn with_one_copy_the_machine_with_the_store_confirms_no_write_while_the_other_is_down() {
     let histories = Histories::begin(2);
     let (fleet, key) = (&histories.fleet, key_on(0, SHARDS));
     let mut running = fleet.start(2);
-    histories.keep_witnesses(&mut running, 1);
-    running[0].stop();
-    copy(&fleet.0.dir(), &histories.aside("old"));
-
-    let mut alone = fleet.spawn(0);
-    eventually("the gateway", || std::net::TcpStream::connect(fleet.0.gateway(0)).is_ok());
-    eventually("its shard to serve", || {
-        fleet.0.connect().call::<u64>(&format!("GET {key}")).is_ok()
-    });
-    let mut client = fleet.0.connect();
-    assert_eq!(client.call(&format!("INCR {key}")), Ok(2));
-    client.commit();
-    alone.stop();
-    histories
+    running[1].stop();
+    fleet.wait_for_problem("run `tidemark accept one-witness`");
+    let durable_port = format!("127.0.0.10:{}", fleet.0.ports.first + 5);
+    let write = || Client::connect(&durable_port).call::<u64>(&format!("INCRBY {key} 0"));
+    assert!(write().is_err());
+    fleet.run("accept one-witness --yes");
+    eventually("a write to be confirmed", || write() == Ok(1));
+    running[1] = fleet.spawn(1);
+    fleet.wait_until_healthy();
+    assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
 }
 
-/// Starts both nodes, and reads what [`confirm_a_write_alone`] wrote.
-fn read_the_write(histories: &Histories) -> u64 {
-    let _running = histories.fleet.start(2);
-    histories.fleet.0.connect().call(&format!("GET {}", key_on(0, SHARDS))).unwrap()
-}
-
-/// Both nodes start, and node 0 must wait because it may have an old disk.
-fn assert_is_held_back(histories: &Histories) {
-    let mut running = [0, 1].map(|id| histories.fleet.spawn(id));
-    let says = |words| running[0].output().contains(words);
-    let wrong = ["leading", "another history"];
-    eventually("it to wait", || says("node 0 may have an old disk") || wrong.into_iter().any(says));
-    assert!(!wrong.into_iter().any(says), "{}", running[0].output());
-    running.iter_mut().for_each(Running::stop);
-}
-
+/// The disk is from when node 0 was the whole cluster, and node 1 has seen a later commit.
 #[test]
-fn with_one_copy_a_whole_machine_that_is_older_than_the_other_nodes_record_is_not_served() {
-    let histories = confirm_a_write_alone();
-    histories.swap("snapshot", FIRST_MACHINE);
-    assert_is_held_back(&histories);
-    histories.swap("snapshot", FIRST_MACHINE);
-    assert_eq!(read_the_write(&histories), 2);
-}
-
-#[test]
-#[should_panic(expected = "open bug A28:")]
 fn with_one_copy_the_old_disk_of_an_only_witness_is_not_served() {
-    let histories = confirm_a_write_alone();
-    histories.swap("old", FIRST_MACHINE);
-    assert_eq!(read_the_write(&histories), 2, "open bug A28: a confirmed write is missing");
+    let histories = Histories { nodes: 2, ..Histories::begin(1) };
+    let fleet = &histories.fleet;
+    fleet.configure("", 2);
+    histories.count(1, 2);
+    histories.swap("snapshot", FIRST_MACHINE);
+    let mut alone = fleet.spawn(0);
+    fleet.wait_for_problem("waits for nodes [1], since its own machine is the only witness");
+    assert!(!alone.output().contains("leading"), "{}", alone.output());
+    alone.stop();
+    histories.swap("snapshot", FIRST_MACHINE);
+    histories.assert_counters(2);
 }
 
 #[test]
@@ -1759,16 +1763,15 @@ fn the_first_of_two_machines_rejoins_by_itself_with_a_store_from_before_a_rewind
     copy(&histories.fleet.0.dir(), &histories.aside("before"));
     histories.rewind();
     histories.count(0, 2);
-    // The store is older than its witness. If they were of one instant, the whole machine would have
-    // gone back, and might have confirmed writes alone.
+    // The store is older than its witness.
     histories.swap("snapshot", &["coordinator"]);
     histories.put_back_record("before", "node-0");
     histories.assert_counters(2);
 }
 
-/// The two are of one history, so it must not be told to empty a disk. But it may have gone on alone.
+/// The two are of one history, so it must not be told to empty a disk.
 #[test]
-fn the_first_of_two_machines_waits_with_a_store_and_a_record_from_just_before_a_rewind() {
+fn the_first_of_two_machines_rejoins_with_a_store_and_a_record_from_just_before_a_rewind() {
     let histories = Histories::begin(2);
     histories.count(1, 2);
     copy(&histories.fleet.0.dir(), &histories.aside("before"));
@@ -1776,7 +1779,5 @@ fn the_first_of_two_machines_waits_with_a_store_and_a_record_from_just_before_a_
     histories.count(0, 2);
     histories.swap("before", &["coordinator"]);
     histories.put_back_record("before", "node-0");
-    assert_is_held_back(&histories);
-    fs::remove_dir_all(histories.fleet.0.dir().join("coordinator")).unwrap();
     histories.assert_counters(2);
 }

@@ -6,6 +6,8 @@
 //! - A leader tells the other coordinators whenever a swap succeeds, and they do not claim meanwhile.
 //! - If most coordinators have known no leader for a while, one whose store fails takes a store in its
 //!   own memory. To the witnesses' rules that is only an old or empty store.
+//! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
+//!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
 //! - While it leads so, it keeps trying to write its record to the real store. Once it has, it steps
 //!   down, and the next claim is an ordinary one.
 //!
@@ -27,7 +29,8 @@ pub const FALL_BACK_AFTER: Duration = Duration::from_secs(10);
 /// Standbys take turns to fail at a claim, and each may take seconds over it.
 const FAILURE_LASTS: Duration = Duration::from_secs(30);
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// How long it counts that the store has moved, or that a coordinator knows no leader.
+/// How long it counts that the store has moved, that a coordinator knows no leader, or that an
+/// operator accepts the risk. So that order ends with the command that repeats it.
 const SIGN_LASTS: Duration = Duration::from_secs(1);
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(90);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -48,9 +51,13 @@ pub(super) struct Fallback {
     failure: Option<(Time, String, bool)>,
     /// Whether the real store's latest request was a swap.
     is_writing: bool,
+    /// Whether the real store gave `contents` when it was last read.
+    is_readable: bool,
+    /// When an operator last said to go on though it is not.
+    accepted_at: Option<Time>,
     /// The store in memory, while it is in use.
     memory: Option<Contents>,
-    /// When that was last taken or given up.
+    /// When that was last taken or given up, or its claim last waited for the real store.
     switched_at: Time,
     /// The leader's next request to the real store, if that is the swap.
     probe: Option<StoreRequest>,
@@ -125,6 +132,27 @@ impl Fallback {
         !self.is_leaderless(now) || self.is_long(now - self.switched_at)
     }
 
+    pub fn is_unreadable(&self) -> bool {
+        self.is_active()
+            && !self.is_readable
+            && !planted("restarted witnesses do without the store")
+    }
+
+    /// Whether a claim must wait if every witness has restarted.
+    pub fn needs_sound_witness(&self, now: Time) -> bool {
+        let lasts = |at| now - at < SIGN_LASTS || planted("an accepted risk stays accepted");
+        self.is_unreadable() && !self.accepted_at.is_some_and(lasts)
+    }
+
+    pub fn accept_risk(&mut self, now: Time) {
+        self.accepted_at = Some(now);
+    }
+
+    /// A claim that waits for the real store does not expire, so it is ready for an operator's order.
+    pub fn note_waiting(&mut self, now: Time) {
+        self.switched_at = now;
+    }
+
     /// Whether the real store had a record with a term when it was last read.
     pub fn has_record(&self) -> bool {
         Record::decode(&self.contents).is_ok_and(|it| it.marking.term != Term::default())
@@ -147,9 +175,14 @@ impl Fallback {
         self.memory.as_mut().expect("it is active").call(request)
     }
 
-    /// For the real store, which must be idle.
+    /// For the real store, which must be idle, to see whether it answers again.
+    pub fn poll_read(&self, now: Time) -> Option<StoreRequest> {
+        (self.is_active() && now >= self.probe_at).then_some(StoreRequest::Read)
+    }
+
+    /// The same for a leader, which goes on to write its record there.
     pub fn poll_probe(&mut self, now: Time) -> Option<StoreRequest> {
-        let read = (self.is_active() && now >= self.probe_at).then_some(StoreRequest::Read);
+        let read = self.poll_read(now);
         self.probe.take().or(read).inspect(|_| self.is_probing = true)
     }
 
@@ -163,9 +196,13 @@ impl Fallback {
         let revision = match reply {
             StoreReply::Failed(reason) => return self.note_failure(now, reason),
             StoreReply::Swapped | StoreReply::Conflict => return self.failure = None,
-            StoreReply::Revision(revision) => *revision,
+            StoreReply::Revision(revision) => {
+                self.is_readable &= *revision == self.contents.revision;
+                *revision
+            }
             StoreReply::Contents(contents) => {
                 self.contents.clone_from(contents);
+                self.is_readable = true;
                 contents.revision
             }
         };
@@ -180,6 +217,7 @@ impl Fallback {
 
     fn note_failure(&mut self, now: Time, reason: &str) {
         self.failure = Some((now, reason.to_owned(), self.is_writing));
+        self.is_readable &= self.is_writing;
     }
 
     /// Takes the real store's reply while the one in memory is in use. Gives `true` if it is time for

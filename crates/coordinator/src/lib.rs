@@ -35,7 +35,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
     Answer, Bundle, Event, Frame, Frames, Join, LastReports, Link, Links, Message, RelayChannels,
-    Settings, Survey, Term, Trust, Verdict, WorkerId,
+    Risk, Settings, Survey, Term, Trust, Verdict, WorkerId,
 };
 
 use self::abdications::{Abdications, Cause};
@@ -66,8 +66,8 @@ pub struct CoordinatorConfig {
     pub settings: Settings,
     /// How many workers each founding node runs, from node 0.
     pub founders: Vec<u16>,
-    /// The other nodes in the config. Any of them might hold the data of an earlier cluster.
-    pub latecomers: Vec<NodeId>,
+    /// Every node in the config, which may no longer have every founder.
+    pub nodes: Vec<NodeId>,
     /// Whether other coordinators can reach the store.
     pub is_store_shared: bool,
     // This keeps a cluster with two copies serving while etcd is broken, after an outage of ten
@@ -216,6 +216,12 @@ impl Coordinator {
         *is_store_shared && !site.is_copy && self.refusal.is_none() && self.exit_at.is_none()
     }
 
+    /// Whether only the shared store, which does not answer, could show that the witnesses are not old.
+    fn awaits_etcd(&self) -> bool {
+        self.fallback.is_unreadable()
+            && matches!(&self.role, Role::Standby(standby) if standby.lacks_sound_witness())
+    }
+
     /// Has a standby take the store in memory, or give it up.
     fn review_fallback(&mut self, now: Time) {
         let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
@@ -223,6 +229,10 @@ impl Coordinator {
         if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
             let word = Message::Leaderless(cluster, self.config.node);
             self.colleagues.tell(now, &word, &mut self.links);
+        }
+        if self.awaits_etcd() {
+            reached("coordinator: waits for its store, since every witness has restarted");
+            self.fallback.note_waiting(now);
         }
         // No cluster is founded without its store, and an earlier release's witnesses have no record.
         let mut marks = self.visitors.values().flatten().filter_map(|join| join.mark);
@@ -316,6 +326,9 @@ impl Coordinator {
         if !self.fallback.is_active() {
             self.fallback.note_reply(now.time, &reply);
             self.handle_reply(now, reply);
+        } else if self.awaits_etcd() && matches!(reply, StoreReply::Contents(_)) {
+            self.fallback.leave(now.time);
+            self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
         } else if self.fallback.handle_probe(now.time, reply) {
             self.step_down(now.time, "its store works again, so it claims that");
         }
@@ -423,6 +436,7 @@ impl Coordinator {
         let request = match &mut self.role {
             _ if self.exit_at.is_some() => None,
             Role::Standby(standby) if may_ask => {
+                standby.needs_sound_witness = self.fallback.needs_sound_witness(now.time);
                 standby.poll_store(now.time, &self.config, self.visitors.values().flatten())
             }
             Role::Standby(_) => None,
@@ -465,8 +479,11 @@ impl Coordinator {
             let reply = self.fallback.call(request);
             self.handle_reply(now, reply);
         }
-        let may_probe = matches!(self.role, Role::Leader(_)) && self.may_fall_back();
-        (may_probe && !self.is_store_busy).then(|| self.fallback.poll_probe(now.time)).flatten()
+        match self.role {
+            _ if self.is_store_busy || !self.may_fall_back() => None,
+            Role::Leader(_) => self.fallback.poll_probe(now.time),
+            Role::Standby(_) => self.fallback.poll_read(now.time).filter(|_| self.awaits_etcd()),
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
@@ -582,7 +599,11 @@ impl Coordinator {
             (Message::GetHealth(node), Role::Leader(leader)) => {
                 leader.handle_get_health(now, link, node);
             }
-            (Message::GetStatus, Role::Leader(leader)) => {
+            (Message::GetStatus | Message::Accept(Risk::NoEtcd), Role::Leader(leader)) => {
+                leader.handle_get_status(now, link, &mut self.links);
+            }
+            (Message::Accept(Risk::OneWitness), Role::Leader(leader)) => {
+                leader.accept_one_witness(now, &mut self.links);
                 leader.handle_get_status(now, link, &mut self.links);
             }
             (Message::SetDraining(node, is_draining), Role::Leader(leader)) => {
@@ -599,15 +620,29 @@ impl Coordinator {
                 Message::GetStatus
                 | Message::GetHealth(_)
                 | Message::SetDraining(..)
+                | Message::Accept(Risk::OneWitness)
                 | Message::Restore(..),
-                Role::Standby(standby),
-            ) => {
-                let both = |problem| format!("{problem}. Without it, {}", standby.excuse());
-                let excuse = self.fallback.problem().map(both).or(self.write_failure.excuse(now));
-                self.links.send(link, &Message::Refused(excuse.unwrap_or(standby.excuse().into())));
+                Role::Standby(_),
+            ) => self.send_excuse(now, link),
+            (Message::Accept(Risk::NoEtcd), Role::Standby(_)) => {
+                self.fallback.accept_risk(now);
+                self.send_excuse(now, link);
             }
             _ => self.close(link),
         }
+    }
+
+    /// Tells an operator why this standby does not lead.
+    fn send_excuse(&mut self, now: Time, link: Link) {
+        let Role::Standby(standby) = &self.role else { return };
+        let excuse = match self.fallback.problem() {
+            Some(problem) if self.awaits_etcd() => {
+                format!("{problem}. {}", Risk::NoEtcd.advice())
+            }
+            Some(problem) => format!("{problem}. Without it, {}", standby.excuse()),
+            None => self.write_failure.excuse(now).unwrap_or(standby.excuse().into()),
+        };
+        self.links.send(link, &Message::Refused(excuse));
     }
 
     /// The nodes that have joined it, and have spoken within half a lease.

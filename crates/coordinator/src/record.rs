@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::lost::LostOperations;
 use super::rewind::{GivenUp, Rewound};
 use super::sealing::SealedKey;
-use super::witnesses::Marking;
+use super::witnesses::{Marking, Nodes};
 use super::{Contents, CoordinatorConfig, Swap};
 
 /// It is also raised when the nodes' files change, so that an older release stops before it reads them.
@@ -49,7 +49,7 @@ const REWOUND: &str = "rewound";
 const GIVEN_UP: &str = "given-up";
 /// Only a store that was last claimed with a single witness has this.
 const ALONE_SINCE: &str = "alone-since";
-/// Only a store that was upgraded from before there were terms has this, and not if it was rewound first.
+/// Only a store that was upgraded from before there were terms has this.
 const UPGRADED_AT: &str = "upgraded-at";
 /// Only a leader that keeps a recovery cut writes this.
 const WATCHED: &str = "watched-since";
@@ -61,10 +61,8 @@ const CLOCK_DATED: [&str; 2] = ["watched", "dated-era"];
 const LOST: &str = "lost-operations";
 /// Only a shared store has this. It names its coordinator too, since an earlier release leaves it behind.
 const LEADER_ADDRESS: &str = "leader-address";
-/// Only an embedded store with one copy has this. It names its coordinator for the same reason.
-const STORE_NODE: &str = "store-node";
-/// Only a witness's copy may have this. It names the edition that passed over the store's own witness.
-const PASSED_OVER: &str = "passed-over";
+/// Only 496776a wrote these, and a claim deletes them.
+const RETIRED: [&str; 2] = ["store-node", "passed-over"];
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -108,11 +106,7 @@ pub(super) struct Record {
     pub leader: CoordinatorId,
     /// Where that process listens, for a standby whose config does not name it.
     pub leader_address: Option<SocketAddr>,
-    /// That process's node, if it keeps the rules for going on alone. An earlier release's did not.
-    pub store_node: Option<NodeId>,
     pub marking: Marking,
-    /// Whether this very edition was kept without waiting for that node's witness.
-    pub has_passed_over: bool,
     /// The key for tokens as it is stored. The view has it only once it has been
     /// [opened](Record::open_token_key). `None` for an earlier release's.
     pub sealed_key: Option<SealedKey>,
@@ -124,7 +118,7 @@ pub(super) struct Record {
     pub alone_since: Option<Edition>,
     /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
     pub dated_era: Option<(EraId, Date)>,
-    /// The last change that a release from before there were terms made to it. A rewind gives it its own time.
+    /// The last change that a release from before there were terms made to it.
     pub upgraded_at: Option<Mark>,
     pub watched: Watched,
     pub lost: LostOperations,
@@ -165,9 +159,9 @@ impl CoordinatorConfig {
         self.site.address.filter(|_| self.is_store_shared)
     }
 
-    /// Its node, if one disk there may hold the store, a witness and the only copy of a shard.
-    pub(super) fn store_node(&self) -> Option<NodeId> {
-        (!self.is_store_shared && self.settings.copies == 1).then_some(self.node)
+    /// The nodes that a new cluster waits for. Any of them might hold the data of an earlier one.
+    pub(super) fn first_nodes(&self) -> Nodes {
+        (0..self.founders.len() as u16).map(NodeId).chain(self.nodes.iter().copied()).collect()
     }
 
     pub(super) fn process_id(&self) -> CoordinatorId {
@@ -209,9 +203,7 @@ impl Record {
             positions,
             leader: config.process_id(),
             leader_address: config.shared_address(),
-            store_node: config.store_node(),
             marking,
-            has_passed_over: false,
             sealed_key,
             lineage: Lineage::default(),
             rewound: None,
@@ -294,15 +286,11 @@ impl Record {
         };
         let named: Option<(CoordinatorId, SocketAddr)> = read(contents, LEADER_ADDRESS).ok();
         let leader_address = named.filter(|(of, _)| *of == leader).map(|(_, address)| address);
-        let named: Option<(CoordinatorId, NodeId)> = read(contents, STORE_NODE).ok();
-        let store_node = named.filter(|(of, _)| *of == leader).map(|(_, node)| node);
         Ok(Record {
             view,
             positions,
             leader,
             leader_address,
-            store_node,
-            has_passed_over: read(contents, PASSED_OVER) == Ok(marking.edition()),
             marking,
             sealed_key,
             lineage,
@@ -328,13 +316,6 @@ impl Record {
     /// Whether this record has made progress in an era that another of the same lineage never had.
     pub fn has_parted_from(&self, lineage: &Lineage, eras: &Eras) -> bool {
         self.lineage == *lineage && self.view.eras.have_parted_from(&self.view.frontier, eras)
-    }
-
-    /// Whether an earlier release made that change after the upgrade that this record comes from, as it
-    /// can once an upgrade has been backed out. If it went back further first, only the time shows it.
-    pub fn was_upgraded_before(&self, change: &Mark) -> bool {
-        let last = self.upgraded_at.unwrap_or(self.marking.mark);
-        change.refutes(&last) || (change.cluster == last.cluster && change.at > last.at)
     }
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
@@ -386,7 +367,6 @@ impl Record {
             positions,
             leader,
             leader_address,
-            store_node,
             marking,
             sealed_key,
             lineage,
@@ -416,13 +396,12 @@ impl Record {
         entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
         entries.extend(upgraded_at.iter().map(|it| entry(UPGRADED_AT, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
-        entries.extend(store_node.map(|node| entry(STORE_NODE, &(leader, node))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT, PASSED_OVER]
-                .contains(&name.as_str())
+            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT].contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
+                || RETIRED.contains(&name.as_str())
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
         };
@@ -489,11 +468,6 @@ pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
 
 pub(super) fn write_lost(swap: &mut Swap, lost: &LostOperations) {
     swap.puts.push(entry(LOST, lost));
-}
-
-/// The entry by which a witness's copy of `edition` says that it [passed over](super::alone) the store's witness.
-pub(super) fn passed_over(edition: Edition) -> (String, Vec<u8>) {
-    entry(PASSED_OVER, &edition)
 }
 
 fn recovery_name(ended: &WorldLine) -> String {

@@ -164,10 +164,6 @@ impl Rewind {
         let mark = Mark { count, id, at: now, ..mark };
         let at = now.max(known_at);
         (record.rewound, record.given_up) = (Some(Rewound(Mark { at, ..mark })), None);
-        // The upgrade may yet be backed out. But if this store is the earlier release's own, that
-        // release's later changes are just what is being given up.
-        let is_upgraded = record.marking.term != Term::default();
-        record.upgraded_at = record.upgraded_at.filter(|_| is_upgraded).map(|it| Mark { at, ..it });
         // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());

@@ -181,9 +181,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         },
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
-        latecomers: (config.nodes.iter().map(|node| node.id))
-            .filter(|id| usize::from(id.0) >= config.founders())
-            .collect(),
+        nodes: config.nodes.iter().map(|node| node.id).collect(),
         is_store_shared: !config.etcd.is_empty(),
         // The witnesses of `up` share a disk, so only the store shows if that has gone back.
         fall_back_after: (!cluster.is_local).then_some(tidemark_coordinator::FALL_BACK_AFTER),

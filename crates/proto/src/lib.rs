@@ -30,7 +30,7 @@ pub use links::{Action, Event, Link, Links, Trust};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
     BackupAsk, BackupPart, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LastReports,
-    LogCheck, Message, ProgressReport, Release, RenewalRequest, RestoreStep, ShardReport,
+    LogCheck, Message, ProgressReport, Release, RenewalRequest, RestoreStep, Risk, ShardReport,
     ShardState, ShardStatus, Stage, Survey, WorkerStatus,
 };
 pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};

@@ -12,7 +12,7 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, Bundle, CopyStatus, Edition, Feed, Job, Lost, LostCounts, Mark, Member, Outline, Phase,
+    Ack, Bundle, CopyStatus, Edition, Feed, Job, Lost, LostCounts, Member, Outline, Phase,
     Placement, Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
 };
 
@@ -69,6 +69,7 @@ pub enum Message {
     // An operator to a coordinator, and back. Each gets `Status` or `Refused`.
     GetStatus,
     SetDraining(NodeId, bool),
+    Accept(Risk),
     Status(Box<ClusterStatus>),
 
     // A backup to a shard's owner, and back. An owner that cannot go on says `Refused`.
@@ -346,8 +347,6 @@ pub struct DiskOrigin {
     pub is_stand_in: bool,
     /// Its shards, if it has no label. They are then the only sign of whose disk it is.
     pub unlabelled: Vec<ShardId>,
-    /// The marks that a release from before there were terms left on it, even beside a record.
-    pub bare_marks: Vec<Mark>,
     /// The last process to join with it was told that another machine has its node's id.
     pub was_turned_away: bool,
 }
@@ -491,6 +490,8 @@ pub struct ClusterStatus {
     /// The node of the coordinator that leads.
     pub leader: NodeId,
     pub draining: Vec<NodeId>,
+    /// Drained nodes that must keep running, since only the store's machine is left beside them.
+    pub last_witnesses: Vec<NodeId>,
     pub workers: Vec<WorkerStatus>,
     pub shards: Vec<ShardStatus>,
     /// Since this coordinator began to lead.
@@ -528,5 +529,31 @@ impl ShardStatus {
         let is_serving = self.placement.phase == Phase::Serving
             && self.state.as_ref().is_some_and(|state| state.stage == Stage::Serving);
         is_serving || self.is_migrating
+    }
+}
+
+/// Something that the cluster waits for rather than guess, and that an operator may do without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Risk {
+    /// Every witness has restarted, and etcd, which may have a later record, does not answer.
+    NoEtcd,
+    /// With one copy, the machine with the store is the only witness that takes changes.
+    OneWitness,
+}
+
+impl Risk {
+    /// What a coordinator says while it waits. `tidemark accept` acts only if it finds these words.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Risk::NoEtcd => {
+                "Every witness has restarted, so the cluster waits for etcd, which alone can show \
+                 that their disks have not gone back to a snapshot. Start or reconnect etcd. If it is \
+                 gone for good, or you know that the disks are the newest, run `tidemark accept no-etcd`"
+            }
+            Risk::OneWitness => {
+                "To go on meanwhile with only the machine that has the store, run `tidemark accept \
+                 one-witness`"
+            }
+        }
     }
 }

@@ -41,3 +41,14 @@ pub fn why_no_taker(status: &ClusterStatus) -> Option<&str> {
     let problems = status.shards.iter().flat_map(|shard| &shard.problem);
     problems.flat_map(|it| it.split("; ")).find(|it| it.contains(TAKES_NO_SHARDS))
 }
+
+/// What an operator is told of a node among the status's `last_witnesses`.
+pub fn last_witness(status: &ClusterStatus, node: NodeId) -> String {
+    let own = status.leader;
+    format!(
+        "node {node} holds no shard, but nothing commits while it is stopped, since with one copy the \
+         machine with the store confirms nothing alone. Add another node first. Or, to go on with one \
+         machine, delete every other node from the config, restart node {own}, and stop node {node} \
+         once the cluster is healthy"
+    )
+}

@@ -69,6 +69,22 @@ impl Fleet {
         running.output()
     }
 
+    /// Drains the second of two nodes with one copy, which is told that it must keep running.
+    pub fn drain_the_second_of_two(&self) {
+        let refusal = Running::spawn(self.command("drain 1")).refusal();
+        assert!(refusal.contains("node 1 holds no shard, but nothing commits"), "{refusal}");
+    }
+
+    /// Follows the steps that the drain gives for going on with node 0 alone.
+    pub fn remove_the_second_of_two(&self, nodes: &mut Vec<Running>) {
+        self.configure("", 1);
+        nodes[0].stop();
+        nodes[0] = self.spawn(0);
+        nodes[0].wait_until_ready();
+        self.wait_until_healthy();
+        nodes.remove(1).stop();
+    }
+
     pub fn status(&self) -> Status {
         Status::from(self.command("status --json").output().unwrap())
     }

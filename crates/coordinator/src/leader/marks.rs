@@ -8,21 +8,19 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, ShardId, Time, Version, WallTime};
 use tidemark_proto::problems::{no_only_witness, still_a_witness};
 use tidemark_proto::{
-    Edition, Link, Links, Mark, Message, Phase, Placement, Stage, Step, Term, Verdict,
+    Edition, Link, Links, Mark, Message, Phase, Placement, Risk, Stage, Step, Term, Verdict,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Leader, Requests};
 use crate::Swap;
-use crate::alone::{Alone, is_drained};
+use crate::alone::{barred_node, is_drained};
 use crate::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in_turn};
 
 /// A change that has waited this long for its witnesses is worth an operator's attention.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 /// So is a round that has taken this long. An operator who waits for it gives up after a second.
 const NOTABLE_ROUND: Duration = Duration::from_millis(600);
-/// No change waits longer for a witness that it could do without.
-const LONGEST_LAG: Duration = Duration::from_millis(1500);
 /// The fewest that can do without any one of them.
 const ENOUGH_WITNESSES: usize = 3;
 
@@ -41,9 +39,8 @@ pub(super) struct Marks {
     wanted: Nodes,
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
-    pub alone: Alone,
-    /// The store's node, until its witness has accepted the stored change or has been passed over.
-    first: Option<NodeId>,
+    /// The store's node, while an operator lets it confirm changes alone.
+    waived: Option<NodeId>,
     seed: u64,
     wall: WallTime,
 }
@@ -52,7 +49,7 @@ impl Marks {
     /// `seed` must be random.
     pub fn new(stored: Marking, witnesses: Witnesses, seed: u64, now: Now) -> Marks {
         let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
-        let (held, requests, unconfirmed_since, alone) = Default::default();
+        let (held, requests, unconfirmed_since) = Default::default();
         Marks {
             stored,
             held,
@@ -61,8 +58,7 @@ impl Marks {
             witnesses,
             wanted,
             candidates,
-            alone,
-            first: None,
+            waived: None,
             seed,
             wall,
         }
@@ -88,11 +84,20 @@ impl Marks {
         self.wanted != *witnesses
             || !former.is_empty()
             || unmarked.iter().any(|&node| self.witnesses.has_a_record(node))
-            || self.witnesses.passed_over.is_some_and(|(own, _)| self.has_accepted(own))
     }
 
-    fn has_accepted(&self, node: NodeId) -> bool {
-        self.witnesses.has_accepted(node, &self.stored)
+    /// Whether only the rule against [going on alone](crate::alone) holds changes up.
+    fn lacks_second_witness(&self) -> bool {
+        self.witnesses.barred.is_some_and(|own| {
+            let most = if self.witnesses.is_proven(own) { 2 } else { 1 };
+            self.witnesses.has_accepted(own, &self.stored)
+                && self.stored.groups().all(|group| group.len() <= most && group.contains(&own))
+        })
+    }
+
+    fn is_held_up(&self, now: Time) -> bool {
+        self.held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT)
+            || self.round_wait(now) > NOTABLE_ROUND
     }
 
     /// For the next change, whose cut reaches `highest`.
@@ -109,17 +114,8 @@ impl Marks {
         Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked }
     }
 
-    /// The store now has `step`, by `swap`, under `marking`. `own` is the store's node, if it may go on alone.
-    pub fn hold(
-        &mut self,
-        now: Time,
-        (marking, swap): (Marking, Swap),
-        step: Step,
-        own: Option<NodeId>,
-    ) {
-        self.first = own.filter(|own| {
-            marking.witnesses.contains(own) && !planted("the store's witness may lag")
-        });
+    /// The store now has `step`, by `swap`, under `marking`.
+    pub fn hold(&mut self, now: Time, (marking, swap): (Marking, Swap), step: Step) {
         self.witnesses.offer(marking.mark, swap);
         if !marking.former.is_empty() {
             reached("coordinator: changes its witnesses");
@@ -131,31 +127,10 @@ impl Marks {
 
     /// The held change, if it may now be announced.
     pub fn release(&mut self) -> Option<Step> {
-        let is_synced = (self.witnesses.have_synced(&self.stored) && self.awaited().is_none())
+        let is_synced = self.witnesses.have_synced(&self.stored)
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
-        let (_, step) = self.held.take_if(|_| is_synced)?;
-        self.witnesses.passed_over.take_if(|(_, count)| *count < self.stored.mark.count);
-        Some(step)
-    }
-
-    /// The witness beside the store, if the held change must wait for it, since one that lags would be
-    /// taken for an [old disk](crate::alone) if the store went back.
-    fn awaited(&self) -> Option<NodeId> {
-        self.first.filter(|&own| !self.has_accepted(own))
-    }
-
-    /// Whether the held change has waited long enough for that witness.
-    fn has_given_up_on(&self, now: Time, own: NodeId) -> bool {
-        // One that keeps restarting is never overdue.
-        let is_late = self.held.as_ref().is_some_and(|(since, _)| now - *since > LONGEST_LAG);
-        is_late || self.witnesses.is_overdue(now, own) || !self.wanted.contains(&own)
-    }
-
-    /// An earlier release, or a cluster that was smaller, may have left the store's machine as the only
-    /// witness. No lease is granted until it has another, so no shard serves.
-    fn lacks_second_witness(&self) -> bool {
-        matches!(self.alone, Alone::Never(own) if self.stored.witnesses.iter().eq([&own]))
+        self.held.take_if(|_| is_synced).map(|(_, step)| step)
     }
 
     pub fn hold_requests(&mut self, now: Time, requests: Requests) {
@@ -165,9 +140,6 @@ impl Marks {
 
     /// The next that may be answered.
     pub fn release_requests(&mut self) -> Option<Requests> {
-        if self.lacks_second_witness() {
-            return None;
-        }
         let Marks { stored, requests, witnesses, .. } = self;
         requests.front().filter(|it| witnesses.have_confirmed(stored, it.1.round))?;
         let (_, released) = requests.pop_front()?;
@@ -203,13 +175,29 @@ impl Leader {
     }
 
     fn witness_excuse(&self, now: Time) -> String {
-        let excuses = if self.marks.lacks_second_witness() {
-            "with one copy, the machine with the store may not be the only one. Start another node"
+        let Marks { stored, witnesses, .. } = &self.marks;
+        let excuses = if witnesses.barred.is_some_and(|own| stored.audience().eq([own])) {
+            "with one copy, the machine with the store may not be the only one. Start another node, \
+             with an empty directory if its disk is gone for good"
                 .to_owned()
         } else {
-            self.marks.witnesses.excuses(now, &self.marks.stored)
+            witnesses.excuses(now, stored)
         };
-        format!("nothing commits until the store's witnesses answer: {excuses}")
+        let excuse = format!("nothing commits until the store's witnesses answer: {excuses}");
+        match self.marks.lacks_second_witness() {
+            true => format!("{excuse}. {}", Risk::OneWitness.advice()),
+            false => excuse,
+        }
+    }
+
+    /// Lets the store's machine confirm changes alone, until another witness accepts one.
+    pub fn accept_one_witness(&mut self, now: Time, links: &mut Links) {
+        if self.marks.is_held_up(now) && self.marks.lacks_second_witness() {
+            tracing::warn!("an operator has let this machine confirm writes with no other witness");
+            self.marks.waived = self.marks.witnesses.barred.take();
+            self.answer_confirmed(now, links);
+            self.announce_witnessed(now, links);
+        }
     }
 
     pub fn handle_verdict(
@@ -219,18 +207,27 @@ impl Leader {
         verdict: &Verdict,
         links: &mut Links,
     ) {
-        let Marks { stored, witnesses, .. } = &mut self.marks;
+        let Marks { stored, witnesses, waived, .. } = &mut self.marks;
         witnesses.handle_verdict(now, from, verdict);
+        let has_second = |own: &mut NodeId| {
+            from.0 != *own
+                && stored.witnesses.contains(&from.0)
+                && witnesses.has_accepted(from.0, stored)
+                && !planted("one witness stays accepted")
+        };
+        witnesses.barred = waived.take_if(has_second).or(witnesses.barred);
         witnesses.clear_suspects(stored);
         self.answer_confirmed(now, links);
         self.announce_witnessed(now, links);
         self.ask_witnesses(now, links);
     }
 
-    /// A change that relaxes the rule is itself announced under the stricter one.
-    pub(super) fn rule_for_going_alone(&self) -> Alone {
-        let rule = |layout| Alone::of(self.config.store_node(), layout);
-        rule(&self.view.layout).max(rule(&self.announced.layout))
+    /// Once the store's machine may confirm nothing [alone](crate::alone), that holds for as
+    /// long as this leader leads. Its config may be older than a node that has since been drained.
+    pub(super) fn review_barred_node(&mut self) {
+        if self.marks.witnesses.barred.or(self.marks.waived).is_none() {
+            self.marks.witnesses.barred = barred_node(&self.config, &self.view.layout);
+        }
     }
 
     pub fn witnessed_term(&self) -> Term {
@@ -242,45 +239,7 @@ impl Leader {
         edition.refutes(&self.marks.stored.edition())
     }
 
-    /// The store's node, if a claim of the record as it stands could take it to have gone on alone.
-    pub(super) fn store_node_that_may_go_on(&self) -> Option<NodeId> {
-        let own = self.config.store_node();
-        let rules = [self.marks.alone, Alone::of(own, &self.view.layout)];
-        own.filter(|_| rules.iter().any(|rule| !matches!(rule, Alone::Never(_))))
-    }
-
-    /// Whether the held change could be announced without `own`. It is passed over only then, since it
-    /// can do nothing alone afterwards. A stopping node that owns no shard may have been let go already.
-    fn can_do_without(&self, now: Time, own: NodeId) -> bool {
-        let Marks { stored, witnesses, .. } = &self.marks;
-        let is_finishing = |node| {
-            let mut shards = self.announced.layout.shards.iter();
-            self.roster.stopping().any(|(worker, _)| worker.node == node)
-                && shards.any(|at| at.owner == node && !matches!(at.phase, Phase::Loading(_)))
-        };
-        let would_accept = |node| {
-            node != own
-                && !witnesses.is_overdue(now, node)
-                && (self.does_node_stay(now, node) || is_finishing(node))
-        };
-        stored.groups().all(|group| witnesses.are_enough(group, would_accept))
-    }
-
     pub fn ask_witnesses(&mut self, now: Time, links: &mut Links) {
-        self.marks.first = self.marks.awaited();
-        if let Some(own) = self.marks.first
-            && self.marks.has_given_up_on(now, own)
-            && self.can_do_without(now, own)
-        {
-            reached("coordinator: passes over the store's witness");
-            let passed_over = Some((own, self.marks.stored.mark.count));
-            self.marks.witnesses.passed_over =
-                passed_over.filter(|_| !planted("pass over a witness with no note"));
-            self.marks.first = None;
-        }
-        // The other witness must not get ahead of that one either, even by a change that is never announced.
-        self.marks.witnesses.goes_first =
-            self.marks.first.filter(|_| !planted("the other witness may lead"));
         let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
         let audience = stored.audience().chain(candidates.iter().copied());
         let links_to = |node| self.roster.links_to(node);
@@ -293,7 +252,7 @@ impl Leader {
     /// another. But with two copies they stay two, so that the record outlives any one disk. So
     /// they do if the one that is left [may not go on alone](crate::alone).
     pub(super) fn review_witnesses(&mut self, now: Now) {
-        (self.marks.wall, self.marks.alone) = (now.wall, self.rule_for_going_alone());
+        self.marks.wall = now.wall;
         self.review_proven_disks(now.time);
         let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
         let has_any = |is_so: &dyn Fn(&Placement) -> bool| layout.shards.iter().any(is_so);
@@ -323,12 +282,15 @@ impl Leader {
                 && !is_overdue(node)
                 && !self.roster.links_to(node).is_empty()
         };
-        let needs_the_draining = matches!(marks.alone, Alone::Never(own)
-            if !layout.nodes.keys().any(|&node| node != own && can_stay(node)))
+        let barred = marks.witnesses.barred;
+        let needs_the_draining = barred
+            .is_some_and(|own| !layout.nodes.keys().any(|&node| node != own && can_stay(node)))
             && !planted("a draining node is never made a witness");
+        // A drained node has been told that it can be switched off, so it is the last resort.
+        let lacks_second = marks.stored.witnesses.iter().all(|&node| Some(node) == barred);
         let is_fit = |node: NodeId| {
             let is_needed = (is_stopgap(node) && layout.nodes.contains_key(&node))
-                || (needs_the_draining && !is_drained(layout, node));
+                || (needs_the_draining && (lacks_second || !is_drained(layout, node)));
             (is_needed || !is_draining(node)) && !is_leaving(node)
         };
 
@@ -349,8 +311,8 @@ impl Leader {
                 }
             }
         }
-        let fewest = match marks.alone {
-            Alone::Never(own) if wanted.iter().all(|&node| node == own) => 2,
+        let fewest = match barred {
+            Some(own) if wanted.iter().all(|&node| node == own) => 2,
             _ => self.view.settings.copies,
         };
         let mut spare: Vec<_> =
@@ -398,7 +360,7 @@ impl Leader {
             return;
         }
         let (layout, roster) = (&self.view.layout, &self.roster);
-        let Marks { stored, witnesses, candidates, alone, .. } = &mut self.marks;
+        let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
         let has_loaded = |shard: ShardId| {
             let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
             matches!(stage, Some(Stage::Loaded | Stage::Serving))
@@ -411,12 +373,23 @@ impl Leader {
         let linked = stored.audience().chain(candidates.iter().copied());
         let linked = linked.filter(|&node| !roster.links_to(node).is_empty());
         witnesses.proven = linked
-            .filter(|&node| *alone != Alone::Never(node))
             .filter(|&node| witnesses.proven.contains(&node) || has_all_loaded(node))
             .collect();
     }
 
-    /// Names the nodes that have been drained, and are still witnesses. With one copy, the others may be
+    /// The drained witnesses that no node is left to replace, beside a store's machine that may
+    /// confirm nothing alone. Only an operator can release them.
+    pub(super) fn last_witnesses(&self) -> Vec<NodeId> {
+        let (layout, barred) = (&self.announced.layout, self.marks.witnesses.barred);
+        let is_other = |node: &NodeId| Some(*node) != barred;
+        let mut others = layout.nodes.keys().copied().filter(is_other);
+        if barred.is_none() || !others.all(|node| is_drained(layout, node)) {
+            return Vec::new();
+        }
+        self.marks.stored.audience().filter(is_other).collect()
+    }
+
+    /// Names the other nodes that have been drained, and are still witnesses. With one copy, the others may be
     /// unable to commit without them, whatever the store is.
     pub(super) fn needed_witnesses(&self) -> Option<String> {
         let is_kept = |&node: &NodeId| {
@@ -424,7 +397,7 @@ impl Leader {
         };
         let kept: Vec<_> =
             self.marks.stored.audience().filter(is_kept).map(still_a_witness).collect();
-        if kept.is_empty() {
+        if kept.is_empty() || !self.last_witnesses().is_empty() {
             return None;
         }
         let cause = self.last_node_in_doubt().map(|(node, shard)| no_only_witness(node, shard));
@@ -446,9 +419,8 @@ impl Leader {
 
     /// What an operator should know about the witnesses, and whether it holds everything else up.
     pub(super) fn witness_problem(&self, now: Time) -> Option<(String, bool)> {
-        let Marks { stored, held, witnesses, candidates, .. } = &self.marks;
-        let is_held = held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT);
-        if is_held || self.marks.round_wait(now) > NOTABLE_ROUND {
+        let Marks { stored, witnesses, candidates, .. } = &self.marks;
+        if self.marks.is_held_up(now) {
             return Some((self.witness_excuse(now), true));
         }
         // An operator who sees no problem may take the next disk away.

@@ -262,7 +262,7 @@ impl Leader {
             view,
             config,
         };
-        leader.marks.alone = leader.rule_for_going_alone();
+        leader.review_barred_node();
         leader
     }
 
@@ -484,8 +484,8 @@ impl Leader {
         }
         if let Some(marking) = marking {
             let fenced = self.announced.frontier.fenced;
-            let own = self.store_node_that_may_go_on();
-            self.marks.hold(now, marking, Step { revision, changes, fenced }, own);
+            self.review_barred_node();
+            self.marks.hold(now, marking, Step { revision, changes, fenced });
             self.ask_witnesses(now, links);
         }
         self.answer_confirmed(now, links);

@@ -83,6 +83,7 @@ impl Leader {
             settings: self.announced.settings.clone(),
             leader: self.config.node,
             draining: draining.map(|(&id, _)| id).collect(),
+            last_witnesses: self.last_witnesses(),
             workers: workers.collect(),
             shards,
             readings: self.readings.clone(),

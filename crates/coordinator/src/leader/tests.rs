@@ -57,7 +57,7 @@ impl Rig {
                 lease: second,
             },
             founders: vec![1; WORKERS.into()],
-            latecomers: Vec::new(),
+            nodes: (0..WORKERS).map(NodeId).collect(),
             is_store_shared: true,
             fall_back_after: None,
             evict_stalled_after: None,

@@ -10,9 +10,8 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Answer, Edition, Join, Layout, Link, Links, Revision, Term};
 
-use crate::alone::may_have_gone_on;
 use crate::record::Record;
-use crate::witnesses::Witnesses;
+use crate::witnesses::{Nodes, Witnesses};
 use crate::{Contents, CoordinatorStore, StoreRequest, Swap, wrong_disk};
 
 /// If the witnesses that a record names have not vouched for it by now, it may be so old that they
@@ -24,21 +23,13 @@ pub(super) struct Draft {
     pub record: Record,
     /// What it was read from, which is the store or a witness's copy.
     pub source: Contents,
-    /// For [`Witnesses::beside_store`].
-    pub beside_store: Option<(NodeId, Edition)>,
+    /// Other nodes that must report, since its only witness [shares the store's disk](crate::alone).
+    pub must_hear: Nodes,
 }
 
 impl Draft {
     pub fn edition(&self) -> Edition {
         self.record.marking.edition()
-    }
-
-    /// The witness beside the store, if the claim needs it, and would make it look like an
-    /// [old disk](crate::alone) by reaching the other one first.
-    fn first_witness(&self) -> Option<NodeId> {
-        let Record { store_node, marking, .. } = &self.record;
-        let is_needed = |own| marking.groups().any(|it| it.len() <= 2 && it.contains(&own));
-        store_node.filter(|&own| is_needed(own) && may_have_gone_on(&self.record, own))
     }
 
     pub fn is_founding(&self) -> bool {
@@ -54,6 +45,8 @@ pub(super) struct Claim {
     pub witnesses: Witnesses,
     /// A witness has said something that the draft does not take into account.
     pub is_stale: bool,
+    /// Enough witnesses vouch for the draft, but they have all restarted.
+    pub lacks_sound_witness: bool,
     pub began: Time,
     /// That of the draft's source. The draft itself may have forgotten the addresses.
     layout: Option<Layout>,
@@ -70,6 +63,7 @@ impl Claim {
             draft: None,
             witnesses,
             is_stale: false,
+            lacks_sound_witness: false,
             began: now,
             layout: None,
             speakers: BTreeMap::new(),
@@ -105,34 +99,43 @@ impl Claim {
         if marking.is_none() || (!self.has_term() && now - self.began > ASK_EVERY_NODE_AFTER) {
             audience.extend(by_node.keys());
         }
+        audience.extend(self.unheard());
         // A node's record of any cluster shows that this one is not new.
         let is_known = self.draft.as_ref().is_some_and(|draft| !draft.is_founding());
         let known = marking.filter(|_| is_known).map(|it| it.edition());
-        let first = self.draft.as_ref().and_then(Draft::first_witness);
-        self.witnesses.goes_first = first.filter(|&own| {
-            marking.is_some_and(|it| !self.witnesses.has_accepted(own, it))
-                && !planted("a claim may leave the store's witness behind")
-        });
         let links_to = |node| by_node.get(&node).cloned().unwrap_or_default();
         self.witnesses.ask(now, known, audience.into_iter(), links_to, links);
     }
 
+    /// The nodes besides its witnesses that must report before it takes a term.
+    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.draft.iter().flat_map(|draft| &draft.must_hear).copied();
+        nodes.filter(|&node| !self.has_term() && !self.witnesses.has_reported(node))
+    }
+
+    /// Whether no witness shows that the disks are not all from one snapshot.
+    pub fn have_all_restarted(&self) -> bool {
+        let marking = self.draft.as_ref().map(|draft| &draft.record.marking);
+        !self.has_term() && marking.is_some_and(|it| !self.witnesses.is_any_sound(it))
+    }
+
     /// Whether the reports so far show that the draft has every change that was announced.
     pub fn is_vouched_for(&mut self) -> bool {
+        if self.unheard().next().is_some() {
+            return false;
+        }
         let Claim { draft, witnesses, is_stale, layout, speakers, .. } = self;
         let is_replaced = |(join, is_new): &(Join, bool)| {
             !is_new && layout.as_ref().is_some_and(|it| wrong_disk::rivals(it, join).count() > 0)
         };
         witnesses.replaced =
             speakers.iter().filter(|(_, it)| is_replaced(it)).map(|(&link, _)| link).collect();
-        witnesses.beside_store = draft.as_ref().and_then(|it| it.beside_store);
         draft.as_ref().is_some_and(|it| !*is_stale && witnesses.check(&it.record.marking))
     }
 
     /// Puts the claim's term on the draft, and gives the swap that makes the store hold it.
     pub fn seal(&mut self) -> Swap {
         let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
-        self.witnesses.beside_store = None;
         self.witnesses.replaced.clear();
         if source.revision != Revision::default() && *source != self.found {
             reached("coordinator: writes a store again that has gone back");

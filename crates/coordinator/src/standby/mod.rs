@@ -6,8 +6,8 @@
 //! Timing here is only a courtesy. Of two coordinators that both think it is their turn, one loses at
 //! the witnesses or at the swap.
 
-mod back_out;
 mod claim;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -18,13 +18,13 @@ use tidemark_proto::{
     Answer, Edition, Join, Kept, Link, Links, Mark, Revision, Term, Verdict, View,
 };
 
-use self::back_out::{BackOut, REMEDIES};
 use self::claim::{Claim, Draft};
-use super::alone::may_have_gone_on;
+use self::upgrade::Origins;
+use super::alone::nodes_to_hear;
 use super::leader::Vigil;
 use super::record::{Record, contents_of};
 use super::rewind::{GivenUp, Rewound};
-use super::witnesses::Witnesses;
+use super::witnesses::{Nodes, Witnesses};
 use super::wrong_disk::{self, two_histories};
 use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
 
@@ -81,8 +81,6 @@ struct Evidence {
     has_data: Option<NodeId>,
     newest: Option<(ClusterId, Revision)>,
     marks: BTreeMap<NodeId, Edition>,
-    /// Those from before there were terms, even if the same disk has a record with one.
-    bare: BTreeMap<NodeId, Vec<Mark>>,
     /// The cluster that each node's disk is of.
     clusters: BTreeMap<NodeId, ClusterId>,
 }
@@ -187,8 +185,9 @@ pub(super) struct Standby {
     unrewound: BTreeSet<NodeId>,
     /// A node whose record lacks the draft's last rewind, and has itself been changed since.
     outliver: Option<NodeId>,
-    /// From the reports since the store last moved.
-    back_out: BackOut,
+    origins: Origins,
+    /// Whether it must not claim if every witness has restarted, since it [cannot read](super::fallback) the store.
+    pub needs_sound_witness: bool,
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
@@ -223,7 +222,8 @@ impl Standby {
             doubted: None,
             unrewound: BTreeSet::new(),
             outliver: None,
-            back_out: BackOut::default(),
+            origins: Origins::default(),
+            needs_sound_witness: false,
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
@@ -244,6 +244,11 @@ impl Standby {
     /// Why it is not leading, for an operator.
     pub fn excuse(&self) -> &str {
         &self.excuse
+    }
+
+    /// Whether enough witnesses vouch for its claim, but they have all restarted.
+    pub fn lacks_sound_witness(&self) -> bool {
+        self.claim.as_ref().is_some_and(|claim| claim.lacks_sound_witness)
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -283,9 +288,6 @@ impl Standby {
             evidence.has_data = Some(join.worker.node);
         }
         evidence.clusters.extend(join.disk.cluster.map(|cluster| (join.worker.node, cluster)));
-        if !join.disk.bare_marks.is_empty() {
-            evidence.bare.insert(join.worker.node, join.disk.bare_marks.clone());
-        }
         join.mark.into_iter().for_each(|mark| evidence.note_mark(join.worker.node, mark));
         let both = evidence.newest.into_iter().chain(join.seen);
         evidence.newest = both.max_by_key(|&(_, revision)| revision);
@@ -357,7 +359,7 @@ impl Standby {
         let (is_founding, own) = (draft.is_some_and(Draft::is_founding), draft.map(Draft::edition));
         claim.witnesses.handle_verdict(now, (node, link), &verdict);
         self.rivals.promised = self.rivals.promised.max(verdict.promised);
-        let mut is_news = self.back_out.note(node, &verdict);
+        let mut is_news = self.origins.note(join, &verdict.answer);
         let Answer::Report { held, record, .. } = verdict.answer else { return };
         if let Some(held) = held {
             self.rivals.settled = self.rivals.settled.max(held.term);
@@ -399,6 +401,10 @@ impl Standby {
         let (claim, rivals) = (self.claim.as_mut()?, &mut self.rivals);
         let is_outranked = claim.has_term() && rivals.promised > claim.witnesses.term();
         let is_vouched_for = matches!(self.step, Step::Check(_)) && claim.is_vouched_for();
+        claim.lacks_sound_witness = is_vouched_for && claim.have_all_restarted();
+        if claim.lacks_sound_witness && self.needs_sound_witness {
+            return None;
+        }
         if !is_outranked && !is_vouched_for {
             return None;
         }
@@ -574,7 +580,7 @@ impl Standby {
     /// Returns when the store first showed this revision.
     fn note_revision(&mut self, now: Time, revision: Revision) -> Time {
         if self.shown.take_if(|(shown, _)| *shown != revision).is_some() {
-            (self.has_seen_leader, self.back_out) = (true, BackOut::default());
+            (self.has_seen_leader, self.origins) = (true, Origins::default());
         }
         self.shown.get_or_insert((revision, now)).1
     }
@@ -589,7 +595,8 @@ impl Standby {
     }
 
     fn explain_claim(&mut self, now: Time) {
-        let Some(Claim { draft: Some(Draft { record, .. }), witnesses, began, .. }) = &self.claim
+        let Some(claim @ Claim { draft: Some(Draft { record, .. }), witnesses, began, .. }) =
+            &self.claim
         else {
             return;
         };
@@ -599,7 +606,15 @@ impl Standby {
         let excuses = witnesses.excuses(now, &record.marking);
         let (Revision(stored), Revision(heard)) =
             (record.view.revision, self.evidence.heard(record.view.cluster));
-        self.excuse = if heard > stored {
+        let unheard: Vec<u16> = claim.unheard().map(|node| node.0).collect();
+        self.excuse = if !unheard.is_empty() {
+            format!(
+                "the coordinator waits for nodes {unheard:?}, since its own machine is the only witness \
+                 of its store, and they may have a newer record. Start each with its own disk. If one \
+                 is gone for good, start a node with its id and an empty directory. One that holds no \
+                 shard may instead be deleted from the config, before this node is restarted"
+            )
+        } else if heard > stored {
             format!(
                 "the coordinator's store is at revision {stored} but workers have heard {heard}, so \
                  it waits for witnesses that have a newer record: {excuses}"
@@ -650,13 +665,11 @@ impl Standby {
                 return Ok(Plan::Wait);
             }
         }
-        let beside_store = config.store_node().zip(found.as_ref().map(|it| it.marking.edition()));
         let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
             (Some(source), found) => {
                 let record = decode(&source)?;
                 found.iter().try_for_each(|found| check_rewinds(found, &record))?;
-                self.check_upgrade(found.as_ref(), &record)?;
-                if let Some(excuse) = self.back_out.objection(&record) {
+                if let Some(excuse) = self.origins.objection(found.as_ref(), &record) {
                     self.explain_search(now, excuse);
                     return Ok(Plan::Search);
                 }
@@ -702,8 +715,7 @@ impl Standby {
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
-        let beside_store = beside_store.filter(|&(node, _)| may_have_gone_on(&record, node));
-        (record.store_node, record.has_passed_over) = (config.store_node(), false);
+        let must_hear = nodes_to_hear(config, &record);
         record.begin_era(config, now);
         record.open_token_key(config);
         if self.is_elsewhere {
@@ -714,7 +726,7 @@ impl Standby {
                 record.lineage.copied_by = Some(config.process_id());
             }
         }
-        Ok(Plan::Claim(Box::new(Draft { record, source, beside_store })))
+        Ok(Plan::Claim(Box::new(Draft { record, source, must_hear })))
     }
 
     /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
@@ -743,30 +755,12 @@ impl Standby {
         found: Option<&Record>,
     ) -> Option<Contents> {
         // The first node to join may have another cluster's disk.
-        let are_many =
-            2 * self.evidence.joined.len() > config.founders.len() + config.latecomers.len();
+        let are_many = 2 * self.evidence.joined.len() > config.first_nodes().len();
         let may_choose = are_many || now - self.began > SEARCH_TIMEOUT;
         let cluster = self.cluster.or(self.evidence.likeliest_cluster().filter(|_| may_choose))?;
         let is_newer =
             |it: &&Kept| found.is_none_or(|own| it.edition.refutes(&own.marking.edition()));
         self.records.get(&cluster).filter(is_newer).map(contents_of)
-    }
-
-    /// An earlier release leaves the witnesses' records alone. So those of an upgrade that was backed out
-    /// outrank all that it has committed since.
-    fn check_upgrade(&self, found: Option<&Record>, newer: &Record) -> Result<(), String> {
-        let stored = found.and_then(|it| it.upgraded_at);
-        if !stored
-            .iter()
-            .chain(self.evidence.bare.values().flatten())
-            .any(|it| newer.was_upgraded_before(it))
-        {
-            return Ok(());
-        }
-        Err(format!(
-            "a witness has the record of an upgrade that was backed out, and the earlier release has \
-             run since. {REMEDIES}"
-        ))
     }
 
     /// A witness's `newer` record takes the place of the one `found` only if it is of the same history,
@@ -851,12 +845,12 @@ impl Standby {
             let refusal = "the coordinator's store has been emptied; restore it".to_owned();
             return if is_over { Err(refusal) } else { Ok(Plan::Search) };
         }
-        let founders = (0..config.founders.len() as u16).map(NodeId);
         // However late it is, any node might hold the data of an earlier cluster.
-        let mut awaited = founders.chain(config.latecomers.iter().copied());
-        let Some(node) = awaited.find(|node| !self.evidence.joined.contains(node)) else {
+        let Some(node) =
+            config.first_nodes().into_iter().find(|node| !self.evidence.joined.contains(node))
+        else {
             let (record, source) = (Record::found(config), Contents::default());
-            return Ok(Plan::Claim(Box::new(Draft { record, source, beside_store: None })));
+            return Ok(Plan::Claim(Box::new(Draft { record, source, must_hear: Nodes::new() })));
         };
         self.excuse = format!("the cluster is new, and waits for node {node} to join");
         self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };

@@ -15,7 +15,7 @@ pub(crate) fn config() -> CoordinatorConfig {
         colleagues: Vec::new(),
         settings,
         founders: vec![1],
-        latecomers: Vec::new(),
+        nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,
         evict_stalled_after: None,
@@ -76,7 +76,7 @@ fn a_note_from_before_there_were_marks_refutes_a_store_with_a_lower_version() {
 
 #[test]
 fn no_cluster_is_founded_while_a_node_in_the_config_is_away_however_long_that_is() {
-    let config = CoordinatorConfig { latecomers: vec![NodeId(1)], ..config() };
+    let config = CoordinatorConfig { nodes: vec![NodeId(0), NodeId(1)], ..config() };
     let (mut standby, mut store) = (Standby::new(Time::default(), None), Contents::default());
     for hours in 0..3 {
         let time = Time::default() + Duration::from_secs(3600 * hours);
@@ -218,9 +218,10 @@ fn refusal_beside(
     let witness =
         Join { worker: WorkerId { node: NodeId(1), index: 0 }, mark: held, ..blank_join() };
     let verdict = report_of(upgraded);
-    let bare_marks = bare.iter().map(|it| Record::decode(it).unwrap().marking.mark).collect();
-    let disk = DiskOrigin { bare_marks, ..DiskOrigin::default() };
-    let join = Join { is_blank: false, mark: held, disk, ..blank_join() };
+    let mut own = verdict.clone();
+    let Answer::Report { later_bare, .. } = &mut own.answer else { panic!() };
+    *later_bare = bare.map(|it| Record::decode(&it).unwrap().marking.mark);
+    let join = Join { is_blank: false, mark: held, ..blank_join() };
     let mut standby = Standby::new(Time::default(), None);
     let mut read = |standby: &mut Standby, time| {
         let reply =
@@ -229,22 +230,23 @@ fn refusal_beside(
     };
     let (first, link) = (read(&mut standby, Time::default()), Links::default().accept());
     standby.handle_verdict(Time::default(), &config, (&witness, link), verdict);
-    first.and_then(|()| read(&mut standby, Time::default() + WATCH_EVERY)).err()
+    standby.handle_verdict(Time::default(), &config, (&join, link), own);
+    let refusal = first.and_then(|()| read(&mut standby, Time::default() + 2 * TIMEOUT)).err();
+    refusal.or_else(|| standby.claim.unwrap().draft.is_none().then_some(standby.excuse))
 }
 
 #[test]
 fn the_record_of_an_upgrade_that_was_backed_out_replaces_nothing_that_came_after_it() {
     let earlier = |count, at| of_earlier_release(&config(), count, at);
     // It went on from the same change, also with a slow clock, or from an older one.
-    for (count, at) in [(6, 30), (6, 1), (3, 30)] {
+    // The last two may only be old, which no disk can show.
+    for (count, at) in [(6, 30), (6, 1), (3, 30), (5, 10), (3, 5)] {
         assert!(is_refused_beside_upgrade(earlier(count, at), None));
         assert!(is_refused_beside_upgrade(Contents::default(), Some(earlier(count, at))));
     }
     assert!(is_refused_beside_upgrade(gone_on(&config(), earlier(6, 30), 40), None));
-    for (count, at) in [(5, 10), (3, 5)] {
-        assert!(!is_refused_beside_upgrade(earlier(count, at), None));
-        assert!(!is_refused_beside_upgrade(Contents::default(), Some(earlier(count, at))));
-    }
+    assert!(!is_refused_beside_upgrade(plain_upgrade(), None));
+    assert!(!is_refused_beside_upgrade(Contents::default(), None));
 }
 
 fn rewound(mut store: Contents, at: u64) -> Contents {
@@ -280,8 +282,9 @@ fn an_upgrade_that_was_rewound_with_a_fast_clock_replaces_nothing_that_came_afte
     let is_refused = |store, bare| refusal_beside(rewound_upgrade(), store, bare).is_some();
     assert!(is_refused(earlier(6, 12), None));
     assert!(is_refused(Contents::default(), Some(earlier(6, 12))));
-    assert!(!is_refused(earlier(5, 10), None));
-    assert!(!is_refused(Contents::default(), Some(earlier(5, 10))));
+    assert!(is_refused(earlier(5, 10), None));
+    assert!(is_refused(Contents::default(), Some(earlier(5, 10))));
+    assert!(!is_refused(Contents::default(), None));
 }
 
 /// The earlier release's own store at change 5 and time 10, which was rewound at time 16 and then claimed.
@@ -359,7 +362,7 @@ fn is_held_back(mut record: Contents, mut store: Contents, rounds: &[&[Disk]]) -
             assert!(excuse.contains("backed out"), "{excuse}");
             // The disks may mislead, so the remedy that loses nothing comes first.
             let before_rewind = excuse.split("tidemark rewind").next().unwrap();
-            assert!(before_rewind.contains("If no upgrade was backed out"), "{excuse}");
+            assert!(before_rewind.contains("if no upgrade was backed out"), "{excuse}");
         }
     }
     standby.claim.unwrap().draft.is_none()
@@ -404,11 +407,10 @@ fn an_earlier_release_that_went_on_from_an_older_copy_with_a_slow_clock_is_not_r
 }
 
 #[test]
-fn an_old_disk_or_a_node_that_missed_the_upgrade_is_not_taken_for_a_back_out() {
+fn an_old_disk_or_a_node_that_missed_the_upgrade_is_refused_too_since_it_may_be_a_back_out() {
     for (record, count) in [(plain_upgrade(), 4), (upgraded_by_a_rewind(), 6)] {
         let (marked, away, promised) = (Marked(count, 1), Away(count, 1), Promised(count, 1));
-        let cases: [&[Disk]; 6] = [
-            &[Upgraded],
+        let cases: [&[Disk]; 5] = [
             &[marked, Upgraded],
             &[marked, Upgraded, Silent],
             &[Bare(count, 1), Upgraded, Upgraded, Silent, Silent],
@@ -417,12 +419,22 @@ fn an_old_disk_or_a_node_that_missed_the_upgrade_is_not_taken_for_a_back_out() {
         ];
         for (case, disks) in cases.into_iter().enumerate() {
             for store in [of_earlier_release(&config(), count, 1), Contents::default()] {
-                assert!(!is_held_back(record.clone(), store, &[disks]), "case {case}");
+                assert!(is_held_back(record.clone(), store, &[disks]), "case {case}");
             }
         }
     }
-    // The saved files have been put back, but the earlier release has changed nothing.
-    assert!(!is_held_back(plain_upgrade(), Contents::default(), &[&[Marked(5, 10); 3]]));
+}
+
+#[test]
+fn an_earlier_releases_store_is_refused_beside_any_record_until_it_is_deleted() {
+    for (count, at) in [(4, 1), (5, 10), (6, 30)] {
+        let store = of_earlier_release(&config(), count, at);
+        let is_refused = || is_held_back(plain_upgrade(), store.clone(), &[&[Upgraded; 3]]);
+        assert!(is_refused());
+        let bug = Some("a record replaces an earlier release's store");
+        assert!(!cfg!(debug_assertions) || !tidemark_dpr::probe::observe(bug, is_refused).0);
+    }
+    assert!(!is_held_back(plain_upgrade(), Contents::default(), &[&[Upgraded; 3]]));
 }
 
 #[test]
@@ -440,17 +452,16 @@ fn the_claim_that_upgrades_a_store_takes_no_witness_to_have_had_a_record() {
     store.call(StoreRequest::Swap(record.replace(&store)));
     let mut claim = Claim::new(Time::default(), store.clone(), 1);
     claim.witnesses = Witnesses::new(Term { number: 1, id: 1 }, 1);
-    claim.draft = Some(Draft { record, source: store.clone(), beside_store: None });
+    claim.draft = Some(Draft { record, source: store.clone(), must_hear: Nodes::new() });
     store.call(StoreRequest::Swap(claim.seal()));
     assert_eq!(Record::decode(&store).unwrap().marking.unmarked, [NodeId(0)].into());
 }
 
 #[test]
-#[should_panic(expected = "open bug A48:")]
 fn an_earlier_release_that_ran_on_only_one_of_the_upgrades_witnesses_is_not_replaced() {
     let store = of_earlier_release(&config(), 4, 1);
     let disks = [Bare(4, 1), Upgraded, Upgraded];
-    assert!(is_held_back(plain_upgrade(), store, &[&disks]), "open bug A48: it is written over");
+    assert!(is_held_back(plain_upgrade(), store, &[&disks]), "it is written over");
 }
 
 /// The worker of a node on that machine.

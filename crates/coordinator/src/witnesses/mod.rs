@@ -31,7 +31,7 @@ use tidemark_proto::{
 };
 
 use self::quorum::{Quorum, Standing};
-use super::{Swap, record};
+use super::Swap;
 
 /// So that a large cluster goes on when any four machines are lost at once.
 pub(super) const MAX_WITNESSES: usize = 9;
@@ -163,23 +163,17 @@ pub(super) struct Witnesses {
     /// With one copy, the nodes that have had all their shards loaded since they last joined, and may
     /// therefore accept alone.
     pub proven: Nodes,
-    /// In a claim, the node that shares a disk with the store, if it may have gone on
-    /// [alone](super::alone), and the edition that was found in the store.
-    pub beside_store: Option<(NodeId, Edition)>,
+    /// Under a leader, the store's node if it may confirm nothing [alone](super::alone).
+    pub barred: Option<NodeId>,
     /// In a claim, the links to machines that seem to have been replaced. Unless it has restarted, each
     /// is asked for its whole record, which may show that it has only moved.
     pub replaced: BTreeSet<Link>,
-    /// For now the record is offered to this node alone.
-    pub goes_first: Option<NodeId>,
-    /// The store's node, and the count of the last change that [passed it over](super::alone). It
-    /// accepts nothing alone until a later one has been announced.
-    pub passed_over: Option<(NodeId, u64)>,
 }
 
 impl Witnesses {
     pub fn new(term: Term, copies: usize) -> Witnesses {
         let (quorum, nodes) = (Quorum::new(copies), BTreeMap::new());
-        let (round, check_round, lease_round, offer, proven, beside_store) = Default::default();
+        let (round, check_round, lease_round, offer, proven, barred) = Default::default();
         Witnesses {
             term,
             quorum,
@@ -189,10 +183,8 @@ impl Witnesses {
             lease_round,
             offer,
             proven,
-            beside_store,
+            barred,
             replaced: BTreeSet::new(),
-            goes_first: None,
-            passed_over: None,
         }
     }
 
@@ -259,14 +251,7 @@ impl Witnesses {
             }
             if let Some(offer) = &self.offer {
                 witness.ask_to_confirm(now, self.lease_round, &mut send);
-                if self.goes_first.is_none_or(|first| first == node) {
-                    // That node may have the record already, and one edition is written only one way.
-                    let is_noted = self
-                        .passed_over
-                        .is_some_and(|(own, count)| own != node && count == offer.mark.count);
-                    let note = is_noted.then_some(Edition { term, mark: offer.mark });
-                    witness.ask_to_accept(now, offer, note, &mut send);
-                }
+                witness.ask_to_accept(now, offer, &mut send);
             }
         }
     }
@@ -333,6 +318,7 @@ impl Witnesses {
             marking.groups().all(|group| {
                 let standings = group.iter().filter_map(|&it| self.standing(it, round, marking));
                 self.quorum.vouches(group.len(), standings)
+                    || self.leads_pair(group, round, marking)
             })
         };
         let Some(round) = rounds.into_iter().rev().find(passes) else { return false };
@@ -340,6 +326,25 @@ impl Witnesses {
             peer.is_cleared |= peer.promised_by.is_some_and(|by| by <= round);
         }
         true
+    }
+
+    /// Whether `group` is two nodes, of which one has the store and has not restarted. A rival's claim
+    /// would have needed its promise, so the leader's record is the newest, whatever the other has lost.
+    fn leads_pair(&self, group: &Nodes, round: u64, marking: &Marking) -> bool {
+        let own = self.barred.filter(|own| group.len() == 2 && group.contains(own));
+        own.is_some_and(|own| self.standing(own, round, marking) == Some(Standing::Sound))
+    }
+
+    /// Whether the node has said which record it holds.
+    pub fn has_reported(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.peers.values().any(|peer| peer.report.is_some()))
+    }
+
+    /// Whether a witness has reported that has run since it last accepted a record.
+    pub fn is_any_sound(&self, marking: &Marking) -> bool {
+        let witnesses = marking.audience().filter_map(|node| self.nodes.get(&node));
+        let mut reports = witnesses.flat_map(|it| it.peers.values()).filter_map(|peer| peer.report);
+        reports.any(|(.., was_suspect)| !was_suspect)
     }
 
     /// For a leader, which checks only to clear suspects.
@@ -359,9 +364,6 @@ impl Witnesses {
                 // It has accepted a record that it can no longer give.
                 Some(held) if held.refutes(&marking.edition()) => Standing::Empty,
                 None if !marking.unmarked.contains(&node) => Standing::Empty,
-                Some(held) if was_suspect && self.has_gone_back(node, held, marking) => {
-                    Standing::Old
-                }
                 _ if was_suspect => Standing::Suspect,
                 Some(_) if self.replaced.contains(link) => Standing::Replaced,
                 _ => Standing::Sound,
@@ -370,23 +372,8 @@ impl Witnesses {
         self.nodes.get(&node)?.peers.iter().filter_map(of_peer).max()
     }
 
-    /// Whether the node, which holds `held`, may have gone back along with the store.
-    ///
-    /// Every change is written to the store first. So a store that lacks one has gone back, and if the
-    /// witness beside it is no newer, nothing shows what the two went on to accept alone.
-    fn has_gone_back(&self, node: NodeId, held: Edition, marking: &Marking) -> bool {
-        self.beside_store.is_some_and(|(own, found)| {
-            own == node && marking.edition().refutes(&found) && !held.refutes(&found)
-        }) && !planted("a machine that has gone back counts")
-    }
-
     fn is_quorum(&self, group: &Nodes, is_so: impl Fn(&Witness) -> bool) -> bool {
-        self.are_enough(group, |node| self.nodes.get(&node).is_some_and(&is_so))
-    }
-
-    /// Whether those of `group` for which `is_so` holds could accept a change with no others.
-    pub fn are_enough(&self, group: &Nodes, is_so: impl Fn(NodeId) -> bool) -> bool {
-        let agreed = || group.iter().filter(|&&node| is_so(node));
+        let agreed = || group.iter().filter(|node| self.nodes.get(node).is_some_and(&is_so));
         let count = agreed().count();
         count >= self.quorum.needed(group.len())
             && (count > 1 || group.len() == 1 || agreed().all(|&node| self.may_accept_alone(node)))
@@ -394,18 +381,21 @@ impl Witnesses {
 
     /// A node whose shards do not load may have the wrong disk. Its own will then be put back, and
     /// whatever it had accepted alone would be gone.
+    pub fn is_proven(&self, node: NodeId) -> bool {
+        self.proven.contains(&node) || planted("a wrong disk accepts alone")
+    }
+
     pub fn may_accept_alone(&self, node: NodeId) -> bool {
-        let is_passed_over = self.passed_over.is_some_and(|(own, _)| own == node)
-            && !planted("a witness that was passed over accepts alone");
-        (self.proven.contains(&node) && !is_passed_over)
-            || planted("half may accept")
-            || planted("a wrong disk accepts alone")
+        (self.is_proven(node) && self.barred != Some(node)) || planted("half may accept")
     }
 
     /// Whether the change may be announced.
     pub fn have_synced(&self, marking: &Marking) -> bool {
         let has_accepted = |it: &Witness| it.accepted == Some(marking.mark.count);
+        // Beside an only witness, the other node is one that is about to become a witness.
+        let is_elsewhere = |(&node, it)| Some(node) != self.barred && has_accepted(it);
         marking.groups().all(|group| self.is_quorum(group, has_accepted))
+            && (self.nodes.iter().any(is_elsewhere) || planted("a growing cluster confirms alone"))
     }
 
     /// Whether the leases of this round may be granted.
@@ -453,7 +443,6 @@ impl Witnesses {
             (Some(reason), _) => format!("failed: {reason}"),
             (None, None) => "has not answered".to_owned(),
             (None, Some(Standing::Empty)) => "has lost its record".to_owned(),
-            (None, Some(Standing::Old)) => "may have an old disk, like the store".to_owned(),
             (None, Some(Standing::Replaced)) => {
                 "answers only from a machine that has been replaced".to_owned()
             }
@@ -476,16 +465,15 @@ impl Witnesses {
             missing.map(|node| self.trouble(node, marking)).unzip();
         let is_any_empty = standings.contains(&Some(Standing::Empty));
         let spares_one = marking.groups().all(|group| self.quorum.spares_one(group.len()));
-        let advice = if !standings.contains(&None) && standings.contains(&Some(Standing::Old)) {
-            "Put that machine's newest disk back, since it may have confirmed writes alone. If that \
-             is lost, or only the store has gone back, stop the node and delete the store. The \
-             cluster then goes on from the other nodes' record, without any such writes"
-        } else if !standings.contains(&None) && is_any_empty {
+        let advice = if !standings.contains(&None) && is_any_empty {
             "Put a lost disk back. If none can be, and the store is known to be the newest, \
              `tidemark rewind` starts from it"
         } else if spares_one && !is_any_empty {
             "Start or reconnect each that has not answered. If one machine is gone for good, start \
              a node with its id and an empty disk"
+        } else if !is_any_empty {
+            "Start or reconnect each that has not answered, with its own disk. If that is gone for \
+             good, so are its shards: start a node with its id and an empty directory, and ask again"
         } else {
             "Start or reconnect each that has not answered, with its own disk"
         };
@@ -515,14 +503,7 @@ impl Witness {
         }
     }
 
-    /// `note` is the offer's edition, if the record is to say that it has passed a witness over.
-    fn ask_to_accept(
-        &mut self,
-        now: Time,
-        offer: &Offer,
-        note: Option<Edition>,
-        send: &mut impl FnMut(Link, Ask),
-    ) {
+    fn ask_to_accept(&mut self, now: Time, offer: &Offer, send: &mut impl FnMut(Link, Ask)) {
         let &Offer { mark, revision, ref entries } = offer;
         let count = Some(mark.count);
         let is_due = std::mem::replace(&mut self.shown, count) != count || now >= self.show_at;
@@ -540,8 +521,7 @@ impl Witness {
                 let part = |(changed, name, value): &(u64, String, Bytes)| {
                     (name.clone(), (Some(*changed) > peer.sent).then(|| value.clone()))
                 };
-                let note = note.map(record::passed_over).map(|(name, it)| (name, Some(it.into())));
-                let (entries, cleared) = (entries.iter().map(part).chain(note).collect(), peer.run);
+                let (entries, cleared) = (entries.iter().map(part).collect(), peer.run);
                 send(link, Ask::Accept { entries, mark, revision, cleared });
                 (peer.sent, peer.offered, peer.is_writing) = (count, count, true);
                 peer.ask_at = now + SHOW_EVERY;

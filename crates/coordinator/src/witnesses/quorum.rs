@@ -10,9 +10,7 @@ use tidemark_dpr::probe::planted;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
     Empty,
-    /// Its disk seems to have gone back with the store, so it is worth no more than an empty one.
-    Old,
-    /// Another machine has taken its id, and may have accepted changes since. It is worth no more either.
+    /// Another machine has taken its id, and may have accepted changes since. It is worth no more.
     Replaced,
     /// It has restarted, so its disk may be an old one.
     Suspect,
@@ -48,7 +46,7 @@ impl Quorum {
         for standing in reports {
             answers += 1;
             match standing {
-                Standing::Empty | Standing::Old if !planted("an empty disk counts") => empty += 1,
+                Standing::Empty if !planted("an empty disk counts") => empty += 1,
                 // Where none can be spared, a check needs every node anyway.
                 Standing::Replaced if self.spares_one(size) => empty += 1,
                 Standing::Suspect | Standing::Replaced

@@ -1,4 +1,4 @@
-//! What an operator asks of a running cluster: its status, and that a node be drained.
+//! What an operator asks of a running cluster: its status, a drain, or to go on at a risk.
 
 pub mod holdup;
 mod report;
@@ -11,9 +11,10 @@ use std::{io, thread};
 
 pub use report::{Report, runs};
 use tidemark_dpr::NodeId;
-use tidemark_proto::problems::{still_a_witness, why_no_only_witness, why_no_taker};
+use tidemark_proto::problems::{last_witness, still_a_witness, why_no_only_witness, why_no_taker};
 use tidemark_proto::{
-    ClusterStatus, Event, Frame, Frames, Links, Message, RestoreId, RestoreStep, ShardStatus, Trust,
+    ClusterStatus, Event, Frame, Frames, Links, Message, RestoreId, RestoreStep, Risk, ShardStatus,
+    Trust,
 };
 use tidemark_runtime::{Hub, Security};
 
@@ -26,6 +27,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const DRAIN_POLL: Duration = Duration::from_millis(100);
 /// How long a drain waits while no coordinator answers, or for its order to be durable.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long an operator's acceptance of a risk is repeated, while no coordinator leads.
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -42,6 +45,8 @@ pub enum AdminError {
     NotDurable(NodeId),
     #[error("node {0} holds no shard, but must keep running: {1}. Then run this command again")]
     StillNeeded(NodeId, String),
+    #[error("{0}")]
+    LastWitness(String),
     #[error("node {0} must keep running, since its shards have nowhere to go: {1}")]
     NoTaker(NodeId, String),
     #[error(transparent)]
@@ -85,6 +90,23 @@ impl Admin {
         Ok(status)
     }
 
+    /// Whether the status advises that `risk` may be accepted.
+    pub fn is_offered(&self, risk: Risk) -> Result<bool, AdminError> {
+        match self.status() {
+            Ok(status) => {
+                let mut problems = status.shards.iter().flat_map(|shard| &shard.problem);
+                Ok(problems.any(|problem| problem.contains(risk.advice())))
+            }
+            Err(AdminError::Refused(why)) if why.contains(risk.advice()) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Repeats the order to every coordinator until a leader answers. It does not cover a later wait.
+    pub fn accept(&self, risk: Risk) -> Result<ClusterStatus, AdminError> {
+        self.ask(&Message::Accept(risk), ACCEPT_TIMEOUT)
+    }
+
     /// The step has been taken once the view shows it. An answer alone does not make it durable.
     pub(crate) fn restore(&self, id: RestoreId, step: RestoreStep) -> Result<(), AdminError> {
         self.ask(&Message::Restore(id, step), 5 * ASK_TIMEOUT).map(drop)
@@ -104,6 +126,9 @@ impl Admin {
             let held = status.shards.iter().filter(|shard| shard.placement.copies.contains(&node));
             let left = held.clone().filter(|shard| !is_spare_copy(&status, shard, node)).count();
             progress(left, &status);
+            if status.last_witnesses.contains(&node) {
+                return Err(AdminError::LastWitness(last_witness(&status, node)));
+            }
             if left == 0 && !is_needed_as_witness(&status, node) {
                 return Ok(held.count());
             }

@@ -218,7 +218,6 @@ impl Shared {
             is_copy,
             is_stand_in: self.mount.is_stand_in,
             unlabelled,
-            bare_marks: Vec::new(),
             was_turned_away: false,
         };
         Ok(Some(Root { dir, state, origin }))

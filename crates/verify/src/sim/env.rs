@@ -164,6 +164,8 @@ pub struct Env {
     pub draining: Option<NodeId>,
     /// Those whose earlier drains it does not undo.
     pub still_draining: Vec<NodeId>,
+    /// The risk that the operator accepts, for as long as this is set.
+    pub accepting: Option<tidemark_proto::Risk>,
     /// A node that will never come back, unless the cluster asks for an empty one in its place.
     pub lost: Option<Host>,
     /// When a coordinator last did ask.
@@ -209,6 +211,7 @@ impl Env {
             status: None,
             draining: None,
             still_draining: Vec::new(),
+            accepting: None,
             lost: None,
             replacement_asked_at: None,
             old_configs: Vec::new(),

@@ -63,11 +63,6 @@ impl MarkFile {
         self.newest().into_iter().chain(recorded).map(|edition| edition.mark).collect()
     }
 
-    /// The marks from before there were terms. Another worker's slot may have one with a term.
-    pub fn bare(&self) -> Vec<Mark> {
-        Slots::read(&*self.volume).map_or(Vec::new(), |slots| slots.bare())
-    }
-
     pub fn answer(&self, question: Question) -> (Link, Verdict) {
         let (writes, Question { link, cluster, term, round, job }) = (question.writes(), question);
         let run = self.memory().run;

@@ -84,14 +84,6 @@ impl Slots {
         self.intact.values().copied().fold(Slot::default(), Slot::join)
     }
 
-    /// The highest and the latest, since an earlier release's count and its clock may each have gone back.
-    pub fn bare(&self) -> Vec<Mark> {
-        let editions = self.intact.values().filter_map(|slot| slot.accepted);
-        let bare = editions.filter(|it| it.term == Term::default()).map(|it| it.mark);
-        let highest = bare.clone().max_by_key(Mark::age_order);
-        highest.into_iter().chain(bare.max_by_key(|it| it.at)).collect()
-    }
-
     /// The ids of the marks that a release from before there were terms wrote.
     pub fn bare_ids(&self) -> BareIds {
         self.intact.values().filter_map(Slot::bare).map(|mark| mark.id).collect()

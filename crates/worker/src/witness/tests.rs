@@ -199,17 +199,7 @@ fn an_earlier_releases_mark_is_not_hidden_by_another_workers_record() {
     disk.overwrite(FILE, 0, &encode(&bare)).unwrap();
     let marks = Witness::start(disk, 2).0;
     assert_eq!(marks.newest(), Some(edition(1, 5)));
-    assert_eq!(marks.bare(), [bare, bare]);
-}
-
-#[test]
-fn an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock() {
-    let disk = &MemDisk::new();
-    let early = Mark { at: tidemark_dpr::WallTime(3_600_000), ..edition(0, 2).mark };
-    let later = edition(0, 9).mark;
-    disk.overwrite(FILE, 0, &encode(&early)).unwrap();
-    disk.overwrite(FILE, 128, &encode(&later)).unwrap();
-    assert_eq!(Witness::start(disk, 2).0.bare(), [later, early]);
+    assert_eq!(later_bare(disk), Some(bare));
 }
 
 /// Writes a mark as a release from before there were terms does, in the slot at that offset.

@@ -13,7 +13,8 @@ const MANY: u32 = 300;
 fn config() -> CoordinatorConfig {
     let config = Rig::config();
     let settings = Settings { shards: 1, copies: 1, ..config.settings };
-    CoordinatorConfig { settings, founders: vec![1], is_store_shared: false, ..config }
+    let (founders, nodes) = (vec![1], vec![NodeId(0)]);
+    CoordinatorConfig { settings, founders, nodes, is_store_shared: false, ..config }
 }
 
 fn after_rollbacks(count: u32, at: WallTime) -> Contents {

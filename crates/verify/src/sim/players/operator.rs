@@ -68,7 +68,7 @@ impl Operator {
         match (draining.find(|&node| !is_wanted(node)), env.draining) {
             (Some(unwanted), _) => Message::SetDraining(unwanted, false),
             (None, Some(node)) if env.dice.chance(0.5) => Message::SetDraining(node, true),
-            _ => Message::GetStatus,
+            _ => env.accepting.map_or(Message::GetStatus, Message::Accept),
         }
     }
 }

@@ -43,7 +43,7 @@ impl CoordinatorProcess {
                 .collect(),
             settings: env.shape.settings.clone(),
             founders: env.shape.founders.clone(),
-            latecomers: Vec::new(),
+            nodes: (0..env.nodes).map(|it| NodeId(it as u16)).collect(),
             is_store_shared: env.shape.coordinators > 1,
             fall_back_after: Some(env.shape.fall_back_after()),
             balance_above: env.shape.balance_above,

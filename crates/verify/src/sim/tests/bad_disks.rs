@@ -87,6 +87,8 @@ fn shards_that_are_only_in_memory_over_a_full_disk_are_saved_by_a_drain() {
         world.env.machines[1].disk.wipe();
         world.env.machines[1].disk.set_full(true);
         play(world, 10_000);
+        // Node 1 can keep no record either.
+        world.env.accepting = Some(tidemark_proto::Risk::OneWitness);
         drain_and_finish(world);
     }
 }

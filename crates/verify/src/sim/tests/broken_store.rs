@@ -1,5 +1,8 @@
 //! A shared store that stays broken, as etcd may once a member has voted with an old disk.
 
+use tidemark_log::DiskImage;
+use tidemark_proto::Risk;
+
 use super::long_jobs::guards_against;
 use super::*;
 use crate::sim::env::STORE_HOST;
@@ -30,6 +33,23 @@ fn end(world: &mut World) -> Result<(), String> {
     finish(world).map(drop)
 }
 
+/// It stops at once if so. It works only under `guards_against`.
+fn leads_within(world: &mut World, millis: u64) -> bool {
+    let before = probe::times_reached(LEADS);
+    (0..millis).any(|_| {
+        play(world, 1);
+        probe::times_reached(LEADS) > before
+    })
+}
+
+/// Does what `tidemark accept no-etcd` does, and gives whether a coordinator came to lead.
+fn accept_no_etcd(world: &mut World) -> bool {
+    world.env.accepting = Some(Risk::NoEtcd);
+    let leads = leads_within(world, 3000);
+    world.env.accepting = None;
+    leads
+}
+
 /// Node 0 comes back with an old disk while node 1 lags, and the store does not work from then on.
 fn lose_the_store_to_an_old_disk(seed: u64) -> Result<(), String> {
     let world = &mut three_nodes(seed);
@@ -44,6 +64,11 @@ fn lose_the_store_to_an_old_disk(seed: u64) -> Result<(), String> {
         _ => world.env.store.is_read_only = true,
     }
     (0..3).for_each(|host| world.boot(host));
+    // Every witness has restarted, so a store that cannot even be read takes an operator's word.
+    if !world.env.store.is_read_only {
+        assert!(!leads_within(world, 15_000));
+        accept_no_etcd(world);
+    }
     // The second time, it has lost the leader that did without the store.
     for _ in 0..2 {
         play(world, 15_000);
@@ -113,13 +138,9 @@ fn start_an_old_disk_without_the_store(seed: u64) -> Result<(), String> {
     let (own, store) = (world.env.machines[leader].disk.image(), world.env.store.copy());
     world.env.machines[leader].disk.restore(old);
     world.env.network.cuts.extend((0..2).map(|host| (host, STORE_HOST)));
-    let leads = probe::times_reached(LEADS);
     (0..2).for_each(|host| world.boot(host));
-    for _ in 0..15_000 {
-        play(world, 1);
-        if probe::times_reached(LEADS) > leads {
-            return Err("it leads with the old disk's record".into());
-        }
+    if leads_within(world, 15_000) || accept_no_etcd(world) {
+        return Err("it leads with the old disk's record".into());
     }
     assert_eq!(world.env.store.copy().entries.get("term"), store.entries.get("term"));
     world.power_off(leader);
@@ -134,27 +155,41 @@ fn with_one_copy_an_old_disk_is_not_served_while_the_store_is_out_of_reach() {
 }
 
 /// The store is intact, and would show that the disks are old.
-#[test]
-#[should_panic(expected = "open bug A29:")]
-fn a_snapshot_of_every_disk_is_not_served_while_the_store_is_out_of_reach() {
-    let world = &mut three_nodes(0);
+fn start_a_snapshot_without_the_store(seed: u64) -> Result<(), String> {
+    let world = &mut three_nodes(seed);
     let old: Vec<_> = (0..3).map(|host| world.env.machines[host].disk.image()).collect();
     let committed = |world: &World| status(world).shards[0].committed;
     let before = committed(world);
     add_players(world);
     play(world, 1000);
     assert!(committed(world) > before);
-    for (host, disk) in old.into_iter().enumerate() {
-        world.power_off(host);
-        world.env.machines[host].disk.restore(disk);
-        world.env.network.cuts.push((host, STORE_HOST));
+    let own = restart_on(world, old);
+    world.env.network.cuts.extend((0..3).map(|host| (host, STORE_HOST)));
+    // An order that ended before the cluster waited for one counts for nothing.
+    if accept_no_etcd(world) || leads_within(world, 35_000) {
+        return Err("it leads from the snapshot".into());
     }
-    (0..3).for_each(|host| world.boot(host));
-    let leads = || {
-        (0..15_000).any(|_| {
-            play(world, 1);
-            probe::times_reached(LEADS) > 0
-        })
-    };
-    assert!(!probe::observe(None, leads).0, "open bug A29: it leads from the snapshot");
+    restart_on(world, own);
+    assert!(!leads_within(world, 12_000));
+    world.env.network.cuts.clear();
+    assert!(leads_within(world, 4000), "it is slow to notice that the store is back");
+    end(world)
+}
+
+/// Gives the disks that were taken out.
+fn restart_on(world: &mut World, mut disks: Vec<DiskImage>) -> Vec<DiskImage> {
+    for (host, disk) in disks.iter_mut().enumerate() {
+        world.power_off(host);
+        let machine = &world.env.machines[host];
+        machine.disk.restore(std::mem::replace(disk, machine.disk.image()));
+    }
+    (0..disks.len()).for_each(|host| world.boot(host));
+    disks
+}
+
+#[test]
+fn a_snapshot_of_every_disk_is_not_served_while_the_store_is_out_of_reach() {
+    for bug in ["restarted witnesses do without the store", "an accepted risk stays accepted"] {
+        guards_against(bug, start_a_snapshot_without_the_store);
+    }
 }

@@ -308,7 +308,7 @@ fn a_damaged_tail_costs_a_rollback() {
 #[test]
 fn a_tail_that_no_disk_takes_costs_a_rollback_even_if_stalled_shards_are_never_evicted() {
     for seed in 0..6 {
-        let world = &mut cluster_with(seed, 2, 1, 1, |shape| {
+        let world = &mut cluster_with(seed, 3, 1, 1, |shape| {
             (shape.on_crash, shape.settings.shards, shape.roaming) = (OnCrash::Recover, 3, 3);
             // A shard that is full when the disks stall takes no write that could go unwritten.
             shape.retune = |drawn| Tuning { max_uncommitted_bytes: 1 << 20, ..drawn };

@@ -1,6 +1,9 @@
 //! A store that has gone back, and what the witnesses that guard against it may cost.
 
+use tidemark_coordinator::Contents;
+use tidemark_log::DiskImage;
 use tidemark_node::admin::is_needed_as_witness;
+use tidemark_proto::Risk;
 
 use super::*;
 use crate::sim::run::settle;
@@ -272,20 +275,130 @@ fn with_one_copy_and_an_embedded_store_nodes_may_fail_one_after_another_down_to_
 }
 
 #[test]
-fn the_machine_with_the_store_commits_nothing_alone_if_there_are_two_other_nodes() {
-    needs_the_rule("the store's machine goes on alone", |bug| {
-        let world = &mut with_a_shard_each(0, 3, 1, 1);
-        let commits = probe::observe(bug, || {
-            for host in [2, 1] {
-                world.power_off(host);
-                play(world, 3000);
-            }
-            commits_on(world, 0)
+fn the_machine_with_the_store_commits_nothing_alone_if_there_is_another_node() {
+    for nodes in [2, 3] {
+        needs_the_rule("the store's machine goes on alone", |bug| {
+            let story = || {
+                let world = &mut with_a_shard_each(0, nodes, 1, 1);
+                for host in (1..nodes).rev() {
+                    world.power_off(host);
+                    play(world, 3000);
+                }
+                let commits = commits_on(world, 0);
+                (1..nodes).for_each(|host| world.boot(host));
+                end(world);
+                commits
+            };
+            probe::observe(bug, story).0
         });
-        (1..3).for_each(|host| world.boot(host));
-        end(world);
-        commits.0
+    }
+}
+
+#[test]
+fn an_operator_lets_it_commit_alone_for_one_outage_and_no_longer() {
+    needs_the_rule("one witness stays accepted", |bug| {
+        let story = || {
+            let world = &mut with_a_shard_each(0, 2, 1, 1);
+            let accept = |world: &mut World| {
+                world.env.accepting = Some(Risk::OneWitness);
+                play(world, 3000);
+                world.env.accepting = None;
+            };
+            let commits_without_node_1 = |world: &mut World| {
+                world.power_off(1);
+                play(world, 3000);
+                commits_on(world, 0)
+            };
+            accept(world);
+            assert!(!commits_without_node_1(world), "the order came before the outage");
+            accept(world);
+            assert!(commits_on(world, 0));
+            world.boot(1);
+            await_health(world).unwrap();
+            play(world, 1000);
+            let commits = commits_without_node_1(world);
+            world.boot(1);
+            end(world);
+            commits
+        };
+        probe::observe(bug, story).0
     });
+}
+
+fn restart(world: &mut World, host: Host) {
+    world.power_off(host);
+    world.boot(host);
+}
+
+/// Two nodes, of which the second has been drained, and the first has restarted since.
+fn beside_a_drained_node() -> World {
+    let mut world = with_a_shard_each(0, 2, 1, 1);
+    world.env.draining = Some(NodeId(1));
+    await_health(&mut world).unwrap();
+    restart(&mut world, 0);
+    play(&mut world, 3000);
+    world
+}
+
+#[test]
+fn nor_does_it_beside_a_drained_node_that_is_still_in_the_config() {
+    needs_the_rule("a drained node has left", |bug| {
+        let story = || {
+            let world = &mut beside_a_drained_node();
+            let is_named = status(world).last_witnesses == [NodeId(1)];
+            world.power_off(1);
+            play(world, 3000);
+            let commits = commits_on(world, 0);
+            assert_eq!(is_named, !commits);
+            world.boot(1);
+            end(world);
+            commits
+        };
+        probe::observe(bug, story).0
+    });
+}
+
+#[test]
+fn it_goes_on_alone_once_the_drained_node_has_been_deleted_from_its_config() {
+    let world = &mut beside_a_drained_node();
+    world.env.nodes = 1;
+    restart(world, 0);
+    play(world, 3000);
+    world.env.nodes = 2;
+    assert!(status(world).healthy && status(world).last_witnesses.is_empty());
+    world.power_off(1);
+    play(world, 3000);
+    assert!(commits_on(world, 0));
+    world.boot(1);
+    end(world);
+}
+
+#[test]
+fn it_commits_nothing_alone_from_the_change_that_adds_a_second_node() {
+    needs_the_rule("a growing cluster confirms alone", |bug| {
+        let world = &mut with_a_shard_each(0, 1, 1, 1);
+        world.env.nodes = 2;
+        world.boot(1);
+        stall_disk(world, 1, 3000);
+        probe::observe(bug, || play(world, 1000));
+        let commits = probe::observe(bug, || commits_on(world, 0)).0;
+        play(world, 2000);
+        end(world);
+        commits
+    });
+}
+
+#[test]
+fn an_empty_node_in_the_place_of_a_lost_second_one_lets_the_first_commit_again() {
+    let world = &mut with_a_shard_each(0, 2, 1, 1);
+    world.power_off(1);
+    play(world, 3000);
+    let problem = status(world).shards[0].problem.as_ref().unwrap();
+    assert!(problem.contains("node 1 has not answered") && problem.contains("empty directory"));
+    world.env.machines[1].disk.wipe();
+    world.boot(1);
+    play(world, 8000);
+    assert!(commits_on(world, 0) && !status(world).shards[1].serves());
 }
 
 /// The story of the promise check that found D39. Node 0 cannot have gone on alone, so neither of its
@@ -312,25 +425,41 @@ fn with_two_other_nodes_the_machine_with_the_store_may_start_on_an_old_disk_and_
     end(world);
 }
 
-/// An earlier release would have left it so.
+/// Node 0 goes back to when it was the whole cluster. Node 2 has joined since, and node 1 never has.
 #[test]
-fn an_only_witness_beside_the_store_grants_no_lease_until_one_of_two_other_nodes_is_back() {
-    if !cfg!(debug_assertions) {
-        return;
-    }
-    let world = &mut with_a_shard_each(0, 3, 1, 1);
-    for host in [2, 1] {
-        world.power_off(host);
-        probe::observe(Some("the store's machine goes on alone"), || play(world, 3000));
-    }
-    world.power_off(0);
-    world.boot(0);
-    assert!(!does_within(world, 3000, "coordinator: grants a lease"));
-    world.boot(2);
-    play(world, 3000);
-    assert!(commits_on(world, 0));
-    world.boot(1);
-    end(world);
+fn a_snapshot_from_when_it_was_the_only_witness_is_not_claimed_until_every_other_node_has_reported()
+{
+    needs_the_rule("an only witness vouches for its own store", |bug| {
+        let world = &mut with_a_shard_each(0, 1, 1, 1);
+        let old = first_machine(world);
+        world.env.nodes = 3;
+        world.boot(2);
+        play(world, 3000);
+        assert!(commits_on(world, 0));
+        power_off_all(world);
+        let own = first_machine(world);
+        restart_two_with(world, old);
+        if does_with(bug, world, 3000, CLAIMS) {
+            return true;
+        }
+        restart_two_with(world, own);
+        world.boot(2);
+        end(world);
+        false
+    });
+}
+
+/// Node 0's disk, and the store.
+fn first_machine(world: &World) -> (DiskImage, Contents) {
+    (world.env.machines[0].disk.image(), world.env.store.copy())
+}
+
+/// Every node loses power, and nodes 0 and 1 start again, the first from this snapshot.
+fn restart_two_with(world: &mut World, (disk, store): (DiskImage, Contents)) {
+    power_off_all(world);
+    world.env.machines[0].disk.restore(disk);
+    world.env.store.put(world.env.now, store);
+    (0..2).for_each(|host| world.boot(host));
 }
 
 /// Nodes 1 and 2 are down and draining, so node 0 needs node 3 as a witness. Gives whether node 1,
@@ -381,194 +510,83 @@ fn a_drain_waits_for_a_witness_that_is_needed_and_a_draining_node_can_replace_it
     });
 }
 
-/// Node 0 commits alone for `millis`, and comes back with its disk and store from before node 1 went.
-fn claims_after_going_on_alone(bug: Option<&'static str>, millis: u64) -> bool {
-    let world = &mut with_a_shard_each(0, 2, 1, 1);
-    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
-    let put = |world: &mut World, (disk, store)| {
-        power_off_all(world);
-        world.env.machines[0].disk.restore(disk);
-        world.env.store.put(world.env.now, store);
-        (0..2).for_each(|host| world.boot(host));
-    };
-    let old = take(world);
-    play(world, 500);
-    world.power_off(1);
-    let before = status(world).worldline;
-    probe::observe(bug, || play(world, millis));
-    assert!(status(world).worldline > before, "nothing was announced");
-    world.power_off(0);
-    let own = take(world);
-    put(world, old);
-    if does_with(bug, world, 3000, CLAIMS) {
-        return true;
-    }
-    put(world, own);
-    end(world);
-    false
-}
-
-/// By the later time, node 0 is the only witness.
+/// Node 1 is down, or only slower. A snapshot of node 0 from then must lack nothing that was announced.
 #[test]
-fn an_old_disk_of_the_machine_with_the_store_is_not_taken_if_it_may_have_gone_on_alone() {
-    for millis in [950, 3000] {
-        needs_the_rule("a machine that has gone back counts", |bug| {
-            claims_after_going_on_alone(bug, millis)
+fn a_snapshot_of_the_machine_with_the_store_lacks_nothing_that_the_other_node_has_not_seen() {
+    let absences: [fn(&mut World); 2] = [|it| it.power_off(1), |it| stall_disk(it, 1, 3200)];
+    for (absence, millis) in absences.into_iter().flat_map(|it| [(it, 950), (it, 3000)]) {
+        needs_the_rule("the store's machine goes on alone", |bug| {
+            let story = || {
+                let world = &mut cluster_with(0, 2, 1, 1, |shape| shape.settings.shards = 1);
+                allow_rollbacks(world);
+                absence(world);
+                play(world, 200);
+                let announced = |it: &World| (status(it).worldline, status(it).shards[0].committed);
+                let (old, before) = (first_machine(world), announced(world));
+                add_players(world);
+                play(world, millis);
+                if announced(world) != before {
+                    return true;
+                }
+                restart_two_with(world, old);
+                end(world);
+                false
+            };
+            probe::observe(bug, story).0
         });
     }
 }
 
 /// Node 0's worker dies, and the store goes back to that moment once `is_time` says so.
-/// Gives whether the store is then held back, as it is if node 0's witness was left to lag.
-fn is_held_back_beside_a_lagging_witness(
-    bug: Option<&'static str>,
-    is_time: impl Fn(&World, Duration, bool) -> bool,
-) -> bool {
+fn put_back_beside_a_lagging_witness(is_time: impl Fn(&World, Duration, bool) -> bool) {
     let world = &mut with_a_shard_each(0, 2, 1, 1);
     world.kill(worker_on(world, 0), true, Duration::from_secs(5));
     let (old, since) = (world.env.store.copy(), world.env.now);
     assert!((0..30_000).any(|_| {
-        let (_, reached) = probe::observe(bug, || world.run_for(Duration::from_micros(100)));
-        is_time(
-            world,
-            world.env.now - since,
-            reached.contains_key("coordinator: changes its witnesses"),
-        )
+        let (_, reached) = probe::observe(None, || world.run_for(Duration::from_micros(100)));
+        let is_dropped = reached.contains_key("coordinator: changes its witnesses");
+        is_time(world, world.env.now - since, is_dropped)
     }));
+    assert_leads_after_a_blackout(world, old);
+}
+
+fn assert_leads_after_a_blackout(world: &mut World, store: Contents) {
     power_off_all(world);
-    world.env.store.put(world.env.now, old);
+    world.env.store.put(world.env.now, store);
     (0..2).for_each(|host| world.boot(host));
-    let is_held_back = !does_within(world, 3000, LEADS);
-    if is_held_back {
-        // This is the remedy that the coordinator names.
-        power_off_all(world);
-        world.env.store.put(world.env.now, Default::default());
-        (0..2).for_each(|host| world.boot(host));
-    }
+    assert!(does_within(world, 3000, LEADS));
     end(world);
-    is_held_back
 }
 
 #[test]
 fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
-    needs_the_rule("the store's witness may lag", |bug| {
-        is_held_back_beside_a_lagging_witness(bug, |world, waited, _| {
-            assert!(waited < Duration::from_millis(1500), "the rollback waits for too long");
-            status(world).worldline > WorldLine(1)
-        })
+    put_back_beside_a_lagging_witness(|world, waited, _| {
+        assert!(waited < Duration::from_millis(950), "the rollback waits for too long");
+        status(world).worldline > WorldLine(1)
     });
 }
 
 #[test]
 fn so_is_one_from_a_blackout_while_a_change_waited_for_that_witness() {
-    needs_the_rule("the other witness may lead", |bug| {
-        is_held_back_beside_a_lagging_witness(bug, |_, waited, _| waited.as_millis() > 900)
-    });
+    put_back_beside_a_lagging_witness(|_, waited, _| waited.as_millis() > 900);
 }
 
 #[test]
 fn so_is_one_from_a_blackout_just_as_that_witness_is_dropped() {
-    needs_the_rule("pass over a witness with no note", |bug| {
-        is_held_back_beside_a_lagging_witness(bug, |_, _, is_dropped| is_dropped)
-    });
+    put_back_beside_a_lagging_witness(|_, _, is_dropped| is_dropped);
 }
 
 #[test]
 fn so_is_one_from_a_blackout_while_a_claim_waited_for_that_witness() {
-    needs_the_rule("a claim may leave the store's witness behind", |bug| {
-        let world = &mut with_a_shard_each(0, 2, 1, 1);
-        world.kill(coordinator_on(world, 0), true, Duration::from_millis(1));
-        let old = world.env.store.copy();
-        play_to_step(bug, world, CLAIMS);
-        slow_witness(world, 500);
-        probe::observe(bug, || play(world, 400));
-        slow_witness(world, 0);
-        power_off_all(world);
-        world.env.store.put(world.env.now, old);
-        (0..2).for_each(|host| world.boot(host));
-        let is_held_back = !does_within(world, 3000, LEADS);
-        if !is_held_back {
-            end(world);
-        }
-        is_held_back
-    });
-}
-
-const PASSES_OVER: &str = "coordinator: passes over the store's witness";
-
-/// Unlike a stall of node 0's disk, this does not hold up the store.
-fn slow_witness(world: &mut World, millis: u64) {
-    world.env.machines[0].disk_delay = Duration::from_millis(millis);
-}
-
-/// Stops within 100 µs of that path.
-fn play_to_step(bug: Option<&'static str>, world: &mut World, path: &str) {
-    let mut step = || probe::observe(bug, || world.run_for(Duration::from_micros(100))).1;
-    assert!((0..50_000).any(|_| step().contains_key(path)), "never reached: {path}");
-}
-
-/// Node 1 keeps the note that node 0 was passed over, and loses power `after_us` later. Node 0's disk then
-/// works again. Gives whether node 0, back on a snapshot from before, claims without what it had announced.
-fn forgets_after_being_passed_over(bug: Option<&'static str>, after_us: u64) -> bool {
     let world = &mut with_a_shard_each(0, 2, 1, 1);
-    let take = |world: &World| (world.env.machines[0].disk.image(), world.env.store.copy());
-    let put = |world: &mut World, (disk, store)| {
-        power_off_all(world);
-        world.env.machines[0].disk.restore(disk);
-        world.env.store.put(world.env.now, store);
-        (0..2).for_each(|host| world.boot(host));
-    };
-    let old = take(world);
-    slow_witness(world, 1200);
-    add_players(world);
-    play_to_step(bug, world, PASSES_OVER);
-    slow_witness(world, 0);
-    probe::observe(bug, || world.run_for(Duration::from_micros(after_us)));
-    world.power_off(1);
-    let before = status(world).worldline;
-    probe::observe(bug, || play(world, 3000));
-    let has_gone_on = status(world).worldline > before;
-    let own = take(world);
-    if has_gone_on {
-        put(world, old);
-        if does_with(bug, world, 3000, CLAIMS) {
-            return true;
-        }
-    }
-    put(world, own);
-    end(world);
-    false
-}
-
-#[test]
-fn a_note_that_the_stores_witness_was_passed_over_excuses_no_disk_that_went_on_alone() {
-    needs_the_rule("a witness that was passed over accepts alone", |bug| {
-        (0..12).any(|step| forgets_after_being_passed_over(bug, 500 * step))
-    });
-}
-
-#[test]
-fn the_stores_witness_is_not_passed_over_for_one_that_has_gone_or_whose_disk_stalls() {
-    for is_gone in [true, false] {
-        let world = &mut with_a_shard_each(0, 2, 1, 1);
-        stall_disk(world, 1, 8000);
-        add_players(world);
-        play(world, 100);
-        if is_gone {
-            world.power_off(1);
-        } else {
-            play(world, 800);
-        }
-        slow_witness(world, 1200);
-        assert!(!does_within(world, 3000, PASSES_OVER), "{is_gone}");
-        slow_witness(world, 0);
-        play(world, 3000);
-        if is_gone {
-            assert!(commits_on(world, 0));
-            world.boot(1);
-        }
-        end(world);
-    }
+    world.kill(coordinator_on(world, 0), true, Duration::from_millis(1));
+    let old = world.env.store.copy();
+    play_to_claim(None, world);
+    // Unlike a stall of node 0's disk, this does not hold up the store.
+    world.env.machines[0].disk_delay = Duration::from_millis(500);
+    play(world, 400);
+    world.env.machines[0].disk_delay = Duration::ZERO;
+    assert_leads_after_a_blackout(world, old);
 }
 
 /// The standby cannot tell this from a store that was put back after the other node went on alone.
@@ -841,9 +859,10 @@ fn a_claim_that_has_lost_its_witnesses_holds_back_no_standby_that_hears_them() {
 }
 
 /// Node 0 starts with an old disk. Node 1 loses power, and then node 0's own is put back. The store is
-/// deleted each time, or it would hold the claim back.
+/// deleted each time. An operator is willing to let node 0 go on alone.
 fn put_a_nodes_own_disk_back(seed: u64) -> Result<(), String> {
     let world = &mut with_a_shard_each(seed, 2, 1, 1);
+    world.env.accepting = Some(Risk::OneWitness);
     let take = |world: &World| world.env.machines[0].disk.image();
     let put = |world: &mut World, disk| {
         power_off_all(world);
@@ -909,6 +928,7 @@ fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own
         world.boot(0);
     };
     let old = (take(world).0, Default::default());
+    world.env.accepting = Some(Risk::OneWitness);
     world.power_off(1);
     play(world, 3000);
     add_players(world);
@@ -922,12 +942,12 @@ fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own
     assert!((0..100_000).any(|_| step().contains_key(LEADS)));
     power_off_all(world);
 
-    // Two claims give its own record the higher term, whatever the terms' ids.
+    // Two claims give its own record the higher term, whatever the terms' ids. 496776a made them without node 1.
+    let as_before = Some("an only witness vouches for its own store");
     put(world, own);
-    play_until(world, LEADS);
-    world.power_off(0);
-    world.boot(0);
-    play_until(world, LEADS);
+    assert_eq!(does_with(as_before, world, 3000, LEADS), cfg!(debug_assertions));
+    restart(world, 0);
+    assert_eq!(does_with(as_before, world, 3000, LEADS), cfg!(debug_assertions));
 
     world.boot(1);
     play(world, 1000);
