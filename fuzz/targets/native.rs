@@ -9,7 +9,9 @@ use tidemark_dpr::{
 };
 use tidemark_fuzz::{CLIENT_ID, Cluster, command_from};
 use tidemark_proto::trunk::{Channel, Trunks, split};
-use tidemark_proto::{Event, Frames, Message, ReplyLimit, Request, TokenClaim, Trust};
+use tidemark_proto::{
+    ClientToWorker, Event, Frames, Message, ReplyLimit, Request, TokenClaim, Trust,
+};
 
 #[derive(Arbitrary, Debug)]
 enum Act<'a> {
@@ -78,7 +80,7 @@ fuzz_target!(|acts: Vec<Act>| {
         let link = *open.get_or_insert_with(|| {
             let link = cluster.worker.links().accept();
             hear(&mut cluster, &mut trunks, Event::Accepted(link, Trust::Client));
-            Message::Hello { client: ClientId(1), cluster: None }.encode(&mut out);
+            ClientToWorker::Hello { client: ClientId(1), cluster: None }.encode(&mut out);
             link
         });
         match act {
@@ -89,7 +91,7 @@ fuzz_target!(|acts: Vec<Act>| {
             Act::Wait(ms) => cluster.wait_ms(ms.into()),
             Act::Channel(number) => {
                 let mut hello = Vec::new();
-                Message::Hello { client: ClientId(number.into()), cluster: None }
+                ClientToWorker::Hello { client: ClientId(number.into()), cluster: None }
                     .encode(&mut hello);
                 out.clear();
                 Channel((number % 4).into()).carry(&hello, &mut out);
@@ -100,10 +102,11 @@ fuzz_target!(|acts: Vec<Act>| {
             Act::Hello(client, cluster) => {
                 let client = client.map_or(CLIENT_ID, |it| ClientId(it.into()));
                 let cluster = cluster.map(|it| ClusterId(it.into()));
-                Message::Hello { client, cluster }.encode(&mut out);
+                ClientToWorker::Hello { client, cluster }.encode(&mut out);
             }
             Act::Received(shard, slot, serial) => {
-                Message::Received { shard: ShardId(shard.into()), slot, serial }.encode(&mut out);
+                ClientToWorker::Received { shard: ShardId(shard.into()), slot, serial }
+                    .encode(&mut out);
             }
         }
         hear(&mut cluster, &mut trunks, Event::Received(link, out.into()));

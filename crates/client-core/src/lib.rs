@@ -41,8 +41,8 @@ use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_proto::{
-    Event, Frame, Frames, Link, Links, MAX_REQUEST_BYTES, Message, Point, Release, ReplyLimit,
-    RestoreId, View,
+    ClientToWorker, Encoded, Event, Frame, FrameError, Frames, Link, Links, MAX_REQUEST_BYTES,
+    Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
 };
 pub use token_age::TokenAge;
 
@@ -532,7 +532,7 @@ impl<T> Core<T> {
                     prefetch_bytes(reply.body.as_ptr().wrapping_add(512), 128);
                     self.handle_reply(now, link, &reply);
                 }
-                Frame::Message(message) => check_not_refused(*message)?,
+                Frame::Message(message) => check_not_refused(decode(message)?)?,
                 Frame::Request(_) => {}
             }
         }
@@ -557,18 +557,19 @@ impl<T> Core<T> {
             let Frame::Message(message) = frame.map_err(|error| error.to_string())? else {
                 continue;
             };
-            match *message {
-                Message::Feed(feed) => {
+            match decode(message)? {
+                WorkerToClient::Feed(feed) => {
                     let news = self.subscription.follow(clocks, feed)?;
                     self.handle_news(now, news);
                 }
-                Message::Confirmed(number) => {
+                WorkerToClient::Confirmed(number) => {
                     // The worker has just heard from a coordinator, so it can pass these on.
                     if let Some(readings) = self.meter.poll_report(now) {
-                        self.subscription.send(&Message::Readings(readings), &mut self.links);
+                        self.subscription
+                            .send(&ClientToWorker::Readings(readings), &mut self.links);
                     }
                     for (ended, lost) in self.meter.lost.drain(..) {
-                        self.subscription.send(&Message::Lost(ended, lost), &mut self.links);
+                        self.subscription.send(&ClientToWorker::Lost(ended, lost), &mut self.links);
                     }
                     if self.subscription.confirm(clocks, number, &mut self.links) {
                         let answered = self.parked.take_from(Until::Confirmed(0), |until| {
@@ -681,9 +682,13 @@ impl<T> Core<T> {
     }
 }
 
-fn check_not_refused(message: Message) -> Result<(), String> {
+fn decode(message: Encoded<'_>) -> Result<WorkerToClient, String> {
+    message.decode().ok_or_else(|| FrameError::Malformed.to_string())
+}
+
+fn check_not_refused(message: WorkerToClient) -> Result<(), String> {
     match message {
-        Message::Refused(why) => Err(format!("it refused this client: {why}")),
+        WorkerToClient::Refused(why) => Err(format!("it refused this client: {why}")),
         _ => Ok(()),
     }
 }

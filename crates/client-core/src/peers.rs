@@ -10,7 +10,7 @@ use std::time::Duration;
 use slab::Slab;
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
 use tidemark_proto::trunk::entry;
-use tidemark_proto::{Link, Links, Member, Message, Release, RestoreId};
+use tidemark_proto::{ClientToWorker, Link, Links, Member, Release, RestoreId, TrustedToWorker};
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
 const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
@@ -91,8 +91,8 @@ impl Peers {
         self.cluster = Some(cluster);
     }
 
-    pub fn hello(&self) -> Message {
-        Message::Hello { client: self.client, cluster: self.cluster }
+    pub fn hello(&self) -> ClientToWorker {
+        ClientToWorker::Hello { client: self.client, cluster: self.cluster }
     }
 
     /// A new process at an old address is a new peer: a machine that lost power never hung up.
@@ -169,16 +169,16 @@ impl Peers {
         let link = self.peer(id).link.unwrap_or_else(|| {
             let link = links.connect_for_requests(self.peer(id).address);
             links.send(link, &self.hello());
-            links.send(link, &Message::RequestsFor(self.peer(id).incarnation));
+            links.send(link, &ClientToWorker::RequestsFor(self.peer(id).incarnation));
             if let Some(id) = self.restore {
-                links.send(link, &Message::Restoring(id));
+                links.send(link, &TrustedToWorker::Restoring(id));
             }
             *entry(&mut self.by_link, link) = Some(id);
             *self.peer(id).link.insert(link)
         });
         let releases = std::mem::take(&mut self.peer(id).releases);
         if !releases.is_empty() {
-            links.send(link, &Message::Release(releases));
+            links.send(link, &TrustedToWorker::Release(releases));
         }
         link
     }

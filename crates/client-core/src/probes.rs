@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::Time;
-use tidemark_proto::{Layout, Link, Links, Member, Message};
+use tidemark_proto::{ClientToWorker, Layout, Link, Links, Member};
 
 use super::subscription::Subscription;
 
@@ -62,7 +62,7 @@ impl Probes {
     pub fn call_again(
         &mut self,
         now: Time,
-        hello: &Message,
+        hello: &ClientToWorker,
         feed: &Subscription,
         links: &mut Links,
     ) {
@@ -74,7 +74,7 @@ impl Probes {
             }
             let link = links.connect(probe.member.address);
             links.send(link, hello);
-            links.send(link, &Message::Subscribe);
+            links.send(link, &ClientToWorker::Subscribe);
             (probe.link, probe.due) = (Some(link), now + CALL_EVERY);
         }
     }

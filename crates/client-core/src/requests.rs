@@ -11,7 +11,7 @@ use tidemark_dpr::{
     Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, SessionId, ShardId, Standing, Time,
     Version,
 };
-use tidemark_proto::{Link, Message, Outcome, Reply, ReplyLimit, Request, TokenClaim};
+use tidemark_proto::{ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
 use super::{Answer, Core, Failure, Mode, OnDeferral, Replies, Returned};
@@ -220,7 +220,7 @@ impl<T> Core<T> {
                 if body.len() > INLINE_REPLIES_BYTES && run.kind == Kind::Native {
                     self.note_kept(now, shard, slot);
                     if body.len() >= LARGE_REPLIES_BYTES {
-                        self.links.send(link, &Message::Received { shard, slot, serial });
+                        self.links.send(link, &ClientToWorker::Received { shard, slot, serial });
                     }
                 }
                 self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
@@ -322,7 +322,7 @@ impl<T> Core<T> {
         for (shard, lane) in ShardId::all(self.lanes.len()).zip(&mut self.lanes) {
             let has_more = lane.tidy(|route, Ticket { slot, serial }| {
                 let link = self.peers.link(now, route.peer, &mut self.links);
-                self.links.send(link, &Message::Received { shard, slot, serial });
+                self.links.send(link, &ClientToWorker::Received { shard, slot, serial });
             });
             if has_more {
                 self.tidy_at = Some(now + TIDY_EVERY);

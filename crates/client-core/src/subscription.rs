@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, Incarnation, Now, ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_proto::{Eras, Feed, Link, Links, Message, Point, TokenKey, View};
+use tidemark_proto::{ClientToWorker, Eras, Feed, Link, Links, Point, TokenKey, View};
 
 use super::peers::reconnect_delay;
 
@@ -115,18 +115,18 @@ impl Subscription {
     }
 
     /// Moves on to the next worker.
-    pub fn switch(&mut self, now: Time, hello: &Message, links: &mut Links) {
+    pub fn switch(&mut self, now: Time, hello: &ClientToWorker, links: &mut Links) {
         self.heard_at.get_or_insert(now);
         let was_silent = self.source.take().map(|source| links.close(source.link)).is_some();
         let Some(address) = self.choose(was_silent) else { return };
         let link = links.connect(address);
         links.send(link, hello);
-        links.send(link, &Message::Subscribe);
+        links.send(link, &ClientToWorker::Subscribe);
         if self.asked > self.confirmed {
-            links.send(link, &Message::Confirm(self.asked));
+            links.send(link, &ClientToWorker::Confirm(self.asked));
         }
         if let Some((worldline, version)) = self.awaited {
-            links.send(link, &Message::Awaited(worldline, version));
+            links.send(link, &ClientToWorker::Awaited(worldline, version));
         }
         self.tried.insert(address);
         (self.source, self.latest) = (Some(Source { link, has_whole: false }), Some(address));
@@ -160,7 +160,7 @@ impl Subscription {
     /// Asks whether the view is up to date. Returns the number that will answer.
     pub fn ask(&mut self, links: &mut Links) -> u64 {
         self.asked += 1;
-        self.send(&Message::Confirm(self.asked), links);
+        self.send(&ClientToWorker::Confirm(self.asked), links);
         self.asked
     }
 
@@ -173,18 +173,18 @@ impl Subscription {
         let worldline = self.view.as_ref().expect("a wait is judged by a view").frontier.worldline;
         if self.awaited < Some((worldline, version)) {
             self.awaited = Some((worldline, version));
-            self.send(&Message::Awaited(worldline, version), links);
+            self.send(&ClientToWorker::Awaited(worldline, version), links);
         }
     }
 
     pub fn report_unreachable(&self, process: Incarnation, links: &mut Links) {
         if let Some(&nearest) = self.seeds.first() {
-            self.send(&Message::Unreachable(process, nearest), links);
+            self.send(&ClientToWorker::Unreachable(process, nearest), links);
         }
     }
 
     /// To the source, if there is one.
-    pub fn send(&self, message: &Message, links: &mut Links) {
+    pub fn send(&self, message: &ClientToWorker, links: &mut Links) {
         if let Some(source) = &self.source {
             links.send(source.link, message);
         }

@@ -14,7 +14,8 @@ use std::time::Duration;
 use tidemark_client::{Call, Core, Mode, Options, Reactor};
 use tidemark_dpr::{ClientId, Edge, Now, Session, ShardId, Version};
 use tidemark_proto::{
-    Change, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Revision, Step, Trust, View,
+    Change, ClientToWorker, Event, Feed, Frame, Frames, Link, Links, Message, Outcome, Revision,
+    Step, Trust, View, WorkerToClient,
 };
 use tidemark_runtime::{Hub, Security};
 
@@ -58,8 +59,10 @@ fn answer(frames: &[u8], view: &View, out: &mut Vec<u8>) {
                 body.extend_from_slice(&[0; 8]);
                 Outcome::Ran(Version(1))
             }),
-            Frame::Message(message) if matches!(*message, Message::Subscribe) => {
-                Message::Feed(Feed::Whole(view.clone().into())).encode(out);
+            Frame::Message(message)
+                if matches!(message.decode().unwrap(), ClientToWorker::Subscribe) =>
+            {
+                WorkerToClient::Feed(Feed::Whole(view.clone().into())).encode(out);
             }
             _ => {}
         }
@@ -136,7 +139,7 @@ fn cut_with_a_million_waiting() -> Duration {
     for revision in (2..1002).map(Revision) {
         let changes = vec![Change::Cut(view.frontier.cut.clone())];
         let step = Feed::Step(Step { revision, changes, fenced: view.frontier.fenced });
-        core.handle_event(now, Event::Received(feed, Message::Feed(step).to_frame()));
+        core.handle_event(now, Event::Received(feed, WorkerToClient::Feed(step).to_frame()));
     }
     (processor_time() - start) / 1000
 }

@@ -19,8 +19,8 @@ use tidemark_client::{
 use tidemark_command::Command;
 use tidemark_dpr::{ClientId, ClusterId, Recovery, Version, WallTime};
 use tidemark_proto::{
-    BadToken, Change, Date, EraId, Eras, Event, Feed, Frame, Frames, Link, Links, Made, Message,
-    Outcome, Phase, TokenKey, Trust, View,
+    BadToken, Change, ClientToWorker, Date, EraId, Eras, Event, Feed, Frame, Frames, Link, Links,
+    Made, Outcome, Phase, TokenKey, Trust, View, WorkerToClient,
 };
 use tidemark_runtime::Hub;
 use tidemark_store::{Changes, Store};
@@ -64,15 +64,15 @@ impl Worker {
                 self.store.execute(command, WallTime(1), &mut Changes::default(), out);
                 Outcome::Ran(self.open)
             }),
-            Frame::Message(message) => match *message {
-                Message::Hello { client, .. } => self.clients.push((link, client)),
-                Message::Subscribe => self.subscribers.push(link),
-                Message::Confirm(number) => {
+            Frame::Message(message) => match message.decode().unwrap() {
+                ClientToWorker::Hello { client, .. } => self.clients.push((link, client)),
+                ClientToWorker::Subscribe => self.subscribers.push(link),
+                ClientToWorker::Confirm(number) => {
                     let Some(era) = self.unannounced_era else { return };
                     self.view.eras.begin(era, &self.view.frontier);
                     self.view.revision.0 += 1;
-                    links.send(link, &Message::Feed(Feed::Whole(self.view.clone().into())));
-                    links.send(link, &Message::Confirmed(number));
+                    links.send(link, &WorkerToClient::Feed(Feed::Whole(self.view.clone().into())));
+                    links.send(link, &WorkerToClient::Confirmed(number));
                 }
                 _ => {}
             },
@@ -130,8 +130,9 @@ impl Cluster {
                 }
                 worker.view.revision.0 += 1;
                 let fed = worker.subscribers.iter().copied().filter(|&link| worker.is_fed(link));
-                links.broadcast(fed, &Message::Feed(Feed::Whole(worker.view.clone().into())));
-                links.broadcast(worker.subscribers.iter().copied(), &Message::Confirmed(0));
+                links
+                    .broadcast(fed, &WorkerToClient::Feed(Feed::Whole(worker.view.clone().into())));
+                links.broadcast(worker.subscribers.iter().copied(), &WorkerToClient::Confirmed(0));
                 if let Some(next) = worker.next_cluster.filter(|_| !worker.subscribers.is_empty()) {
                     worker.view.cluster = next;
                 }

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, Time};
-use tidemark_proto::{Link, Links, Message};
+use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Links};
 
 const REDIAL_EVERY: Duration = Duration::from_millis(100);
 const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
@@ -49,7 +49,7 @@ impl Colleagues {
         if now >= self.introduce_at {
             self.introduce_at = now + INTRODUCE_EVERY;
             self.introduced.retain(|_, at| now - *at < FORGET_AFTER);
-            self.tell(now, &Message::Colleague(cluster, own), links);
+            self.tell(now, &CoordinatorToCoordinator::Colleague(cluster, own), links);
         }
     }
 
@@ -64,7 +64,7 @@ impl Colleagues {
             self.all.push(Colleague::new(&address));
         }
         if self.introduced.insert(address, now).is_none() {
-            let news = Message::Coordinators(cluster, vec![address]);
+            let news = CoordinatorToNode::Coordinators(cluster, vec![address]);
             links.broadcast(self.listeners.iter().copied(), &news);
         }
     }
@@ -73,7 +73,7 @@ impl Colleagues {
         let is_due = self.listeners.insert(link) && !self.introduced.is_empty();
         if let Some(cluster) = cluster.filter(|_| is_due) {
             let all = self.introduced.keys().copied().collect();
-            links.send(link, &Message::Coordinators(cluster, all));
+            links.send(link, &CoordinatorToNode::Coordinators(cluster, all));
         }
     }
 
@@ -81,7 +81,7 @@ impl Colleagues {
         self.listeners.remove(&link);
     }
 
-    pub fn tell(&mut self, now: Time, message: &Message, links: &mut Links) {
+    pub fn tell(&mut self, now: Time, message: &CoordinatorToCoordinator, links: &mut Links) {
         for colleague in &mut self.all {
             colleague.link.take_if(|link| !links.is_open(*link));
             if colleague.link.is_none() && now >= colleague.dial_at {

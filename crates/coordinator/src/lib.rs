@@ -17,6 +17,7 @@ mod fallback;
 mod leader;
 mod log_checks;
 mod lost;
+mod messages;
 mod record;
 mod rewind;
 mod sealing;
@@ -34,8 +35,9 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    Answer, Bundle, Event, Frame, Frames, Join, LastReports, Link, Links, Message, RelayChannels,
-    Risk, Settings, Survey, Term, Trust, Verdict, WorkerId,
+    Answer, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Event, Frame,
+    Frames, Join, LastReports, Link, Links, RelayChannels, Risk, Settings, Survey, Term, Trust,
+    Verdict, WorkerId,
 };
 
 use self::abdications::{Abdications, Cause};
@@ -227,7 +229,7 @@ impl Coordinator {
         let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
         let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
         if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
-            let word = Message::Leaderless(cluster, self.config.node);
+            let word = CoordinatorToCoordinator::Leaderless(cluster, self.config.node);
             self.colleagues.tell(now, &word, &mut self.links);
         }
         if self.awaits_etcd() {
@@ -261,7 +263,7 @@ impl Coordinator {
         self.fallback.note_leader(now);
         let may = self.may_fall_back() && self.fallback.is_heartbeat_due(now);
         if let Some(cluster) = self.cluster().filter(|_| may) {
-            self.colleagues.tell(now, &Message::Leading(cluster), &mut self.links);
+            self.colleagues.tell(now, &CoordinatorToCoordinator::Leading(cluster), &mut self.links);
         }
     }
 
@@ -269,7 +271,8 @@ impl Coordinator {
     fn send_claim_notice(&mut self, now: Time) {
         let (true, Role::Standby(standby)) = (self.may_fall_back(), &mut self.role) else { return };
         if let Some((cluster, term)) = standby.poll_notice(now) {
-            let notice = Message::Claiming(cluster, term, self.nodes_in_touch(now).len());
+            let notice =
+                CoordinatorToCoordinator::Claiming(cluster, term, self.nodes_in_touch(now).len());
             self.colleagues.tell(now, &notice, &mut self.links);
         }
     }
@@ -278,16 +281,24 @@ impl Coordinator {
         let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
         if let Some(revision) = leader.has_resigned(now) {
             reached("coordinator: resigns");
-            self.colleagues.tell(now, &Message::Resigned(revision), &mut self.links);
+            self.colleagues.tell(
+                now,
+                &CoordinatorToCoordinator::Resigned(revision),
+                &mut self.links,
+            );
             self.exit_at = Some(now + RESIGNED_LINGER);
         } else if leader.poll_ask_for_successor(now) {
-            self.colleagues.tell(now, &Message::Resigning(leader.cluster()), &mut self.links);
+            self.colleagues.tell(
+                now,
+                &CoordinatorToCoordinator::Resigning(leader.cluster()),
+                &mut self.links,
+            );
         }
     }
 
     fn offer_to_follow(&mut self, now: Time, cluster: ClusterId) {
         if self.may_fall_back() && !self.is_stopping {
-            let offer = Message::MayFollow(cluster, self.config.node);
+            let offer = CoordinatorToCoordinator::MayFollow(cluster, self.config.node);
             self.colleagues.tell(now, &offer, &mut self.links);
         }
     }
@@ -300,23 +311,11 @@ impl Coordinator {
                 for frame in Frames(&bytes) {
                     match frame {
                         _ if !self.visitors.contains_key(&link) => return,
-                        Ok(Frame::Message(message)) => match *message {
-                            Message::Bundle(bundle) => self.handle_bundle(now, link, &bundle),
-                            message => self.handle_message(now.time, link, message),
-                        },
+                        Ok(Frame::Message(message)) => self.handle_message(now, link, message),
                         _ => self.close(link),
                     }
                 }
             }
-        }
-    }
-
-    fn handle_bundle(&mut self, now: Now, relay: Link, bundle: &Bundle) {
-        if self.links.is_carried(relay) {
-            return self.close(relay);
-        }
-        for event in self.channels.receive(relay, bundle, &mut self.links) {
-            self.handle_event(now, event);
         }
     }
 
@@ -504,134 +503,6 @@ impl Coordinator {
         Some(request)
     }
 
-    fn handle_message(&mut self, now: Time, link: Link, message: Message) {
-        let cluster = self.cluster();
-        if let Message::Leading(of)
-        | Message::Leaderless(of, _)
-        | Message::Claiming(of, ..)
-        | Message::Resigning(of)
-        | Message::MayFollow(of, _) = message
-            && Some(of) != self.likely_cluster()
-        {
-            return;
-        }
-        match (message, &mut self.role) {
-            (Message::Alive(_), _) if planted("ignore the heartbeat") => {}
-            (Message::Alive(worker), _) => {
-                self.signs.insert(worker, now);
-                self.colleagues.add_listener(link, cluster, &mut self.links);
-            }
-            (Message::Freeing(worker), Role::Leader(leader)) => leader.handle_freeing(now, worker),
-            // It is repeated, so a new leader soon hears it.
-            (Message::Freeing(_), _) => self.ask_workers_to_stay(now),
-            (Message::Colleague(of, address), _) => {
-                if Some(of) == cluster && self.config.is_store_shared {
-                    self.colleagues.handle_introduction(now, of, address, &mut self.links);
-                }
-            }
-            (Message::Leading(_), role) => {
-                self.fallback.note_leader(now);
-                if let Role::Standby(standby) = role {
-                    standby.handle_heartbeat(now);
-                }
-            }
-            (Message::Leaderless(_, node), _) => self.fallback.note_leaderless(now, node),
-            (Message::Claiming(_, term, heard), _) => self.handle_claim_notice(now, term, heard),
-            (echo @ Message::Echo(_), _) => self.links.send(link, &echo),
-            (Message::Join(join), _) => {
-                let worker = join.worker;
-                self.visitors.insert(link, Some(join.clone()));
-                self.questioned.remove(&link);
-                self.welcome(now, link, join);
-                if self.visitors.get(&link).is_some_and(Option::is_some) {
-                    self.signs.insert(worker, now);
-                    self.colleagues.add_listener(link, cluster, &mut self.links);
-                }
-            }
-            (Message::ProgressReport(progress_report), Role::Leader(leader)) => {
-                if let Some(Some(join)) = self.visitors.get(&link) {
-                    self.signs.insert(join.worker, now);
-                    leader.handle_progress_report(
-                        now,
-                        link,
-                        join.worker,
-                        progress_report,
-                        &mut self.links,
-                    );
-                }
-            }
-            (Message::AskToDelete(asked), Role::Leader(leader)) => {
-                if let Some(Some(join)) = self.visitors.get(&link) {
-                    let allowed = leader.allow_deletions(now, join, asked);
-                    self.links.send(link, &Message::MayDelete(allowed));
-                }
-            }
-            (Message::Verdict(verdict), _) => self.handle_verdict(now, link, verdict),
-            (Message::LogChecked(check, outcome), _) => {
-                if let Some(Some(join)) = self.visitors.get(&link) {
-                    self.log_checks.handle_answer(join.worker.node, check, outcome);
-                }
-            }
-            (Message::Detour(detour), Role::Standby(_)) => {
-                self.colleagues.tell(now, &Message::Detoured(detour), &mut self.links);
-            }
-            (Message::Detoured(_), Role::Standby(_)) | (Message::Resigned(_), Role::Leader(_)) => {}
-            (Message::Resigned(last), Role::Standby(standby)) => standby.handle_resigned(now, last),
-            (Message::Resigning(of), Role::Standby(_)) => self.offer_to_follow(now, of),
-            (Message::MayFollow(_, node), Role::Leader(leader)) => leader.handle_may_follow(node),
-            (Message::Resigning(_), Role::Leader(_))
-            | (Message::MayFollow(..), Role::Standby(_)) => {}
-            (Message::Detour(detour) | Message::Detoured(detour), Role::Leader(leader)) => {
-                leader.handle_detour(now, detour);
-            }
-            (Message::LastReports(last), role) => {
-                if let Role::Leader(leader) = role {
-                    leader.handle_last_reports(now, &last);
-                }
-                self.last_reports.insert(last.detour.worker, last);
-            }
-            (Message::Survey(survey), _) => self.handle_survey(now, link, &survey),
-            (Message::HearsMore(node), Role::Leader(leader)) => leader.handle_hears_more(now, node),
-            (Message::HearsMore(_), Role::Standby(_)) => {}
-            (Message::GetView, Role::Leader(leader)) => {
-                leader.handle_get_view(link, &mut self.links);
-            }
-            (Message::GetHealth(node), Role::Leader(leader)) => {
-                leader.handle_get_health(now, link, node);
-            }
-            (Message::GetStatus | Message::Accept(Risk::NoEtcd), Role::Leader(leader)) => {
-                leader.handle_get_status(now, link, &mut self.links);
-            }
-            (Message::Accept(Risk::OneWitness), Role::Leader(leader)) => {
-                leader.accept_one_witness(now, &mut self.links);
-                leader.handle_get_status(now, link, &mut self.links);
-            }
-            (Message::SetDraining(node, is_draining), Role::Leader(leader)) => {
-                match leader.set_draining(node, is_draining) {
-                    Ok(()) => leader.handle_get_status(now, link, &mut self.links),
-                    Err(error) => self.links.send(link, &Message::Refused(error.to_string())),
-                }
-            }
-            (Message::Restore(id, step), Role::Leader(leader)) => match leader.restore(id, step) {
-                Ok(()) => leader.handle_get_status(now, link, &mut self.links),
-                Err(error) => self.links.send(link, &Message::Refused(error.to_string())),
-            },
-            (
-                Message::GetStatus
-                | Message::GetHealth(_)
-                | Message::SetDraining(..)
-                | Message::Accept(Risk::OneWitness)
-                | Message::Restore(..),
-                Role::Standby(_),
-            ) => self.send_excuse(now, link),
-            (Message::Accept(Risk::NoEtcd), Role::Standby(_)) => {
-                self.fallback.accept_risk(now);
-                self.send_excuse(now, link);
-            }
-            _ => self.close(link),
-        }
-    }
-
     /// Tells an operator why this standby does not lead.
     fn send_excuse(&mut self, now: Time, link: Link) {
         let Role::Standby(standby) = &self.role else { return };
@@ -642,7 +513,7 @@ impl Coordinator {
             Some(problem) => format!("{problem}. Without it, {}", standby.excuse()),
             None => self.write_failure.excuse(now).unwrap_or(standby.excuse().into()),
         };
-        self.links.send(link, &Message::Refused(excuse));
+        self.links.send(link, &CoordinatorToOperator::Refused(excuse));
     }
 
     /// The nodes that have joined it, and have spoken within half a lease.
@@ -670,7 +541,7 @@ impl Coordinator {
         }
         if survey.nodes.iter().filter(|node| in_touch.contains(node)).count() > survey.heard {
             standby.note_hearing_more(now);
-            self.links.send(link, &Message::HearsMore(self.config.node));
+            self.links.send(link, &CoordinatorToNode::HearsMore(self.config.node));
         }
     }
 
@@ -727,7 +598,7 @@ impl Coordinator {
             }
         } else if let Some(question) = leader.question_for(&join).filter(|_| !has_answered) {
             self.questioned.insert(link);
-            self.links.send(link, &Message::Show(question));
+            self.links.send(link, &CoordinatorToNode::Show(question));
         } else if let Some(replaced) = leader.handle_join(now, link, join, &mut self.links) {
             self.close(replaced);
         }
@@ -739,7 +610,7 @@ impl Coordinator {
         if now >= self.ask_to_stay_at {
             self.ask_to_stay_at = now + EVERY;
             let workers = self.visitors.iter().filter(|(_, join)| join.is_some());
-            self.links.broadcast(workers.map(|(&link, _)| link), &Message::StillNeeded);
+            self.links.broadcast(workers.map(|(&link, _)| link), &CoordinatorToNode::StillNeeded);
         }
     }
 

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_proto::{Join, Link, Links, LogCheck, Message, Placement};
+use tidemark_proto::{CoordinatorToNode, Join, Link, Links, LogCheck, Placement};
 
 use super::record::{self, Record};
 use super::{Contents, Site};
@@ -77,7 +77,7 @@ impl LogChecks {
             awaited.get_or_insert((shard, first));
             for &link in silent.iter().filter_map(|node| node_links.get(node)) {
                 if self.asked.insert((link, check)) {
-                    links.send(link, &Message::CheckLog(check));
+                    links.send(link, &CoordinatorToNode::CheckLog(check));
                 }
             }
         }

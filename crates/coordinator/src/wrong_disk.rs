@@ -2,7 +2,7 @@
 //! it shows a mark, and a leader before it admits anyone, so nothing is written to such a disk.
 
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
-use tidemark_proto::{Join, Layout, Member, Message, View, WorkerId};
+use tidemark_proto::{CoordinatorToNode, Join, Layout, Member, View, WorkerId};
 
 /// What to tell its operator. `positions` are the shards' committed ones.
 pub(super) fn refusal(view: &View, positions: &[Position], join: &Join) -> Option<String> {
@@ -42,9 +42,13 @@ pub(super) fn two_histories(node: NodeId) -> String {
 }
 
 /// The message that turns it away from `cluster`.
-pub(super) fn answer(cluster: ClusterId, join: &Join, reason: String) -> Message {
+pub(super) fn answer(cluster: ClusterId, join: &Join, reason: String) -> CoordinatorToNode {
     let mut theirs = join.disk.cluster.into_iter().chain(join.seen.map(|(cluster, _)| cluster));
-    if theirs.any(|it| it != cluster) { Message::Foreign(reason) } else { Message::Refused(reason) }
+    if theirs.any(|it| it != cluster) {
+        CoordinatorToNode::Foreign(reason)
+    } else {
+        CoordinatorToNode::Refused(reason)
+    }
 }
 
 /// The workers on record for the same node, at another address.

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
-use tidemark_proto::{Event, Frame, Frames, Link, Links, Message, WorkerId};
+use tidemark_proto::{CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, WorkerId};
 
 const SIGNS_PER_LEASE: u32 = 4;
 /// How long progress in freeing a dead worker is reported for. The leader waits 3 leases more.
@@ -46,7 +46,7 @@ impl Hearer {
         Hearer { address, link: None, spare: None, echoes_owed: 0 }
     }
 
-    fn tell(&mut self, message: &Message, links: &mut Links) {
+    fn tell(&mut self, message: &NodeToCoordinator, links: &mut Links) {
         self.link.get_or_insert_with(|| links.connect(self.address));
         links.broadcast(self.link.into_iter().chain(self.spare), message);
     }
@@ -60,7 +60,7 @@ impl Hearer {
             });
         }
         self.echoes_owed += 1;
-        self.tell(&Message::Echo(now), links);
+        self.tell(&NodeToCoordinator::Ping(now), links);
     }
 
     /// Returns whether it has answered.
@@ -140,8 +140,9 @@ impl Heartbeats {
         }
         let Event::Received(_, bytes) = event else { return };
         for frame in Frames(bytes).map_while(Result::ok) {
-            let Frame::Message(message) = frame else { continue };
-            let Message::Coordinators(_, addresses) = *message else { continue };
+            let Some(CoordinatorToNode::Coordinators(_, addresses)) = frame.message() else {
+                continue;
+            };
             for address in addresses {
                 if self.coordinators.iter().all(|known| known.address != address) {
                     self.coordinators.push(Hearer::new(&address));
@@ -156,7 +157,8 @@ impl Heartbeats {
         }
         self.sign_at = now + self.interval;
         let others = self.others.lock().expect("nobody panics with it").clone();
-        let alive = [&self.worker].into_iter().chain(others.keys()).map(|&it| Message::Alive(it));
+        let alive =
+            [&self.worker].into_iter().chain(others.keys()).map(|&it| NodeToCoordinator::Alive(it));
         // A death alone is no progress, or successors that keep dying would be waited for without end.
         let advanced =
             others.iter().filter(|&(it, count)| self.told.get(it).is_some_and(|told| told < count));
@@ -164,7 +166,7 @@ impl Heartbeats {
         let recent = self.interval * SIGNS_PER_LEASE * LEASES_FOR_PROGRESS;
         self.progress.retain(|_, at| now - *at <= recent);
         let signs: Vec<_> =
-            alive.chain(self.progress.keys().map(|&it| Message::Freeing(it))).collect();
+            alive.chain(self.progress.keys().map(|&it| NodeToCoordinator::Freeing(it))).collect();
         self.told = others;
         let sign = |hearer: &mut Hearer, links: &mut Links| {
             signs.iter().for_each(|sign| hearer.tell(sign, links));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Link, Links, Message, Trust};
+use crate::{CoordinatorToNode, Event, Link, Links, Trust};
 
 /// The most channels that one relay may have open at a coordinator.
 const MAX_CHANNELS: usize = 1 << 14;
@@ -115,7 +115,7 @@ impl RelayChannels {
             pack(link, std::mem::take(out).into());
         }
         for (relay, packing) in packings {
-            links.send(relay, &Message::Bundle(packing.bundle));
+            links.send(relay, &CoordinatorToNode::Bundle(packing.bundle));
         }
     }
 }
@@ -123,7 +123,7 @@ impl RelayChannels {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Frame, Frames};
+    use crate::Frames;
 
     /// A relay's link, and the links of its first `count` channels.
     fn open(count: u64) -> (RelayChannels, Links, Link, Vec<Link>) {
@@ -139,17 +139,16 @@ mod tests {
         channels.send(links);
         let out = std::mem::take(links.poll_output().unwrap().1);
         assert!(links.poll_output().is_none());
-        let Some(Ok(Frame::Message(message))) = Frames(&out).next() else { panic!() };
-        let Message::Bundle(bundle) = *message else { panic!() };
+        let Some(CoordinatorToNode::Bundle(bundle)) = Frames(&out).next_message() else { panic!() };
         bundle
     }
 
     #[test]
     fn a_broadcast_travels_once_and_keeps_its_place_on_every_channel() {
         let (mut channels, mut links, _, carried) = open(30);
-        links.send(carried[1], &Message::Confirm(1));
-        links.broadcast(carried.iter().copied(), &Message::Confirm(2));
-        links.send(carried[1], &Message::Confirm(3));
+        links.send(carried[1], &CoordinatorToNode::KeepRoomFor(1));
+        links.broadcast(carried.iter().copied(), &CoordinatorToNode::KeepRoomFor(2));
+        links.send(carried[1], &CoordinatorToNode::KeepRoomFor(3));
         let bundle = sent(&mut channels, &mut links);
         assert_eq!(bundle.texts.len(), 3);
         let numbers = |channel| {

@@ -3,11 +3,11 @@
 //! There is no batch frame. A batch is whatever one `write` carried, so it needs no timer.
 
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version, WorldLine};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
-
-use crate::Message;
 
 /// The most that one request's commands may take.
 pub const MAX_REQUEST_BYTES: usize = 64 << 20;
@@ -21,9 +21,10 @@ const TOKEN_REQUEST: u8 = 2;
 const REPLY: u8 = 3;
 /// Only on a trunk: the frames that follow belong to the channel that this one names.
 const CHANNEL: u8 = 4;
-/// Above its kind, a request says how many times [`ReplyLimit::NONE`] is halved to give its limit.
-const LIMIT_SHIFT: u8 = 3;
-const KIND_MASK: u8 = (1 << LIMIT_SHIFT) - 1;
+/// Above its kind, a request says how many times [`ReplyLimit::NONE`] is halved to give its limit,
+/// and a message gives its [`Message::KIND`].
+const KIND_BITS: u8 = 3;
+const KIND_MASK: u8 = (1 << KIND_BITS) - 1;
 /// Set beside a request's attempt.
 const ASKS_LAST_CHANGE: u8 = 0x80;
 /// The versions waited lie between that bit and the attempt.
@@ -43,7 +44,29 @@ pub enum FrameError {
 pub enum Frame<'a> {
     Request(Request<'a>),
     Reply(Reply<'a>),
-    Message(Box<Message>),
+    Message(Encoded<'a>),
+}
+
+impl Frame<'_> {
+    /// The message, if this is one of that pair of roles.
+    pub fn message<M: Message>(&self) -> Option<M> {
+        if let Frame::Message(message) = self { message.decode() } else { None }
+    }
+}
+
+/// A message that has not been decoded. A few bytes of one can stand for a great deal of memory, so
+/// its receiver decodes only the kinds that the sender may send.
+#[derive(Clone, Copy, Debug)]
+pub struct Encoded<'a> {
+    kind: u8,
+    body: &'a [u8],
+}
+
+impl Encoded<'_> {
+    /// `None` if it is malformed, or of another kind.
+    pub fn decode<M: Message>(self) -> Option<M> {
+        (self.kind == M::KIND).then(|| postcard::from_bytes(self.body).ok())?
+    }
 }
 
 /// A run of operations for one shard, executed together in one version or not at all.
@@ -179,7 +202,7 @@ impl<'a> Request<'a> {
         let kind = if self.token.is_some() { TOKEN_REQUEST } else { REQUEST };
         let head = Head {
             length: (length as u32).into(),
-            kind: kind | (ReplyLimit::NONE.0 - self.reply_limit.0) << LIMIT_SHIFT,
+            kind: kind | (ReplyLimit::NONE.0 - self.reply_limit.0) << KIND_BITS,
             code: self.attempt as u8
                 | (self.versions_waited << WAITED_SHIFT)
                 | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
@@ -224,7 +247,7 @@ impl<'a> Request<'a> {
                 .get(usize::from(head.code & ATTEMPT_MASK))?,
             versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
-            reply_limit: ReplyLimit(ReplyLimit::NONE.0 - (head.kind >> LIMIT_SHIFT)),
+            reply_limit: ReplyLimit(ReplyLimit::NONE.0 - (head.kind >> KIND_BITS)),
             token,
             commands,
         })
@@ -287,17 +310,21 @@ impl<'a> Reply<'a> {
     }
 }
 
-impl Message {
+/// What one role may say to another, apart from requests and replies.
+pub trait Message: Serialize + DeserializeOwned {
+    /// Tells the pairs of roles apart. It is below 32.
+    const KIND: u8;
+
     /// Appends the message as one frame.
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, out: &mut Vec<u8>) {
         let start = out.len();
-        out.extend_from_slice(&[0, 0, 0, 0, MESSAGE]);
+        out.extend_from_slice(&[0, 0, 0, 0, Self::KIND << KIND_BITS | MESSAGE]);
         postcard::to_io(self, &mut *out).expect("a vector takes any write");
         let length = length_since(start, out);
         out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     }
 
-    pub fn to_frame(&self) -> Bytes {
+    fn to_frame(&self) -> Bytes {
         let mut frame = Vec::new();
         self.encode(&mut frame);
         frame.into()
@@ -359,18 +386,10 @@ pub fn whole_frames(bytes: &[u8], limit: usize) -> Result<usize, FrameError> {
 /// Decodes a run of whole frames. It ends after the first error.
 pub struct Frames<'a>(pub &'a [u8]);
 
-impl<'a> Frames<'a> {
-    /// The next frame from a mere client. A message that only peers send is an error and is not
-    /// decoded, since a few bytes of one can stand for a great deal of memory.
-    #[inline]
-    pub fn next_from_client(&mut self) -> Option<Result<Frame<'a>, FrameError>> {
-        match self.0.get(LENGTH_BYTES..) {
-            Some([MESSAGE, body @ ..]) if !Message::is_for_clients_to_send(body) => {
-                self.0 = &[];
-                Some(Err(FrameError::Malformed))
-            }
-            _ => self.next(),
-        }
+impl Frames<'_> {
+    /// Takes the next frame. `None` if there is none, or it is no message of this kind.
+    pub fn next_message<M: Message>(&mut self) -> Option<M> {
+        self.next()?.ok()?.message()
     }
 }
 
@@ -390,7 +409,10 @@ impl<'a> Iterator for Frames<'a> {
                     Frame::Request(Request::decode(frame)?)
                 }
                 REPLY => Frame::Reply(Reply::decode(frame)?),
-                MESSAGE => Frame::Message(postcard::from_bytes(&frame[LENGTH_BYTES + 1..]).ok()?),
+                kind if kind & KIND_MASK == MESSAGE => Frame::Message(Encoded {
+                    kind: kind >> KIND_BITS,
+                    body: &frame[LENGTH_BYTES + 1..],
+                }),
                 _ => return None,
             };
             self.0 = rest;

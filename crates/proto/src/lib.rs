@@ -23,15 +23,17 @@ pub use bundle::{Bundle, RelayChannel, RelayChannels};
 pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
-    Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Outcome, Reply, ReplyLimit,
-    Request, TokenClaim, whole_frames,
+    Encoded, Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Message, Outcome,
+    Reply, ReplyLimit, Request, TokenClaim, whole_frames,
 };
 pub use links::{Action, Event, Link, Links, Trust};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
-    BackupAsk, BackupPart, ClusterStatus, Deletions, Detour, DiskOrigin, Join, LastReports,
-    LogCheck, Message, ProgressReport, Release, RenewalRequest, RestoreStep, Risk, ShardReport,
-    ShardState, ShardStatus, Stage, Survey, WorkerStatus,
+    BackupAsk, BackupPart, ClientToWorker, ClusterStatus, CoordinatorToCoordinator,
+    CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskOrigin, Join, LastReports,
+    LogCheck, NodeToCoordinator, OperatorToCoordinator, ProgressReport, Release, RenewalRequest,
+    RestoreStep, Risk, ShardReport, ShardState, ShardStatus, Stage, Survey, TrustedToWorker,
+    WorkerStatus, WorkerToClient, WorkerToWorker,
 };
 pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};
 pub use ticket::seeds_ticket;

@@ -123,12 +123,12 @@ impl Links {
         }
     }
 
-    pub fn send(&mut self, link: Link, message: &Message) {
+    pub fn send(&mut self, link: Link, message: &impl Message) {
         message.encode(self.out(link));
     }
 
     /// Sends one message on many links, encoding it once.
-    pub fn broadcast(&mut self, links: impl IntoIterator<Item = Link>, message: &Message) {
+    pub fn broadcast(&mut self, links: impl IntoIterator<Item = Link>, message: &impl Message) {
         let mut frame = None;
         for link in links {
             self.share(link, frame.get_or_insert_with(|| message.to_frame()));

@@ -1,7 +1,7 @@
-//! Every message but requests and replies. New variants and fields go at the end.
+//! Every message but requests and replies, in one enum for each pair of roles.
+//! New variants and fields go at the end.
 
 use std::net::SocketAddr;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,218 +12,219 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, Bundle, CopyStatus, Edition, Feed, Job, Lost, LostCounts, Member, Outline, Phase,
+    Ack, Bundle, CopyStatus, Edition, Feed, Job, Lost, LostCounts, Member, Message, Outline, Phase,
     Placement, Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
 };
 
+macro_rules! kinds {
+    ($($message:ty = $kind:literal,)*) => {$(
+        impl Message for $message {
+            const KIND: u8 = $kind;
+        }
+    )*};
+}
+
+kinds! {
+    ClientToWorker = 1,
+    TrustedToWorker = 2,
+    WorkerToClient = 3,
+    WorkerToWorker = 4,
+    NodeToCoordinator = 5,
+    CoordinatorToNode = 6,
+    OperatorToCoordinator = 7,
+    CoordinatorToOperator = 8,
+    CoordinatorToCoordinator = 9,
+}
+
+/// Any client may send these, so each has a fixed size. Gateways, backups and restores are clients too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {
-    // A client to a worker.
+pub enum ClientToWorker {
     /// First on every link. `client` is random, and names the client's slots.
-    Hello {
-        client: ClientId,
-        cluster: Option<ClusterId>,
-    },
+    Hello { client: ClientId, cluster: Option<ClusterId> },
+    /// After `Hello`: the requests that follow are for this process, which the client's view names.
+    /// A copy of the cluster may have that address by now, with the same id.
+    RequestsFor(Incarnation),
     /// Asks for the feed, and a `Confirmed` several times a second while the feed is live.
     Subscribe,
     /// Asks for word that the feed has everything announced to anyone before this was sent.
     /// The numbers on one link grow, from 1.
     Confirm(u64),
-    Release(Vec<Release>),
     /// The large reply to this client's request has arrived, so its slot need not keep it.
-    Received {
-        shard: ShardId,
-        slot: u16,
-        serial: u64,
-    },
+    Received { shard: ShardId, slot: u16, serial: u64 },
+    /// To the worker that feeds it.
+    Readings(Box<Readings>),
+    /// To the worker that feeds it: a session waits for this version to commit. It is only
+    /// a hint, and may be lost.
+    Awaited(WorldLine, Version),
+    /// To the worker that feeds it: its links to this process keep breaking, with nothing
+    /// answered. Only a peer is believed. The address is its first seed, which for a gateway is a worker
+    /// of its own node.
+    Unreachable(Incarnation, SocketAddr),
+    /// To the worker that feeds it: what it was answered in this world-line, and has lost.
+    Lost(WorldLine, Lost),
+}
 
-    // A worker to a client.
+/// From a client that has the peer secret: a gateway, a backup or a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TrustedToWorker {
+    Release(Vec<Release>),
+    /// From a restore, after `Hello`: run its requests only while the view names it.
+    Restoring(RestoreId),
+    /// To a shard's owner. One that cannot go on says `Refused`.
+    BackupAsk(BackupAsk),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WorkerToClient {
     /// Answers every `Confirm` up to this number.
     Confirmed(u64),
-
-    // A coordinator to a worker, and a worker to a client.
+    BackupPart(ShardId, BackupPart),
     Feed(Feed),
-    /// Why this process will not be served.
+    /// Why this client will not be served, or why its backup cannot go on.
     Refused(String),
+}
 
-    // A worker to a coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WorkerToWorker {
+    /// An owner to the replica host of a copy, first on the link: the jobs that follow are for this
+    /// process of this cluster. Another may have its address by now.
+    JobsFor(ClusterId, Incarnation),
+    /// The revision is that of the view in which the owner saw that the replica host has a copy.
+    Job(ShardId, Revision, Job),
+    Ack(ShardId, Ack),
+}
+
+/// From a worker, unless it says otherwise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeToCoordinator {
     /// First on every link. A standby keeps it until it leads.
     Join(Join),
+    /// The worker could not fill in the outline. Its feed will start with the whole view.
+    GetView,
     ProgressReport(ProgressReport),
+    /// A worker whose leader does not answer, to the other coordinators.
+    Detour(Detour),
+    /// A worker that stops with no leader at work, to every coordinator.
+    LastReports(LastReports),
+    /// A witness's answer to `Show`.
+    Verdict(Verdict),
+    /// A worker to the leader: it would like to delete these files.
+    AskToDelete(Deletions),
+    LogChecked(LogCheck, Result<(), String>),
+    /// A worker's heartbeat to every coordinator: its process runs, though its event loop may not.
+    /// Or a [supervisor's](WorkerId::supervisor): its machine runs, and it will replace what dies.
+    Alive(WorkerId),
+    /// A supervisor's heartbeat to every coordinator: this worker has died, and the kernel has made
+    /// progress in freeing its memory lately. A successor will start once that is done.
+    Freeing(WorkerId),
+    /// A worker to a relay, first on the link: carry the rest to this coordinator.
+    Via(SocketAddr),
+    /// From a relay.
+    Bundle(Bundle),
+    /// The coordinator sends this time straight back, in an `Echo`.
+    Ping(Time),
+    /// A worker passes on the leader's `Survey` to the standbys.
+    Survey(Survey),
+    /// A worker passes on a standby's `HearsMore` to the leader.
+    HearsMore(NodeId),
+}
 
-    // A coordinator to a worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CoordinatorToNode {
     /// The sender has led since this revision. An `Outline` follows.
     Lead(Revision),
+    /// The feed starts here, for a worker that can fill it in.
+    Outline(Outline),
     /// The coordinator still led after this renewal arrived, and has sent everything that it knew.
     Grant(RenewalRequest),
+    /// The leader to a worker: a renewal has arrived, but its grant will be late or will not come.
+    /// A relay to a heartbeat: a coordinator has had its sign.
+    Noted,
     /// Some shard has opened this version, or a session waits for the one before. All should open it.
     Highest(WorldLine, Version),
     /// This world-line is about to end. Stop, and persist everything, so that it can be spared.
     Flush(WorldLine),
-
-    // A shard's owner to the replica host of a copy, and back.
-    /// The revision is that of the view in which the owner saw that the replica host has a copy.
-    Job(ShardId, Revision, Job),
-    Ack(ShardId, Ack),
-
-    // An operator to a coordinator, and back. Each gets `Status` or `Refused`.
-    GetStatus,
-    SetDraining(NodeId, bool),
-    Accept(Risk),
-    Status(Box<ClusterStatus>),
-
-    // A backup to a shard's owner, and back. An owner that cannot go on says `Refused`.
-    BackupAsk(BackupAsk),
-    BackupPart(ShardId, BackupPart),
-
-    // A leader to a worker that joins, and back.
-    /// The feed starts here, for a worker that can fill it in.
-    Outline(Outline),
-    /// It could not. Its feed will start with the whole view.
-    GetView,
-
-    /// A supervisor to a coordinator. It gets `Refused`, or a `Status` with only this node's workers
-    /// and the few shards that are worst off, which is enough to judge health by.
-    GetHealth(NodeId),
-
-    /// A client to the worker that feeds it.
-    Readings(Box<Readings>),
-    /// A restore to a coordinator. It gets `Status` or `Refused`, and the view shows the outcome.
-    Restore(RestoreId, RestoreStep),
-    /// A restore to a worker, after `Hello`: run its requests only while the view names it.
-    Restoring(RestoreId),
-
-    /// A worker's heartbeat to every coordinator: its process runs, though its event loop may not.
-    /// Or a [supervisor's](WorkerId::supervisor): its machine runs, and it will replace what dies.
-    Alive(WorkerId),
-    /// The leader to a worker: a renewal has arrived, but its grant will be late or will not come.
-    /// A relay to a heartbeat: a coordinator has had its sign.
-    Noted,
-
-    /// A worker whose leader does not answer, to the other coordinators.
-    Detour(Detour),
-    /// A standby passes that on.
-    Detoured(Detour),
-
-    /// A worker to a relay, first on the link: carry the rest to this coordinator.
-    Via(SocketAddr),
-    /// The relay will, as soon as that coordinator answers it.
-    Relaying,
-    /// A relay to a coordinator, and back.
-    Bundle(Bundle),
-    /// A relay or a worker to a coordinator, which sends it straight back.
-    Echo(Time),
-
-    /// A leader that is stopping, to the standbys: this revision was its last, so they need not wait.
-    Resigned(Revision),
     /// The leader to their owner: clean stops are about to leave these shards unable to commit.
     /// Take no more requests for them, and release each once it is committed.
     ReleaseShards(Vec<(ShardId, Epoch)>),
     /// The leader, over and over, to the replica host to which a shard is about to move: load your copy
     /// ahead of time. This position is committed.
     RemotePreload(ShardId, Position),
-
-    /// A coordinator to a worker of a witness, and back.
-    Show(Show),
-    Verdict(Verdict),
-
-    /// A worker to the leader: it would like to delete these files.
-    AskToDelete(Deletions),
-    /// The part of that which is proved to be safe.
+    /// The part of an `AskToDelete` that is proved to be safe.
     MayDelete(Deletions),
     /// The leader to a worker, each second while it matters: one of its disks must keep room for a
     /// snapshot of this size, which is of another worker's shard.
     KeepRoomFor(u64),
-
-    /// A client to the worker that feeds it: a session waits for this version to commit. It is only
-    /// a hint, and may be lost.
-    Awaited(WorldLine, Version),
-
-    /// An owner to the replica host of a copy, first on the link: the jobs that follow are for this
-    /// process of this cluster. Another may have its address by now.
-    JobsFor(ClusterId, Incarnation),
-
-    /// A coordinator whose store has been rewound to a worker, and back.
-    CheckLog(LogCheck),
-    LogChecked(LogCheck, Result<(), String>),
-
+    /// The leader to a worker, each second while it matters: the other workers that write to one of
+    /// its disks could log this much at once, if each copied its largest shard there.
+    OthersMayLog(u64),
     /// The leader to a worker that is stopping: a shard needs it, and the disks are still at work or a dead
     /// worker is being freed. A standby says it too in that last case.
     StillNeeded,
     /// No shard in service needs it to commit, and none that does will be put in service.
     MayExit,
-
+    /// A coordinator to a worker of a witness.
+    Show(Show),
+    /// A coordinator whose store has been rewound to a worker.
+    CheckLog(LogCheck),
     /// A coordinator to a worker that is of another cluster, which is no fault of the worker's if
     /// this coordinator has only taken an old address.
     Foreign(String),
-    /// A coordinator to the others that it knows, each second: it listens at this address.
-    Colleague(ClusterId, SocketAddr),
     /// A coordinator to a worker, a heartbeat or a relay, whose config may lack some of these.
     Coordinators(ClusterId, Vec<SocketAddr>),
-
-    /// A client to the worker that feeds it: its links to this process keep breaking, with nothing
-    /// answered. Only a peer is believed. The address is its first seed, which for a gateway is a worker
-    /// of its own node.
-    Unreachable(Incarnation, SocketAddr),
-
-    /// A client to a worker, after its `Hello`: the requests that follow are for this process, which
-    /// its view names. A copy of the cluster may have that address by now, with the same id.
-    RequestsFor(Incarnation),
-
-    /// The leader to the other coordinators, whose store may not show it: a swap has just succeeded.
-    Leading(ClusterId),
-    /// A standby on this node to the others, over and over: it has known no leader for a while.
-    Leaderless(ClusterId, NodeId),
-
-    /// A client to the worker that feeds it: what it was answered in this world-line, and has lost.
-    Lost(WorldLine, Lost),
-
+    /// A relay's answer to `Via`: it will, as soon as that coordinator answers it.
+    Relaying,
+    /// To a relay.
+    Bundle(Bundle),
+    Feed(Feed),
+    /// Why this process may not join.
+    Refused(String),
+    /// Answers a `Ping`.
+    Echo(Time),
     /// A leader that hears too few nodes for every shard to commit, by way of workers to the standbys.
     Survey(Survey),
     /// The standby on this node hears more of them. It goes back the same way.
     HearsMore(NodeId),
+}
 
+/// Each gets one [`CoordinatorToOperator`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OperatorToCoordinator {
+    GetStatus,
+    /// From a supervisor. Its status has only this node's workers and the few shards that are worst
+    /// off, which is enough to judge health by.
+    GetHealth(NodeId),
+    SetDraining(NodeId, bool),
+    /// From a restore. The view shows the outcome.
+    Restore(RestoreId, RestoreStep),
+    Accept(Risk),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CoordinatorToOperator {
+    Status(Box<ClusterStatus>),
+    Refused(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CoordinatorToCoordinator {
+    /// A coordinator to the others that it knows, each second: it listens at this address.
+    Colleague(ClusterId, SocketAddr),
+    /// The leader to the other coordinators, whose store may not show it: a swap has just succeeded.
+    Leading(ClusterId),
+    /// A standby on this node to the others, over and over: it has known no leader for a while.
+    Leaderless(ClusterId, NodeId),
     /// A coordinator to the others, over and over: its claim of this term waits for the witnesses'
     /// disks, and it hears this many nodes.
     Claiming(ClusterId, Term, usize),
-
-    /// A supervisor's heartbeat to every coordinator: this worker has died, and the kernel has made
-    /// progress in freeing its memory lately. A successor will start once that is done.
-    Freeing(WorkerId),
-
     /// A leader that is stopping to the other coordinators, over and over: who could follow it?
     Resigning(ClusterId),
     /// The standby on this node could.
     MayFollow(ClusterId, NodeId),
-
-    /// A worker that stops with no leader at work, to every coordinator.
-    LastReports(LastReports),
-
-    /// The leader to a worker, each second while it matters: the other workers that write to one of
-    /// its disks could log this much at once, if each copied its largest shard there.
-    OthersMayLog(u64),
-}
-
-impl Message {
-    /// Whether `encoded` begins with a kind of message that a client may send. Each has a fixed size.
-    pub(crate) fn is_for_clients_to_send(encoded: &[u8]) -> bool {
-        static KINDS: LazyLock<[u8; 9]> = LazyLock::new(|| {
-            let examples = [
-                Message::Hello { client: ClientId(0), cluster: None },
-                Message::Subscribe,
-                Message::Confirm(0),
-                Message::Received { shard: ShardId(0), slot: 0, serial: 0 },
-                Message::Readings(Box::default()),
-                Message::Awaited(WorldLine(0), Version(0)),
-                Message::Unreachable(Incarnation(0), ([0; 4], 0).into()),
-                Message::RequestsFor(Incarnation(0)),
-                Message::Lost(WorldLine(0), Lost::default()),
-            ];
-            // There are fewer than 128 kinds, so the first byte tells them apart.
-            examples.map(|it| postcard::to_stdvec(&it).expect("a vector takes any write")[0])
-        });
-        encoded.first().is_some_and(|kind| KINDS.contains(kind))
-    }
+    /// A leader that is stopping, to the standbys: this revision was its last, so they need not wait.
+    Resigned(Revision),
+    /// A standby passes on a worker's `Detour`.
+    Detoured(Detour),
 }
 
 /// Asks whether a standby hears more than `heard` of these nodes.

@@ -180,10 +180,10 @@ pub fn entry<T>(table: &mut Vec<Option<T>>, link: Link) -> &mut Option<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Action, Message};
+    use crate::{Action, ClientToWorker, Message};
 
     fn frame(number: u64) -> Vec<u8> {
-        Message::Confirm(number).to_frame().into()
+        ClientToWorker::Confirm(number).to_frame().into()
     }
 
     fn on_channels(parts: &[(u16, u64)]) -> Vec<u8> {
@@ -231,8 +231,8 @@ mod tests {
         assert_eq!(got, [(first, frame(10)), (second, frame(11))]);
         assert_eq!(end.receive(frame(12)), [(second, frame(12))], "a read may end anywhere");
 
-        end.links.send(second, &Message::Confirm(21));
-        end.links.send(first, &Message::Confirm(20));
+        end.links.send(second, &ClientToWorker::Confirm(21));
+        end.links.send(first, &ClientToWorker::Confirm(20));
         end.trunks.send(&mut end.links);
         let (link, out) = end.links.poll_output().unwrap();
         assert_eq!((link, out.clone()), (end.trunk, on_channels(&[(1, 21), (0, 20)])));

@@ -11,9 +11,10 @@ use tidemark_dpr::{
     WallTime, WorldLine,
 };
 use tidemark_proto::{
-    BadToken, Basis, Change, Date, EraId, Feed, Frame, FrameError, Frames, Made, Message, Outcome,
-    Point, Release, Reply, ReplyLimit, Request, Revision, Settings, Step, Token, TokenClaim,
-    TokenKey, Uptime, whole_frames,
+    BadToken, Basis, Change, ClientToWorker, Date, EraId, Feed, Frame, FrameError, Frames, Made,
+    Message, OperatorToCoordinator, Outcome, Point, Release, Reply, ReplyLimit, Request, Revision,
+    Settings, Step, Token, TokenClaim, TokenKey, TrustedToWorker, Uptime, WorkerToClient,
+    whole_frames,
 };
 
 const KEY: TokenKey = TokenKey([7; 32]);
@@ -61,25 +62,40 @@ fn outcome() -> impl Strategy<Value = Outcome> {
     ]
 }
 
-fn message() -> impl Strategy<Value = Message> {
+fn to_client() -> impl Strategy<Value = WorkerToClient> {
     let step = |(revision, cut): (u64, Vec<u64>)| {
         let changes = vec![Change::Cut(cut.into_iter().map(Version).collect())];
         let step = Step { revision: Revision(revision), changes, fenced: WorldLine(1) };
-        Message::Feed(Feed::Step(step))
+        WorkerToClient::Feed(Feed::Step(step))
     };
+    prop_oneof![
+        any::<String>().prop_map(WorkerToClient::Refused),
+        (any::<u64>(), vec(prop_oneof![0..3u64, any::<u64>()], 0..40)).prop_map(step),
+    ]
+}
+
+fn from_trusted() -> impl Strategy<Value = TrustedToWorker> {
     let release = |(worldline, shard, id, number)| {
         let (worldline, shard, session) = (WorldLine(worldline), ShardId(shard), SessionId(id));
         Release { worldline, shard, session, number }
     };
+    vec(any::<(u32, u16, u128, u64)>().prop_map(release), 0..4).prop_map(TrustedToWorker::Release)
+}
+
+fn assert_comes_back<M: Message + std::fmt::Debug>(message: &M) {
+    let frame = message.to_frame();
+    let decoded: M = Frames(&frame).next_message().expect("it is of this kind");
+    assert_eq!(format!("{decoded:?}"), format!("{message:?}"));
+    assert!(Frames(&frame).next_message::<OperatorToCoordinator>().is_none());
+}
+
+fn from_client() -> impl Strategy<Value = ClientToWorker> {
     prop_oneof![
-        any::<(u128, Option<u128>)>().prop_map(|(client, cluster)| Message::Hello {
+        any::<(u128, Option<u128>)>().prop_map(|(client, cluster)| ClientToWorker::Hello {
             client: ClientId(client),
             cluster: cluster.map(ClusterId)
         }),
-        any::<u64>().prop_map(Message::Confirm),
-        any::<String>().prop_map(Message::Refused),
-        (any::<u64>(), vec(prop_oneof![0..3u64, any::<u64>()], 0..40)).prop_map(step),
-        vec(any::<(u32, u16, u128, u64)>().prop_map(release), 0..4).prop_map(Message::Release),
+        any::<u64>().prop_map(ClientToWorker::Confirm),
     ]
 }
 
@@ -92,7 +108,9 @@ fn frame() -> impl Strategy<Value = Vec<u8>> {
     prop_oneof![
         request().prop_map(|request| written(|out| request.encode(out))),
         (request(), outcome()).prop_map(|(to, outcome)| written(|out| to.reply(out, |_| outcome))),
-        message().prop_map(|message| written(|out| message.encode(out))),
+        from_client().prop_map(|message| written(|out| message.encode(out))),
+        from_trusted().prop_map(|message| written(|out| message.encode(out))),
+        to_client().prop_map(|message| written(|out| message.encode(out))),
     ]
 }
 
@@ -125,11 +143,10 @@ proptest! {
     }
 
     #[test]
-    fn a_message_comes_back_as_it_was_sent(message in message()) {
-        let mut bytes = Vec::new();
-        message.encode(&mut bytes);
-        let Some(Ok(Frame::Message(decoded))) = Frames(&bytes).next() else { panic!("not a message") };
-        prop_assert_eq!(format!("{decoded:?}"), format!("{message:?}"));
+    fn a_message_comes_back_as_it_was_sent(a in from_client(), b in from_trusted(), c in to_client()) {
+        assert_comes_back(&a);
+        assert_comes_back(&b);
+        assert_comes_back(&c);
     }
 
     #[test]

@@ -32,7 +32,7 @@ use super::{Security, os_rng};
 
 const MAGIC: [u8; 8] = *b"TIDEMARK";
 /// Raised by any change that an older process would misread.
-const PROTOCOL_VERSION: u16 = 9;
+const PROTOCOL_VERSION: u16 = 10;
 const PROOF_BYTES: usize = blake3::OUT_LEN;
 const ADMITTED: u8 = 1;
 const MISDIRECTED: u8 = 2;

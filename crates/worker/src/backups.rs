@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidemark_dpr::{Epoch, ShardId, Time, Version, WorldLine};
-use tidemark_proto::{BackupAsk, BackupPart, Link, Message};
+use tidemark_proto::{BackupAsk, BackupPart, Link, WorkerToClient};
 use tidemark_store::SnapshotCursor;
 
 use super::context::Context;
@@ -52,7 +52,7 @@ impl Outbox {
     }
 
     /// The next message, if the window has room.
-    fn poll(&mut self, now: Time) -> Option<Message> {
+    fn poll(&mut self, now: Time) -> Option<WorkerToClient> {
         if self.unacknowledged_bytes >= WINDOW_BYTES {
             return None;
         }
@@ -69,7 +69,7 @@ impl Outbox {
         }
         self.unacknowledged_bytes += bytes;
         self.sent_at = now;
-        Some(Message::BackupPart(shard, part))
+        Some(WorkerToClient::BackupPart(shard, part))
     }
 
     fn is_too_far_behind(&self, now: Time) -> bool {
@@ -87,7 +87,7 @@ impl Backups {
             }
             BackupAsk::Begin(shard, worldline, epoch) => {
                 if let Err(reason) = tap(cx, link, shard, worldline, epoch) {
-                    cx.links.send(link, &Message::Refused(reason.to_owned()));
+                    cx.links.send(link, &WorkerToClient::Refused(reason.to_owned()));
                 }
             }
             BackupAsk::Next(shard, steps) => self.step_tap(cx, link, shard, steps),
@@ -198,7 +198,7 @@ mod tests {
         let huge = Bytes::from(vec![0; tidemark_proto::MAX_FRAME_BYTES + 1]);
         outbox.push(ShardId(0), block(&huge));
         outbox.push(ShardId(0), block(&huge.slice(..1)));
-        while let Some(Message::BackupPart(_, mut part)) = outbox.poll(now) {
+        while let Some(WorkerToClient::BackupPart(_, mut part)) = outbox.poll(now) {
             let bytes = part.effects_mut().unwrap().len();
             now = now + MAX_STALL / 2;
             assert!(bytes <= PIECE_BYTES && !outbox.is_too_far_behind(now));

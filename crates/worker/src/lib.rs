@@ -52,7 +52,7 @@ use tidemark_dpr::{ClientId, ClusterId, Now, ShardId, Time, long_turn};
 use tidemark_log::TailMemory;
 use tidemark_membership::UplinkEvent;
 use tidemark_proto::{
-    DiskBacklog, Event, Frame, Frames, Join, Link, Links, LogCheck, Message, Trust, Verdict,
+    DiskBacklog, Event, Frame, Frames, Join, Link, Links, LogCheck, NodeToCoordinator, Verdict,
 };
 
 use self::backups::Backups;
@@ -292,10 +292,8 @@ impl Worker {
 
     #[inline]
     fn handle_frames<'a>(&mut self, now: Now, link: Link, bytes: &'a [u8], batch: &mut Batch<'a>) {
-        let is_client = self.cx.visitor(link).is_some_and(|it| it.trust == Trust::Client);
         long_turn::expect_bytes(bytes.len());
-        let mut frames = Frames(bytes);
-        while let Some(frame) = if is_client { frames.next_from_client() } else { frames.next() } {
+        for frame in Frames(bytes) {
             if !self.cx.links.is_open(link) {
                 return;
             }
@@ -305,7 +303,7 @@ impl Worker {
                 }
                 Ok(Frame::Message(message)) => {
                     self.requests.execute(&mut self.cx, now, batch);
-                    self.handle_message(now, link, *message);
+                    self.handle_message(now.time, link, message);
                 }
                 Ok(Frame::Reply(_)) | Err(_) => {
                     tracing::warn!("closing a connection that sent a malformed frame");
@@ -394,7 +392,7 @@ impl Worker {
             mark: config.mark,
             tails: self.ownership.tail.iter().flat_map(|tail| tail.offers()).collect(),
         };
-        links.send(link, &Message::Join(join));
+        links.send(link, &NodeToCoordinator::Join(join));
     }
 
     fn cut_off_slow_backup(&mut self, now: Time) {

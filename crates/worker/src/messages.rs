@@ -3,8 +3,11 @@
 //! What a peer may send depends on how far it is trusted. Anything else closes its link.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Caller, ClientId, ClusterId, Now, Time};
-use tidemark_proto::{Feed, Link, Message, Trust, View};
+use tidemark_dpr::{Caller, ClientId, ClusterId, Time};
+use tidemark_proto::{
+    ClientToWorker, CoordinatorToNode, Encoded, Feed, Link, Trust, TrustedToWorker, View,
+    WorkerToClient, WorkerToWorker,
+};
 
 use super::context::{Context, Timer, Visitor};
 use super::{Worker, ownership, requests};
@@ -21,73 +24,109 @@ impl Worker {
         self.replication.handle_closed(&mut self.cx, now, link);
     }
 
-    pub(super) fn handle_message(&mut self, now: Now, link: Link, message: Message) {
-        match (self.cx.visitor(link), message) {
-            (Some(visitor), message) => self.handle_visitor(now.time, link, visitor, message),
-            (None, Message::Ack(shard, ack)) => {
-                self.replication.handle_ack(&mut self.cx, now.time, link, shard, ack)
-            }
-            (None, message) => self.handle_coordinator(now.time, link, message),
+    pub(super) fn handle_message(&mut self, now: Time, link: Link, message: Encoded<'_>) {
+        let Some(visitor) = self.cx.visitor(link) else {
+            return self.handle_answer(now, link, message);
+        };
+        let is_peer = visitor.trust == Trust::Peer;
+        if let Some(message) = message.decode() {
+            self.handle_client(now, link, visitor, message);
+        } else if is_peer && let Some(message) = message.decode() {
+            self.handle_trusted(now, link, visitor, message);
+        } else if is_peer && let Some(message) = message.decode() {
+            self.handle_owner(now, link, visitor, message);
+        } else {
+            tracing::warn!("closing a connection that sent a malformed frame");
+            self.close(now, link);
         }
     }
 
-    /// From a client, or from the owner of a shard that has a copy here.
-    fn handle_visitor(&mut self, now: Time, link: Link, visitor: Visitor, message: Message) {
+    /// On a link that this worker made.
+    fn handle_answer(&mut self, now: Time, link: Link, message: Encoded<'_>) {
+        if let Some(message) = message.decode() {
+            self.handle_coordinator(now, link, message);
+        } else if let Some(WorkerToWorker::Ack(shard, ack)) = message.decode() {
+            self.replication.handle_ack(&mut self.cx, now, link, shard, ack);
+        } else {
+            self.close(now, link);
+        }
+    }
+
+    fn handle_client(&mut self, now: Time, link: Link, visitor: Visitor, message: ClientToWorker) {
         let (cx, is_peer) = (&mut self.cx, visitor.trust == Trust::Peer);
         match message {
-            Message::Hello { client, cluster } => self.handle_hello(link, client, cluster),
-            Message::Subscribe if !cx.links.is_carried(link) => {
+            ClientToWorker::Hello { client, cluster } => self.handle_hello(link, client, cluster),
+            ClientToWorker::Subscribe if cx.links.is_carried(link) => self.close(now, link),
+            ClientToWorker::Subscribe => {
                 self.subscribers.add(link, visitor.trust, cx.view.as_ref(), &mut cx.links);
             }
-            Message::Awaited(worldline, version) => {
+            ClientToWorker::Awaited(worldline, version) => {
                 self.reporter.handle_awaited(cx, now, worldline, version)
             }
-            Message::Lost(ended, lost) => self.reporter.handle_lost(cx, ended, lost),
-            Message::Readings(readings) => self.subscribers.readings.add(&readings),
-            Message::Unreachable(process, nearest) if is_peer => {
+            ClientToWorker::Lost(ended, lost) => self.reporter.handle_lost(cx, ended, lost),
+            ClientToWorker::Readings(readings) => self.subscribers.readings.add(&readings),
+            ClientToWorker::Unreachable(process, nearest) if is_peer => {
                 // A gateway keeps to whichever worker last fed it, which may be another node's.
                 let mut members = cx.view.iter().flat_map(|view| view.layout.members());
                 let home = members.find(|(_, member)| member.address == nearest);
                 let node = home.map_or(cx.config.worker.node, |(worker, _)| worker.node);
                 self.subscribers.unreachable.insert((node, process));
             }
-            Message::Unreachable(..) => {}
-            Message::Confirm(number) => {
+            ClientToWorker::Unreachable(..) => {}
+            ClientToWorker::Confirm(number) => {
                 self.subscribers.await_grant(link, number, cx.uplink.request_renewal());
                 cx.tend_by(now);
             }
-            Message::Release(releases) if is_peer => {
-                requests::release_receipts(cx, now, &releases);
-            }
-            Message::Received { shard, slot, serial } => {
+            ClientToWorker::Received { shard, slot, serial } => {
                 if let Some(client) = visitor.client {
                     requests::release_receipt(cx, now, shard, Caller::Slot(client, slot), serial);
                 }
             }
-            Message::RequestsFor(worker) => {
+            ClientToWorker::RequestsFor(worker) => {
                 let is_misdirected = worker != cx.config.member.incarnation;
                 cx.set_visitor(link, Visitor { is_misdirected, ..visitor });
             }
-            Message::Restoring(id) if is_peer => {
+        }
+    }
+
+    fn handle_trusted(
+        &mut self,
+        now: Time,
+        link: Link,
+        visitor: Visitor,
+        message: TrustedToWorker,
+    ) {
+        let cx = &mut self.cx;
+        match message {
+            TrustedToWorker::Release(releases) => {
+                requests::release_receipts(cx, now, &releases);
+            }
+            TrustedToWorker::Restoring(id) => {
                 cx.set_visitor(link, Visitor { restore: Some(id), ..visitor });
             }
-            Message::JobsFor(cluster, replica_host)
-                if is_peer
-                    && (replica_host == cx.config.member.incarnation
-                        || planted("take another node's jobs")) =>
+            TrustedToWorker::BackupAsk(ask) => {
+                self.backups.handle_ask(cx, now, link, ask);
+                self.cut_off_slow_backup(now);
+            }
+        }
+    }
+
+    /// From the owner of a shard that has a copy here.
+    fn handle_owner(&mut self, now: Time, link: Link, visitor: Visitor, message: WorkerToWorker) {
+        let cx = &mut self.cx;
+        match message {
+            WorkerToWorker::JobsFor(cluster, replica_host)
+                if replica_host == cx.config.member.incarnation
+                    || planted("take another node's jobs") =>
             {
                 cx.set_visitor(link, Visitor { owner_in: Some(cluster), ..visitor });
             }
-            Message::Job(shard, revision, job) if is_peer => {
+            WorkerToWorker::Job(shard, revision, job) => {
                 if !self.host.handle_job(cx, now, link, shard, revision, job) {
                     self.close(now, link);
                 }
             }
-            Message::BackupAsk(ask) if is_peer => {
-                self.backups.handle_ask(cx, now, link, ask);
-                self.cut_off_slow_backup(now);
-            }
-            _ => self.close(now, link),
+            WorkerToWorker::JobsFor(..) | WorkerToWorker::Ack(..) => self.close(now, link),
         }
     }
 
@@ -99,7 +138,7 @@ impl Worker {
         let is_foreign = cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours);
         if is_foreign {
             let reason = format!("{} belongs to another cluster", self.cx.config.member.address);
-            self.cx.links.send(link, &Message::Refused(reason));
+            self.cx.links.send(link, &WorkerToClient::Refused(reason));
         }
         if let Some(visitor) = self.cx.visitor(link) {
             let client = (!is_foreign).then(|| receipt_id(client, visitor.trust));
@@ -116,30 +155,34 @@ impl Worker {
         }
     }
 
-    fn handle_coordinator(&mut self, now: Time, link: Link, message: Message) {
+    fn handle_coordinator(&mut self, now: Time, link: Link, message: CoordinatorToNode) {
         let cx = &mut self.cx;
         match cx.uplink.handle_message(now, link, message, cx.view.as_ref(), &mut cx.links) {
-            Some(Message::Show(show)) => {
+            Some(CoordinatorToNode::Show(show)) => {
                 if !self.witness.handle_show(cx, link, show) {
                     self.close(now, link);
                 }
                 return;
             }
-            Some(Message::CheckLog(check)) => self.log_checks.push((link, check)),
-            Some(Message::Feed(feed)) => self.handle_feed(now, feed),
-            Some(Message::Grant(renewal)) => {
+            Some(CoordinatorToNode::CheckLog(check)) => self.log_checks.push((link, check)),
+            Some(CoordinatorToNode::Feed(feed)) => self.handle_feed(now, feed),
+            Some(CoordinatorToNode::Grant(renewal)) => {
                 self.subscribers.handle_grant(now, renewal, &mut cx.links)
             }
-            Some(Message::MayDelete(allowed)) => self.host.handle_may_delete(cx, allowed),
-            Some(Message::ReleaseShards(shards)) => ownership::pause_for_release(cx, &shards),
-            Some(Message::RemotePreload(shard, committed)) => {
+            Some(CoordinatorToNode::MayDelete(allowed)) => self.host.handle_may_delete(cx, allowed),
+            Some(CoordinatorToNode::ReleaseShards(shards)) => {
+                ownership::pause_for_release(cx, &shards)
+            }
+            Some(CoordinatorToNode::RemotePreload(shard, committed)) => {
                 self.ownership.remote_preloads.handle_ask(cx, now, shard, committed)
             }
-            Some(Message::StillNeeded) => self.shutdown.handle_still_needed(now),
-            Some(Message::MayExit) => self.shutdown.handle_may_exit(),
-            Some(Message::KeepRoomFor(bytes)) => self.space.keep_room_for(bytes, now),
-            Some(Message::OthersMayLog(bytes)) => self.space.expect_from_others(bytes, now),
-            Some(Message::Highest(_, version)) => cx.highest = cx.highest.max(version),
+            Some(CoordinatorToNode::StillNeeded) => self.shutdown.handle_still_needed(now),
+            Some(CoordinatorToNode::MayExit) => self.shutdown.handle_may_exit(),
+            Some(CoordinatorToNode::KeepRoomFor(bytes)) => self.space.keep_room_for(bytes, now),
+            Some(CoordinatorToNode::OthersMayLog(bytes)) => {
+                self.space.expect_from_others(bytes, now)
+            }
+            Some(CoordinatorToNode::Highest(_, version)) => cx.highest = cx.highest.max(version),
             _ => {}
         }
         self.serve_uplink(now);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, NodeId, Time, long_turn};
-use tidemark_proto::{Feed, Link, Links, Message, Readings, RenewalRequest, Trust, View};
+use tidemark_proto::{Feed, Link, Links, Readings, RenewalRequest, Trust, View, WorkerToClient};
 
 /// A question that has waited this many renewals is dropped. Its client has gone elsewhere by then.
 const MAX_RENEWALS_WAITED: u64 = 100;
@@ -46,7 +46,7 @@ impl Subscribers {
 
     pub fn relay(&self, feed: Feed, links: &mut Links) {
         let Feed::Whole(view) = feed else {
-            return links.broadcast(self.links.keys().copied(), &Message::Feed(feed));
+            return links.broadcast(self.links.keys().copied(), &WorkerToClient::Feed(feed));
         };
         for trust in [Trust::Peer, Trust::Client] {
             let trusted = self.links.iter().filter(|(_, theirs)| **theirs == trust);
@@ -71,19 +71,19 @@ impl Subscribers {
             && oldest.key().0 <= renewal.number
         {
             let ((_, link), number) = oldest.remove_entry();
-            links.send(link, &Message::Confirmed(number));
+            links.send(link, &WorkerToClient::Confirmed(number));
         }
         if now >= self.keepalive_at {
             self.keepalive_at = now + KEEPALIVE_EVERY;
-            links.broadcast(self.links.keys().copied(), &Message::Confirmed(0));
+            links.broadcast(self.links.keys().copied(), &WorkerToClient::Confirmed(0));
         }
     }
 }
 
-fn whole(view: &View, trust: Trust) -> Message {
+fn whole(view: &View, trust: Trust) -> WorkerToClient {
     let token_key = match trust {
         Trust::Peer => view.token_key.clone(),
         Trust::Client => view.token_key.for_clients(),
     };
-    Message::Feed(Feed::Whole(Box::new(View { token_key, ..view.clone() })))
+    WorkerToClient::Feed(Feed::Whole(Box::new(View { token_key, ..view.clone() })))
 }

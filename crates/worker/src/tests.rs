@@ -10,9 +10,10 @@ use tidemark_dpr::{
 use tidemark_log::{MemDisk, SharedLogLimits, Writer};
 use tidemark_proto::trunk::{Channel, Trunks, split};
 use tidemark_proto::{
-    Action, BackupAsk, BackupPart, Feed, Frame, Frames, Layout, Member, Node, Outcome, Phase,
-    Placement, Release, RenewalRequest, ReplyLimit, Request, Restore, RestoreId, Revision,
-    Settings, TokenClaim, TokenKey, View, WorkerId,
+    Action, BackupAsk, BackupPart, ClientToWorker, CoordinatorToNode, Feed, Frame, Frames, Layout,
+    Member, Message, Node, NodeToCoordinator, Outcome, Phase, Placement, Release, RenewalRequest,
+    ReplyLimit, Request, Restore, RestoreId, Revision, Settings, TokenClaim, TokenKey, Trust,
+    TrustedToWorker, View, WorkerId, WorkerToClient, WorkerToWorker,
 };
 
 use super::*;
@@ -53,7 +54,7 @@ impl Rig {
         let mut rig = Rig::started_as(incarnation, max_uncommitted_bytes);
         rig.view.token_key = key;
         rig.serve();
-        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
+        rig.tell(rig.visitor, ClientToWorker::Hello { client: ClientId(1), cluster: None });
         rig
     }
 
@@ -101,7 +102,7 @@ impl Rig {
 
     fn serve(&mut self) {
         let (coordinator, rig) = (self.coordinator, self);
-        rig.tell(coordinator, Message::Lead(Revision(1)));
+        rig.tell(coordinator, CoordinatorToNode::Lead(Revision(1)));
         rig.announce();
         rig.worker.tick(Now::default());
         let load = rig.worker.poll_disk().expect("it has been given a shard");
@@ -112,11 +113,11 @@ impl Rig {
         rig.announce();
         rig.tell(
             coordinator,
-            Message::Grant(RenewalRequest { number: 0, sent: Time(0), is_urgent: false }),
+            CoordinatorToNode::Grant(RenewalRequest { number: 0, sent: Time(0), is_urgent: false }),
         );
     }
 
-    fn tell(&mut self, link: Link, message: Message) {
+    fn tell(&mut self, link: Link, message: impl Message) {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
         self.worker.handle_event(Now::default(), Event::Received(link, bytes.into()));
@@ -124,7 +125,10 @@ impl Rig {
 
     fn announce(&mut self) {
         self.view.revision.0 += 1;
-        self.tell(self.coordinator, Message::Feed(Feed::Whole(Box::new(self.view.clone()))));
+        self.tell(
+            self.coordinator,
+            CoordinatorToNode::Feed(Feed::Whole(Box::new(self.view.clone()))),
+        );
     }
 
     fn roll_back(&mut self) {
@@ -137,7 +141,7 @@ impl Rig {
 
     fn release(&mut self, worldline: WorldLine, number: u64) {
         let hint = Release { worldline, shard: SHARD, session: SESSION, number };
-        self.tell(self.visitor, Message::Release(vec![hint]));
+        self.tell(self.visitor, TrustedToWorker::Release(vec![hint]));
     }
 
     fn heard(&mut self) -> Vec<u8> {
@@ -326,36 +330,45 @@ fn a_backup_is_not_cut_off_for_the_chunks_that_it_asked_for() {
     for key in 1..=4 {
         rig.ask(key, &format!("setrange {key} {} x", 24 << 20));
     }
-    rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1))));
-    (0..5).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1))));
+    rig.tell(
+        rig.visitor,
+        TrustedToWorker::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1))),
+    );
+    (0..5)
+        .for_each(|_| rig.tell(rig.visitor, TrustedToWorker::BackupAsk(BackupAsk::Next(SHARD, 1))));
     // It reads none of them for longer than a backup may leave its blocks unread.
     let (mut ask, later) = (Vec::new(), Time(0) + Duration::from_secs(10));
-    Message::BackupAsk(BackupAsk::Received(0)).encode(&mut ask);
+    TrustedToWorker::BackupAsk(BackupAsk::Received(0)).encode(&mut ask);
     let event = Event::Received(rig.visitor, ask.into());
     rig.worker.handle_event(Now { time: later, ..Now::default() }, event);
-    (0..6).for_each(|_| rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Received(16 << 20))));
+    (0..6).for_each(|_| {
+        rig.tell(rig.visitor, TrustedToWorker::BackupAsk(BackupAsk::Received(16 << 20)))
+    });
     let heard = rig.heard();
     let Some(Ok(Frame::Message(last))) = Frames(&heard).last() else { panic!("it was cut off") };
-    assert!(matches!(*last, Message::BackupPart(_, BackupPart::Ended(_))));
+    assert!(matches!(last.decode().unwrap(), WorkerToClient::BackupPart(_, BackupPart::Ended(_))));
 }
 
 #[test]
 fn a_backup_outlasts_a_rollback_and_reads_again_only_what_may_show_an_undone_write() {
     let parts_after_a_rollback = |writes: bool| {
         let mut rig = Rig::serving(usize::MAX);
-        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1))));
+        rig.tell(
+            rig.visitor,
+            TrustedToWorker::BackupAsk(BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1))),
+        );
         if writes {
             rig.ask(1, "SET undone 1").unwrap();
         }
-        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1)));
+        rig.tell(rig.visitor, TrustedToWorker::BackupAsk(BackupAsk::Next(SHARD, 1)));
         rig.heard();
         rig.roll_back();
-        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Next(SHARD, 1)));
-        rig.tell(rig.visitor, Message::BackupAsk(BackupAsk::Finish(SHARD)));
+        rig.tell(rig.visitor, TrustedToWorker::BackupAsk(BackupAsk::Next(SHARD, 1)));
+        rig.tell(rig.visitor, TrustedToWorker::BackupAsk(BackupAsk::Finish(SHARD)));
         let parts = Frames(&rig.heard())
             .map(|frame| match frame {
-                Ok(Frame::Message(message)) => match *message {
-                    Message::BackupPart(_, part) => part,
+                Ok(Frame::Message(message)) => match message.decode().unwrap() {
+                    WorkerToClient::BackupPart(_, part) => part,
                     other => panic!("{other:?}"),
                 },
                 _ => panic!("no message"),
@@ -375,14 +388,14 @@ fn a_password_neither_learns_the_token_key_nor_speaks_for_a_token() {
     for trust in [Trust::Client, Trust::Peer] {
         let mut rig = Rig::serving(usize::MAX);
         rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, trust));
-        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
+        rig.tell(rig.visitor, ClientToWorker::Hello { client: ClientId(1), cluster: None });
         assert_eq!(rig.ask(1, "incr coins").is_some(), trust == Trust::Peer);
 
-        rig.tell(rig.visitor, Message::Subscribe);
+        rig.tell(rig.visitor, ClientToWorker::Subscribe);
         rig.announce();
         let has_key = |frame: &Frame| match frame {
             Frame::Message(message) => {
-                matches!(&**message, Message::Feed(Feed::Whole(it)) if it.token_key == TokenKey([0; 32]))
+                matches!(message.decode().unwrap(), WorkerToClient::Feed(Feed::Whole(it)) if it.token_key == TokenKey([0; 32]))
             }
             _ => false,
         };
@@ -395,7 +408,10 @@ fn a_password_neither_learns_the_token_key_nor_speaks_for_a_token() {
 fn another_clusters_client_is_refused_even_if_it_came_before_the_first_view() {
     for (cluster, reply) in [(ClusterId(1), Some(Reply::Int(1))), (ClusterId(2), None)] {
         let mut rig = Rig::without_a_view(usize::MAX);
-        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: Some(cluster) });
+        rig.tell(
+            rig.visitor,
+            ClientToWorker::Hello { client: ClientId(1), cluster: Some(cluster) },
+        );
         rig.serve();
         assert_eq!(rig.heard().is_empty(), reply.is_some(), "only a stranger is told anything");
         assert_eq!(rig.ask(1, "incr coins"), reply);
@@ -425,16 +441,16 @@ fn a_shard_that_can_only_read_defers_writes_so_that_they_hold_up_no_read() {
 fn a_password_cannot_send_what_only_peers_may() {
     let backup = BackupAsk::Begin(SHARD, WorldLine(1), Epoch(1));
     let messages = [
-        Message::Release(Vec::new()),
-        Message::Restoring(RestoreId(1)),
-        Message::BackupAsk(backup),
-        Message::Lead(Revision(9)),
-        Message::Flush(WorldLine(1)),
+        TrustedToWorker::Release(Vec::new()).to_frame(),
+        TrustedToWorker::Restoring(RestoreId(1)).to_frame(),
+        TrustedToWorker::BackupAsk(backup).to_frame(),
+        CoordinatorToNode::Lead(Revision(9)).to_frame(),
+        CoordinatorToNode::Flush(WorldLine(1)).to_frame(),
     ];
     for message in messages {
         let mut rig = Rig::serving(usize::MAX);
         rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, Trust::Client));
-        rig.tell(rig.visitor, message.clone());
+        rig.worker.handle_event(Now::default(), Event::Received(rig.visitor, message.clone()));
         assert!(!rig.worker.links().is_open(rig.visitor), "{message:?}");
     }
 }
@@ -448,9 +464,12 @@ fn a_job_is_taken_only_on_a_link_that_names_this_cluster_and_this_process() {
         let (_, job) = writer.poll_job().expect("it opens the copy");
         while rig.worker.poll_disk().is_some() {}
         if let Some((cluster, replica_host)) = opening {
-            rig.tell(rig.visitor, Message::JobsFor(ClusterId(cluster), Incarnation(replica_host)));
+            rig.tell(
+                rig.visitor,
+                WorkerToWorker::JobsFor(ClusterId(cluster), Incarnation(replica_host)),
+            );
         }
-        rig.tell(rig.visitor, Message::Job(SHARD, Revision(99), job));
+        rig.tell(rig.visitor, WorkerToWorker::Job(SHARD, Revision(99), job));
         rig.worker.poll_disk().is_some()
     };
     let openings = [Some((1, 1)), Some((2, 1)), Some((1, 2)), None];
@@ -463,7 +482,9 @@ fn a_restore_is_served_only_while_the_view_names_it_and_then_nobody_else_is() {
         let mut rig = Rig::serving(usize::MAX);
         rig.view.restore = named.map(|id| Restore { id: RestoreId(id), is_filling: true });
         rig.announce();
-        asker.into_iter().for_each(|id| rig.tell(rig.visitor, Message::Restoring(RestoreId(id))));
+        asker
+            .into_iter()
+            .for_each(|id| rig.tell(rig.visitor, TrustedToWorker::Restoring(RestoreId(id))));
         rig.ask(1, "incr coins").is_some()
     };
     assert!(is_served(None, None) && is_served(Some(1), Some(1)));
@@ -473,18 +494,18 @@ fn a_restore_is_served_only_while_the_view_names_it_and_then_nobody_else_is() {
 #[test]
 fn a_request_that_is_meant_for_another_process_is_not_run() {
     let mut rig = Rig::serving(usize::MAX);
-    rig.tell(rig.visitor, Message::RequestsFor(Incarnation(2)));
+    rig.tell(rig.visitor, ClientToWorker::RequestsFor(Incarnation(2)));
     let frames = [rig.request(1, "incr coins"), rig.request(2, "get coins")];
     let outcomes = rig.turn(Time(0), &frames);
     assert!(matches!(outcomes[..], [(Outcome::Busy, _), (Outcome::Busy, _)]), "{outcomes:?}");
-    rig.tell(rig.visitor, Message::RequestsFor(Incarnation(1)));
+    rig.tell(rig.visitor, ClientToWorker::RequestsFor(Incarnation(1)));
     assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(1)));
 }
 
 #[test]
 fn subscribing_again_gets_no_second_view() {
     let mut rig = Rig::serving(usize::MAX);
-    (0..3).for_each(|_| rig.tell(rig.visitor, Message::Subscribe));
+    (0..3).for_each(|_| rig.tell(rig.visitor, ClientToWorker::Subscribe));
     assert_eq!(Frames(&rig.heard()).count(), 1);
 }
 
@@ -494,7 +515,7 @@ fn all_the_channels_of_a_trunk_share_one_bound_on_unsent_replies() {
         (Rig::serving(usize::MAX), Trunks::default(), Vec::new());
     rig.ask(1, &format!("setrange text {} x", 4 << 20));
     let mut frames = Vec::new();
-    Message::Hello { client: ClientId(2), cluster: None }.encode(&mut frames);
+    ClientToWorker::Hello { client: ClientId(2), cluster: None }.encode(&mut frames);
     frames.extend(rig.request(2, "get text"));
     (0..64).for_each(|channel| Channel(channel).carry(&frames, &mut asked));
 
@@ -517,7 +538,7 @@ fn a_channel_is_given_no_feed_so_one_connection_cannot_have_a_thousand() {
     let (mut rig, mut trunks, mut asked) =
         (Rig::serving(usize::MAX), Trunks::default(), Vec::new());
     let mut frame = Vec::new();
-    Message::Subscribe.encode(&mut frame);
+    ClientToWorker::Subscribe.encode(&mut frame);
     Channel(0).carry(&frame, &mut asked);
     let trunk = rig.worker.links().accept();
     let mut events =
@@ -596,14 +617,18 @@ fn a_disk_gets_time_for_a_burst_of_writes_before_it_counts_as_stalled() {
         let mut sent = Vec::new();
         for number in 1..=60 {
             let now = Now { time: Time(0) + Duration::from_millis(100 * number), ..Now::default() };
-            let grant = Message::Grant(RenewalRequest { number, sent: now.time, is_urgent: false });
+            let grant = CoordinatorToNode::Grant(RenewalRequest {
+                number,
+                sent: now.time,
+                is_urgent: false,
+            });
             rig.worker.handle_event(now, Event::Received(rig.coordinator, grant.to_frame()));
             rig.worker.tick(now);
             sent.append(rig.worker.links().out(rig.coordinator));
         }
         let stall = |frame| match frame {
-            Frame::Message(message) => match *message {
-                Message::ProgressReport(progress_report) => {
+            Frame::Message(message) => match message.decode().unwrap() {
+                NodeToCoordinator::ProgressReport(progress_report) => {
                     Some(progress_report.states.first()?.stalled_for.as_secs())
                 }
                 _ => None,
@@ -706,7 +731,7 @@ fn a_request_that_lost_the_race_for_a_full_shards_room_finds_some_after_the_next
         numbers.by_ref().take_while(write).count()
     };
     let commit = |rig: &mut Rig, version| {
-        rig.tell(rig.coordinator, Message::Highest(WorldLine(1), Version(version + 1)));
+        rig.tell(rig.coordinator, CoordinatorToNode::Highest(WorldLine(1), Version(version + 1)));
         rig.worker.tick(Now::default());
         rig.view.frontier.cut[SHARD] = Version(version);
         rig.announce();
@@ -749,7 +774,7 @@ fn a_client_that_knows_a_gateways_id_leaves_no_receipt_in_its_name() {
     let write_as = |rig: &mut Rig, trust, line: &str| {
         rig.visitor = rig.worker.links().accept();
         rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, trust));
-        rig.tell(rig.visitor, Message::Hello { client: ClientId(7), cluster: None });
+        rig.tell(rig.visitor, ClientToWorker::Hello { client: ClientId(7), cluster: None });
         let (for_token, mut for_slot) = (rig.request(1, line), Vec::new());
         let Some(Ok(Frame::Request(request))) = Frames(&for_token).next() else { panic!() };
         Request { token: None, ..request }.encode(&mut for_slot);

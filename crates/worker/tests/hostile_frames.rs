@@ -5,7 +5,7 @@ use std::cell::Cell;
 
 use tidemark_dpr::{Cut, Incarnation, NodeId, Now, WorldLine};
 use tidemark_proto::{
-    Change, Event, Feed, Links, Member, Message, Revision, Step, Trust, WorkerId,
+    Change, CoordinatorToNode, Event, Feed, Links, Member, Revision, Step, Trust, WorkerId,
 };
 use tidemark_worker::{Tuning, Worker, WorkerConfig};
 
@@ -56,7 +56,7 @@ fn a_message_that_only_peers_send_is_refused_before_it_is_decoded() {
     let step = Step { revision: Revision(1), changes, fenced: WorldLine(1) };
     let mut links = Links::default();
     let link = links.accept();
-    links.send(link, &Message::Feed(Feed::Step(step)));
+    links.send(link, &CoordinatorToNode::Feed(Feed::Step(step)));
     let frame = std::mem::take(links.out(link));
     assert!(frame.len() < 1000);
 

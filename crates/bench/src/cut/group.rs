@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, bail};
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{Change, Event, Feed, Frame, Frames, Link, Links, Message, Trust};
+use tidemark_proto::{
+    Change, CoordinatorToNode, Event, Feed, Frames, Link, Links, Message, NodeToCoordinator, Trust,
+};
 use tidemark_runtime::{Clock, Hub, Security};
 
 use super::Plan;
@@ -34,7 +36,7 @@ struct Group<'a> {
     last: Option<Link>,
     heard: Vec<Timeline>,
     /// Real workers decode a broadcast side by side. A group would take turns, so it does it once.
-    decoded: Vec<(Vec<u8>, Rc<Message>)>,
+    decoded: Vec<(Vec<u8>, Rc<CoordinatorToNode>)>,
 }
 
 /// Runs the stand-ins for `nodes` until the plan is over.
@@ -43,7 +45,7 @@ pub fn run(plan: &Plan, coordinator: SocketAddr, nodes: Range<usize>) -> anyhow:
     let (mut links, mut events, clock) = (Links::default(), Vec::new(), Clock::new());
     let join = |node| {
         let (link, stand_in) = (links.connect(coordinator), StandIn::new(NodeId(node as u16)));
-        links.send(link, &Message::Join(stand_in.join()));
+        links.send(link, &NodeToCoordinator::Join(stand_in.join()));
         (link, stand_in)
     };
     let members: Vec<_> = nodes.clone().map(join).collect();
@@ -83,7 +85,7 @@ impl Group<'_> {
             {
                 let out = links.out(*link);
                 let before = out.len();
-                Message::ProgressReport(progress_report).encode(out);
+                NodeToCoordinator::ProgressReport(progress_report).encode(out);
                 bytes += out.len() - before;
             }
             deadline = deadline.min(stand_in.tend_at);
@@ -107,7 +109,9 @@ impl Group<'_> {
             if let Some(answer) = self.members[link.index()].1.handle(now, &message)? {
                 links.send(link, &answer);
             }
-            if let (Message::Feed(Feed::Step(step)), true) = (&*message, self.last == Some(link)) {
+            if let (CoordinatorToNode::Feed(Feed::Step(step)), true) =
+                (&*message, self.last == Some(link))
+            {
                 step.changes.iter().for_each(|change| self.note(now, change));
             }
         }
@@ -122,13 +126,12 @@ impl Group<'_> {
         }
     }
 
-    fn decode(&mut self, frame: &[u8]) -> Option<Rc<Message>> {
+    fn decode(&mut self, frame: &[u8]) -> Option<Rc<CoordinatorToNode>> {
         if let Some((_, message)) = self.decoded.iter().find(|(bytes, _)| bytes == frame) {
             return Some(message.clone());
         }
-        let Frame::Message(message) = Frames(frame).next()?.ok()? else { return None };
-        let message = Rc::<Message>::from(message);
-        if let Message::Feed(_) = *message {
+        let message = Rc::new(Frames(frame).next_message()?);
+        if let CoordinatorToNode::Feed(_) = *message {
             self.decoded.truncate(MAX_DECODED - 1);
             self.decoded.insert(0, (frame.to_vec(), message.clone()));
         }

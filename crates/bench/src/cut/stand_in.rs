@@ -9,8 +9,9 @@ use tidemark_dpr::{
     Checkpoint, Cut, Incarnation, NodeId, Position, ShardId, Time, Version, Versions, WorldLine,
 };
 use tidemark_proto::{
-    Change, CopyState, CopyStatus, Feed, Join, Member, Message, Phase, Placement, ProgressReport,
-    RenewalRequest, Revision, ShardReport, ShardState, Stage, Verdict, WorkerId,
+    Change, CoordinatorToNode, CopyState, CopyStatus, Feed, Join, Member, NodeToCoordinator, Phase,
+    Placement, ProgressReport, RenewalRequest, Revision, ShardReport, ShardState, Stage, Verdict,
+    WorkerId,
 };
 
 use super::Plan;
@@ -93,33 +94,43 @@ impl StandIn {
     }
 
     /// Returns its answer, if the message needs one.
-    pub fn handle(&mut self, now: Time, message: &Message) -> anyhow::Result<Option<Message>> {
+    pub fn handle(
+        &mut self,
+        now: Time,
+        message: &CoordinatorToNode,
+    ) -> anyhow::Result<Option<NodeToCoordinator>> {
         match message {
-            Message::Refused(reason) => bail!("the coordinator refused a stand-in: {reason}"),
-            Message::Lead(_) => ensure!(self.revision.is_none(), "the coordinator began again"),
-            Message::Outline(_) => return Ok(Some(Message::GetView)),
-            // A real witness would take a sync's time over it.
-            Message::Show(show) => {
-                let incarnation = self.join().member.incarnation;
-                return Ok(Some(Message::Verdict(Verdict::agreeing(show, incarnation))));
+            CoordinatorToNode::Refused(reason) => {
+                bail!("the coordinator refused a stand-in: {reason}")
             }
-            Message::Feed(Feed::Step(_)) if self.revision.is_none() => {}
-            Message::Highest(_, version) => {
+            CoordinatorToNode::Lead(_) => {
+                ensure!(self.revision.is_none(), "the coordinator began again")
+            }
+            CoordinatorToNode::Outline(_) => return Ok(Some(NodeToCoordinator::GetView)),
+            // A real witness would take a sync's time over it.
+            CoordinatorToNode::Show(show) => {
+                let incarnation = self.join().member.incarnation;
+                return Ok(Some(NodeToCoordinator::Verdict(Verdict::agreeing(show, incarnation))));
+            }
+            CoordinatorToNode::Feed(Feed::Step(_)) if self.revision.is_none() => {}
+            CoordinatorToNode::Highest(_, version) => {
                 self.highest = self.highest.max(*version);
                 self.said_highest = self.said_highest.max(*version);
             }
-            Message::Noted | Message::Survey(_) | Message::OthersMayLog(_) => {}
-            Message::Grant(renewal) => {
+            CoordinatorToNode::Noted
+            | CoordinatorToNode::Survey(_)
+            | CoordinatorToNode::OthersMayLog(_) => {}
+            CoordinatorToNode::Grant(renewal) => {
                 let last = self.lease_until.replace(renewal.sent + LEASE);
                 self.lapses += u64::from(last.is_some_and(|until| until < now));
             }
-            Message::Feed(Feed::Whole(view)) => {
+            CoordinatorToNode::Feed(Feed::Whole(view)) => {
                 let placements = ShardId::all(view.settings.shards).zip(&view.layout.shards);
                 let mine = placements.filter(|(_, placement)| placement.owner == self.node);
                 self.shards = mine.map(|(id, placement)| Shard::new(id, placement)).collect();
                 self.revision = Some(view.revision);
             }
-            Message::Feed(Feed::Step(step)) => {
+            CoordinatorToNode::Feed(Feed::Step(step)) => {
                 self.revision = Some(step.revision);
                 step.changes.iter().try_for_each(|change| self.follow(change))?;
                 if step.changes_layout() {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use tidemark_client_core::{Failure, Mode};
 use tidemark_dpr::{ClusterId, Session, SessionId, WorldLine};
-use tidemark_proto::{EraId, Message, View};
+use tidemark_proto::{ClientToWorker, EraId, View, WorkerToClient};
 
 use crate::script::{Script, worker};
 
@@ -20,7 +20,7 @@ fn confirm(script: &mut Script, session: Session) -> u64 {
 fn last_asked(script: &mut Script) -> u64 {
     script.drain();
     match script.messages.last() {
-        Some(&(link, Message::Confirm(number))) if Some(link) == script.feed => number,
+        Some(&(link, ClientToWorker::Confirm(number))) if Some(link) == script.feed => number,
         other => panic!("it last sent {other:?}"),
     }
 }
@@ -67,10 +67,10 @@ fn a_confirmation_counts_only_from_the_feed_and_only_for_what_was_asked_before()
     script.start(0, Mode::Native, None);
     let other_link = script.one_sent().link;
     let [first, second] = [1, 2].map(|id| confirm(&mut script, Session::new(SessionId(id))));
-    script.tell(other_link, &Message::Confirmed(second));
-    script.tell_feed(&Message::Confirmed(0));
+    script.tell(other_link, &WorkerToClient::Confirmed(second));
+    script.tell_feed(&WorkerToClient::Confirmed(0));
     script.assert_quiet();
-    script.tell_feed(&Message::Confirmed(first));
+    script.tell_feed(&WorkerToClient::Confirmed(first));
     assert_eq!(script.done().session.id(), SessionId(1));
     script.assert_quiet();
 }
@@ -82,11 +82,11 @@ fn a_confirmation_is_asked_again_of_a_new_feed_and_needs_its_whole_view_first() 
     let old = script.feed.unwrap();
     script.pass_silently(400);
     assert_eq!(last_asked(&mut script), number);
-    script.tell(old, &Message::Confirmed(number));
-    script.tell_feed(&Message::Confirmed(number));
+    script.tell(old, &WorkerToClient::Confirmed(number));
+    script.tell_feed(&WorkerToClient::Confirmed(number));
     script.assert_quiet();
     script.feed_whole();
-    script.tell_feed(&Message::Confirmed(number));
+    script.tell_feed(&WorkerToClient::Confirmed(number));
     assert!(script.done().result.is_ok());
 }
 
@@ -96,7 +96,7 @@ fn a_session_from_a_newer_world_line_waits_for_the_view_to_catch_up() {
     let ahead = Session::restore(SessionId(1), WorldLine(2), 5, [], script.now.time);
     script.submit(ahead.clone(), 0);
     let number = confirm(&mut script, ahead);
-    script.tell_feed(&Message::Confirmed(number));
+    script.tell_feed(&WorkerToClient::Confirmed(number));
     script.assert_quiet();
     script.roll_back([0, 0, 0]);
     assert_eq!(script.one_sent().request.worldline, WorldLine(2));
@@ -192,7 +192,7 @@ fn a_worker_of_an_earlier_era_neither_confirms_the_view_nor_sets_the_uptime() {
     script.pass_silently(400);
     script.view.uptime.now.0 += 1;
     script.feed_whole();
-    script.tell_feed(&Message::Confirmed(number));
+    script.tell_feed(&WorkerToClient::Confirmed(number));
     assert_eq!(script.core.view().unwrap().uptime.now.0, 0);
     script.assert_quiet();
 }

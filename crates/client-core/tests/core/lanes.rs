@@ -6,7 +6,9 @@ use tidemark_client_core::{Call, Failure, Mode};
 use tidemark_dpr::{
     Attempt, ClusterId, Edge, Position, Session, SessionId, ShardId, Stamp, Version, WorldLine,
 };
-use tidemark_proto::{Message, Outcome, Phase, Release, ReplyLimit, TokenClaim};
+use tidemark_proto::{
+    ClientToWorker, Outcome, Phase, Release, ReplyLimit, TokenClaim, TrustedToWorker,
+};
 
 use crate::script::{Script, ran, worker};
 
@@ -19,9 +21,9 @@ fn a_request_goes_to_its_shards_worker_after_a_hello_and_carries_one_edge() {
     assert_eq!((sent.to, sent.request.attempt), (worker(2), Attempt::First));
     assert_eq!(sent.request.after, Some(Edge { shard: ShardId(1), version: Version(5) }));
     let hello = script.messages.iter().find(|(link, _)| *link == sent.link);
-    assert!(matches!(hello, Some((_, Message::Hello { cluster: Some(ClusterId(7)), .. }))));
+    assert!(matches!(hello, Some((_, ClientToWorker::Hello { cluster: Some(ClusterId(7)), .. }))));
     let mut told = script.messages.iter().filter(|(link, _)| *link == sent.link);
-    assert!(told.any(|(_, message)| matches!(message, Message::RequestsFor(_))));
+    assert!(told.any(|(_, message)| matches!(message, ClientToWorker::RequestsFor(_))));
 
     script.answer(sent, ran(6));
     let done = script.done();
@@ -250,7 +252,7 @@ fn a_session_that_only_the_wall_clock_holds_back_asks_for_its_commit() {
     script.submit(session, 1);
     script.assert_quiet();
     let mut messages = script.messages.iter();
-    assert!(messages.any(|(_, it)| matches!(it, Message::Awaited(_, Version(3)))));
+    assert!(messages.any(|(_, it)| matches!(it, ClientToWorker::Awaited(_, Version(3)))));
 }
 
 #[test]
@@ -330,8 +332,8 @@ fn release_hints_go_together_with_a_later_request_or_soon_by_themselves() {
     };
     let batches = |script: &mut Script| -> Vec<usize> {
         script.drain();
-        let sizes = script.messages.iter().filter_map(|(_, message)| match message {
-            Message::Release(hints) => Some(hints.len()),
+        let sizes = script.trusted_messages.iter().filter_map(|message| match message {
+            TrustedToWorker::Release(hints) => Some(hints.len()),
             _ => None,
         });
         sizes.collect()
@@ -403,7 +405,7 @@ fn a_shard_is_told_to_drop_the_replies_in_slots_that_a_burst_has_left_idle() {
         script.messages.clear();
         script.pass(ms);
         let released = script.messages.iter().filter_map(|(_, message)| match *message {
-            Message::Received { shard: ShardId(1), slot, serial } => Some((slot, serial)),
+            ClientToWorker::Received { shard: ShardId(1), slot, serial } => Some((slot, serial)),
             _ => None,
         });
         released.collect()

@@ -2,7 +2,7 @@
 
 use tidemark_client_core::Mode;
 use tidemark_dpr::{Recovery, ShardId, Version, WallTime, WorldLine};
-use tidemark_proto::{Change, Lost, Message, Outcome, Readings};
+use tidemark_proto::{Change, ClientToWorker, Lost, Outcome, Readings};
 
 use crate::script::{Script, ran};
 
@@ -11,7 +11,7 @@ fn reported(script: &mut Script) -> Readings {
     script.drain();
     let mut sum = Readings::default();
     for (_, message) in script.messages.drain(..) {
-        if let Message::Readings(readings) = message {
+        if let ClientToWorker::Readings(readings) = message {
             sum.add(&readings);
         }
     }
@@ -22,7 +22,7 @@ fn lost(script: &mut Script) -> Vec<(WorldLine, Lost)> {
     script.pass(500);
     script.drain();
     let lost = script.messages.drain(..).filter_map(|(_, message)| match message {
-        Message::Lost(ended, lost) => Some((ended, lost)),
+        ClientToWorker::Lost(ended, lost) => Some((ended, lost)),
         _ => None,
     });
     lost.collect()

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tidemark_client_core::{Call, Completion, Core, Failure, Mode};
 use tidemark_dpr::{ClientId, Now, Recovery, Session, ShardId, Time, Version, WallTime, WorldLine};
 use tidemark_proto::{
-    Action, Change, Event, Feed, Frame, Frames, Link, Message, Outcome, Placement, Request,
-    Revision, Step, View,
+    Action, Change, ClientToWorker, Event, Feed, Frame, Frames, Link, Message, Outcome, Placement,
+    Request, Revision, Step, TrustedToWorker, View, WorkerToClient,
 };
 
 use crate::common::view_of;
@@ -33,7 +33,8 @@ pub struct Script {
     /// The newest link that asked for the feed.
     pub feed: Option<Link>,
     pub addresses: BTreeMap<Link, SocketAddr>,
-    pub messages: Vec<(Link, Message)>,
+    pub messages: Vec<(Link, ClientToWorker)>,
+    pub trusted_messages: Vec<TrustedToWorker>,
     requests: Vec<Sent>,
 }
 
@@ -47,6 +48,7 @@ impl Script {
             feed: None,
             addresses: BTreeMap::new(),
             messages: Vec::new(),
+            trusted_messages: Vec::new(),
             requests: Vec::new(),
         };
         script.pass_silently(0);
@@ -83,11 +85,15 @@ impl Script {
                 Frame::Request(request) => {
                     self.requests.push(Sent { link, to: self.addresses[&link], request });
                 }
-                Frame::Message(message) => {
-                    if matches!(*message, Message::Subscribe) {
+                Frame::Message(encoded) => {
+                    let Some(message) = encoded.decode() else {
+                        self.trusted_messages.push(encoded.decode().unwrap());
+                        continue;
+                    };
+                    if matches!(message, ClientToWorker::Subscribe) {
                         self.feed = Some(link);
                     }
-                    self.messages.push((link, *message));
+                    self.messages.push((link, message));
                 }
                 Frame::Reply(_) => panic!("a client does not reply"),
             }
@@ -140,7 +146,7 @@ impl Script {
     /// The same, with the feed kept alive.
     pub fn pass(&mut self, ms: u64) {
         for _ in 0..ms {
-            self.tell_feed(&Message::Confirmed(0));
+            self.tell_feed(&WorkerToClient::Confirmed(0));
             self.pass_silently(1);
         }
     }
@@ -188,23 +194,23 @@ impl Script {
         self.core.handle_event(self.now, Event::Closed(link));
     }
 
-    pub fn tell(&mut self, link: Link, message: &Message) {
+    pub fn tell(&mut self, link: Link, message: &WorkerToClient) {
         self.core.handle_event(self.now, Event::Received(link, message.to_frame()));
     }
 
-    pub fn tell_feed(&mut self, message: &Message) {
+    pub fn tell_feed(&mut self, message: &WorkerToClient) {
         self.tell(self.feed.unwrap(), message);
     }
 
     pub fn feed_whole(&mut self) {
-        self.tell_feed(&Message::Feed(Feed::Whole(self.view.clone().into())));
+        self.tell_feed(&WorkerToClient::Feed(Feed::Whole(self.view.clone().into())));
     }
 
     fn step(&mut self, changes: Vec<Change>, fenced: WorldLine) {
         let feed =
             Feed::Step(Step { revision: Revision(self.view.revision.0 + 1), changes, fenced });
         self.view.follow(&feed);
-        self.tell_feed(&Message::Feed(feed));
+        self.tell_feed(&WorkerToClient::Feed(feed));
     }
 
     pub fn change(&mut self, change: Change) {

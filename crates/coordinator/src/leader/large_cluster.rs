@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_dpr::{Cut, NodeId, Time, Version, WorldLine};
-use tidemark_proto::{Change, Feed, Link, Message, Revision, View};
+use tidemark_proto::{Change, CoordinatorToNode, Feed, Link, Message, Revision, View};
 
 /// Two thirds of a gigabit link. A cluster of 32 workers can change every shard at once within it.
 const BYTES_PER_WINDOW: usize = 8_000_000;
@@ -66,16 +66,16 @@ struct Encoded {
 
 impl Greetings {
     pub fn outline(&mut self, view: &View) -> &Bytes {
-        self.outline.get(view, || Message::Outline(view.outline()))
+        self.outline.get(view, || CoordinatorToNode::Outline(view.outline()))
     }
 
     pub fn whole(&mut self, view: &View) -> &Bytes {
-        self.whole.get(view, || Message::Feed(Feed::Whole(Box::new(view.clone()))))
+        self.whole.get(view, || CoordinatorToNode::Feed(Feed::Whole(Box::new(view.clone()))))
     }
 }
 
 impl Encoded {
-    fn get(&mut self, view: &View, message: impl FnOnce() -> Message) -> &Bytes {
+    fn get(&mut self, view: &View, message: impl FnOnce() -> CoordinatorToNode) -> &Bytes {
         let of = (view.revision, view.frontier.fenced);
         if self.of.replace(of) != Some(of) {
             self.frame = message().to_frame();

@@ -8,7 +8,8 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, ShardId, Time, Version, WallTime};
 use tidemark_proto::problems::{no_only_witness, still_a_witness};
 use tidemark_proto::{
-    Edition, Link, Links, Mark, Message, Phase, Placement, Risk, Stage, Step, Term, Verdict,
+    CoordinatorToOperator, Edition, Link, Links, Mark, Phase, Placement, Risk, Stage, Step, Term,
+    Verdict,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -165,7 +166,7 @@ impl Leader {
             askers.extend(std::mem::take(&mut requests.health_askers).into_keys());
         }
         if !askers.is_empty() {
-            links.broadcast(askers, &Message::Refused(self.witness_excuse(now)));
+            links.broadcast(askers, &CoordinatorToOperator::Refused(self.witness_excuse(now)));
         }
         // The last stays, so that the wait ends when its round is confirmed.
         let (requests, lease) = (&mut self.marks.requests, self.view.settings.lease);

@@ -39,8 +39,8 @@ use tidemark_dpr::{
     ClusterId, CutFinder, Deps, Epoch, NodeId, Now, Position, ShardId, Time, Version, WorldLine,
 };
 use tidemark_proto::{
-    Change, Edition, Feed, Link, Links, Message, Phase, Readings, Revision, ShardState, Step, View,
-    WorkerId,
+    Change, CoordinatorToNode, CoordinatorToOperator, Edition, Feed, Link, Links, Phase, Readings,
+    Revision, ShardState, Step, View, WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
@@ -359,7 +359,10 @@ impl Leader {
             self.send_grants(links);
         }
         if let Some(late) = self.stragglers.take_due(now.time, self.roster.links()) {
-            links.broadcast(late, &Message::Highest(self.view.frontier.worldline, self.highest));
+            links.broadcast(
+                late,
+                &CoordinatorToNode::Highest(self.view.frontier.worldline, self.highest),
+            );
         }
         self.review_demand(now.time, links);
         if now.time >= self.review_at {
@@ -406,7 +409,7 @@ impl Leader {
         if self.demand_due().is_some_and(|due| due <= now) {
             reached("coordinator: ends a version for a waiter");
             self.highest = self.demand.end_version(now);
-            let order = Message::Highest(self.view.frontier.worldline, self.highest);
+            let order = CoordinatorToNode::Highest(self.view.frontier.worldline, self.highest);
             links.broadcast(self.roster.links(), &order);
         }
     }
@@ -514,7 +517,7 @@ impl Leader {
         {
             requests.extend(leases.into_values());
             if !askers.is_empty() {
-                links.broadcast(askers, &Message::Status(Box::new(self.status(now))));
+                links.broadcast(askers, &CoordinatorToOperator::Status(Box::new(self.status(now))));
             }
             self.tell_health(now, health_askers, links);
         }
@@ -536,14 +539,14 @@ impl Leader {
         let Some((_, requests)) = self.grants.take() else { return };
         for LeaseRequest { link, holder, renewal, arrived } in requests {
             self.roster.grant(holder, arrived, self.announced.frontier.worldline);
-            links.send(link, &Message::Grant(renewal));
+            links.send(link, &CoordinatorToNode::Grant(renewal));
         }
     }
 
     fn announce(&mut self, step: Step, links: &mut Links) {
         let feed = Feed::Step(step);
         self.announced.follow(&feed);
-        links.broadcast(self.roster.links(), &Message::Feed(feed));
+        links.broadcast(self.roster.links(), &CoordinatorToNode::Feed(feed));
     }
 
     fn announce_fence(&mut self, now: Time, links: &mut Links) {

@@ -1,7 +1,9 @@
 //! What an operator asks of the leader: its status, a drain, and the steps of a restore.
 
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{Change, Link, Links, Message, Node, Restore, RestoreId, RestoreStep};
+use tidemark_proto::{
+    Change, CoordinatorToOperator, Link, Links, Node, Restore, RestoreId, RestoreStep,
+};
 
 use super::{Leader, RENEWAL_TIMEOUT};
 
@@ -26,7 +28,7 @@ impl Leader {
             self.next.requests.askers.insert(link);
             self.write_within(now, RENEWAL_TIMEOUT);
         } else {
-            links.send(link, &Message::Status(Box::new(self.status(now))));
+            links.send(link, &CoordinatorToOperator::Status(Box::new(self.status(now))));
         }
     }
 

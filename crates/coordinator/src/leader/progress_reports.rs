@@ -7,8 +7,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, Time, Version};
 use tidemark_proto::{
-    Detour, Join, Link, Links, Message, ProgressReport, RenewalRequest, Revision, ShardReport,
-    ShardState, WorkerId,
+    CoordinatorToNode, Detour, Join, Link, Links, ProgressReport, RenewalRequest, Revision,
+    ShardReport, ShardState, WorkerId,
 };
 
 use super::rollback::Failure;
@@ -40,7 +40,7 @@ impl Leader {
         join: Join,
         links: &mut Links,
     ) -> Option<Link> {
-        links.send(link, &Message::Lead(self.term));
+        links.send(link, &CoordinatorToNode::Lead(self.term));
         links.share(link, self.greetings.outline(&self.announced));
         self.repeat_orders(link, links);
         self.review_soon();
@@ -78,9 +78,9 @@ impl Leader {
 
     /// These mean nothing to a worker until it has the view.
     fn repeat_orders(&self, link: Link, links: &mut Links) {
-        links.send(link, &Message::Highest(self.view.frontier.worldline, self.highest));
+        links.send(link, &CoordinatorToNode::Highest(self.view.frontier.worldline, self.highest));
         if self.failure.as_ref().is_some_and(Failure::is_flushing) || self.resignation.is_some() {
-            links.send(link, &Message::Flush(self.view.frontier.worldline));
+            links.send(link, &CoordinatorToNode::Flush(self.view.frontier.worldline));
         }
     }
 
@@ -118,7 +118,7 @@ impl Leader {
             return progress_report
                 .renewal
                 .into_iter()
-                .for_each(|_| links.send(link, &Message::Noted));
+                .for_each(|_| links.send(link, &CoordinatorToNode::Noted));
         }
         if let Some(renewal) = progress_report.renewal {
             let request = LeaseRequest { link, holder: member.incarnation, renewal, arrived: now };
@@ -179,7 +179,7 @@ impl Leader {
         let is_store_slow = self.writing.is_some() && now - self.wrote_at > SLOW_WRITE;
         if is_store_slow || self.marks.round_wait(now) > SLOW_WRITE {
             // The worker must not conclude that its link is dead.
-            links.send(request.link, &Message::Noted);
+            links.send(request.link, &CoordinatorToNode::Noted);
         }
         let is_urgent = request.renewal.is_urgent || seen <= self.term;
         self.next.requests.leases.insert(worker, request);

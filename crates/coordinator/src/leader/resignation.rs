@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine};
-use tidemark_proto::{Links, Message, Phase, Revision, WorkerId};
+use tidemark_proto::{CoordinatorToNode, Links, Phase, Revision, WorkerId};
 
 use super::Leader;
 
@@ -78,7 +78,7 @@ impl Leader {
             && resignation.asked_in.replace(worldline) != Some(worldline)
         {
             resignation.flushed.clear();
-            links.broadcast(self.roster.links(), &Message::Flush(worldline));
+            links.broadcast(self.roster.links(), &CoordinatorToNode::Flush(worldline));
         }
     }
 

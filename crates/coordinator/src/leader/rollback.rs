@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Recovery, ShardId, Time};
-use tidemark_proto::{Change, Links, Message, Phase, Placement, ShardState, Stage, WorkerId};
+use tidemark_proto::{
+    Change, CoordinatorToNode, Links, Phase, Placement, ShardState, Stage, WorkerId,
+};
 
 use super::Leader;
 
@@ -195,7 +197,10 @@ impl Leader {
         let awaited = if is_announced { awaited } else { BTreeSet::new() };
         if !awaited.is_empty() {
             reached("coordinator: asks for a flush");
-            links.broadcast(self.roster.links(), &Message::Flush(self.view.frontier.worldline));
+            links.broadcast(
+                self.roster.links(),
+                &CoordinatorToNode::Flush(self.view.frontier.worldline),
+            );
         }
         let (causes, flushed) = (BTreeMap::new(), BTreeSet::new());
         Failure { shards, causes, awaited, flushed, deadline: now + FLUSH_TIMEOUT }
@@ -253,7 +258,7 @@ impl Leader {
         for (shard, stage) in self.in_service().filter_map(released).collect::<Vec<_>>() {
             let &Placement { owner, phase, migration_target, .. } = self.placement(shard);
             if let Some(migration_target) = migration_target.filter(|_| stage == Stage::Vacated) {
-                reached("coordinator: migrations a shard to another worker");
+                reached("coordinator: migrates a shard to another worker");
                 tracing::info!(%shard, node = %owner, worker = migration_target.index, "migrating to a quieter worker");
                 self.shift(shard, migration_target);
             }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{Links, Message, WorkerId};
+use tidemark_proto::{CoordinatorToNode, Links, WorkerId};
 
 use super::Leader;
 
@@ -60,11 +60,11 @@ impl Leader {
         for (worker, (own, any)) in of_worker {
             let link = self.roster.workers.get(&worker).and_then(|presence| presence.link);
             if let Some(link) = link.filter(|_| any - own > own / 8 + SLACK_BYTES) {
-                links.send(link, &Message::KeepRoomFor(any));
+                links.send(link, &CoordinatorToNode::KeepRoomFor(any));
             }
             let others = of_others.get(&worker).filter(|&&bytes| bytes > FEW_BYTES);
             if let Some((link, &bytes)) = link.zip(others) {
-                links.send(link, &Message::OthersMayLog(bytes));
+                links.send(link, &CoordinatorToNode::OthersMayLog(bytes));
             }
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::problems::no_taker;
 use tidemark_proto::{
-    ClusterStatus, CopyState, CopyStatus, Link, Links, Message, Phase, ShardState, ShardStatus,
-    Stage, WorkerStatus,
+    ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links, Phase, ShardState,
+    ShardStatus, Stage, WorkerStatus,
 };
 
 use super::Leader;
@@ -37,7 +37,7 @@ impl Leader {
         for (link, node) in askers {
             let workers = all.iter().filter(|it| it.worker.node == node).cloned().collect();
             let answer = ClusterStatus { workers, ..status.clone() };
-            links.send(link, &Message::Status(Box::new(answer)));
+            links.send(link, &CoordinatorToOperator::Status(Box::new(answer)));
         }
     }
 

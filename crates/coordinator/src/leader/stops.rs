@@ -23,8 +23,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time, Version};
 use tidemark_proto::{
-    Change, CopyState, CopyStatus, LastReports, Links, Message, Phase, Placement, ShardState,
-    Stage, View, WorkerId,
+    Change, CoordinatorToNode, CopyState, CopyStatus, LastReports, Links, Phase, Placement,
+    ShardState, Stage, View, WorkerId,
 };
 
 use super::Leader;
@@ -97,7 +97,7 @@ impl Leader {
         for (owner, shards) in releases {
             if let Some(link) = self.roster.admitted(layout, owner).and_then(|it| it.link) {
                 reached("coordinator: asks for a release before a stop");
-                links.send(link, &Message::ReleaseShards(shards));
+                links.send(link, &CoordinatorToNode::ReleaseShards(shards));
             }
         }
         let is_worth_staying = self.are_disks_at_work() || self.roster.is_any_being_freed(now);
@@ -105,9 +105,9 @@ impl Leader {
             lacks_witnesses && (is_any_in_service || self.is_dropping_a_lost_witness(now));
         for (worker, link) in stopping {
             if !(needed.contains(&worker) || are_all_needed) {
-                links.send(link, &Message::MayExit);
+                links.send(link, &CoordinatorToNode::MayExit);
             } else if is_worth_staying {
-                links.send(link, &Message::StillNeeded);
+                links.send(link, &CoordinatorToNode::StillNeeded);
             }
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{Links, Message, Survey};
+use tidemark_proto::{CoordinatorToNode, Links, Survey};
 
 use super::{Leader, SignsOfLife, nodes_heard};
 
@@ -48,7 +48,7 @@ impl Leader {
         }
         let survey = Survey { cluster: self.view.cluster, nodes, heard: heard.len() };
         let through = heard.iter().filter_map(|&node| self.roster.links_to(node).pop());
-        links.broadcast(through.take(MAX_NODES_ASKED_THROUGH), &Message::Survey(survey));
+        links.broadcast(through.take(MAX_NODES_ASKED_THROUGH), &CoordinatorToNode::Survey(survey));
     }
 
     pub fn handle_hears_more(&mut self, now: Time, standby: NodeId) {

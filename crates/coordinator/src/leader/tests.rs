@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
 use tidemark_proto::{
-    Bundle, Event, Feed, Frame, Frames, Join, Link, Links, Member, Message, Phase, ProgressReport,
-    RelayChannel, RelayChannels, Settings, ShardReport, ShardState, Stage, Term, Verdict, View,
-    WorkerId,
+    Bundle, CoordinatorToNode, CoordinatorToOperator, Event, Feed, Frame, Frames, Join, Link,
+    Links, Member, Phase, ProgressReport, RelayChannel, RelayChannels, Settings, ShardReport,
+    ShardState, Stage, Term, Verdict, View, WorkerId,
 };
 
 use super::{Admission, Leader, Vigil};
@@ -219,12 +219,12 @@ impl Rig {
         let mut asked_bytes = 0;
         for message in messages(bytes) {
             match &message {
-                Message::Bundle(bundle) => {
-                    for (strand, bytes) in bundle.deliveries() {
-                        asked_bytes += self.answer(self.workers[strand.0 as usize].0, bytes);
+                CoordinatorToNode::Bundle(bundle) => {
+                    for (channel, bytes) in bundle.deliveries() {
+                        asked_bytes += self.answer(self.workers[channel.0 as usize].0, bytes);
                     }
                 }
-                Message::Show(show) => {
+                CoordinatorToNode::Show(show) => {
                     let &(_, worker) = self.workers.iter().find(|it| it.0 == link).unwrap();
                     self.asked.insert(worker.node);
                     asked_bytes += postcard::to_stdvec(&message).unwrap().len();
@@ -252,9 +252,9 @@ impl Rig {
     }
 }
 
-fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
+fn messages(bytes: &[u8]) -> impl Iterator<Item = CoordinatorToNode> {
     Frames(bytes).map(|frame| match frame {
-        Ok(Frame::Message(message)) => *message,
+        Ok(Frame::Message(message)) => message.decode().unwrap(),
         other => panic!("a coordinator sends only messages, not {other:?}"),
     })
 }
@@ -356,7 +356,7 @@ fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
     assert!(sent.values().all(|bytes| bytes.len() < 100));
     let fill_in = |view: &View| {
         messages(sent.values().next().unwrap()).find_map(|message| match message {
-            Message::Outline(outline) => view.fill_in(outline),
+            CoordinatorToNode::Outline(outline) => view.fill_in(outline),
             _ => None,
         })
     };
@@ -376,7 +376,7 @@ fn send_everyone_the_whole_view() -> usize {
     let mut most = 0;
     let mut rig = Rig::founded();
     rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
-    let is_whole = |message| matches!(message, Message::Feed(Feed::Whole(_)));
+    let is_whole = |message| matches!(message, CoordinatorToNode::Feed(Feed::Whole(_)));
     let mut served = 0;
     for _ in 0..60 {
         let sent = rig.turn();
@@ -399,8 +399,8 @@ fn workers_behind_relays_all_get_the_whole_view_at_once_from_one_copy_for_each_r
     let sent = rig.turn();
     assert!(sent.len() == 32 && sent.values().map(Vec::len).sum::<usize>() < 8_000_000);
     let views_in = |message| match message {
-        Message::Bundle(bundle) => {
-            let is_view = |message| matches!(message, Message::Feed(Feed::Whole(_)));
+        CoordinatorToNode::Bundle(bundle) => {
+            let is_view = |message| matches!(message, CoordinatorToNode::Feed(Feed::Whole(_)));
             bundle.deliveries().filter(|it| messages(it.1).any(is_view)).count()
         }
         other => panic!("{other:?} is not a bundle"),
@@ -418,7 +418,9 @@ fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
         rig.leader.handle_get_health(rig.now.time, asker, NodeId(3));
         let bytes = (0..3).find_map(|_| rig.turn().remove(&asker)).expect("it has had its turn");
         assert!(bytes.len() < 4000, "{} bytes", bytes.len());
-        let Some(Message::Status(status)) = messages(&bytes).next() else { panic!("no status") };
+        let Some(CoordinatorToOperator::Status(status)) = Frames(&bytes).next_message() else {
+            panic!("no status")
+        };
         assert!(status.workers.iter().map(|it| it.worker.node).eq([NodeId(3)]));
         if status.shards.iter().all(|shard| shard.serves()) {
             return assert_eq!(rig.serving(), SHARDS);
@@ -441,7 +443,8 @@ fn only_workers_that_have_not_reached_the_highest_version_are_told_of_it() {
             &mut rig.links,
         );
     }
-    let is_news = |message| matches!(message, Message::Highest(_, version) if version == highest);
+    let is_news =
+        |message| matches!(message, CoordinatorToNode::Highest(_, version) if version == highest);
     let told = rig.turn().into_iter().filter(|(_, bytes)| messages(bytes).any(is_news));
     assert!(told.map(|(link, _)| link).eq(rig.workers[..2].iter().map(|&(link, _)| link)));
 }
@@ -557,7 +560,7 @@ fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_
     let sent = rig.sent();
     let is_told = |link| {
         messages(&sent[link])
-            .any(|it| matches!(it, Message::KeepRoomFor(bytes) if bytes == 1 << 30))
+            .any(|it| matches!(it, CoordinatorToNode::KeepRoomFor(bytes) if bytes == 1 << 30))
     };
     let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
 
@@ -578,7 +581,8 @@ fn a_worker_is_told_what_only_the_others_could_log_to_its_disks() {
     rig.leader.tick(rig.now, &signs, &mut rig.links);
     let sent = rig.sent();
     let is_told = |link| {
-        messages(&sent[link]).any(|it| matches!(it, Message::OthersMayLog(n) if n == 1 << 30))
+        messages(&sent[link])
+            .any(|it| matches!(it, CoordinatorToNode::OthersMayLog(n) if n == 1 << 30))
     };
     let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
 

@@ -27,7 +27,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{
-    Answer, Ask, Edition, Link, Links, Mark, Message, Revision, Run, Show, Term, Verdict, View,
+    Answer, Ask, CoordinatorToNode, Edition, Link, Links, Mark, Revision, Run, Show, Term, Verdict,
+    View,
 };
 
 use self::quorum::{Quorum, Standing};
@@ -230,8 +231,9 @@ impl Witnesses {
             current.into_iter().for_each(|link| _ = witness.peers.entry(link).or_default());
             // A node that has gone is to be named as missing, whatever it last said.
             witness.failure.take_if(|_| witness.peers.is_empty());
-            let mut send =
-                |link, ask| links.send(link, &Message::Show(Show { cluster, term, round, ask }));
+            let mut send = |link, ask| {
+                links.send(link, &CoordinatorToNode::Show(Show { cluster, term, round, ask }))
+            };
             for (&link, peer) in &mut witness.peers {
                 let (ask, due_in) = if peer.promised_by.is_none() && term != Term::default() {
                     (Ask::Promise, 0)

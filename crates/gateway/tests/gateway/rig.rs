@@ -12,8 +12,8 @@ use tidemark_dpr::{
 };
 use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_proto::{
-    Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome, Phase, Placement,
-    Release, Revision, Settings, TokenKey, View,
+    ClientToWorker, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome,
+    Phase, Placement, Release, Revision, Settings, TokenKey, TrustedToWorker, View, WorkerToClient,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -269,12 +269,12 @@ impl Rig {
 
     pub fn publish(&mut self) {
         self.view.revision = Revision(self.view.revision.0 + 1);
-        self.tell(&Message::Feed(Feed::Whole(Box::new(self.view.clone()))));
+        self.tell(&WorkerToClient::Feed(Feed::Whole(Box::new(self.view.clone()))));
     }
 
     pub fn confirm(&mut self) {
         self.publish();
-        self.tell(&Message::Confirmed(self.asked));
+        self.tell(&WorkerToClient::Confirmed(self.asked));
     }
 
     /// The worker confirms that the cluster has served for this long.
@@ -287,9 +287,9 @@ impl Rig {
     /// The view and a confirmation that nobody asked for, in one read. They may have waited through a pause.
     pub fn keep_alive(&mut self) {
         self.view.revision = Revision(self.view.revision.0 + 1);
-        let feed = Message::Feed(Feed::Whole(Box::new(self.view.clone()))).to_frame();
+        let feed = WorkerToClient::Feed(Feed::Whole(Box::new(self.view.clone()))).to_frame();
         self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), feed));
-        self.tell(&Message::Confirmed(0));
+        self.tell(&WorkerToClient::Confirmed(0));
     }
 
     pub fn set_session_ttl(&mut self, ttl: Duration) {
@@ -347,7 +347,7 @@ impl Rig {
         }
     }
 
-    fn tell(&mut self, message: &Message) {
+    fn tell(&mut self, message: &WorkerToClient) {
         self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), message.to_frame()));
         self.settle();
     }
@@ -359,10 +359,10 @@ impl Rig {
                 request.encode(&mut frame);
                 self.requests.push_back((link, frame));
             }
-            Frame::Message(message) => match *message {
-                Message::Subscribe => self.feed = Some(link),
-                Message::Confirm(number) => self.asked = number,
-                Message::Release(releases) => self.releases.extend(releases),
+            Frame::Message(message) => match (message.decode(), message.decode()) {
+                (Some(ClientToWorker::Subscribe), _) => self.feed = Some(link),
+                (Some(ClientToWorker::Confirm(number)), _) => self.asked = number,
+                (_, Some(TrustedToWorker::Release(releases))) => self.releases.extend(releases),
                 _ => {}
             },
             Frame::Reply(_) => unreachable!("a client sends no replies"),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
-use tidemark_proto::{Bundle, Link, Links, Message, RelayChannel, WorkerId};
+use tidemark_proto::{Bundle, Link, Links, NodeToCoordinator, RelayChannel, WorkerId};
 
 /// The least time between two bundles, and so the most that one delays a report.
 const BUNDLE_GAP: Duration = Duration::from_millis(5);
@@ -152,7 +152,7 @@ impl Line {
         if let Some(link) = self.answered_link().filter(|_| self.has_news && now >= self.bundle_at)
         {
             reached("relay: sends a bundle");
-            links.send(link, &Message::Bundle(self.take_bundle()));
+            links.send(link, &NodeToCoordinator::Bundle(self.take_bundle()));
             (self.has_news, self.bundle_at) = (false, now + BUNDLE_GAP);
         }
         if is_used && now >= self.echo_at {
@@ -161,12 +161,12 @@ impl Line {
                 || Connection { link: links.connect(self.address), echoed: None, dialled: now };
             let link = self.connection.get_or_insert_with(dial).link;
             for worker in std::mem::take(&mut self.signs) {
-                links.send(link, &Message::Alive(worker));
+                links.send(link, &NodeToCoordinator::Alive(worker));
             }
             for worker in std::mem::take(&mut self.freeing) {
-                links.send(link, &Message::Freeing(worker));
+                links.send(link, &NodeToCoordinator::Freeing(worker));
             }
-            links.send(link, &Message::Echo(now));
+            links.send(link, &NodeToCoordinator::Ping(now));
         }
     }
 

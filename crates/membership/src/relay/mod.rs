@@ -15,7 +15,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::Time;
-use tidemark_proto::{Event, Frame, Frames, Link, Links, Message, RelayChannel, Trust};
+use tidemark_proto::{
+    CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, RelayChannel, Trust,
+};
 
 use self::line::Line;
 
@@ -87,17 +89,17 @@ impl Relay {
                 }
                 return;
             }
-            match next_message(&mut frames) {
-                Some(Message::Alive(worker)) => {
+            match frames.next_message() {
+                Some(NodeToCoordinator::Alive(worker)) => {
                     if let Visitor::Idle = visitor {
                         *visitor = Visitor::Signed(now);
                     }
                     self.lines.iter_mut().for_each(|line| line.note_sign(worker));
                 }
-                Some(Message::Freeing(worker)) => {
+                Some(NodeToCoordinator::Freeing(worker)) => {
                     self.lines.iter_mut().for_each(|line| line.note_freeing(worker));
                 }
-                Some(Message::Via(coordinator)) => self.open(link, coordinator),
+                Some(NodeToCoordinator::Via(coordinator)) => self.open(link, coordinator),
                 _ => self.close(link),
             }
         }
@@ -111,25 +113,25 @@ impl Relay {
         self.next_channel.0 += 1;
         self.lines[line].open(channel, link);
         self.visitors.insert(link, Visitor::Carried(line, channel));
-        self.links.send(link, &Message::Relaying);
+        self.links.send(link, &CoordinatorToNode::Relaying);
     }
 
     fn hear_coordinator(&mut self, line: usize, link: Link, bytes: &[u8]) {
         let mut frames = Frames(bytes);
         while !frames.0.is_empty() {
-            match next_message(&mut frames) {
-                Some(Message::Bundle(bundle)) => {
+            match frames.next_message() {
+                Some(CoordinatorToNode::Bundle(bundle)) => {
                     let closed = self.lines[line].deliver(&bundle, &mut self.links);
                     closed.into_iter().for_each(|link| self.close(link));
                 }
-                Some(Message::Coordinators(_, addresses)) => {
+                Some(CoordinatorToNode::Coordinators(_, addresses)) => {
                     for address in addresses {
                         if self.lines.iter().all(|known| known.address != address) {
                             self.lines.push(Line::new(address, self.lease));
                         }
                     }
                 }
-                Some(Message::Echo(sent)) => {
+                Some(CoordinatorToNode::Echo(sent)) => {
                     self.lines[line].handle_echo(sent);
                     self.answer_signs(sent);
                 }
@@ -143,7 +145,7 @@ impl Relay {
         for (&link, visitor) in &mut self.visitors {
             if matches!(*visitor, Visitor::Signed(at) if at <= sent) {
                 *visitor = Visitor::Idle;
-                self.links.send(link, &Message::Noted);
+                self.links.send(link, &CoordinatorToNode::Noted);
             }
         }
     }
@@ -156,9 +158,4 @@ impl Relay {
             line.hang_up().into_iter().for_each(|link| self.close(link));
         }
     }
-}
-
-fn next_message(frames: &mut Frames<'_>) -> Option<Message> {
-    let Ok(Frame::Message(message)) = frames.next()? else { return None };
-    Some(*message)
 }

@@ -18,7 +18,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time};
 use tidemark_proto::{
-    Feed, Link, Links, Message, ProgressReport, RenewalRequest, Revision, ShardReport, View,
+    CoordinatorToNode, Feed, Link, Links, NodeToCoordinator, ProgressReport, RenewalRequest,
+    Revision, ShardReport, View,
 };
 
 use self::lag::Lag;
@@ -223,7 +224,7 @@ impl Uplink {
                 self.leader.take_if(|leader| *leader == stale);
             }
             if let Some(probe) = route.poll_echo(now) {
-                links.send(probe, &Message::Echo(now));
+                links.send(probe, &NodeToCoordinator::Ping(now));
             }
             if route.is_due(now) {
                 let linked = self.routes.iter().filter(|other| other.link.is_some());
@@ -275,7 +276,7 @@ impl Uplink {
             Way::Direct | Way::Probe => links.connect(dialled),
         };
         if way != Way::Direct {
-            links.send(link, &Message::Echo(now));
+            links.send(link, &NodeToCoordinator::Ping(now));
         }
         if way != Way::Probe {
             self.events.push_back(UplinkEvent::Join(link));
@@ -293,7 +294,7 @@ impl Uplink {
         }
         if let Some(relay) = next {
             let link = connect_via(links, relay, self.routes[index].coordinator);
-            links.send(link, &Message::Echo(now));
+            links.send(link, &NodeToCoordinator::Ping(now));
             self.routes[index].trial = Some((link, relay));
         }
     }
@@ -345,66 +346,85 @@ impl Uplink {
         &mut self,
         now: Time,
         link: Link,
-        message: Message,
+        message: CoordinatorToNode,
         view: Option<&View>,
         links: &mut Links,
-    ) -> Option<Message> {
+    ) -> Option<CoordinatorToNode> {
         let worldline = view.map(|view| view.frontier.worldline);
         match message {
-            Message::Refused(reason) => self.events.push_back(UplinkEvent::Refused(reason)),
-            Message::Foreign(reason) => self.handle_foreign(now, link, reason, view),
-            Message::Coordinators(cluster, all) => self.handle_coordinators(cluster, all, view),
-            Message::Lead(term) if term >= self.term => {
+            CoordinatorToNode::Refused(reason) => {
+                self.events.push_back(UplinkEvent::Refused(reason))
+            }
+            CoordinatorToNode::Foreign(reason) => self.handle_foreign(now, link, reason, view),
+            CoordinatorToNode::Coordinators(cluster, all) => {
+                self.handle_coordinators(cluster, all, view)
+            }
+            CoordinatorToNode::Lead(term) if term >= self.term => {
                 if term > self.term {
                     self.lag = Lag::default();
                 }
                 (self.term, self.leader, self.is_in_step) = (term, Some(link), false);
                 self.unanswered_since = None;
             }
-            Message::Relaying => self.route_of(link).into_iter().for_each(Route::handle_relaying),
-            Message::Echo(sent) => self.handle_echo(now, link, sent, view, links),
-            Message::Show(_) => {
+            CoordinatorToNode::Relaying => {
+                self.route_of(link).into_iter().for_each(Route::handle_relaying)
+            }
+            CoordinatorToNode::Echo(sent) => self.handle_echo(now, link, sent, view, links),
+            CoordinatorToNode::Show(_) => {
                 self.route_of(link).into_iter().for_each(|route| route.handle_show(now));
                 return Some(message);
             }
-            Message::CheckLog(_) | Message::StillNeeded => return Some(message),
-            Message::HearsMore(_) => links.broadcast(self.leader, &message),
+            CoordinatorToNode::CheckLog(_) | CoordinatorToNode::StillNeeded => {
+                return Some(message);
+            }
+            CoordinatorToNode::HearsMore(node) => {
+                links.broadcast(self.leader, &NodeToCoordinator::HearsMore(node))
+            }
             _ if self.leader != Some(link) => {}
-            Message::Survey(_) => links.broadcast(self.other_links(), &message),
-            Message::Outline(outline) => match view.and_then(|view| view.fill_in(outline)) {
-                Some(whole) => {
-                    reached("worker: fills in an outline of the view");
-                    return self.check_cluster(Box::new(whole), view);
+            CoordinatorToNode::Survey(survey) => {
+                links.broadcast(self.other_links(), &NodeToCoordinator::Survey(survey))
+            }
+            CoordinatorToNode::Outline(outline) => {
+                match view.and_then(|view| view.fill_in(outline)) {
+                    Some(whole) => {
+                        reached("worker: fills in an outline of the view");
+                        return self.check_cluster(Box::new(whole), view);
+                    }
+                    None => links.send(link, &NodeToCoordinator::GetView),
                 }
-                None => links.send(link, &Message::GetView),
-            },
-            Message::Feed(Feed::Step(_)) if !self.is_in_step => {}
-            Message::Feed(Feed::Whole(whole)) => return self.check_cluster(whole, view),
-            Message::Grant(renewal) => {
+            }
+            CoordinatorToNode::Feed(Feed::Step(_)) if !self.is_in_step => {}
+            CoordinatorToNode::Feed(Feed::Whole(whole)) => return self.check_cluster(whole, view),
+            CoordinatorToNode::Grant(renewal) => {
                 self.handle_grant(now, renewal, view?.settings.lease);
                 return Some(message);
             }
-            Message::Noted => self.unanswered_since = None,
-            Message::Highest(of, _) | Message::Flush(of) if Some(of) != worldline => {}
-            Message::Highest(..) if planted("ignore the highest version") => {}
-            Message::Highest(_, version) => {
+            CoordinatorToNode::Noted => self.unanswered_since = None,
+            CoordinatorToNode::Highest(of, _) | CoordinatorToNode::Flush(of)
+                if Some(of) != worldline => {}
+            CoordinatorToNode::Highest(..) if planted("ignore the highest version") => {}
+            CoordinatorToNode::Highest(_, version) => {
                 self.schedule.note_known(version);
                 return Some(message);
             }
-            Message::Flush(_) => self.flush_for = Some(self.term),
+            CoordinatorToNode::Flush(_) => self.flush_for = Some(self.term),
             _ => return Some(message),
         }
         None
     }
 
-    fn check_cluster(&mut self, theirs: Box<View>, ours: Option<&View>) -> Option<Message> {
+    fn check_cluster(
+        &mut self,
+        theirs: Box<View>,
+        ours: Option<&View>,
+    ) -> Option<CoordinatorToNode> {
         if ours.is_some_and(|ours| ours.cluster != theirs.cluster) {
             let reason = "the coordinator is another cluster's".to_owned();
             self.events.push_back(UplinkEvent::Refused(reason));
             self.leader = None;
             return None;
         }
-        Some(Message::Feed(Feed::Whole(theirs)))
+        Some(CoordinatorToNode::Feed(Feed::Whole(theirs)))
     }
 
     /// Call it once the worker has followed the leader's whole view.
@@ -479,9 +499,9 @@ impl Uplink {
     pub fn send_progress_report(&mut self, now: Time, message: ProgressReport, links: &mut Links) {
         let Some(leader) = self.leader() else { return };
         if message.renewal.is_some() && self.lag.wants_echoes() {
-            links.send(leader, &Message::Echo(now));
+            links.send(leader, &NodeToCoordinator::Ping(now));
         }
-        links.send(leader, &Message::ProgressReport(message));
+        links.send(leader, &NodeToCoordinator::ProgressReport(message));
     }
 
     /// When a message next falls due, if nothing happens before.
@@ -492,6 +512,6 @@ impl Uplink {
 
 fn connect_via(links: &mut Links, relay: SocketAddr, coordinator: SocketAddr) -> Link {
     let link = links.connect(relay);
-    links.send(link, &Message::Via(coordinator));
+    links.send(link, &NodeToCoordinator::Via(coordinator));
     link
 }

@@ -13,8 +13,8 @@ pub use report::{Report, runs};
 use tidemark_dpr::NodeId;
 use tidemark_proto::problems::{last_witness, still_a_witness, why_no_only_witness, why_no_taker};
 use tidemark_proto::{
-    ClusterStatus, Event, Frame, Frames, Links, Message, RestoreId, RestoreStep, Risk, ShardStatus,
-    Trust,
+    ClusterStatus, CoordinatorToOperator, Event, Frames, Links, OperatorToCoordinator, RestoreId,
+    RestoreStep, Risk, ShardStatus, Trust,
 };
 use tidemark_runtime::{Hub, Security};
 
@@ -66,19 +66,19 @@ impl Admin {
     }
 
     pub fn status(&self) -> Result<ClusterStatus, AdminError> {
-        self.ask(&Message::GetStatus, ASK_TIMEOUT)
+        self.ask(&OperatorToCoordinator::GetStatus, ASK_TIMEOUT)
     }
 
     /// A status with only `node`'s workers, and the shards that are worst off. Unlike the whole, it
     /// is small enough for every node of a large cluster to ask for.
     pub fn health(&self, node: NodeId) -> Result<ClusterStatus, AdminError> {
-        self.ask(&Message::GetHealth(node), ASK_TIMEOUT)
+        self.ask(&OperatorToCoordinator::GetHealth(node), ASK_TIMEOUT)
     }
 
     /// Repeats the order until the status shows it. An answer alone does not make it durable.
     pub fn set_draining(&self, node: NodeId, drains: bool) -> Result<ClusterStatus, AdminError> {
         let (order, deadline) =
-            (Message::SetDraining(node, drains), Instant::now() + DRAIN_TIMEOUT);
+            (OperatorToCoordinator::SetDraining(node, drains), Instant::now() + DRAIN_TIMEOUT);
         let mut status = self.ask(&order, 3 * ASK_TIMEOUT)?;
         while status.draining.contains(&node) != drains {
             if Instant::now() > deadline {
@@ -104,12 +104,12 @@ impl Admin {
 
     /// Repeats the order to every coordinator until a leader answers. It does not cover a later wait.
     pub fn accept(&self, risk: Risk) -> Result<ClusterStatus, AdminError> {
-        self.ask(&Message::Accept(risk), ACCEPT_TIMEOUT)
+        self.ask(&OperatorToCoordinator::Accept(risk), ACCEPT_TIMEOUT)
     }
 
     /// The step has been taken once the view shows it. An answer alone does not make it durable.
     pub(crate) fn restore(&self, id: RestoreId, step: RestoreStep) -> Result<(), AdminError> {
-        self.ask(&Message::Restore(id, step), 5 * ASK_TIMEOUT).map(drop)
+        self.ask(&OperatorToCoordinator::Restore(id, step), 5 * ASK_TIMEOUT).map(drop)
     }
 
     /// Moves every shard and copy off `node`, and returns once it can be switched off.
@@ -139,7 +139,7 @@ impl Admin {
                 return Err(AdminError::NoTaker(node, cause.to_owned()));
             }
             thread::sleep(DRAIN_POLL);
-            status = self.ask(&Message::GetStatus, DRAIN_TIMEOUT)?;
+            status = self.ask(&OperatorToCoordinator::GetStatus, DRAIN_TIMEOUT)?;
             if !status.draining.contains(&node) {
                 return Err(AdminError::Undone(node));
             }
@@ -147,7 +147,11 @@ impl Admin {
     }
 
     /// Asks them all at once, so that one that hangs delays nothing.
-    fn ask(&self, question: &Message, timeout: Duration) -> Result<ClusterStatus, AdminError> {
+    fn ask(
+        &self,
+        question: &OperatorToCoordinator,
+        timeout: Duration,
+    ) -> Result<ClusterStatus, AdminError> {
         let mut hub = Hub::new(None, &self.security, Trust::Peer)?;
         let (mut links, mut events, mut refusal) = (Links::default(), Vec::new(), None);
         let mut asked = vec![None; self.coordinators.len()];
@@ -167,9 +171,9 @@ impl Admin {
             hub.poll(&mut links, Some(wait), &mut events)?;
             for event in events.drain(..) {
                 let Event::Received(link, bytes) = event else { continue };
-                match first_message(&bytes) {
-                    Some(Message::Status(status)) => return Ok(*status),
-                    Some(Message::Refused(why)) => refusal = Some(why),
+                match Frames(&bytes).next_message() {
+                    Some(CoordinatorToOperator::Status(status)) => return Ok(*status),
+                    Some(CoordinatorToOperator::Refused(why)) => refusal = Some(why),
                     _ => {}
                 }
                 links.close(link);
@@ -177,13 +181,6 @@ impl Admin {
         }
         let silence = || AdminError::NoAnswer(hub.last_failure().unwrap_or("timed out").into());
         Err(refusal.map_or_else(silence, AdminError::Refused))
-    }
-}
-
-fn first_message(bytes: &[u8]) -> Option<Message> {
-    match Frames(bytes).next()? {
-        Ok(Frame::Message(message)) => Some(*message),
-        _ => None,
     }
 }
 

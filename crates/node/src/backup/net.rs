@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use tidemark_client::Lineage;
 use tidemark_dpr::{ClientId, NodeId, ShardId};
 use tidemark_proto::{
-    BackupAsk, BackupPart, Event, Feed, Frame, Frames, Link, Links, Message, Trust, View,
+    BackupAsk, BackupPart, ClientToWorker, Event, Feed, Frames, Link, Links, Trust,
+    TrustedToWorker, View, WorkerToClient,
 };
 use tidemark_runtime::Hub;
 
@@ -87,7 +88,7 @@ impl Net {
     pub fn ask_to_confirm(&mut self) {
         self.asked += 1;
         if let Some((link, _)) = self.feed {
-            self.links.send(link, &Message::Confirm(self.asked));
+            self.links.send(link, &ClientToWorker::Confirm(self.asked));
         }
     }
 
@@ -97,7 +98,7 @@ impl Net {
 
     pub fn connect(&mut self, to: SocketAddr) -> Link {
         let (link, cluster) = (self.links.connect(to), self.view.as_ref().map(|it| it.cluster));
-        self.links.send(link, &Message::Hello { client: ClientId(rand::random()), cluster });
+        self.links.send(link, &ClientToWorker::Hello { client: ClientId(rand::random()), cluster });
         link
     }
 
@@ -106,7 +107,7 @@ impl Net {
     }
 
     pub fn ask(&mut self, link: Link, ask: BackupAsk) {
-        self.links.send(link, &Message::BackupAsk(ask));
+        self.links.send(link, &TrustedToWorker::BackupAsk(ask));
     }
 
     /// Sends, waits, follows the feed, and returns what else has arrived.
@@ -127,13 +128,15 @@ impl Net {
                 Event::Closed(link) => arrivals.push((link, Arrival::Closed)),
                 Event::Received(link, bytes) => {
                     for frame in Frames(&bytes) {
-                        let Ok(Frame::Message(message)) = frame else {
+                        let Some(message) = frame.ok().and_then(|it| it.message()) else {
                             return Err(Interrupted("a worker sent a malformed frame".to_owned()));
                         };
-                        match *message {
+                        match message {
                             message if self.is_feed(link) => self.follow(link, message)?,
-                            Message::Refused(why) => arrivals.push((link, Arrival::Refused(why))),
-                            Message::BackupPart(shard, part) => {
+                            WorkerToClient::Refused(why) => {
+                                arrivals.push((link, Arrival::Refused(why)))
+                            }
+                            WorkerToClient::BackupPart(shard, part) => {
                                 arrivals.push((link, Arrival::Part(shard, part)));
                             }
                             _ => {}
@@ -161,37 +164,37 @@ impl Net {
         // Another cluster may have a seed's address, and an unconfirmed view may be that one's.
         self.view.take_if(|_| self.confirmed == 0);
         let link = self.connect(self.seeds[self.tried % self.seeds.len()]);
-        self.links.send(link, &Message::Subscribe);
-        self.links.send(link, &Message::Confirm(self.asked));
+        self.links.send(link, &ClientToWorker::Subscribe);
+        self.links.send(link, &ClientToWorker::Confirm(self.asked));
         (self.feed, self.tried) = (Some((link, false)), self.tried + 1);
         self.switch_at = Instant::now() + SEED_TIMEOUT;
     }
 
-    fn follow(&mut self, link: Link, message: Message) -> Result<(), BackupError> {
+    fn follow(&mut self, link: Link, message: WorkerToClient) -> Result<(), BackupError> {
         let has_whole = self.feed == Some((link, true));
         match (message, &mut self.view) {
-            (Message::Feed(Feed::Whole(whole)), Some(view))
+            (WorkerToClient::Feed(Feed::Whole(whole)), Some(view))
                 if !Lineage::of(view).has(&whole)
                     || whole.is_later_than(view) != (whole.revision > view.revision) =>
             {
                 return Err(Interrupted("the cluster has gone back to an old copy".to_owned()));
             }
             // If this cluster is a snapshot's copy, that worker may be the original's.
-            (Message::Feed(Feed::Whole(whole)), Some(view))
+            (WorkerToClient::Feed(Feed::Whole(whole)), Some(view))
                 if whole.point().era != view.point().era && !whole.is_later_than(view) =>
             {
                 self.leave_feed(UNCONFIRMED.to_owned());
             }
-            (Message::Feed(Feed::Whole(whole)), view) => {
+            (WorkerToClient::Feed(Feed::Whole(whole)), view) => {
                 view.get_or_insert_with(|| (*whole).clone()).follow(&Feed::Whole(whole));
                 self.feed = Some((link, true));
             }
-            (Message::Feed(step), Some(view)) if has_whole => view.follow(&step),
-            (Message::Confirmed(number), _) if has_whole => {
+            (WorkerToClient::Feed(step), Some(view)) if has_whole => view.follow(&step),
+            (WorkerToClient::Confirmed(number), _) if has_whole => {
                 self.confirmed = self.confirmed.max(number);
                 self.switch_at = Instant::now() + SEED_TIMEOUT;
             }
-            (Message::Refused(why), _) => self.leave_feed(why),
+            (WorkerToClient::Refused(why), _) => self.leave_feed(why),
             _ => {}
         }
         Ok(())
@@ -249,8 +252,8 @@ mod tests {
         };
         net.switch_feed();
         let (link, _) = net.feed.unwrap();
-        net.follow(link, Message::Feed(Feed::Whole(theirs.into())))?;
-        net.follow(link, Message::Confirmed(2))?;
+        net.follow(link, WorkerToClient::Feed(Feed::Whole(theirs.into())))?;
+        net.follow(link, WorkerToClient::Confirmed(2))?;
         Ok(net.is_confirmed())
     }
 

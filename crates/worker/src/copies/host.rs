@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ShardId, Time};
-use tidemark_proto::{Ack, Deletions, Job, Link, Message, Revision};
+use tidemark_proto::{Ack, Deletions, Job, Link, NodeToCoordinator, Revision, WorkerToWorker};
 
 use crate::context::{Context, Timer};
 use crate::disk::Work;
@@ -57,7 +57,7 @@ impl ReplicaHost {
         // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
         if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
             for ack in cx.disk.interim_acks(now, &job).into_iter().flatten() {
-                cx.links.send(link, &Message::Ack(shard, ack));
+                cx.links.send(link, &WorkerToWorker::Ack(shard, ack));
             }
             let work = Work::Job { origin: Some(link), job };
             cx.disk.push(view, shard, work);
@@ -94,7 +94,7 @@ impl ReplicaHost {
     ) {
         for ack in acks {
             match (origin, cx.shards.get_mut(shard)) {
-                (Some(link), _) => cx.links.send(link, &Message::Ack(shard, ack)),
+                (Some(link), _) => cx.links.send(link, &WorkerToWorker::Ack(shard, ack)),
                 (None, Some(owned)) => owned.writer.handle_ack(cx.config.worker.node, ack, now),
                 (None, None) => {}
             }
@@ -140,7 +140,7 @@ impl ReplicaHost {
         if planted("delete on the view's word") {
             self.handle_may_delete(cx, asked);
         } else if is_due {
-            cx.links.broadcast(cx.uplink.leader(), &Message::AskToDelete(asked));
+            cx.links.broadcast(cx.uplink.leader(), &NodeToCoordinator::AskToDelete(asked));
         }
     }
 

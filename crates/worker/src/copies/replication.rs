@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{Ack, Job, Link, Member, Message, WorkerId};
+use tidemark_proto::{Ack, Job, Link, Member, WorkerId, WorkerToWorker};
 
 use crate::context::Context;
 use crate::disk::Work;
@@ -46,7 +46,7 @@ impl Replication {
             (Some(&(link, _)), _) => link,
             (None, Some(member)) => {
                 let link = cx.links.connect(member.address);
-                cx.links.send(link, &Message::JobsFor(view.cluster, member.incarnation));
+                cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
                 self.hosts.insert(host, (link, member));
                 link
             }
@@ -55,7 +55,7 @@ impl Replication {
                 return shard.writer.handle_link_down(node, now);
             }
         };
-        cx.links.send(link, &Message::Job(shard, revision, job));
+        cx.links.send(link, &WorkerToWorker::Job(shard, revision, job));
     }
 
     pub fn handle_ack(

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time, Version};
-use tidemark_proto::{Detour, LastReports, Message, ShardReport};
+use tidemark_proto::{Detour, LastReports, NodeToCoordinator, ShardReport};
 
 use crate::context::{Context, Timer};
 
@@ -67,7 +67,7 @@ impl Detoured {
             let (worker, incarnation) = (cx.config.worker, cx.config.member.incarnation);
             let (worldline, highest) = (view.frontier.worldline, cx.highest);
             let detour = Detour { worker, incarnation, worldline, highest, reports };
-            cx.links.broadcast(cx.uplink.other_links(), &Message::Detour(detour));
+            cx.links.broadcast(cx.uplink.other_links(), &NodeToCoordinator::Detour(detour));
         }
         if may_be_awaited {
             self.keep_pace(cx, now);
@@ -106,5 +106,5 @@ pub(crate) fn send_last_reports(cx: &mut Context, now: Time) {
     let (worker, incarnation) = (cx.config.worker, cx.config.member.incarnation);
     let detour = Detour { worker, incarnation, worldline, highest, reports };
     let links = cx.uplink.links();
-    cx.links.broadcast(links, &Message::LastReports(LastReports { detour, ends }));
+    cx.links.broadcast(links, &NodeToCoordinator::LastReports(LastReports { detour, ends }));
 }

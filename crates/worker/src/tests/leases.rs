@@ -28,8 +28,8 @@ fn next_renewal(rig: &mut Rig, now: Now) -> Option<RenewalRequest> {
     rig.worker.links().out(rig.coordinator).clear();
     rig.worker.tick(now);
     Frames(rig.worker.links().out(rig.coordinator)).find_map(|frame| match frame {
-        Ok(Frame::Message(message)) => match *message {
-            Message::ProgressReport(progress_report) => progress_report.renewal,
+        Ok(Frame::Message(message)) => match message.decode().unwrap() {
+            NodeToCoordinator::ProgressReport(progress_report) => progress_report.renewal,
             _ => None,
         },
         _ => None,
@@ -37,7 +37,10 @@ fn next_renewal(rig: &mut Rig, now: Now) -> Option<RenewalRequest> {
 }
 
 fn grant(rig: &mut Rig, now: Now, renewal: RenewalRequest) {
-    rig.worker.handle_message(now, rig.coordinator, Message::Grant(renewal));
+    rig.worker.handle_event(
+        now,
+        Event::Received(rig.coordinator, CoordinatorToNode::Grant(renewal).to_frame()),
+    );
 }
 
 fn renew(rig: &mut Rig, now: Now) {

@@ -33,7 +33,7 @@ impl Bench {
         rig.view = founded(rig.worker.cx.config.member);
         rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
         (rig.view.settings.shards, rig.view.frontier) = (shards, Frontier::new(shards));
-        rig.tell(coordinator, Message::Lead(Revision(1)));
+        rig.tell(coordinator, CoordinatorToNode::Lead(Revision(1)));
         rig.announce();
 
         let disk = MemDisk::new();
@@ -42,12 +42,12 @@ impl Bench {
         (0..3).for_each(|_| bench.step());
         bench.rig.view.layout.shards.iter_mut().for_each(|it| it.phase = Phase::Serving);
         bench.step();
-        let hello = Message::Hello { client: ClientId(1), cluster: None };
+        let hello = ClientToWorker::Hello { client: ClientId(1), cluster: None };
         bench.tell(bench.rig.visitor, hello);
         bench
     }
 
-    fn tell(&mut self, link: Link, message: Message) {
+    fn tell(&mut self, link: Link, message: impl Message) {
         self.rig.worker.handle_event(self.now, Event::Received(link, message.to_frame()));
     }
 
@@ -69,11 +69,11 @@ impl Bench {
         view.revision.0 += 1;
         worker.links().out(*coordinator).clear();
         let (coordinator, feed) = (*coordinator, Feed::Whole(Box::new(view.clone())));
-        self.tell(coordinator, Message::Feed(feed));
+        self.tell(coordinator, CoordinatorToNode::Feed(feed));
         // It answers every renewal so far, as a lease that the wall clock has ended needs a new one.
         let renewal =
             RenewalRequest { number: u32::MAX.into(), sent: self.now.time, is_urgent: false };
-        self.tell(coordinator, Message::Grant(renewal));
+        self.tell(coordinator, CoordinatorToNode::Grant(renewal));
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -367,7 +367,7 @@ fn one_command_may_log_more_than_its_workers_share_of_the_disk() {
         bench.step();
     }
     for _ in 0..200 {
-        bench.tell(bench.rig.coordinator, Message::OthersMayLog(150 * MIB));
+        bench.tell(bench.rig.coordinator, CoordinatorToNode::OthersMayLog(150 * MIB));
         bench.step();
     }
     assert!(!bench.run(0, &[b"rename", b"k", b"old"]), "the others may be doing the same");
@@ -565,7 +565,7 @@ fn a_worker_leaves_room_for_a_snapshot_of_another_workers_larger_shard() {
     let mut bench = Bench::new(8, Tuning::default());
     bench.disk.set_capacity(Some(24 * MIB));
     let is_taken = |&key: &usize| {
-        bench.tell(bench.rig.coordinator, Message::KeepRoomFor(10 * MIB));
+        bench.tell(bench.rig.coordinator, CoordinatorToNode::KeepRoomFor(10 * MIB));
         bench.step();
         bench.set(key % 8, key, 32 * KIB)
     };

@@ -87,8 +87,8 @@ fn closing_thousands_of_links_that_await_a_confirmation_is_announced() {
     let links: Vec<_> = (0..3000).map(|_| rig.worker.links().accept()).collect();
     for &link in &links {
         rig.worker.handle_event(Now::default(), Event::Accepted(link, Trust::Client));
-        rig.tell(link, Message::Subscribe);
-        rig.tell(link, Message::Confirm(1));
+        rig.tell(link, ClientToWorker::Subscribe);
+        rig.tell(link, ClientToWorker::Confirm(1));
     }
     let closings: Vec<_> = links.into_iter().map(Event::Closed).collect();
     assert!(is_announced(|| rig.worker.handle_events(Now::default(), &closings)));

@@ -41,7 +41,7 @@ impl Rig {
         (rig.view.settings.shards, rig.view.frontier) = (shards, Frontier::new(shards));
         rig.view.settings.lease = Duration::from_secs(60);
         rig.view.layout.shards = vec![rig.view.layout.shards[0].clone(); shards];
-        rig.tell(rig.coordinator, Message::Lead(Revision(1)));
+        rig.tell(rig.coordinator, CoordinatorToNode::Lead(Revision(1)));
         rig.announce();
         for _ in 0..shards {
             rig.worker.do_chores(Now::default());
@@ -56,9 +56,9 @@ impl Rig {
         rig.announce();
         rig.tell(
             rig.coordinator,
-            Message::Grant(RenewalRequest { number: 0, sent: Time(0), is_urgent: false }),
+            CoordinatorToNode::Grant(RenewalRequest { number: 0, sent: Time(0), is_urgent: false }),
         );
-        rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
+        rig.tell(rig.visitor, ClientToWorker::Hello { client: ClientId(1), cluster: None });
         rig.has_token = false;
         rig.worker.limit_memory(Some(LIMIT_BYTES));
         rig
@@ -134,7 +134,10 @@ fn overdue_writes_pass_those_that_take_all_the_room_after_each_commit_but_not_by
             rig.versions_waited = Request::MAX_VERSIONS_WAITED;
             let ran = (0..100).filter(|&key| set(&mut rig, key, value)).count();
             assert!((1..=most).contains(&ran), "{ran} writes of {} bytes ran", value.len());
-            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.cx.highest.next()));
+            rig.tell(
+                rig.coordinator,
+                CoordinatorToNode::Highest(WorldLine(1), rig.worker.cx.highest.next()),
+            );
             rig.commit();
         }
     }
@@ -151,7 +154,7 @@ fn a_client_that_keeps_changing_its_id_is_held_to_the_memory_limit() {
             rig.visitor = rig.worker.links().accept();
             rig.worker.handle_event(Now::default(), Event::Accepted(rig.visitor, Trust::Client));
             let client = ClientId((number % ids).into());
-            rig.tell(rig.visitor, Message::Hello { client, cluster: None });
+            rig.tell(rig.visitor, ClientToWorker::Hello { client, cluster: None });
             // This is a write, so its reply stays in a receipt.
             rig.ask(number, "getex parcel");
         }
@@ -165,7 +168,7 @@ fn a_client_that_keeps_changing_its_id_is_held_to_the_memory_limit() {
 impl Rig {
     fn become_client(&mut self, id: u128) {
         self.worker.handle_event(Now::default(), Event::Accepted(self.visitor, Trust::Client));
-        self.tell(self.visitor, Message::Hello { client: ClientId(id), cluster: None });
+        self.tell(self.visitor, ClientToWorker::Hello { client: ClientId(id), cluster: None });
     }
 
     /// Sends a request in the last slot, which takes the most memory.
@@ -183,7 +186,7 @@ impl Rig {
             self.in_last_slot(attempt, 1, line);
             self.tell(
                 self.coordinator,
-                Message::Highest(WorldLine(1), self.worker.cx.highest.next()),
+                CoordinatorToNode::Highest(WorldLine(1), self.worker.cx.highest.next()),
             );
             self.commit();
         }
@@ -268,7 +271,10 @@ fn attempts_in_any_order_agree_while_the_room_for_slots_comes_and_goes() {
                 Outcome::OutOfMemory => 2,
                 other => panic!("{other:?}"),
             }] += 1;
-            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.cx.highest.next()));
+            rig.tell(
+                rig.coordinator,
+                CoordinatorToNode::Highest(WorldLine(1), rig.worker.cx.highest.next()),
+            );
             rig.commit();
         }
     }
@@ -280,7 +286,7 @@ fn a_restore_goes_on_in_shards_that_were_loaded_with_what_earlier_releases_did_n
     let mut rig = Rig::limited(1);
     rig.view.restore = Some(Restore { id: RestoreId(1), is_filling: true });
     rig.announce();
-    rig.tell(rig.visitor, Message::Restoring(RestoreId(1)));
+    rig.tell(rig.visitor, TrustedToWorker::Restoring(RestoreId(1)));
     let fill = |rig: &mut Rig, effect: &[u8]| {
         let store = &mut rig.worker.cx.shards.get_mut(SHARD).unwrap().store;
         store.apply(b"\x15\x00").expect("it is cleared");
@@ -322,7 +328,10 @@ fn commands_that_are_allowed_at_the_limit_add_no_more_than_the_slack() {
         let mut ask = |rig: &mut Rig, line: &str| {
             number += 1;
             let reply = rig.ask(number, line);
-            rig.tell(rig.coordinator, Message::Highest(WorldLine(1), rig.worker.cx.highest.next()));
+            rig.tell(
+                rig.coordinator,
+                CoordinatorToNode::Highest(WorldLine(1), rig.worker.cx.highest.next()),
+            );
             rig.commit();
             reply
         };

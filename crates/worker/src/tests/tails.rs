@@ -22,7 +22,7 @@ fn a_shard_that_cannot_commit_keeps_no_other_shards_committed_writes_in_the_tail
     let mut rig = Rig::without_a_view(usize::MAX);
     rig.worker.ownership.tail = Some(open(&file));
     rig.serve();
-    rig.tell(rig.visitor, Message::Hello { client: ClientId(1), cluster: None });
+    rig.tell(rig.visitor, ClientToWorker::Hello { client: ClientId(1), cluster: None });
     // A second shard has one version, which never commits.
     let (start, empty) = (Position::default(), (Store::new(0), Receipts::default()));
     let versions = Versions::new(STALLED, 2, Version(0), start);

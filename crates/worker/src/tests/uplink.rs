@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, Frontier, Incarnation, NodeId, Now, Time, WorldLine};
 use tidemark_proto::{
-    Action, Change, Feed, Frame, Frames, Layout, Link, Member, Message, Node, ProgressReport,
-    Revision, Settings, Step, TokenKey, View, WorkerId,
+    Action, Change, CoordinatorToNode, Event, Feed, Frame, Frames, Layout, Link, Member, Message,
+    Node, NodeToCoordinator, ProgressReport, Revision, Settings, Step, TokenKey, View, WorkerId,
 };
 
 use crate::{Tuning, Worker, WorkerConfig};
@@ -32,9 +32,9 @@ fn new_worker(coordinators: u16, relays: &[SocketAddr]) -> Worker {
     Worker::new(config, Now::default())
 }
 
-fn view_without_members() -> Message {
+fn view_without_members() -> CoordinatorToNode {
     let (lease, node) = (Duration::from_secs(1), Node { workers: vec![None], is_draining: false });
-    Message::Feed(Feed::Whole(Box::new(View {
+    CoordinatorToNode::Feed(Feed::Whole(Box::new(View {
         revision: Revision(1),
         cluster: ClusterId(1),
         token_key: TokenKey([9; 32]),
@@ -56,7 +56,7 @@ fn dials(worker: &mut Worker) -> Vec<(Link, SocketAddr)> {
 }
 
 fn lease_requests(worker: &mut Worker, link: Link) -> usize {
-    let asks = |frame: &Frame| matches!(frame, Frame::Message(it) if matches!(**it, Message::ProgressReport(ProgressReport { renewal: Some(_), .. })));
+    let asks = |frame: &Frame| matches!(frame, Frame::Message(it) if matches!(it.decode().unwrap(), NodeToCoordinator::ProgressReport(ProgressReport { renewal: Some(_), .. })));
     Frames(worker.links().out(link)).map(Result::unwrap).filter(asks).count()
 }
 
@@ -65,15 +65,16 @@ fn a_worker_asks_for_a_lease_as_soon_as_it_is_admitted() {
     let (mut worker, now) = (new_worker(1, &[]), Now::default());
     worker.tick(now);
     let link = dials(&mut worker)[0].0;
-    worker.handle_message(now, link, Message::Lead(Revision(1)));
-    worker.handle_message(now, link, view_without_members());
+    worker
+        .handle_event(now, Event::Received(link, CoordinatorToNode::Lead(Revision(1)).to_frame()));
+    worker.handle_event(now, Event::Received(link, view_without_members().to_frame()));
     worker.tick(now);
     assert_eq!(lease_requests(&mut worker, link), 1);
 
     let node = Node { workers: vec![Some(worker.cx.config.member)], is_draining: false };
     let (changes, fenced) = (vec![Change::Node(NodeId(0), node)], WorldLine(1));
     let step = Feed::Step(Step { revision: Revision(2), changes, fenced });
-    worker.handle_message(now, link, Message::Feed(step));
+    worker.handle_event(now, Event::Received(link, CoordinatorToNode::Feed(step).to_frame()));
     worker.tick(now);
     assert_eq!(lease_requests(&mut worker, link), 2);
 }
@@ -104,10 +105,19 @@ fn another_clusters_coordinator_ends_only_a_worker_that_no_other_has_taken() {
         let (mut worker, now) = (new_worker(coordinators, &[]), Now::default());
         worker.tick(now);
         let links: Vec<_> = dials(&mut worker).into_iter().map(|(link, _)| link).collect();
-        worker.handle_message(now, links[0], Message::Foreign("it is another's".into()));
+        worker.handle_event(
+            now,
+            Event::Received(
+                links[0],
+                CoordinatorToNode::Foreign("it is another's".into()).to_frame(),
+            ),
+        );
         if is_taken {
-            worker.handle_message(now, links[1], Message::Lead(Revision(1)));
-            worker.handle_message(now, links[1], view_without_members());
+            worker.handle_event(
+                now,
+                Event::Received(links[1], CoordinatorToNode::Lead(Revision(1)).to_frame()),
+            );
+            worker.handle_event(now, Event::Received(links[1], view_without_members().to_frame()));
         }
         for second in 1..=seconds {
             worker.tick(Now { time: now.time + Duration::from_secs(second), ..now });

@@ -18,7 +18,9 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidemark_dpr::ClusterId;
-use tidemark_proto::{Answer, Ask, Edition, Kept, Link, Message, Run, Show, Term, Verdict};
+use tidemark_proto::{
+    Answer, Ask, Edition, Kept, Link, NodeToCoordinator, Run, Show, Term, Verdict,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::answers::MarkFile;
@@ -104,7 +106,7 @@ impl Witness {
             let answer = Answer::Failed(answers::FOREIGN_DISK.to_owned());
             let (writes, promised) = (question.writes(), Term::default());
             let verdict = Verdict { term, round, writes, run, is_suspect: true, promised, answer };
-            cx.links.send(link, &Message::Verdict(verdict));
+            cx.links.send(link, &NodeToCoordinator::Verdict(verdict));
             return true;
         }
         let kind = (link, discriminant(&question.job));
@@ -137,7 +139,7 @@ impl Witness {
         if let Answer::Accepted(_) = verdict.answer {
             cx.config.mark = self.offered;
         }
-        cx.links.send(link, &Message::Verdict(verdict));
+        cx.links.send(link, &NodeToCoordinator::Verdict(verdict));
     }
 }
 

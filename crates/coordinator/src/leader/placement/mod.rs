@@ -250,7 +250,7 @@ impl Leader {
                 });
             }
             (Some(Stage::Vacated), Some(migration_target)) => {
-                reached("coordinator: migrations a shard back");
+                reached("coordinator: migrates a shard back");
                 self.shift(shard, migration_target);
                 self.assign(now, shard, owner);
             }

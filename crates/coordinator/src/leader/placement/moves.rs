@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{Links, Message, Phase};
+use tidemark_proto::{CoordinatorToNode, Links, Phase};
 
 use super::Leader;
 use super::balance::PRELOAD_TIMEOUT;
@@ -116,7 +116,10 @@ impl Leader {
             if let Some(link) = self.roster.admitted(layout, worker).and_then(|it| it.link) {
                 links.send(
                     link,
-                    &Message::RemotePreload(shard, self.finder.positions()[shard.index()]),
+                    &CoordinatorToNode::RemotePreload(
+                        shard,
+                        self.finder.positions()[shard.index()],
+                    ),
                 );
             }
         }

@@ -6,14 +6,14 @@ use std::{io, thread};
 
 use mio::Waker;
 use tidemark_log::Volume;
-use tidemark_proto::{Link, LogCheck, Message};
+use tidemark_proto::{Link, LogCheck, NodeToCoordinator};
 use tidemark_worker::{LogReader, Worker};
 
 /// Runs a worker's checks on a thread that lasts only as long as they do.
 pub(super) struct LogChecker {
     volume: Arc<dyn Volume>,
     waker: Arc<Waker>,
-    answers: Option<Receiver<(Link, Message)>>,
+    answers: Option<Receiver<(Link, NodeToCoordinator)>>,
 }
 
 impl LogChecker {
@@ -43,7 +43,7 @@ impl LogChecker {
             for (link, check) in checks {
                 let outcome = reader.check(check).map_err(|error| error.to_string());
                 // It fails only if the event loop has ended.
-                let _ = answer.send((link, Message::LogChecked(check, outcome)));
+                let _ = answer.send((link, NodeToCoordinator::LogChecked(check, outcome)));
             }
             drop(answer);
             let _ = waker.wake();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{Time, Version};
-use tidemark_proto::{Event, Frame, Frames, Link, Links, Message};
+use tidemark_proto::{CoordinatorToOperator, Event, Frames, Link, Links, OperatorToCoordinator};
 
 use crate::sim::env::Env;
 use crate::sim::network::Me;
@@ -33,11 +33,10 @@ impl Operator {
     fn hear(&mut self, env: &mut Env, link: Link, bytes: &[u8]) {
         let line = self.lines.iter_mut().flatten().find(|(open, _)| *open == link);
         let Some(asked) = line.and_then(|(_, asked)| asked.take()) else { return };
-        let Some(Ok(Frame::Message(message))) = Frames(bytes).next() else { return };
-        let problem = match &*message {
-            Message::Refused(excuse) => Some(excuse),
-            Message::Status(status) => status.shards[0].problem.as_ref(),
-            _ => None,
+        let Some(message) = Frames(bytes).next_message() else { return };
+        let problem = match &message {
+            CoordinatorToOperator::Refused(excuse) => Some(excuse),
+            CoordinatorToOperator::Status(status) => status.shards[0].problem.as_ref(),
         };
         if let Some((problem, lost)) = problem.zip(env.lost)
             && problem.contains(&format!("node {lost} has not answered"))
@@ -45,7 +44,7 @@ impl Operator {
         {
             env.replacement_asked_at = Some(env.now);
         }
-        let Message::Status(status) = *message else { return };
+        let CoordinatorToOperator::Status(status) = message else { return };
 
         let committed: Vec<_> = status.shards.iter().map(|shard| shard.committed).collect();
         let reaches =
@@ -62,13 +61,17 @@ impl Operator {
     }
 
     /// A drain may be refused, so every other question is for the status alone.
-    fn question(env: &mut Env) -> Message {
+    fn question(env: &mut Env) -> OperatorToCoordinator {
         let mut draining = env.status.iter().flat_map(|(_, status)| status.draining.clone());
         let is_wanted = |node| Some(node) == env.draining || env.still_draining.contains(&node);
         match (draining.find(|&node| !is_wanted(node)), env.draining) {
-            (Some(unwanted), _) => Message::SetDraining(unwanted, false),
-            (None, Some(node)) if env.dice.chance(0.5) => Message::SetDraining(node, true),
-            _ => env.accepting.map_or(Message::GetStatus, Message::Accept),
+            (Some(unwanted), _) => OperatorToCoordinator::SetDraining(unwanted, false),
+            (None, Some(node)) if env.dice.chance(0.5) => {
+                OperatorToCoordinator::SetDraining(node, true)
+            }
+            _ => env
+                .accepting
+                .map_or(OperatorToCoordinator::GetStatus, OperatorToCoordinator::Accept),
         }
     }
 }

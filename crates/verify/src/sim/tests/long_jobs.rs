@@ -250,7 +250,7 @@ fn a_shard_that_another_worker_of_its_node_cannot_load_goes_back_to_the_memory_t
             shape.balance_above = Some(1);
         });
         world.env.machines[0].disk_delay = Duration::from_millis(20);
-        play_to_path(world, "coordinator: migrations a shard to another worker");
+        play_to_path(world, "coordinator: migrates a shard to another worker");
         world.env.machines[0].disk.wipe();
         play(world, 3000);
         finish_quickly(world)

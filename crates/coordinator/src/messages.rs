@@ -1,0 +1,209 @@
+//! Gives each message from a node, an operator or another coordinator to the role that is being played.
+
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{Now, Time};
+use tidemark_proto::{
+    Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link,
+    NodeToCoordinator, OperatorToCoordinator, Risk,
+};
+
+use crate::{Coordinator, Role};
+
+impl Coordinator {
+    pub(super) fn handle_message(&mut self, now: Now, link: Link, message: Encoded<'_>) {
+        if let Some(message) = message.decode() {
+            self.handle_node(now, link, message);
+        } else if let Some(message) = message.decode() {
+            self.handle_colleague(now.time, message);
+        } else if let Some(message) = message.decode() {
+            self.handle_operator(now.time, link, message);
+        } else {
+            self.close(link);
+        }
+    }
+
+    fn handle_node(&mut self, both_clocks: Now, link: Link, message: NodeToCoordinator) {
+        let (now, cluster) = (both_clocks.time, self.cluster());
+        match (message, &mut self.role) {
+            (NodeToCoordinator::Bundle(bundle), _) => {
+                self.handle_bundle(both_clocks, link, &bundle)
+            }
+            (NodeToCoordinator::Alive(_), _) if planted("ignore the heartbeat") => {}
+            (NodeToCoordinator::Alive(worker), _) => {
+                self.signs.insert(worker, now);
+                self.colleagues.add_listener(link, cluster, &mut self.links);
+            }
+            (NodeToCoordinator::Freeing(worker), Role::Leader(leader)) => {
+                leader.handle_freeing(now, worker)
+            }
+            // It is repeated, so a new leader soon hears it.
+            (NodeToCoordinator::Freeing(_), _) => self.ask_workers_to_stay(now),
+            (NodeToCoordinator::Ping(sent), _) => {
+                self.links.send(link, &CoordinatorToNode::Echo(sent))
+            }
+            (NodeToCoordinator::Join(join), _) => {
+                let worker = join.worker;
+                self.visitors.insert(link, Some(join.clone()));
+                self.questioned.remove(&link);
+                self.welcome(now, link, join);
+                if self.visitors.get(&link).is_some_and(Option::is_some) {
+                    self.signs.insert(worker, now);
+                    self.colleagues.add_listener(link, cluster, &mut self.links);
+                }
+            }
+            (NodeToCoordinator::ProgressReport(progress_report), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    self.signs.insert(join.worker, now);
+                    leader.handle_progress_report(
+                        now,
+                        link,
+                        join.worker,
+                        progress_report,
+                        &mut self.links,
+                    );
+                }
+            }
+            (NodeToCoordinator::AskToDelete(asked), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    let allowed = leader.allow_deletions(now, join, asked);
+                    self.links.send(link, &CoordinatorToNode::MayDelete(allowed));
+                }
+            }
+            (NodeToCoordinator::Verdict(verdict), _) => self.handle_verdict(now, link, verdict),
+            (NodeToCoordinator::LogChecked(check, outcome), _) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    self.log_checks.handle_answer(join.worker.node, check, outcome);
+                }
+            }
+            (NodeToCoordinator::Detour(detour), Role::Standby(_)) => {
+                self.colleagues.tell(
+                    now,
+                    &CoordinatorToCoordinator::Detoured(detour),
+                    &mut self.links,
+                );
+            }
+            (NodeToCoordinator::Detour(detour), Role::Leader(leader)) => {
+                leader.handle_detour(now, detour);
+            }
+            (NodeToCoordinator::LastReports(last), role) => {
+                if let Role::Leader(leader) = role {
+                    leader.handle_last_reports(now, &last);
+                }
+                self.last_reports.insert(last.detour.worker, last);
+            }
+            (NodeToCoordinator::Survey(survey), _) => self.handle_survey(now, link, &survey),
+            (NodeToCoordinator::HearsMore(node), Role::Leader(leader)) => {
+                leader.handle_hears_more(now, node)
+            }
+            (NodeToCoordinator::HearsMore(_), Role::Standby(_)) => {}
+            (NodeToCoordinator::GetView, Role::Leader(leader)) => {
+                leader.handle_get_view(link, &mut self.links);
+            }
+            // The rest are for a relay or a leader.
+            (NodeToCoordinator::Via(_), _) | (_, Role::Standby(_)) => self.close(link),
+        }
+    }
+
+    fn handle_bundle(&mut self, now: Now, relay: Link, bundle: &Bundle) {
+        if self.links.is_carried(relay) {
+            return self.close(relay);
+        }
+        for event in self.channels.receive(relay, bundle, &mut self.links) {
+            self.handle_event(now, event);
+        }
+    }
+
+    fn handle_colleague(&mut self, now: Time, message: CoordinatorToCoordinator) {
+        let cluster = self.cluster();
+        if let CoordinatorToCoordinator::Leading(of)
+        | CoordinatorToCoordinator::Leaderless(of, _)
+        | CoordinatorToCoordinator::Claiming(of, ..)
+        | CoordinatorToCoordinator::Resigning(of)
+        | CoordinatorToCoordinator::MayFollow(of, _) = message
+            && Some(of) != self.likely_cluster()
+        {
+            return;
+        }
+        match (message, &mut self.role) {
+            (CoordinatorToCoordinator::Colleague(of, address), _) => {
+                if Some(of) == cluster && self.config.is_store_shared {
+                    self.colleagues.handle_introduction(now, of, address, &mut self.links);
+                }
+            }
+            (CoordinatorToCoordinator::Leading(_), role) => {
+                self.fallback.note_leader(now);
+                if let Role::Standby(standby) = role {
+                    standby.handle_heartbeat(now);
+                }
+            }
+            (CoordinatorToCoordinator::Leaderless(_, node), _) => {
+                self.fallback.note_leaderless(now, node)
+            }
+            (CoordinatorToCoordinator::Claiming(_, term, heard), _) => {
+                self.handle_claim_notice(now, term, heard)
+            }
+            (CoordinatorToCoordinator::Detoured(_), Role::Standby(_))
+            | (CoordinatorToCoordinator::Resigned(_), Role::Leader(_)) => {}
+            (CoordinatorToCoordinator::Resigned(last), Role::Standby(standby)) => {
+                standby.handle_resigned(now, last)
+            }
+            (CoordinatorToCoordinator::Resigning(of), Role::Standby(_)) => {
+                self.offer_to_follow(now, of)
+            }
+            (CoordinatorToCoordinator::MayFollow(_, node), Role::Leader(leader)) => {
+                leader.handle_may_follow(node)
+            }
+            (CoordinatorToCoordinator::Resigning(_), Role::Leader(_))
+            | (CoordinatorToCoordinator::MayFollow(..), Role::Standby(_)) => {}
+            (CoordinatorToCoordinator::Detoured(detour), Role::Leader(leader)) => {
+                leader.handle_detour(now, detour);
+            }
+        }
+    }
+
+    fn handle_operator(&mut self, now: Time, link: Link, message: OperatorToCoordinator) {
+        match (message, &mut self.role) {
+            (OperatorToCoordinator::GetHealth(node), Role::Leader(leader)) => {
+                leader.handle_get_health(now, link, node);
+            }
+            (
+                OperatorToCoordinator::GetStatus | OperatorToCoordinator::Accept(Risk::NoEtcd),
+                Role::Leader(leader),
+            ) => {
+                leader.handle_get_status(now, link, &mut self.links);
+            }
+            (OperatorToCoordinator::Accept(Risk::OneWitness), Role::Leader(leader)) => {
+                leader.accept_one_witness(now, &mut self.links);
+                leader.handle_get_status(now, link, &mut self.links);
+            }
+            (OperatorToCoordinator::SetDraining(node, is_draining), Role::Leader(leader)) => {
+                match leader.set_draining(node, is_draining) {
+                    Ok(()) => leader.handle_get_status(now, link, &mut self.links),
+                    Err(error) => {
+                        self.links.send(link, &CoordinatorToOperator::Refused(error.to_string()))
+                    }
+                }
+            }
+            (OperatorToCoordinator::Restore(id, step), Role::Leader(leader)) => {
+                match leader.restore(id, step) {
+                    Ok(()) => leader.handle_get_status(now, link, &mut self.links),
+                    Err(error) => {
+                        self.links.send(link, &CoordinatorToOperator::Refused(error.to_string()))
+                    }
+                }
+            }
+            (
+                OperatorToCoordinator::GetStatus
+                | OperatorToCoordinator::GetHealth(_)
+                | OperatorToCoordinator::SetDraining(..)
+                | OperatorToCoordinator::Accept(Risk::OneWitness)
+                | OperatorToCoordinator::Restore(..),
+                Role::Standby(_),
+            ) => self.send_excuse(now, link),
+            (OperatorToCoordinator::Accept(Risk::NoEtcd), Role::Standby(_)) => {
+                self.fallback.accept_risk(now);
+                self.send_excuse(now, link);
+            }
+        }
+    }
+}
