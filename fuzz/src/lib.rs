@@ -62,7 +62,7 @@ fn coordinator() -> Coordinator {
         colleagues: Vec::new(),
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
-        latecomers: Vec::new(),
+        nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,
         evict_stalled_after: None,
@@ -283,10 +283,10 @@ pub fn assert_resp(all: &[u8]) {
 /// fuzzer spends its time on arguments.
 pub fn command_from(line: &[u8]) -> Vec<u8> {
     let (&pick, words) = line.split_first().unwrap_or((&0, &[]));
-    let names: Vec<_> = tidemark_store::commands().map(|spec| spec.name.as_bytes()).collect();
+    let names: Vec<_> = tidemark_command::SPECS.iter().map(|spec| spec.name.as_bytes()).collect();
     let mut args = vec![names[usize::from(pick) % names.len()]];
     args.extend(words.split(|&byte| byte == b' ').skip(1));
     let mut command = Vec::new();
-    tidemark_store::encode_command(&mut command, &args);
+    tidemark_command::encode_command(&mut command, &args);
     command
 }

@@ -4,8 +4,9 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use tidemark_command::{Command, Reply};
 use tidemark_fuzz::{START, command_from};
-use tidemark_store::{Changes, Command, Limits, Reply, SnapshotCursor, Store};
+use tidemark_store::{Changes, Limits, SnapshotCursor, Store};
 
 /// Past this a run only tests the allocator.
 const MAX_BYTES: usize = 1 << 20;
@@ -24,7 +25,16 @@ fuzz_target!(|input: &[u8]| {
         let tight =
             Limits { work: input.len() * 97 % 5000, memory_bytes, reply_bytes: 64, ..ROOMY };
         for limits in [tight, Limits { work: 200_000, ..tight }, ROOMY] {
-            let execution = store.execute_within([command], now, &mut changes, &mut reply, limits);
+            let mut hints = [store.hint(command)];
+            Store::prefetch([&store].into_iter(), &mut hints);
+            let execution = store.execute_within(
+                (command, []),
+                &hints[0],
+                now,
+                &mut changes,
+                &mut reply,
+                limits,
+            );
             if execution.refusal.is_none() {
                 break;
             }

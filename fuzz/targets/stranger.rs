@@ -6,7 +6,7 @@
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::{Cluster, assert_resp};
 use tidemark_gateway::Port;
-use tidemark_runtime::seeds_ticket;
+use tidemark_proto::seeds_ticket;
 
 const PASSWORD: &str = "no fuzzer will guess this";
 /// Stands for the ticket of a native client, which anyone at a gateway's address may have been sent.

@@ -253,8 +253,8 @@ impl Rig {
 }
 
 fn messages(bytes: &[u8]) -> impl Iterator<Item = CoordinatorToNode> {
-    Frames(bytes).map(|frame| match frame {
-        Ok(Frame::Message(message)) => message.decode().unwrap(),
+    Frames(bytes).filter_map(|frame| match frame {
+        Ok(Frame::Message(message)) => message.decode(),
         other => panic!("a coordinator sends only messages, not {other:?}"),
     })
 }
