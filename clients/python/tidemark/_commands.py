@@ -59,6 +59,10 @@ class Commands:
         """As `debit`, for a field of a hash."""
         return self._execute(("HDEBIT", name, key, amount), None)
 
+    def delifeq(self, name: str | bytes, value: str | bytes) -> Any:
+        """Deletes a string if it has this value, and returns 1 if it did."""
+        return self._execute(("DELIFEQ", name, value), None)
+
     def xsetid(self, name: str | bytes, id: str | bytes) -> Any:
         """Sets a stream's last id."""
         return self._execute(("XSETID", name, id), Conversion("XGROUP SETID", {}))
@@ -78,6 +82,7 @@ class Commands:
     getex = _borrow(Redis.getex)
     mget = _borrow(Redis.mget)
     mset = _borrow(Redis.mset)
+    msetex = _borrow(Redis.msetex)
     msetnx = _borrow(Redis.msetnx)
     strlen = _borrow(Redis.strlen)
     append = _borrow(Redis.append)
@@ -103,6 +108,18 @@ class Commands:
     hdel = _borrow(Redis.hdel)
     hincrby = _borrow(Redis.hincrby)
     hincrbyfloat = _borrow(Redis.hincrbyfloat)
+    hexpire = _borrow(Redis.hexpire)
+    hpexpire = _borrow(Redis.hpexpire)
+    hexpireat = _borrow(Redis.hexpireat)
+    hpexpireat = _borrow(Redis.hpexpireat)
+    hpersist = _borrow(Redis.hpersist)
+    httl = _borrow(Redis.httl)
+    hpttl = _borrow(Redis.hpttl)
+    hexpiretime = _borrow(Redis.hexpiretime)
+    hpexpiretime = _borrow(Redis.hpexpiretime)
+    hgetex = _borrow(Redis.hgetex)
+    hsetex = _borrow(Redis.hsetex)
+    hgetdel = _borrow(Redis.hgetdel)
     hrandfield = _borrow(Redis.hrandfield)
     hscan = _borrow(Redis.hscan)
     lpush = _borrow(Redis.lpush)

@@ -30,7 +30,10 @@ const REDIS_COMMANDS = [
   "geosearch", "geosearchstore", "georadius", "georadius_ro", "georadiusbymember",
   "georadiusbymember_ro", "sort", "sort_ro", "memory", "object",
 ] as const;
-const OWN_COMMANDS = ["debit", "hdebit"] as const;
+const OWN_COMMANDS = [
+  "debit", "hdebit", "delifeq", "msetex", "hexpire", "hpexpire", "hexpireat", "hpexpireat", "hpersist",
+  "httl", "hpttl", "hexpiretime", "hpexpiretime", "hgetex", "hsetex", "hgetdel",
+] as const;
 /** These also take their names and values as an object or a Map. */
 const TAKE_PAIRS = new Set(["hset", "hmset", "mset", "msetnx"]);
 

@@ -93,6 +93,8 @@ pub enum Keys {
     Every(usize),
     /// Position `n` says how many keys follow it. Any arguments before it are keys too.
     CountedAt(usize),
+    /// Position 1 says how many pairs of a key and a value follow it.
+    CountedPairs,
     /// Every position but the last, which is a timeout.
     BeforeTimeout,
     /// Position 1 is a timeout, and position 2 says how many keys follow it.
@@ -125,14 +127,16 @@ impl Spec {
 
     /// The flags that Redis's `COMMAND` reports.
     pub fn flags(&self) -> &'static [&'static str] {
-        use Keys::{AfterTimeout, CountedAt, FirstAndOthers, Script, Streams};
+        use Keys::{AfterTimeout, CountedAt, CountedPairs, FirstAndOthers, Script, Streams};
         let (flags, fixed): (&[_], _) = match self.access {
             Access::Read => (&["readonly", "movablekeys"], 1),
             Access::Write => (&["write", "movablekeys"], 1),
             Access::Grow => (&["write", "denyoom", "movablekeys"], 2),
         };
-        let are_movable =
-            matches!(self.keys, CountedAt(_) | AfterTimeout | Streams | FirstAndOthers | Script);
+        let are_movable = matches!(
+            self.keys,
+            CountedAt(_) | CountedPairs | AfterTimeout | Streams | FirstAndOthers | Script
+        );
         if are_movable { flags } else { &flags[..fixed] }
     }
 
@@ -369,6 +373,7 @@ impl<'a> Command<'a> {
             Keys::Second => (0, 1..2, 1),
             Keys::AfterFirst => (0, 1..all, 1),
             Keys::CountedAt(n) => (n - 1, counted_at(n), 1),
+            Keys::CountedPairs => (0, 1..1 + 2 * counted_at(1).len(), 2),
             Keys::BeforeTimeout => (all - 1, 0..0, 1),
             Keys::Script | Keys::AfterTimeout => (0, counted_at(2), 1),
             Keys::Streams => {

@@ -244,37 +244,37 @@ fn repeat<T>(n: usize, mut f: impl FnMut() -> Result<T, Malformed>) -> Result<Ve
     (0..n).map(|_| f()).collect()
 }
 
-/// Appends `x` as Redis 7.0 prints a score: C's `%.17g`, or `inf` or `-inf`.
+/// Appends `x` as Valkey prints a score: with the fewest digits that read back as `x`.
 pub fn format_double(out: &mut Vec<u8>, x: f64) {
-    if let Some(n) = varint::whole(x) {
-        return out.extend_from_slice(itoa::Buffer::new().format(n).as_bytes());
+    let whole = x as i64;
+    if (whole as f64).to_bits() == x.to_bits() && whole.unsigned_abs() <= 1 << 62 {
+        return out.extend_from_slice(itoa::Buffer::new().format(whole).as_bytes());
     }
     // A reply may hold millions of scores, so the digits are found once, and nothing is allocated.
     let mut buffer = Cursor::new([0; 32]);
-    write!(buffer, "{:.16e}", x.abs()).expect("17 digits and an exponent fit");
+    write!(buffer, "{:e}", x.abs()).expect("17 digits and an exponent fit");
     let text = &buffer.get_ref()[..buffer.position() as usize];
     out.extend(x.is_sign_negative().then_some(b'-'));
-    let Some((&[first, b'.', ref rest @ .., b'e'], exponent)) = text.split_first_chunk::<19>()
-    else {
+    let Some(e_at) = text.iter().rposition(|&byte| byte == b'e') else {
         return out.extend(text.iter().map(u8::to_ascii_lowercase));
     };
-    let exponent = parse_int(exponent).expect("Rust printed it");
-    let rest = &rest[..rest.iter().rposition(|&digit| digit != b'0').map_or(0, |last| last + 1)];
-    if (-4..0).contains(&exponent) {
-        out.extend_from_slice(&b"0.000"[..(1 - exponent) as usize]);
+    let (first, rest) = (text[0], text.get(2..e_at).unwrap_or_default());
+    let exponent = parse_int(&text[e_at + 1..]).expect("Rust printed it");
+    let last_place = exponent - rest.len() as i64;
+    if !(-6..8).contains(&last_place) && exponent.abs() >= 4 {
+        out.extend_from_slice(&text[..e_at]);
+        write!(out, "e{exponent:+}").expect("a Vec takes every write");
+    } else if let Ok(whole_digits) = usize::try_from(exponent) {
         out.push(first);
-        return out.extend_from_slice(rest);
-    }
-    let is_plain = (0..17).contains(&exponent);
-    let whole_digits = if is_plain { exponent as usize } else { 0 };
-    out.push(first);
-    out.extend(rest.iter().copied().chain(std::iter::repeat(b'0')).take(whole_digits));
-    if let Some(fraction @ [_, ..]) = rest.get(whole_digits..) {
-        out.push(b'.');
-        out.extend_from_slice(fraction);
-    }
-    if !is_plain {
-        write!(out, "e{exponent:+03}").expect("a Vec takes every write");
+        out.extend(rest.iter().copied().chain(std::iter::repeat(b'0')).take(whole_digits));
+        if let Some(fraction @ [_, ..]) = rest.get(whole_digits..) {
+            out.push(b'.');
+            out.extend_from_slice(fraction);
+        }
+    } else {
+        out.extend_from_slice(&b"0.00000"[..(1 - exponent) as usize]);
+        out.push(first);
+        out.extend_from_slice(rest);
     }
 }
 

@@ -43,6 +43,7 @@ impl ChangedKeys {
         for displaced in &moved[self.moved..] {
             match displaced {
                 Displaced::Entry(entry) => self.insert(entry.key()),
+                Displaced::Name(names) => names.iter().for_each(|name| self.insert(name)),
                 Displaced::Everything(_) => self.has_all = true,
             }
         }

@@ -4,10 +4,12 @@ use tidemark_command::{Command, Database};
 use tidemark_dpr::cache::prefetch_bytes;
 
 use crate::changed_keys::ChangedKeys;
+use crate::data::Key;
 use crate::effect::{Corrupt, Effect, Reader, Writer, check_effects};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
 use crate::messages::{Audience, Message};
 use crate::replay::Replay;
+use crate::snapshot;
 
 /// Freeing more than this many bytes of moved values is work for another thread.
 const HEAVY_BYTES: usize = 32 << 10;
@@ -149,7 +151,9 @@ impl Changes {
     /// Whether anything but deadlines has changed since the savepoint.
     pub(crate) fn has_changed_data(&self, since: &Savepoint) -> bool {
         let mut inverses = Reader::new(&self.undo.inverses[since.inverses_len..]).flatten();
-        inverses.any(|(_, inverse)| !matches!(inverse, Effect::Expire(_) | Effect::Select(_)))
+        inverses.any(|(_, inverse)| {
+            !matches!(inverse, Effect::Expire(_) | Effect::FieldDeadline(..) | Effect::Select(_))
+        })
     }
 
     /// Takes back all that was made since the savepoint, and returns whether there was anything.
@@ -196,6 +200,21 @@ impl Changes {
         self.undo.record(&[], Effect::Select(previous));
         self.undo.writer = Writer::default();
         previous
+    }
+
+    /// Gives a collection the name of an absent key. It moves whole, and an undo moves it back. But
+    /// the redo has each of its cells, since "what that key holds" would not be idempotent.
+    /// Returns how many bytes that took.
+    pub(crate) fn rename(&mut self, keyspace: &mut Keyspace, from: Key, to: Key) -> usize {
+        let start = self.redo.len();
+        self.writer.write(&mut self.redo, to.name, Effect::Delete);
+        snapshot::describe(keyspace.table().get(from).expect("it exists"), |effect| {
+            self.effects += 1;
+            self.writer.write_for_same_key(&mut self.redo, effect);
+        });
+        self.writer.write(&mut self.redo, from.name, Effect::Delete);
+        keyspace.rename(from.name, to.name, &mut self.undo);
+        self.redo.len() - start
     }
 
     /// Counts the next effect as this many more.

@@ -1,5 +1,7 @@
 //! The store as a command sees it: typed reads, and writes that can only be effects.
 
+mod field_expiry;
+
 use std::cell::Cell;
 
 use tidemark_command::args::Fail;
@@ -262,6 +264,8 @@ impl<'s> Db<'s> {
             if self.are_expiries_published() {
                 self.publish_expiry(key.name);
             }
+        } else if !self.is_refused() && !planted("read a field past its deadline") {
+            _ = self.expire_fields(key, field_expiry::REMOVED_IN_PASSING);
         }
     }
 
@@ -442,6 +446,17 @@ impl<'s> Db<'s> {
         Ok(exists)
     }
 
+    /// Gives a collection another name, in place of any key that has it.
+    pub fn rename(&mut self, from: Key, to: Key) -> Result<(), Refusal> {
+        let entry = self.entry(from).expect("it exists");
+        let cells = entry.collection().map_or(0, Collection::len);
+        // Logging it passes every slot of a table, and writes no more than the value takes.
+        self.charge(cells * cost::VISIT + entry.memory_bytes())?;
+        self.delete(to)?;
+        let bytes = self.changes.rename(self.keyspace, from, to);
+        self.charge(cost::EFFECT + 2 * cost::REORDER + bytes + 2 * to.name.len())
+    }
+
     /// Every command that removes cells ends with this, for an empty collection is no key.
     pub fn delete_if_empty(&mut self, key: Key) -> Result<(), Refusal> {
         let empty = self.entry(key).is_some_and(|entry| match entry.value() {
@@ -480,7 +495,7 @@ impl<'s> Db<'s> {
     }
 
     /// Deals with up to `most` alarms that are due: deletes the key, or sets the alarm again.
-    /// It stops early at the limit on work.
+    /// Then it removes as many fields. It stops early at the limit on work.
     pub fn ring_alarms(&mut self, most: usize) {
         let due = self.keyspace.timers().iter().take_while(|&(alarm, _)| alarm <= self.now_ms);
         let due: Vec<_> = due.take(most).collect();
@@ -488,11 +503,7 @@ impl<'s> Db<'s> {
         due.iter().for_each(|&(_, hash)| self.table().prefetch_item(hash));
         let (mut name, are_published) = (Vec::new(), self.are_expiries_published());
         for (alarm, hash) in due {
-            let rings = |entry: &Entry| {
-                entry.timer().is_some_and(|timer| timer.alarm == alarm)
-                    && self.table().key(entry.key()).hash == hash
-            };
-            let (place, entry) = self.table().find_by(hash, rings).expect("an alarm has a key");
+            let (place, entry) = self.table().ringing(alarm, hash);
             let work = cost::EFFECT + entry.key().len();
             if entry.deadline() > Some(self.now_ms) {
                 self.keyspace.reset_alarm(hash, place);
@@ -512,6 +523,7 @@ impl<'s> Db<'s> {
                 return;
             }
         }
+        self.ring_field_alarms(most);
     }
 }
 

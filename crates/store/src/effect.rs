@@ -31,8 +31,11 @@ pub enum Effect<'a> {
     /// The key holds a collection of this kind, if only an empty one.
     Open(Kind),
     Expire(Option<Deadline>),
-    /// A hash's field, or a set's member, has this value or is absent.
+    /// A hash's field, or a set's member, has this value or is absent. A field keeps its deadline
+    /// until it goes.
     Field(Kind, &'a [u8], Option<Scalar<'a>>),
+    /// A hash's field, if it exists, has this deadline or none.
+    FieldDeadline(&'a [u8], Option<Deadline>),
     /// A sorted set's member has this score or is absent.
     Score(&'a [u8], Option<Score>),
     /// Whether a sorted set has lost members while it was too large for Redis to pack.
@@ -89,6 +92,7 @@ mod op {
     pub const NO_CELL: u8 = 28;
     pub const OPEN_STREAM: u8 = 29;
     pub const SELECT: u8 = 31;
+    pub const FIELD_DEADLINE: u8 = 32;
     pub const SAME_KEY: u8 = 0x80;
 }
 
@@ -124,6 +128,7 @@ impl<'a> Effect<'a> {
             Effect::Open(Kind::Stream) => op::OPEN_STREAM,
             Effect::Open(_) => op::OPEN_HASH,
             Effect::Expire(_) => op::EXPIRE,
+            Effect::FieldDeadline(..) => op::FIELD_DEADLINE,
             Effect::Field(Kind::Set, _, Some(_)) => op::MEMBER,
             Effect::Field(Kind::Set, _, None) => op::NO_MEMBER,
             Effect::Field(_, _, Some(_)) => op::FIELD,
@@ -172,6 +177,10 @@ impl<'a> Effect<'a> {
                 if let Some(value) = value.filter(|_| kind != Kind::Set) {
                     value.encode(out);
                 }
+            }
+            Effect::FieldDeadline(name, deadline) => {
+                varint::put_bytes(out, name);
+                put_deadline(out, deadline);
             }
             Effect::Score(member, score) => {
                 varint::put_bytes(out, member);
@@ -226,6 +235,7 @@ impl<'a> Effect<'a> {
             op::EXPIRE => Effect::Expire(take_deadline(input)?),
             op::FIELD => Effect::Field(Kind::Hash, take_string(input)?, Some(take_scalar(input)?)),
             op::NO_FIELD => Effect::Field(Kind::Hash, take_string(input)?, None),
+            op::FIELD_DEADLINE => Effect::FieldDeadline(take_string(input)?, take_deadline(input)?),
             op::MEMBER => Effect::Field(Kind::Set, take_string(input)?, Some(PRESENT)),
             op::NO_MEMBER => Effect::Field(Kind::Set, take_string(input)?, None),
             op::WHOLE_SCORE => score(take_string(input)?, varint::take_signed(input)? as f64)?,

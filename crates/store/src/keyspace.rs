@@ -19,6 +19,7 @@ use crate::data::{
     Place, Region, Scalar, Score, Table, Timers, Value,
 };
 use crate::effect::Effect;
+use crate::limits::cost;
 use crate::observers::{KeyId, Observers};
 
 /// An entry up to this size is copied into the undo and freed at once, so that dropping an undo is
@@ -35,6 +36,8 @@ pub trait Past {
 
 pub enum Displaced {
     Entry(Entry),
+    /// A collection's old name, and its new one.
+    Name(Box<[Box<[u8]>; 2]>),
     Everything(Box<Keyspace>),
 }
 
@@ -42,6 +45,7 @@ impl Displaced {
     pub fn memory_bytes(&self) -> usize {
         match self {
             Displaced::Entry(entry) => entry.memory_bytes(),
+            Displaced::Name(names) => size_of_val(&**names) + names[0].len() + names[1].len(),
             Displaced::Everything(keyspace) => keyspace.memory_bytes(),
         }
     }
@@ -67,7 +71,7 @@ pub struct Keyspace {
     unselected: Vec<(Database, Entries, Timers)>,
     unselected_bytes: usize,
     pub observers: Observers,
-    /// What sorted sets have spent on changes, beyond the usual price.
+    /// What sorted sets and fields' deadlines have spent on changes, beyond the usual price.
     pub unpaid_work: usize,
 }
 
@@ -175,6 +179,7 @@ impl Keyspace {
             Effect::Open(kind) => _ = self.open(at, kind, true, past),
             Effect::Expire(deadline) => self.expire(at, deadline, past),
             Effect::Field(kind, name, value) => self.field(at, kind, name, value, past),
+            Effect::FieldDeadline(name, deadline) => self.field_deadline(at, name, deadline, past),
             Effect::Score(member, score) => self.score(at, member, score, past),
             Effect::WasLarge(was_large) => self.edit(at, Kind::Zset, false, past, |entry, past| {
                 if let Some(Collection::Zset(zset)) = entry.collection_mut() {
@@ -206,13 +211,48 @@ impl Keyspace {
                 let key = self.table().key(entry.key());
                 self.observers.note_change(self.id_of(key));
                 self.delete(self.locate(key), past);
-                let hash = key.hash;
-                let timer = self.timers.change(hash, None, entry.deadline());
-                self.entries.lists_and_zsets += usize::from(is_list_or_zset(&entry));
-                let place = self.entries.adopt(hash, entry);
-                self.entries.edit(place, |entry| entry.set_timer(timer));
+                self.adopt(key.hash, entry);
             }
+            Displaced::Name(_) if planted("undo no rename") => {}
+            Displaced::Name(names) => self.rename(&names[1], &names[0], past),
         }
+    }
+
+    /// Moves a collection to a key that is absent.
+    pub fn rename(&mut self, from: &[u8], to: &[u8], past: &mut impl Past) {
+        let keys @ [old, new] = [from, to].map(|name| self.table().key(name));
+        for key in keys {
+            self.observers.note_change(self.id_of(key));
+        }
+        let place = self.table().place(old).expect("it exists");
+        let entry = self.entries.remove(place).expect("a collection is not pooled");
+        self.timers.change(old.hash, entry.timer(), None);
+        self.note_departure(old.hash, &entry);
+        self.adopt(new.hash, entry.renamed(new.tag(), to));
+        past.keep(Displaced::Name(Box::new([from.into(), to.into()])));
+    }
+
+    /// Adds a whole entry whose key is absent, and lists its deadlines.
+    fn adopt(&mut self, hash: u64, entry: Entry) -> Place {
+        let timer = self.timers.change(hash, None, entry.deadline());
+        if let alarm @ Some(_) = entry.field_alarm() {
+            self.timers.move_hash(hash, None, alarm);
+        }
+        self.entries.lists_and_zsets += usize::from(is_list_or_zset(&entry));
+        let place = self.entries.adopt(hash, entry);
+        if timer.is_some() {
+            self.entries.edit(place, |entry| entry.set_timer(timer));
+        }
+        place
+    }
+
+    /// Every entry that leaves with a collection passes through here.
+    #[inline(never)]
+    fn note_departure(&mut self, hash: u64, entry: &Entry) {
+        if let alarm @ Some(_) = entry.field_alarm() {
+            self.timers.move_hash(hash, alarm, None);
+        }
+        self.entries.lists_and_zsets -= usize::from(is_list_or_zset(entry));
     }
 
     /// Replaces the keys of the selected database.
@@ -246,20 +286,20 @@ impl Keyspace {
             self.entries.insert(key, self.timers.change(key.hash, None, deadline), value);
             return;
         };
-        let mut was_list_or_zset = false;
+        let mut displaced = None;
         self.entries.edit(
             place,
             #[inline(always)]
             |entry| {
                 let timer = self.timers.change(key.hash, entry.timer(), deadline);
                 let is_copied = copy_to_past(entry, past);
-                if let Some(old) = entry.overwrite(timer, value).filter(|_| !is_copied) {
-                    was_list_or_zset = is_list_or_zset(&old);
-                    past.keep(Displaced::Entry(old));
-                }
+                displaced = entry.overwrite(timer, value).filter(|_| !is_copied);
             },
         );
-        self.entries.lists_and_zsets -= usize::from(was_list_or_zset);
+        if let Some(old) = displaced {
+            self.note_departure(key.hash, &old);
+            past.keep(Displaced::Entry(old));
+        }
     }
 
     fn delete(&mut self, at: Located, past: &mut impl Past) {
@@ -268,7 +308,7 @@ impl Keyspace {
         self.timers.change(key.hash, entry.timer(), None);
         let is_copied = copy_to_past(entry, past);
         if let Some(entry) = self.entries.remove(place).filter(|_| !is_copied) {
-            self.entries.lists_and_zsets -= usize::from(is_list_or_zset(&entry));
+            self.note_departure(key.hash, &entry);
             past.keep(Displaced::Entry(entry));
         }
     }
@@ -363,9 +403,7 @@ impl Keyspace {
             Kind::Hash | Kind::Set => Value::Packed(kind, Packed::EMPTY),
             Kind::List | Kind::Zset | Kind::Stream => {
                 let collection = Collection::new(kind, self.table().seed(), self.table().region());
-                let entry = Entry::boxed(key.tag(), key.name, None, collection);
-                self.entries.lists_and_zsets += usize::from(is_list_or_zset(&entry));
-                return self.entries.adopt(key.hash, entry);
+                return self.adopt(key.hash, Entry::boxed(key.tag(), key.name, None, collection));
             }
         };
         self.entries.insert(key, None, empty)
@@ -417,6 +455,9 @@ impl Keyspace {
         new: Option<Scalar>,
         past: &mut impl Past,
     ) {
+        if new.is_none() && self.timers.first().is_some() {
+            self.field_deadline(at, name, None, past);
+        }
         let (key, seed) = (at.key, self.table().seed());
         self.edit(at, kind, new.is_some(), past, |entry, past| {
             let mut replacing =
@@ -424,13 +465,34 @@ impl Keyspace {
             if Packed::assign(entry, name, new, &mut replacing) {
                 return;
             }
-            if let Value::Packed(_, packed) = entry.value() {
-                let fields = unpack(kind, packed, seed, entry.region());
-                entry.replace(Entry::boxed(key.tag(), key.name, entry.timer(), fields));
+            unpacked(entry, key, seed).assign(name, new, replacing);
+        });
+    }
+
+    /// Only a table of fields can hold deadlines, so a packed hash becomes one.
+    #[inline(never)]
+    fn field_deadline(
+        &mut self,
+        at: Located,
+        name: &[u8],
+        new: Option<Deadline>,
+        past: &mut impl Past,
+    ) {
+        let Located { key, place: Some(place), .. } = at else { return };
+        let (entry, seed) = (self.table().item(place), self.table().seed());
+        let old = entry.field_table().and_then(|fields| fields.deadline(name));
+        if entry.kind() != Kind::Hash || old == new {
+            return;
+        }
+        self.entries.edit(place, |entry| {
+            let fields = unpacked(entry, key, seed);
+            let alarm = fields.first_alarm();
+            let Some(moved_bytes) = fields.set_deadline(name, new) else { return };
+            if !planted("record no inverse of a field's deadline") {
+                past.record(key.name, Effect::FieldDeadline(name, old));
             }
-            if let Some(Collection::Fields(_, fields)) = entry.collection_mut() {
-                fields.assign(name, new, replacing);
-            }
+            self.timers.move_hash(key.hash, alarm, fields.first_alarm());
+            self.unpaid_work += cost::REORDER + cost::reading(moved_bytes);
         });
     }
 }
@@ -449,6 +511,17 @@ fn copy_to_past(entry: &Entry, past: &mut impl Past) -> bool {
         _ => return false,
     }
     true
+}
+
+/// The table of an entry that holds a hash or a set.
+#[inline(always)]
+fn unpacked<'e>(entry: &'e mut EntryMut, key: Key, seed: u64) -> &'e mut FieldTable {
+    if let Value::Packed(kind, packed) = entry.value() {
+        let fields = unpack(kind, packed, seed, entry.region());
+        entry.replace(Entry::boxed(key.tag(), key.name, entry.timer(), fields));
+    }
+    let Some(Collection::Fields(_, fields)) = entry.collection_mut() else { panic!("no fields") };
+    fields
 }
 
 #[cold]

@@ -10,8 +10,9 @@ const PREAMBLE: &str = "\
 <!-- Generated from the command table: UPDATE_DOCS=1 cargo test -p tidemark-store manual -->
 
 These are the commands that a shard executes. Each is one operation of its session. Unless a row
-says otherwise, its replies and error texts are those of Redis 7.0, and a test compares the two on
-random sequences. The `SESSION` commands are in [the contract](contract.md). Commands about the
+says otherwise, its replies and error texts are those of Redis 7.0. Newer commands and options are as
+in Valkey 9.1, and so are scores, which have the fewest digits that read back as the same number.
+Tests compare with both on random sequences. The `SESSION` commands are in [the contract](contract.md). Commands about the
 connection, such as `HELLO`, `AUTH` and `MULTI`, are answered by the gateway.
 
 For all of them:
@@ -25,6 +26,9 @@ For all of them:
 - A command marked *own connection* is for a stock client. Our session libraries share their connections, and have no method for it.
 - A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
   a key that has been seen to expire does not come back when a clock does.
+- The same holds for a hash's field, and a hash goes with its last field. When thousands of its fields expire
+  together, they are removed between requests. No command sees them meanwhile, but the key exists until then,
+  and with more than 500,000 left to remove, a command on the whole hash, even `HLEN`, is too much work.
 - A string holds at most 64 MiB, and the reply to one command or transaction 128 MiB. One whose reply
   would be longer gets an error, and changes nothing.
 - A command or transaction that would take [too much work](#too-much-work) is refused, and changes nothing.
@@ -35,7 +39,7 @@ For all of them:
   of `SCAN` or its relatives stays good across both, and across a move of its shard. It means
   nothing to a cluster that was restored, copied or rewound, or that has a new key for tokens.
 
-Not supported: `DUMP`, `RESTORE`, `MOVE` and `SWAPDB`. The server also refuses these, though they are
+Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`. The server also refuses these, though they are
 described below:
 
 - Scripts and functions.
@@ -58,6 +62,7 @@ own error: it takes one number in its session, and `SESSION RETRY` of a write gi
 | Delete, overwrite or expire a key, or `FLUSHALL` | Any size | |
 | Read a list, set or sorted set whole | 5,000,000 elements, or half that with scores or values | Read ranges, or `SSCAN`, `HSCAN`, `ZSCAN` |
 | Add, remove or copy elements, or delete keys by name | 1,000,000, or half that in a sorted set or with deadlines | Split it |
+| Rename a key | 2,000,000 elements | Write to the new name from the start |
 | `LTRIM` or `ZREMRANGEBY…` | As many removed, or as many kept if most are removed | Remove a part at a time |
 | Combine sets or sorted sets | 1,000,000 members read, or half that if stored | Combine in the application, with `SSCAN` |
 | `KEYS` | 2,000,000 keys on a shard | `SCAN`, which looks at 262,144 keys at most, whatever its `COUNT` |

@@ -45,6 +45,7 @@ impl<'k> Replay<'k> {
     ) {
         let kind = match effect {
             Effect::Field(kind, ..) => Some(kind),
+            Effect::FieldDeadline(..) => Some(Kind::Hash),
             Effect::Score(..) => Some(Kind::Zset),
             Effect::Element(..) => Some(Kind::List),
             Effect::Cell(..) => Some(Kind::Stream),

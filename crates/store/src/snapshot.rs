@@ -20,7 +20,7 @@
 use std::ops::{Bound, Range};
 use tidemark_command::{Database, slot_of};
 
-use crate::data::{Bucket, CellName, Collection, Entry, Key, Table, Walk};
+use crate::data::{Bucket, CellName, Collection, Entry, Key, Kind, Table, Walk};
 use crate::effect::{Effect, Writer};
 use crate::keyspace::Keyspace;
 
@@ -203,19 +203,25 @@ impl Progress {
     fn write(&mut self, entry: &Entry, out: &mut Vec<u8>, end: usize) -> bool {
         // Otherwise the key was deleted and made again, so the redo has all of it.
         let Some(collection) = entry.collection() else { return true };
-        let mut writer = Writer::default();
+        let (mut writer, start) = (Writer::default(), out.len());
         writer.write(out, entry.key(), Effect::Open(collection.kind()));
-        let end = end.max(out.len() + min_run_bytes(entry.key()));
+        let opened = out.len();
+        let end = end.max(opened + min_run_bytes(entry.key()));
         let is_done = self.advance(collection, |effect| {
             writer.write_for_same_key(out, effect);
             out.len() < end
         });
+        // In a store that imports the hash, all its fields may have expired, and it must stay gone.
+        if out.len() == opened && collection.kind() == Kind::Hash {
+            out.truncate(start);
+            writer = Writer::default();
+        }
         if let Some(effect) = history(collection).filter(|_| is_done) {
             writer.write_for_same_key(out, effect);
         }
         // It comes last, or a store that imports the key might expire it when it is half written.
         if let Some(deadline) = entry.deadline().filter(|_| is_done) {
-            writer.write_for_same_key(out, Effect::Expire(Some(deadline)));
+            writer.write(out, entry.key(), Effect::Expire(Some(deadline)));
         }
         is_done
     }
@@ -224,7 +230,10 @@ impl Progress {
     fn advance(&mut self, collection: &Collection, mut emit: impl FnMut(Effect) -> bool) -> bool {
         match (self, collection) {
             (Progress::Names(walk), Collection::Fields(kind, fields)) => {
-                fields.walk(walk, |(name, value)| emit(Effect::Field(*kind, name, Some(value))));
+                fields.walk(walk, |(name, value), deadline| {
+                    let has_room = emit(Effect::Field(*kind, name, Some(value)));
+                    deadline.map_or(has_room, |_| emit(Effect::FieldDeadline(name, deadline)))
+                });
                 walk.is_done()
             }
             (Progress::Names(walk), Collection::Zset(zset)) => {

@@ -232,7 +232,7 @@ impl Store {
         ROOT_BYTES * self.keyspace.lists_and_zsets()
     }
 
-    /// Deletes keys that have expired, looking at no more than `max_keys`. Returns whether more
+    /// Deletes keys and fields that have expired, looking at no more than `max_keys`. Returns whether more
     /// are due.
     pub fn expire(&mut self, now: WallTime, changes: &mut Changes, max_keys: usize) -> bool {
         self.keyspace.observers.drop_old_watches(now.0.try_into().unwrap_or(i64::MAX));
@@ -351,7 +351,10 @@ fn digest(entry: &Entry) -> u64 {
         cells = cells.wrapping_add(xxh3_64_with_seed(value, xxh3_64_with_seed(name, 0)));
     };
     let mut add_fields = |fields: Fields| {
-        fields.for_each(|(name, value)| value.with_bytes(|value| add(name, value)));
+        fields.for_each(|(name, value)| {
+            value.with_bytes(|value| add(name, value));
+            fields.deadline(name).inspect(|at| add(&at.to_le_bytes(), name));
+        });
     };
     match entry.value() {
         Value::Packed(_, packed) => add_fields(Fields::Small(packed)),

@@ -49,7 +49,8 @@ fn collections_of_one_element_take_about_the_memory_that_is_counted() {
     let strings = held_per_counted(&format!("set # {}", "x".repeat(100)));
     assert!(strings < 1.3, "{strings}");
     let twelve = format!("rpush #{}", " sword".repeat(12));
-    let ratios = ["rpush # sword", "zadd # 1 ann", &twelve].map(held_per_counted);
+    let ratios = ["rpush # sword", "zadd # 1 ann", &twelve, "hsetex # ex 99 fields 1 a b"]
+        .map(held_per_counted);
     let is_counted = ratios.iter().all(|ratio| (0.9..1.1).contains(ratio));
-    assert!(is_counted, "lists and sorted sets take {ratios:.2?} times their count");
+    assert!(is_counted, "they take {ratios:.2?} times their count");
 }

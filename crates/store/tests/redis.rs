@@ -5,6 +5,8 @@
 mod generate;
 #[path = "redis/lua.rs"]
 mod lua;
+#[path = "redis/valkey.rs"]
+mod valkey;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
@@ -40,23 +42,29 @@ struct Redis {
 
 impl Redis {
     fn start() -> Option<Redis> {
-        let version = process::Command::new("redis-server").arg("--version").output();
-        if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains("v=7.0.")) {
-            // `TIDEMARK_RUN_EVERY_TEST` makes a skipped check fail
-            // (journal/111-making-ci-dependable.md). No gain was measured. It is off so that a
-            // machine without root or a tool can run the rest. Set it where everything must run, as
-            // `.ci/run` does.
-            let may_skip = std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none();
-            assert!(may_skip, "no test may be skipped, and this one needs redis-server 7.0");
+        let redis = Redis::start_if_there("redis-server", "7.0");
+        // `TIDEMARK_RUN_EVERY_TEST` makes a skipped check fail
+        // (journal/111-making-ci-dependable.md). No gain was measured. It is off so that a
+        // machine without root or a tool can run the rest. Set it where everything must run, as
+        // `.ci/run` does.
+        let may_skip = std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none();
+        assert!(redis.is_some() || may_skip, "no test may be skipped, and this one needs Redis");
+        redis
+    }
+
+    fn start_if_there(program: &str, release: &str) -> Option<Redis> {
+        let version = process::Command::new(program).arg("--version").output();
+        let wanted = format!("v={release}.");
+        if !version.is_ok_and(|output| String::from_utf8_lossy(&output.stdout).contains(&wanted)) {
             // The test runner would hide an `eprintln!`.
             let test = std::thread::current().name().unwrap_or_default().to_owned();
-            let said = format!("SKIPPED {test}: redis-server 7.0 is not on the PATH\n");
+            let said = format!("SKIPPED {test}: {program} {release} is not on the PATH\n");
             std::io::stderr().write_all(said.as_bytes()).unwrap();
             return None;
         }
         let dir = tempfile::tempdir().unwrap();
         let socket = dir.path().join("socket");
-        let mut server = process::Command::new("redis-server");
+        let mut server = process::Command::new(program);
         server.args(["--port", "0", "--save", "", "--unixsocket"]).arg(&socket);
         let server = server.current_dir(&dir).stdout(Stdio::null()).spawn().unwrap();
         let link = (0..3000).find_map(|_| {
@@ -151,8 +159,10 @@ fn canonical(args: &[String], reply: Resp) -> Resp {
                 kind,
                 match name {
                     "hgetall" => sorted(&all, 2),
-                    "hscan" | "zscan" if is_page => sorted(&all, 2),
-                    "scan" | "sscan" if is_page => sorted(&all, 1),
+                    "hscan" | "zscan" if is_page && !has(&["novalues", "noscores"]) => {
+                        sorted(&all, 2)
+                    }
+                    _ if is_page => sorted(&all, 1),
                     "hkeys" | "hvals" | "smembers" | "sinter" | "sunion" | "sdiff" | "keys" => {
                         sorted(&all, 1)
                     }
@@ -189,7 +199,14 @@ fn without_timings(name: &str, all: &mut Vec<Resp>) {
 
 /// The store's reply, or `None`, with the command undone, if it made something expire soon.
 fn run(store: &mut Store, args: &[String]) -> Option<Reply> {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    run_at(store, args, now_ms())
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+fn run_at(store: &mut Store, args: &[String], now: u64) -> Option<Reply> {
     let (mut encoded, mut reply, mut changes) = (Vec::new(), Vec::new(), Changes::default());
     // A numbered database lets a command use any keys, as Redis does.
     Database::new(1).unwrap().write_prefix(&mut encoded);
@@ -234,10 +251,37 @@ fn is_blocking(args: &[String]) -> bool {
     Command::parse(&encoded).is_ok_and(|(command, _)| command.timeout().is_some())
 }
 
+/// With `has_long_scores`, theirs prints a score with 17 digits, and ours must be that very number.
+fn is_same(name: &str, ours: &Resp, theirs: &Resp, has_long_scores: bool) -> bool {
+    match (ours, theirs) {
+        (Resp::Many(a, ours), Resp::Many(b, theirs)) if a == b && ours.len() == theirs.len() => {
+            ours.iter().zip(theirs).all(|(a, b)| is_same(name, a, b, has_long_scores))
+        }
+        (Resp::Text(a @ ('=' | ','), ours), Resp::Text(b, theirs)) if a == b && ours != theirs => {
+            let mut short = Vec::new();
+            theirs.parse().into_iter().for_each(|x| format_double(&mut short, x));
+            has_long_scores && !short.is_empty() && short == ours.as_bytes()
+        }
+        _ => ours == theirs || same_time(name, ours, theirs),
+    }
+}
+
+/// Whether Valkey gives these arguments a meaning, or an error, that Redis 7.0 does not.
+fn is_newer(args: &[String]) -> bool {
+    matches!((args[0].as_str(), args.len()), ("zrank" | "zrevrank", 4..) | ("bitcount", 3))
+}
+
+fn distant_time(rng: &mut dyn rand::RngCore) -> i64 {
+    match rng.random_range(0..10) {
+        0 => [0, -1, i64::MAX, i64::MIN][rng.random_range(0..4)],
+        _ => rng.random_range(1 << 24..1 << 44),
+    }
+}
+
 fn same_time(name: &str, ours: &Resp, theirs: &Resp) -> bool {
     let (Resp::Text(':', a), Resp::Text(':', b)) = (ours, theirs) else { return false };
     let (a, b) = (a.parse::<u64>().unwrap_or(0), b.parse::<u64>().unwrap_or(0));
-    let slack = if name.starts_with('p') { 60_000 } else { 60 };
+    let slack = if name.trim_start_matches('h').starts_with('p') { 60_000 } else { 60 };
     (name.ends_with("ttl") || name.ends_with("expiretime")) && a.min(b) > 0 && a.abs_diff(b) < slack
 }
 
@@ -247,10 +291,7 @@ fn compare(resp3: bool, seed: u64, members: usize, extra: &'static str) {
     let generator = Generator {
         keys: 3,
         members,
-        time: |rng| match rng.random_range(0..10) {
-            0 => [0, -1, i64::MAX, i64::MIN][rng.random_range(0..4)],
-            _ => rng.random_range(1 << 24..1 << 44),
-        },
+        time: distant_time,
         templates: [templates(TEMPLATES), templates(extra)].concat(),
     };
     let (mut store, mut rng) = (Store::new(seed), StdRng::seed_from_u64(seed));
@@ -260,6 +301,9 @@ fn compare(resp3: bool, seed: u64, members: usize, extra: &'static str) {
         // A cursor other than 0, or a page of less than everything, is each server's own affair.
         let paged = |arg: &String| ["-1", "2", ""].contains(&arg.as_str());
         if args[0].ends_with("scan") && (args.iter().any(paged) || !args.contains(&"1000".into())) {
+            continue;
+        }
+        if is_newer(&args) {
             continue;
         }
         let is_scripted = rng.random_ratio(1, 8) && !NOT_SCRIPTED.contains(&args[0].as_str());
@@ -276,7 +320,7 @@ fn compare(resp3: bool, seed: u64, members: usize, extra: &'static str) {
             redis.ask(&["exists", &args[1]]);
         }
         let ours = canonical(&args, render(&reply, resp3));
-        if ours != theirs && !same_time(&args[0], &ours, &theirs) {
+        if !is_same(&args[0], &ours, &theirs, args[0].contains('z')) {
             differences.push(format!("{args:?}\n   ours: {ours:?}\n  Redis: {theirs:?}"));
             store = Store::new(seed);
             redis.ask(&["flushall"]);
@@ -310,12 +354,17 @@ fn replies_are_those_of_redis_for_large_collections() {
     compare(true, 3, 400, [grow; 40].join(";").leak());
 }
 
-/// The commands, split at `;` and spaces, whose replies are not exactly those of Redis.
+/// The commands, split at `;` and spaces, whose replies are not those of Redis.
 fn differing(commands: &str) -> Option<Vec<String>> {
     let (mut redis, mut store) = (Redis::start()?, Store::new(1));
     let differs = |command: &String| {
         let args: Vec<_> = command.split(' ').map(String::from).collect();
-        render(&run(&mut store, &args).unwrap(), false) != redis.ask(&args)
+        !is_same(
+            &args[0],
+            &render(&run(&mut store, &args).unwrap(), false),
+            &redis.ask(&args),
+            true,
+        )
     };
     Some(commands.split("; ").map(String::from).filter(differs).collect())
 }
@@ -374,7 +423,7 @@ fn a_sorted_set_that_was_once_large_is_scanned_as_in_redis() {
         (many, "zmpop 1 z min count 128".into()),
         (huge, "zremrangebyscore z 1 1".into()),
     ] {
-        let scan = |key| format!("zscan {key} 0 match a count 1000");
+        let scan = |key| format!("zadd {key} -0 b; zscan {key} 0 match b count 1000; zrem {key} b");
         let commands = format!(
             "zadd z 1e17 a {add}; {remove}; {}; copy z y; rename y x; {}; \
              zunionstore x 1 x; {}; del z; zadd z 1e17 a; {}",

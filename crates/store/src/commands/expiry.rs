@@ -3,7 +3,7 @@
 use tidemark_command::args::{self, Word};
 use tidemark_command::{Args, SHOWN_BYTES, shown};
 
-use super::{Fail, Family, Out, Outcome, fail, read, write};
+use super::{Fail, Family, Out, Outcome, SYNTAX, fail, read, write};
 use crate::data::Deadline;
 use crate::db::Db;
 use crate::effect::Effect;
@@ -41,8 +41,8 @@ pub struct Clock {
 impl Clock {
     pub const EX: Clock = Clock { unit_ms: 1000, from_now: true };
     pub const PX: Clock = Clock { unit_ms: 1, from_now: true };
-    const EXAT: Clock = Clock { unit_ms: 1000, from_now: false };
-    const PXAT: Clock = Clock { unit_ms: 1, from_now: false };
+    pub const EXAT: Clock = Clock { unit_ms: 1000, from_now: false };
+    pub const PXAT: Clock = Clock { unit_ms: 1, from_now: false };
 
     pub fn named(word: &[u8]) -> Option<Clock> {
         match word {
@@ -61,6 +61,90 @@ impl Clock {
     fn deadline(self, db: &Db, time: i64) -> Option<Deadline> {
         time.checked_mul(self.unit_ms)?.checked_add(self.origin_ms(db))
     }
+
+    /// What `TTL` and its like say of a key or a field, which is `None` if it is absent.
+    pub fn tell(self, db: &Db, deadline: Option<Option<Deadline>>) -> i64 {
+        match deadline {
+            None => -2,
+            Some(None) => -1,
+            Some(Some(at)) => {
+                let ms = at - self.origin_ms(db);
+                ms / self.unit_ms + i64::from(ms % self.unit_ms * 2 >= self.unit_ms)
+            }
+        }
+    }
+}
+
+/// The options with which `SET` and its like say how long a value lives.
+#[derive(Default)]
+pub struct Lifetime<'a> {
+    /// It has `KEEPTTL` or `PERSIST`, whichever the command takes.
+    pub is_untimed: bool,
+    time: Option<(Clock, &'a [u8])>,
+}
+
+impl<'a> Lifetime<'a> {
+    /// Reads an option that is none of the command's others.
+    pub fn take(&mut self, word: &Word, untimed: &[u8], args: &mut Args<'a>) -> Result<(), Fail> {
+        if word.get() == untimed {
+            self.is_untimed = true;
+        } else {
+            let clock = Clock::named(word.get()).ok_or(SYNTAX)?;
+            if self.time.replace((clock, args.operand()?)).is_some_and(|old| old.0 != clock) {
+                return Err(SYNTAX);
+            }
+        }
+        if self.is_untimed && self.time.is_some() { Err(SYNTAX) } else { Ok(()) }
+    }
+
+    pub fn deadline(
+        &self,
+        read: impl FnOnce(Clock, &[u8]) -> Result<Deadline, Fail>,
+    ) -> Result<Option<Deadline>, Fail> {
+        self.time.map(|(clock, time)| read(clock, time)).transpose()
+    }
+}
+
+/// `NX`, `XX`, `GT` and `LT`.
+pub struct Comparison([bool; 4]);
+
+impl Comparison {
+    pub fn parse<'a>(options: impl Iterator<Item = &'a [u8]>) -> Result<Self, Fail> {
+        let [mut nx, mut xx, mut gt, mut lt] = [false; 4];
+        for option in options {
+            match Word::new(option).get() {
+                b"nx" => nx = true,
+                b"xx" => xx = true,
+                b"gt" => gt = true,
+                b"lt" => lt = true,
+                _ => {
+                    return Err(
+                        format!("ERR Unsupported option {}", shown(option, SHOWN_BYTES)).into()
+                    );
+                }
+            }
+        }
+        if nx && (xx || gt || lt) {
+            return Err(fail(
+                "ERR NX and XX, GT or LT options at the same time are not compatible",
+            ));
+        }
+        if gt && lt {
+            return Err(fail("ERR GT and LT options at the same time are not compatible"));
+        }
+        Ok(Comparison([nx, xx, gt, lt]))
+    }
+
+    pub fn allows(&self, old: Option<Deadline>, new: Deadline) -> bool {
+        let Comparison([nx, xx, gt, lt]) = *self;
+        old.map_or(!xx && !gt, |old| !nx && (!gt || new > old) && (!lt || new < old))
+    }
+}
+
+/// The deadline for a command on fields, which also takes zero.
+pub fn not_negative(db: &Db, clock: Clock, time: &[u8], name: &str) -> Result<Deadline, Fail> {
+    let time = args::int(time)?;
+    clock.deadline(db, time).filter(|_| time >= 0).ok_or_else(|| invalid_time(name))
 }
 
 /// The deadline for a command that, like `SET`, wants a time above zero.
@@ -75,29 +159,9 @@ fn invalid_time(name: &str) -> Fail {
 
 fn expire(db: &mut Db, mut args: Args, out: &mut Out, name: &str, clock: Clock) -> Outcome {
     let (key, time) = (db.key(args.bytes()), args.bytes());
-    let [mut nx, mut xx, mut gt, mut lt] = [false; 4];
-    for option in args {
-        match Word::new(option).get() {
-            b"nx" => nx = true,
-            b"xx" => xx = true,
-            b"gt" => gt = true,
-            b"lt" => lt = true,
-            _ => {
-                return Err(format!("ERR Unsupported option {}", shown(option, SHOWN_BYTES)).into());
-            }
-        }
-    }
-    if nx && (xx || gt || lt) {
-        return Err(fail("ERR NX and XX, GT or LT options at the same time are not compatible"));
-    }
-    if gt && lt {
-        return Err(fail("ERR GT and LT options at the same time are not compatible"));
-    }
+    let comparison = Comparison::parse(args)?;
     let new = clock.deadline(db, args::int(time)?).ok_or_else(|| invalid_time(name))?;
-    let allowed = db.entry(key).is_some_and(|entry| match entry.deadline() {
-        None => !xx && !gt,
-        Some(old) => !nx && (!gt || new > old) && (!lt || new < old),
-    });
+    let allowed = db.entry(key).is_some_and(|entry| comparison.allows(entry.deadline(), new));
     if allowed {
         db.expire_at(key, new)?;
     }
@@ -115,11 +179,5 @@ fn persist(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn ttl(db: &mut Db, mut args: Args, out: &mut Out, clock: Clock) -> Outcome {
     let key = db.key(args.bytes());
-    Ok(out.int(match db.entry(key).map(|entry| entry.deadline()) {
-        None => -2,
-        Some(None) => -1,
-        Some(Some(at)) => {
-            (at - clock.origin_ms(db)).saturating_add(clock.unit_ms / 2) / clock.unit_ms
-        }
-    }))
+    Ok(out.int(clock.tell(db, db.entry(key).map(|entry| entry.deadline()))))
 }

@@ -6,7 +6,7 @@ use tidemark_command::reply::Item;
 
 use super::strings::DECIMAL;
 use super::{Fail, Family, Out, Outcome, fail, grow, pick, read, scan, write, wrong_arity};
-use crate::data::{Fields, Kind, Scalar};
+use crate::data::{Fields, Key, Kind, Scalar};
 use crate::db::{Db, Held};
 use crate::effect::Effect;
 use crate::limits::cost;
@@ -27,8 +27,7 @@ pub const FAMILY: Family = Family {
             .doc("key", "Returns every field's name."),
         read("hvals", 2, |db, args, out| list(db, args, out, true))
             .doc("key", "Returns every value."),
-        read("hlen", 2, |db, mut args, out| Ok(out.count(hash(db, &mut args)?.len())))
-            .doc("key", "Counts fields."),
+        read("hlen", 2, hlen).doc("key", "Counts fields."),
         read("hexists", 3, hexists).doc("key field", "Says whether a field exists."),
         read("hstrlen", 3, hstrlen).doc("key field", "Returns a value's length."),
         write("hdel", -3, |db, args, out| remove_all(db, args, out, Kind::Hash))
@@ -43,15 +42,26 @@ pub const FAMILY: Family = Family {
         read("hrandfield", -2, hrandfield)
             .doc("key [count [WITHVALUES]]", "Returns random fields.")
             .differs(pick::BOUNDED),
-        read("hscan", -3, |db, args, out| scan::fields(db, args, out, Kind::Hash))
-            .doc("key cursor [MATCH pattern] [COUNT n]", "Lists fields a few at a time."),
+        read("hscan", -3, |db, args, out| scan::fields(db, args, out, Kind::Hash)).doc(
+            "key cursor [MATCH pattern] [COUNT n] [NOVALUES]",
+            "Lists fields a few at a time.",
+        ),
     ],
 };
 
 /// The hash that the next argument names.
 #[inline(always)]
 fn hash<'d>(db: &'d mut Db, args: &mut Args) -> Result<Fields<'d>, Fail> {
+    db.expire_named_fields(args);
     fields(db, args, Kind::Hash)
+}
+
+/// The key that the next argument names, with no field left that is past its deadline.
+#[inline(always)]
+pub fn whole_key<'a>(db: &mut Db, args: &mut Args<'a>) -> Result<Key<'a>, Fail> {
+    let key = db.key(args.bytes());
+    db.expire_all_fields(key)?;
+    Ok(key)
 }
 
 /// The hash or set that the next argument names, paid to be searched for each argument after it.
@@ -66,7 +76,7 @@ pub fn fields<'d>(db: &'d mut Db, args: &mut Args, kind: Kind) -> Result<Fields<
 /// The hash or set that the next argument names, paid to be walked.
 #[inline(always)]
 pub fn whole<'d>(db: &'d mut Db, args: &mut Args, kind: Kind) -> Result<Fields<'d>, Fail> {
-    let key = db.key(args.bytes());
+    let key = whole_key(db, args)?;
     let fields = db.fields(key, kind)?;
     let values = if kind == Kind::Hash { cost::VISIT } else { 0 };
     db.charge(fields.len() * (cost::step(fields.spread()) + values))?;
@@ -81,21 +91,27 @@ fn set<'a>(name: &'a [u8], value: Scalar<'a>) -> Effect<'a> {
 /// Returns how many fields are new.
 fn set_all(db: &mut Db, mut args: Args, command: &'static str) -> Result<usize, Fail> {
     const PAID_AT_ONCE: usize = 32;
+    db.expire_named_fields(&args);
     let key = db.key(args.bytes());
     if args.len() % 2 == 1 {
         return Err(wrong_arity(command));
     }
-    let before = db.fields(key, Kind::Hash)?.len();
+    let fields = db.fields(key, Kind::Hash)?;
+    let (before, has_deadlines) = (fields.len(), fields.has_deadlines());
     for (count, (name, value)) in (1usize..).zip(args.pairs()) {
         if count.is_multiple_of(PAID_AT_ONCE) {
             db.charge(PAID_AT_ONCE * cost::search(db.fields(key, Kind::Hash)?))?;
         }
         db.write_inline(key, set(name, Scalar::new(value)))?;
+        if has_deadlines {
+            db.expire_field_at(key, name, None)?;
+        }
     }
     Ok(db.fields(key, Kind::Hash)?.len() - before)
 }
 
 fn hsetnx(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    db.expire_named_fields(&args);
     let (key, name) = (db.key(args.bytes()), args.bytes());
     let absent = db.fields(key, Kind::Hash)?.get(name).is_none();
     if absent {
@@ -136,6 +152,11 @@ fn list(db: &mut Db, mut args: Args, out: &mut Out, values: bool) -> Outcome {
     Ok(done)
 }
 
+fn hlen(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let key = whole_key(db, &mut args)?;
+    Ok(out.count(db.fields(key, Kind::Hash)?.len()))
+}
+
 fn hexists(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(out.int(hash(db, &mut args)?.get(args.bytes()).is_some()))
 }
@@ -146,6 +167,7 @@ fn hstrlen(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 /// `HDEL` and `SREM`.
 pub fn remove_all(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Outcome {
+    db.expire_named_fields(&args);
     let key = db.key(args.bytes());
     let mut removed = 0;
     for name in args {
@@ -167,6 +189,7 @@ fn counter(key: &Held, name: &[u8]) -> Result<i64, Fail> {
 }
 
 fn hincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    db.expire_named_fields(&args);
     let (key, name, amount) = (db.hold(args.bytes()), args.bytes(), args.int()?);
     let new = counter(&key, name)?.checked_add(amount).ok_or(OVERFLOW)?;
     key.write(set(name, Scalar::Int(new)))?;
@@ -174,6 +197,7 @@ fn hincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn hdebit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    db.expire_named_fields(&args);
     let (key, name, amount) = (db.hold(args.bytes()), args.bytes(), args::debit_amount(&mut args)?);
     let new = args::after_debit(counter(&key, name)?, amount)?;
     if amount > 0 {
@@ -183,6 +207,7 @@ fn hdebit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn hincrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    db.expire_named_fields(&args);
     let (key, name) = (db.key(args.bytes()), args.bytes());
     let amount = Decimal::parse(args.bytes()).ok_or(NOT_FLOAT)?;
     if amount.rounded.is_infinite() {
@@ -197,7 +222,7 @@ fn hincrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 }
 
 fn hrandfield(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let key = db.key(args.bytes());
+    let key = whole_key(db, &mut args)?;
     if args.len() == 0 {
         let field = pick::fields(db, db.fields(key, Kind::Hash)?, 1)?.pop();
         return Ok(out.string(field.map(|(name, _)| Scalar::Bytes(name))));

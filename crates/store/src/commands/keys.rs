@@ -15,7 +15,9 @@ use crate::effect::{Effect, Reader, Writer};
 use crate::limits::{Refusal, cost};
 use crate::snapshot;
 
-const COPIES: &str = "Copies the value, so it refuses one of more than about a million elements (half that for a sorted set) or 100 MiB.";
+const COPIES: &str = "It refuses a value of more than about a million elements (half that for a sorted set) or 100 MiB.";
+const LOGS: &str =
+    "Logs the value again, so it refuses one of more than about two million elements or 100 MiB.";
 const EACH_SHARD: &str = "In database 0 it runs on each shard in turn, so it is not atomic.";
 
 pub const FAMILY: Family = Family {
@@ -29,12 +31,15 @@ pub const FAMILY: Family = Family {
         write("rename", 3, |db, args, out| rename(db, args, true).map(|_| out.ok()))
             .keys(Keys::First(2))
             .doc("key newkey", "Renames a key.")
-            .differs(COPIES),
+            .differs(LOGS),
         write("renamenx", 3, |db, args, out| rename(db, args, false).map(|moved| out.int(moved)))
             .keys(Keys::First(2))
             .doc("key newkey", "Renames a key if the new name is free.")
+            .differs(LOGS),
+        grow("copy", -3, copy)
+            .keys(Keys::First(2))
+            .doc("key newkey [REPLACE]", "Copies a key.")
             .differs(COPIES),
-        grow("copy", -3, copy).keys(Keys::First(2)).doc("key newkey [REPLACE]", "Copies a key."),
         read("dbsize", 1, |db, _, out| Ok(out.count(db.table().len())))
             .keys(Keys::Shard)
             .doc("", "Counts keys.")
@@ -94,11 +99,13 @@ fn kind(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 /// Returns whether the key moved.
 fn rename(db: &mut Db, mut args: Args, replace: bool) -> Result<bool, Fail> {
     let (from, to) = (db.key(args.bytes()), db.key(args.bytes()));
-    if !db.exists(from) {
-        return Err(NO_SUCH_KEY);
+    let is_collection = db.entry(from).ok_or(NO_SUCH_KEY)?.collection().is_some();
+    if from.name == to.name || (!replace && db.exists(to)) {
+        return Ok(false);
     }
-    db.within_memory(|db| {
-        Ok(from.name != to.name && duplicate(db, from, to, replace)? && db.delete(from)?)
+    db.within_memory(|db| match is_collection {
+        true => Ok(db.rename(from, to).map(|()| true)?),
+        false => Ok(duplicate(db, from, to, true)? && db.delete(from)?),
     })
 }
 
@@ -176,7 +183,7 @@ fn keep_live(db: &mut Db, names: &mut Vec<Vec<u8>>) -> Result<(), Fail> {
 
 fn scan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let cursor = scan::cursor(args.bytes())?;
-    let mut scan = Scan::parse(args, true)?;
+    let mut scan = Scan::parse(args, None)?;
     let (mut names, spread) = (Vec::new(), db.table().spread());
     let next = db.table().scan(
         cursor,

@@ -299,7 +299,16 @@ fn lpos(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (mut rank, mut count, mut max_len) = (1, None, 0);
     while let Some(word) = args.word() {
         match word.get() {
-            b"rank" => rank = Some(args.int()?).filter(|&rank| rank != 0).ok_or(RANK_ZERO)?,
+            b"rank" => match args.int()? {
+                0 => return Err(RANK_ZERO),
+                i64::MIN => {
+                    return Err(fail(
+                        "ERR value is out of range, value must between -9223372036854775807 and \
+                         9223372036854775807",
+                    ));
+                }
+                other => rank = other,
+            },
             b"count" => count = Some(args.at_least(0, fail("ERR COUNT can't be negative"))?),
             b"maxlen" => max_len = args.at_least(0, fail("ERR MAXLEN can't be negative"))?,
             _ => return Err(SYNTAX),

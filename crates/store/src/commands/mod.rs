@@ -13,6 +13,7 @@ mod bitmaps;
 mod blocking;
 mod expiry;
 mod geo;
+mod hash_expiry;
 mod hashes;
 mod hyperloglog;
 mod inspection;
@@ -69,6 +70,7 @@ pub struct Family {
 pub static FAMILIES: &[Family] = &[
     strings::FAMILY,
     hashes::FAMILY,
+    hash_expiry::FAMILY,
     lists::FAMILY,
     sets::FAMILY,
     zsets::FAMILY,

@@ -15,16 +15,27 @@ pub struct Scan<'a> {
     pattern: Option<&'a [u8]>,
     kind: Option<&'a [u8]>,
     count: i64,
+    /// Whether each field comes with its value, or each member with its score.
+    pub has_values: bool,
 }
 
 impl<'a> Scan<'a> {
-    pub fn parse(mut args: Args<'a>, of_keys: bool) -> Result<Self, Fail> {
-        let mut scan = Scan { pattern: None, kind: None, count: 10 };
+    /// `inside` is the kind of value that is scanned, or `None` for the keys.
+    pub fn parse(mut args: Args<'a>, inside: Option<Kind>) -> Result<Self, Fail> {
+        let has_values = matches!(inside, Some(Kind::Hash | Kind::Zset));
+        let mut scan = Scan { pattern: None, kind: None, count: 10, has_values };
         while let Some(word) = args.word() {
             match word.get() {
                 b"match" => scan.pattern = Some(args.operand()?),
-                b"type" if of_keys => scan.kind = Some(args.operand()?),
+                b"type" if inside.is_none() => scan.kind = Some(args.operand()?),
                 b"count" => scan.count = Some(args.int()?).filter(|&n| n > 0).ok_or(SYNTAX)?,
+                b"novalues" if inside != Some(Kind::Hash) => {
+                    return Err(fail("ERR NOVALUES option can only be used in HSCAN"));
+                }
+                b"noscores" if inside != Some(Kind::Zset) => {
+                    return Err(fail("ERR NOSCORES option can only be used in ZSCAN"));
+                }
+                b"novalues" | b"noscores" => scan.has_values = false,
                 _ => return Err(SYNTAX),
             }
         }
@@ -68,18 +79,18 @@ pub fn begin_reply(out: &mut Out, next: Option<u64>) {
 
 /// `HSCAN` and `SSCAN`.
 pub fn fields(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Outcome {
-    let (key, cursor) = (db.key(args.bytes()), cursor(args.bytes())?);
+    let (key, cursor) = (super::hashes::whole_key(db, &mut args)?, cursor(args.bytes())?);
     let fields = db.fields(key, kind)?;
     let (mut found, mut next) = (Vec::new(), None);
     if fields.len() > 0 {
-        let mut scan = Scan::parse(args, false)?;
+        let mut scan = Scan::parse(args, Some(kind))?;
         next = fields.scan(
             cursor,
             || db.count(cost::EMPTY_SEGMENT),
             |(name, value)| {
                 if scan.wants(db, fields.spread(), name) {
                     found.push(Scalar::Bytes(name));
-                    found.extend((kind == Kind::Hash).then_some(value));
+                    found.extend(scan.has_values.then_some(value));
                 }
                 scan.goes_on(db)
             },

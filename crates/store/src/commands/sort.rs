@@ -74,7 +74,11 @@ fn look_up(
     let name = [before, element, &after[..arrow.unwrap_or(after.len())]].concat();
     let key = db.key_beside(source, &name)?;
     let value = match arrow {
-        Some(at) => db.fields(key, Kind::Hash).map(|fields| fields.get(&after[at + 2..])),
+        Some(at) => {
+            let field = &after[at + 2..];
+            db.expire_fields_among(key, std::iter::once(field));
+            db.fields(key, Kind::Hash).map(|fields| fields.get(field))
+        }
         None => db.string(key),
     };
     let copy = |value: Scalar| value.with_bytes(|bytes| db.copy(bytes));

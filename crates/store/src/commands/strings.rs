@@ -1,9 +1,9 @@
 //! Strings and counters.
 
-use tidemark_command::args::{self, Decimal, NOT_FLOAT, NOT_INTEGER, OVERFLOW, Word};
+use tidemark_command::args::{self, Decimal, NOT_FLOAT, NOT_INTEGER, OVERFLOW};
 use tidemark_command::{Args, Keys};
 
-use super::expiry::{self, Clock};
+use super::expiry::{self, Clock, Lifetime};
 use super::{Fail, Family, Out, Outcome, SYNTAX, TOO_LONG, fail, grow, read, write, wrong_arity};
 use crate::data::{Deadline, Key, MAX_STRING_BYTES, Scalar};
 use crate::db::{Db, Held};
@@ -17,14 +17,10 @@ pub const FAMILY: Family = Family {
     title: "Strings and counters",
     commands: &[
         read("get", 2, get).doc("key", "Returns a string."),
-        grow("set", -3, set)
-            .doc(
-                "key value [NX|XX|IFEQ old] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]",
-                "Sets a string, always or on a condition.",
-            )
-            .differs(
-                "`IFEQ`, compare-and-set, is an addition: it sets only if the value is `old`.",
-            ),
+        grow("set", -3, set).doc(
+            "key value [NX|XX|IFEQ old] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]",
+            "Sets a string, always or on a condition.",
+        ),
         grow("setnx", 3, setnx).doc("key value", "Sets a string if the key is absent."),
         grow("setex", 4, |db, args, out| set_expiring(db, args, out, "setex", Clock::EX))
             .doc("key seconds value", "Sets a string that expires."),
@@ -32,6 +28,7 @@ pub const FAMILY: Family = Family {
             .doc("key milliseconds value", "Sets a string that expires."),
         grow("getset", 3, getset).doc("key value", "Sets a string and returns the old one."),
         write("getdel", 2, getdel).doc("key", "Returns a string and deletes it."),
+        write("delifeq", 3, delifeq).doc("key value", "Deletes a string if it has this value."),
         write("getex", -2, getex).doc(
             "key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]",
             "Returns a string and sets its expiry.",
@@ -41,6 +38,10 @@ pub const FAMILY: Family = Family {
         grow("msetnx", -3, msetnx)
             .keys(Keys::Every(2))
             .doc("(key value)…", "Sets several strings if all the keys are absent."),
+        grow("msetex", -4, msetex).keys(Keys::CountedPairs).doc(
+            "n (key value)… [NX|XX] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]",
+            "Sets several strings with one expiry, all or none.",
+        ),
         read("strlen", 2, strlen).doc("key", "Returns a string's length."),
         grow("append", 3, append).doc("key value", "Appends to a string."),
         read("getrange", 4, getrange).doc("key start end", "Returns part of a string."),
@@ -86,9 +87,7 @@ enum Condition<'a> {
 struct Options<'a> {
     condition: Condition<'a>,
     get: bool,
-    /// `KEEPTTL` for `SET`, and `PERSIST` for `GETEX`.
-    untimed: bool,
-    expiry: Option<(Clock, &'a [u8])>,
+    lifetime: Lifetime<'a>,
 }
 
 impl<'a> Options<'a> {
@@ -101,23 +100,15 @@ impl<'a> Options<'a> {
                 (b"xx", Always | Present, true) => options.condition = Present,
                 (b"ifeq", Always, true) => options.condition = Equals(args.operand()?),
                 (b"get", _, true) => options.get = true,
-                (b"keepttl", _, true) | (b"persist", _, false) => options.untimed = true,
-                _ => options.set_expiry(&word, args.operand()?)?,
+                (_, _, true) => options.lifetime.take(&word, b"keepttl", &mut args)?,
+                (_, _, false) => options.lifetime.take(&word, b"persist", &mut args)?,
             }
         }
-        if options.untimed && options.expiry.is_some() { Err(SYNTAX) } else { Ok(options) }
-    }
-
-    fn set_expiry(&mut self, word: &Word, time: &'a [u8]) -> Result<(), Fail> {
-        let clock = Clock::named(word.get()).ok_or(SYNTAX)?;
-        match self.expiry.replace((clock, time)) {
-            Some((earlier, _)) if earlier != clock => Err(SYNTAX),
-            _ => Ok(()),
-        }
+        Ok(options)
     }
 
     fn deadline(&self, db: &Db, name: &str) -> Result<Option<Deadline>, Fail> {
-        self.expiry.map(|(clock, time)| expiry::positive(db, clock, time, name)).transpose()
+        self.lifetime.deadline(|clock, time| expiry::positive(db, clock, time, name))
     }
 }
 
@@ -133,7 +124,7 @@ fn set(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         Condition::Always => true,
         Condition::Absent => !db.exists(key),
         Condition::Present => db.exists(key),
-        Condition::Equals(old) => db.string(key)?.is_some_and(|s| s.with_bytes(|s| s == old)),
+        Condition::Equals(old) => holds(db, key, old)?,
     };
     let done = match (options.get, allowed) {
         (true, _) => out.string(db.string(key)?),
@@ -141,7 +132,7 @@ fn set(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         (false, false) => out.nil(),
     };
     if allowed {
-        put(db, key, value, if options.untimed { db.deadline(key) } else { deadline })?;
+        put(db, key, value, if options.lifetime.is_untimed { db.deadline(key) } else { deadline })?;
     }
     Ok(done)
 }
@@ -184,6 +175,39 @@ fn getdel(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(done)
 }
 
+fn holds(db: &Db, key: Key, value: &[u8]) -> Result<bool, Fail> {
+    Ok(db.string(key)?.is_some_and(|string| string.with_bytes(|bytes| bytes == value)))
+}
+
+fn delifeq(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let key = db.key(args.bytes());
+    Ok(out.int(holds(db, key, args.bytes())? && db.delete(key)?))
+}
+
+fn msetex(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    const BAD_COUNT: Fail = fail("ERR invalid numkeys value or out of range");
+    let count = i32::try_from(args.at_least(1, BAD_COUNT)?).map_err(|_| BAD_COUNT)? as usize;
+    let all = args.clone();
+    let pairs = || all.clone().pairs().take(count);
+    args.nth(2 * count - 1).ok_or(SYNTAX)?;
+    let options = Options::parse(args, true)?;
+    let must_exist = match (options.condition, options.get) {
+        (Condition::Equals(_), _) | (_, true) => return Err(SYNTAX),
+        (Condition::Always, _) => None,
+        (condition, _) => Some(matches!(condition, Condition::Present)),
+    };
+    let deadline = options.deadline(db, "msetex")?;
+    let is_allowed = pairs().all(|(name, _)| {
+        let key = db.key(name);
+        must_exist != Some(!db.exists(key))
+    });
+    for (name, value) in pairs().filter(|_| is_allowed) {
+        let key = db.key(name);
+        put(db, key, value, if options.lifetime.is_untimed { db.deadline(key) } else { deadline })?;
+    }
+    Ok(out.int(is_allowed))
+}
+
 fn getex(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let options = Options::parse(args, false)?;
@@ -191,7 +215,7 @@ fn getex(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let done = out.string(Some(value));
     if let Some(deadline) = options.deadline(db, "getex")? {
         db.expire_at(key, deadline)?;
-    } else if options.untimed && db.deadline(key).is_some() {
+    } else if options.lifetime.is_untimed && db.deadline(key).is_some() {
         db.write(key, Effect::Expire(None))?;
     }
     Ok(done)

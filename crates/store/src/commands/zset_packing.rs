@@ -1,8 +1,8 @@
 //! Where Redis's two encodings of a sorted set show in its replies.
 //!
 //! Redis *packs* a set until it has too many members or too long a one, and never packs it again.
-//! A packed set keeps whole scores as integers. So it stores `-0` as `0`, and `ZSCAN` prints a large
-//! whole score in full. Our sets have one encoding, but answer as Redis's would.
+//! A packed set keeps whole scores as integers. So it stores `-0` as `0`. Our sets have one
+//! encoding, but answer as Redis's would.
 //!
 //! A set that is large shows that by its members. Only a removal can hide it, so only a removal
 //! records it, with `Effect::WasLarge`. That also serves for the sets of earlier releases.

@@ -9,7 +9,7 @@ use tidemark_command::{Args, Keys};
 use super::scan::{self, Scan};
 use super::zset_packing as packing;
 use super::{Done, Fail, Family, Out, Outcome, SYNTAX, fail, grow, pick, read, write};
-use crate::data::{Key, Scalar, Score, Scored, Zset};
+use crate::data::{Key, Kind, Scalar, Score, Scored, Zset};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::hint::Reach;
@@ -39,12 +39,12 @@ pub const FAMILY: Family = Family {
         .doc("key", "Counts members."),
         read("zscore", 3, zscore).reach(Reach::Member).doc("key member", "Returns a score."),
         read("zmscore", -3, zmscore).doc("key member…", "Returns several scores."),
-        read("zrank", 3, |db, args, out| rank(db, args, out, false))
+        read("zrank", -3, |db, args, out| rank(db, args, out, false))
             .reach(Reach::Rank)
-            .doc("key member", "Returns a member's place, from the lowest score."),
-        read("zrevrank", 3, |db, args, out| rank(db, args, out, true))
+            .doc("key member [WITHSCORE]", "Returns a member's place, from the lowest score."),
+        read("zrevrank", -3, |db, args, out| rank(db, args, out, true))
             .reach(Reach::Rank)
-            .doc("key member", "Returns a member's place, from the highest score."),
+            .doc("key member [WITHSCORE]", "Returns a member's place, from the highest score."),
         write("zpopmin", -2, |db, args, out| pop(db, args, out, false))
             .doc("key [count]", "Takes the members with the lowest scores."),
         write("zpopmax", -2, |db, args, out| pop(db, args, out, true))
@@ -55,8 +55,10 @@ pub const FAMILY: Family = Family {
         read("zrandmember", -2, zrandmember)
             .doc("key [count [WITHSCORES]]", "Returns random members.")
             .differs(pick::BOUNDED),
-        read("zscan", -3, zscan)
-            .doc("key cursor [MATCH pattern] [COUNT n]", "Lists members a few at a time."),
+        read("zscan", -3, zscan).doc(
+            "key cursor [MATCH pattern] [COUNT n] [NOSCORES]",
+            "Lists members a few at a time.",
+        ),
     ],
 };
 
@@ -248,9 +250,24 @@ fn zmscore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn rank(db: &mut Db, mut args: Args, out: &mut Out, down: bool) -> Outcome {
     let (key, member) = (db.key(args.bytes()), db.member(args.bytes()));
-    let Some(zset) = db.zset(key)? else { return Ok(out.nil()) };
-    let Some(rank) = zset.rank(member) else { return Ok(out.nil()) };
-    Ok(out.count(if down { zset.len() - 1 - rank } else { rank }))
+    let with_score = match args.word() {
+        None => false,
+        Some(_) if args.len() > 0 => {
+            return Err(super::wrong_arity(if down { "zrevrank" } else { "zrank" }));
+        }
+        Some(word) if word.get() == b"withscore" => true,
+        Some(_) => return Err(SYNTAX),
+    };
+    let Some((zset, rank)) = db.zset(key)?.and_then(|zset| Some((zset, zset.rank(member)?))) else {
+        return Ok(out.item(if with_score { Item::NilArray } else { Item::Nil }));
+    };
+    let rank = if down { zset.len() - 1 - rank } else { rank };
+    if !with_score {
+        return Ok(out.count(rank));
+    }
+    out.array(2);
+    out.count(rank);
+    Ok(out.item(Item::Double(zset.score(member.name).expect("it has a rank").get())))
 }
 
 pub fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
@@ -321,14 +338,14 @@ fn zrandmember(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, cursor) = (db.key(args.bytes()), scan::cursor(args.bytes())?);
-    let (mut items, mut next, mut is_packed) = (Vec::new(), None, false);
+    let (mut items, mut next, mut has_scores) = (Vec::new(), None, false);
     if let Some(zset) = db.zset(key)? {
-        let mut scan = Scan::parse(args, false)?;
+        let mut scan = Scan::parse(args, Some(Kind::Zset))?;
+        has_scores = scan.has_values;
         let mut offer = |item: &'_ Scored| {
             (scan.wants(db, zset.spread(), item.member.as_bytes()), scan.goes_on(db))
         };
         if zset.len() <= SCANNED_WHOLE {
-            is_packed = packing::is_packed(db, zset);
             zset.visit(0..zset.len(), false, &db.payer(), |item| {
                 items.extend(offer(item).0.then_some(item))
             });
@@ -346,16 +363,15 @@ fn zscan(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     }
     db.charge(items.len() * PRINT_WORK)?;
     scan::begin_reply(out, next);
-    let done = out.array(2 * items.len());
+    let done = out.array(items.len() << usize::from(has_scores));
+    let mut score = Vec::new();
     for item in items {
-        let (mut score, x) = (Vec::new(), item.score.get());
-        if is_packed && x.fract() == 0.0 && x.abs() <= (1u64 << 62) as f64 {
-            score.extend_from_slice(itoa::Buffer::new().format(x as i64).as_bytes());
-        } else {
-            format_double(&mut score, x);
-        }
         out.member(item, false);
-        out.bulk(&score);
+        if has_scores {
+            score.clear();
+            format_double(&mut score, item.score.get());
+            out.bulk(&score);
+        }
     }
     Ok(done)
 }

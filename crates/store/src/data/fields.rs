@@ -1,6 +1,11 @@
 //! Hashes and sets. A set is a hash whose values nobody reads.
 
-use super::{Bucket, Entry, Packed, Region, Scalar, Table, Value, Walk};
+use super::{
+    Bucket, Collection, Deadline, Entry, Packed, Region, Scalar, Table, Timers, Value, Walk,
+};
+
+/// What a hash's index of deadlines takes besides its alarms: mostly its tree's first node.
+const TIMERS_BYTES: usize = size_of::<Timers>() + 176;
 
 pub type Field<'a> = (&'a [u8], Scalar<'a>);
 
@@ -8,11 +13,13 @@ pub type Field<'a> = (&'a [u8], Scalar<'a>);
 pub struct FieldTable {
     table: Table<Entry>,
     entry_bytes: usize,
+    /// Only while a field has a deadline. Each alarm is at its deadline.
+    timers: Option<Box<Timers>>,
 }
 
 impl FieldTable {
     pub fn new(seed: u64, region: &Region) -> Self {
-        FieldTable { table: Table::new(seed, region), entry_bytes: 0 }
+        FieldTable { table: Table::new(seed, region), entry_bytes: 0, timers: None }
     }
 
     pub fn len(&self) -> usize {
@@ -20,15 +27,56 @@ impl FieldTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.table.memory_bytes() + self.entry_bytes
+        let timer_bytes = self.timers.as_ref().map_or(0, |it| TIMERS_BYTES + it.memory_bytes());
+        self.table.memory_bytes() + self.entry_bytes + timer_bytes
     }
 
     /// See [`Table::walk`].
-    pub fn walk<'a>(&'a self, walk: &mut Walk, mut visit: impl FnMut(Field<'a>) -> bool) {
-        self.table.walk(walk, Bucket::prefetch, |entry| visit(field(entry)));
+    pub fn walk<'a>(
+        &'a self,
+        walk: &mut Walk,
+        mut visit: impl FnMut(Field<'a>, Option<Deadline>) -> bool,
+    ) {
+        self.table.walk(walk, Bucket::prefetch, |entry| visit(field(entry), entry.deadline()));
     }
 
-    /// Sets or removes a field, first showing `replacing` what it was.
+    #[inline]
+    pub fn deadline(&self, name: &[u8]) -> Option<Deadline> {
+        self.timers.as_ref().and_then(|_| self.table.get(self.table.key(name))?.deadline())
+    }
+
+    /// No field expires before this.
+    #[inline]
+    pub fn first_alarm(&self) -> Option<i64> {
+        self.timers.as_ref()?.first().map(|(alarm, _)| alarm)
+    }
+
+    /// The alarms that are due, each with the hash of its field's name.
+    pub fn alarms_by(&self, now_ms: i64) -> impl Iterator<Item = (i64, u64)> {
+        self.timers.iter().flat_map(|it| it.iter()).take_while(move |&(at, _)| at <= now_ms)
+    }
+
+    /// The names of the fields whose deadlines have passed, earliest first.
+    pub fn expired(&self, now_ms: i64) -> impl Iterator<Item = &[u8]> {
+        self.alarms_by(now_ms).filter_map(move |(alarm, hash)| {
+            let (_, entry) = self.table.ringing(alarm, hash);
+            (entry.deadline() <= Some(now_ms)).then(|| entry.key())
+        })
+    }
+
+    /// Returns how many bytes were copied, or `None` if there is no such field.
+    pub fn set_deadline(&mut self, name: &[u8], new: Option<Deadline>) -> Option<usize> {
+        let key = self.table.key(name);
+        let (place, old) = self.table.find(key)?;
+        let timer = self.timers.get_or_insert_default().reset(key.hash, old.timer(), new);
+        self.timers.take_if(|timers| timers.count() == 0);
+        let new = Entry::holding(key.tag(), name, timer, old.value());
+        self.entry_bytes = self.entry_bytes + new.memory_bytes() - old.memory_bytes();
+        Some(std::mem::replace(self.table.at(place), new).memory_bytes())
+    }
+
+    /// Sets or removes a field, first showing `replacing` what it was. One that is set keeps its
+    /// deadline, and one that is removed must have none.
     pub fn assign(
         &mut self,
         name: &[u8],
@@ -41,7 +89,8 @@ impl FieldTable {
         self.entry_bytes -= found.map_or(0, |(_, entry)| entry.memory_bytes());
         let place = match (found.map(|(place, _)| place), value.map(Value::String)) {
             (Some(place), Some(value)) => {
-                *self.table.at(place) = Entry::holding(key.tag(), name, None, value);
+                let entry = self.table.at(place);
+                *entry = Entry::holding(key.tag(), name, entry.timer(), value);
                 place
             }
             (None, Some(value)) => {
@@ -51,6 +100,19 @@ impl FieldTable {
             (None, None) => return,
         };
         self.entry_bytes += self.table.at(place).memory_bytes();
+    }
+}
+
+impl Entry {
+    #[inline(always)]
+    pub fn field_table(&self) -> Option<&FieldTable> {
+        if let Collection::Fields(_, fields) = self.collection()? { Some(fields) } else { None }
+    }
+
+    /// The earliest alarm among its fields, if it holds a hash.
+    #[inline(always)]
+    pub fn field_alarm(&self) -> Option<i64> {
+        self.field_table()?.first_alarm()
     }
 }
 
@@ -109,6 +171,16 @@ impl<'a> Fields<'a> {
                 table.get(table.key(name)).map(|e| field(e).1)
             }
         }
+    }
+
+    #[inline]
+    pub fn deadline(self, name: &[u8]) -> Option<Deadline> {
+        if let Fields::Large(fields) = self { fields.deadline(name) } else { None }
+    }
+
+    #[inline]
+    pub fn has_deadlines(self) -> bool {
+        matches!(self, Fields::Large(FieldTable { timers: Some(_), .. }))
     }
 
     #[inline(always)]

@@ -3,8 +3,13 @@
 //! An alarm may be earlier than its key's deadline. Pushing a deadline back, as every write of a
 //! session key does, leaves the alarm alone and costs nothing. When an alarm rings too early it is
 //! set again, so a key costs the index one update for each time-to-live, not one for each write.
+//!
+//! A hash whose fields have deadlines keeps alarms of its own for them, and is listed here by the
+//! earliest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Entry, Place, Table};
 
 /// Milliseconds since the Unix epoch. A key is gone from this moment on.
 pub type Deadline = i64;
@@ -31,15 +36,28 @@ impl Timer {
     }
 }
 
+impl Table<Entry> {
+    /// The key or the field that an alarm is for.
+    pub fn ringing(&self, alarm: i64, hash: u64) -> (Place, &Entry) {
+        let rings = |entry: &Entry| {
+            entry.timer().is_some_and(|timer| timer.alarm == alarm)
+                && self.key(entry.key()).hash == hash
+        };
+        self.find_by(hash, rings).expect("an alarm has an entry")
+    }
+}
+
 #[derive(Default)]
 pub struct Timers {
     /// When, and the hash of the key.
     alarms: BTreeSet<(i64, u64)>,
+    /// The same for hashes, with a count in case two keys share all 64 bits of a hash.
+    hashes: BTreeMap<(i64, u64), u32>,
     first: Option<(i64, u64)>,
 }
 
 impl Timers {
-    /// The earliest alarm and its key's hash. No key expires before it.
+    /// The earliest alarm and its key's hash. No key or field expires before it.
     #[inline]
     pub fn first(&self) -> Option<(i64, u64)> {
         self.first
@@ -83,11 +101,34 @@ impl Timers {
             }
             Timer { deadline, alarm }
         });
-        self.first = self.alarms.first().copied();
+        self.find_first();
         timer
     }
 
+    /// The hash whose field expires first.
+    pub fn first_hash(&self) -> Option<(i64, u64)> {
+        self.hashes.keys().next().copied()
+    }
+
+    /// Notes that the earliest alarm among a hash's fields has changed.
+    #[cold]
+    pub fn move_hash(&mut self, hash: u64, old: Option<i64>, new: Option<i64>) {
+        if let Some(new) = new {
+            *self.hashes.entry((new, hash)).or_default() += 1;
+        }
+        if let Some(old) = old
+            && let count @ 2.. = self.hashes.remove(&(old, hash)).expect("it was listed")
+        {
+            self.hashes.insert((old, hash), count - 1);
+        }
+        self.find_first();
+    }
+
+    fn find_first(&mut self) {
+        self.first = self.alarms.first().copied().into_iter().chain(self.first_hash()).min();
+    }
+
     pub fn memory_bytes(&self) -> usize {
-        self.alarms.len() * ALARM_BYTES
+        (self.alarms.len() + self.hashes.len()) * ALARM_BYTES
     }
 }

@@ -1,7 +1,7 @@
 //! Commands, replies and effects as bytes.
 
 use proptest::prelude::{any, proptest};
-use tidemark_command::reply::{Reader, trim_fraction};
+use tidemark_command::reply::Reader;
 use tidemark_command::{Command, CommandError, CrossSlot, Reply, Route, format_double, slot_of};
 
 use super::{Shard, bulk, encode, load, words};
@@ -68,12 +68,11 @@ fn a_reply_comes_back_as_it_went_and_no_part_of_it_passes_for_the_whole() {
 }
 
 #[test]
-fn doubles_print_as_in_redis() {
-    let cases =
-        [(3.0, "3"), (0.1, "0.10000000000000001"), (1e17, "1e+17"), (-f64::INFINITY, "-inf")];
-    for (x, text) in
-        cases.into_iter().chain([(1e16, "10000000000000000"), (0.5e-4, "5.0000000000000002e-05")])
-    {
+fn doubles_print_as_in_valkey() {
+    let texts = "3 -0 0.1 61.3 -inf 100000000000000000 5e+18 123456789012345680000000 0.00005 \
+                 1e-7 1.234e-5 1.2345671234567e+6 0.0012345678";
+    for text in texts.split(' ') {
+        let x = text.parse().unwrap();
         let mut out = Vec::new();
         format_double(&mut out, x);
         assert_eq!(out, text.as_bytes());
@@ -144,20 +143,22 @@ proptest! {
 
 proptest::proptest! {
     #[test]
-    fn a_score_is_printed_with_17_digits_and_no_trailing_zeros(
+    fn a_score_is_printed_with_the_fewest_digits_that_read_back(
         digits in -99_999i32..99_999,
         exponent in -25..25,
         any in proptest::num::f64::NORMAL,
     ) {
         for x in [f64::from(digits) * 10f64.powi(exponent), any] {
-            let (mut out, scientific) = (Vec::new(), format!("{x:.16e}"));
-            let (mantissa, exponent) = scientific.split_once('e').unwrap();
-            let expected = match exponent.parse::<i32>().unwrap() {
-                power @ -4..17 => trim_fraction(&format!("{x:.*}", (16 - power) as usize)).into(),
-                power => format!("{}e{power:+03}", trim_fraction(mantissa)),
-            };
+            let mut out = Vec::new();
             format_double(&mut out, x);
-            assert_eq!(String::from_utf8(out).unwrap(), expected);
+            let text = String::from_utf8(out).unwrap();
+            assert_eq!(text.parse(), Ok(x));
+            let digits = text.split('e').next().unwrap().replace(['.', '-'], "");
+            if let Some(decimals) = digits.trim_matches('0').len().checked_sub(2)
+                && x.fract() != 0.0
+            {
+                assert_ne!(format!("{x:.decimals$e}").parse(), Ok(x), "{text}");
+            }
         }
     }
 }

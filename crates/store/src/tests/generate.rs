@@ -63,6 +63,21 @@ xpending K C ?R,R,I|-,+,9,C|idle,0,R,R,9|idle,99999999,-,+,9
 !xautoclaim K C C 0|99999999|x R ?count,I ?justid; xinfo groups,K|consumers,K,C
 xinfo stream K ?full|full,count,I";
 
+/// What Valkey 9.1 has and Redis 7.0 lacks. `F` is a count of fields with their names, and `H` with
+/// their values too.
+pub const NEWER_TEMPLATES: &str = "\
+hexpire K T ?nx|xx ?gt|lt fields F; hpexpire K T fields F; hexpireat K T ?gt|lt fields F
+hpexpireat K T ?nx|xx|gt|lt fields F; hpersist K fields F; httl K fields F; hpttl K fields F
+hexpiretime K fields F; hpexpiretime K fields F; hpexpiretime K fields F; hgetdel K fields F
+hgetex K ?ex,T|px,T|exat,T|pxat,T|persist ?pxat,T|persist|keepttl fields F
+hgetex K ?ex,T|pxat,T|persist fields F; hsetex K ex,T|pxat,T fields H
+hsetex K ?nx|xx ?fnx|fxx ?ex,T|px,T|exat,T|pxat,T|keepttl fields H
+hsetex K ?fnx|xx|pxat,T ?fnx|fxx|nx|get|pxat,T|keepttl fields H
+delifeq K V; set K V ifeq V ?get ?nx|keepttl|pxat,T; !bitcount K I; zrank K M ?withscore
+zrevrank K M ?withscore; msetex 1,K,V|2,K,V,K,V ?nx|xx ?ex,T|pxat,T|keepttl|get
+!hscan K 0 count 1000 ?novalues|noscores; !zscan K 0 count 1000 novalues|noscores
+!lpos K M rank B";
+
 /// The rest of the arguments are a command for it to call.
 pub const CALLING_SCRIPT: [&str; 3] = ["eval", "return redis.pcall(unpack(ARGV))", "0"];
 
@@ -110,6 +125,12 @@ impl Generator {
                 let choices: Vec<_> = part.trim_start_matches(['?', '*']).split('|').collect();
                 for word in choices.choose(rng).unwrap().split(',') {
                     match word {
+                        "F" | "H" => {
+                            let (count, field) =
+                                (rng.random_range(1..4), if word == "F" { "M" } else { "M,V" });
+                            args.push(count.to_string());
+                            args.extend(self.expand(&vec![field; count].join(" "), rng));
+                        }
                         "G" => args.extend(position(rng)),
                         _ => args.push(self.fill(word, template, rng)),
                     }
@@ -152,6 +173,7 @@ impl Generator {
             "B" => one_of("0 1 -1 5 127 -129 70000 9223372036854775807 -9223372036854775808"),
             "N" if template.contains("float") => one_of("0 1 -2 0.5 -1.25 1e3 +3 inf"),
             "N" => one_of("0 0 1 1 2 3 -1 0.5 -2.75 0.1 1e21 1e-7 inf -inf 9007199254740993"),
+            "E" => format!("{}e{}", rng.random_range(-9999..9999), rng.random_range(-12..13)),
             "S" => one_of("-inf -inf +inf +inf 0 (0 1 (1 2.5 (3 -1 (inf"),
             "L" => match one_of("- + [ [ ( (").as_str() {
                 mark @ ("[" | "(") => format!("{mark}{}", self.fill("M", template, rng)),

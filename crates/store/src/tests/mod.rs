@@ -5,6 +5,7 @@
 mod chains;
 mod encodings;
 mod generate;
+mod large_values;
 mod limits;
 mod model;
 mod recovery;

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use tidemark_command::{Command, Database, Reply};
 use tidemark_dpr::WallTime;
 
-use super::generate::{CALLING_SCRIPT, FLUSHES, Generator, TEMPLATES, templates};
+use super::generate::{CALLING_SCRIPT, FLUSHES, Generator, NEWER_TEMPLATES, TEMPLATES, templates};
 use super::{Shard, bulk, encode, in_database, load, words};
 use crate::data::Kind;
 use crate::effect::{Effect, Writer};
@@ -34,7 +34,8 @@ impl Game {
     /// Each game has its own number of keys and members, and favours its own few commands.
     fn new(seed: u64) -> Game {
         let mut rng = StdRng::seed_from_u64(seed);
-        let mut all = [templates(TEMPLATES), templates(ADDITIONS)].concat();
+        let mut all =
+            [templates(TEMPLATES), templates(NEWER_TEMPLATES), templates(ADDITIONS)].concat();
         for _ in 0..8 {
             all.extend([all[rng.random_range(0..all.len())]; 20]);
         }

@@ -6,7 +6,7 @@ use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::generate::{Generator, TEMPLATES, templates};
+use super::generate::{Generator, NEWER_TEMPLATES, TEMPLATES, templates};
 use super::{Shard, encode, load};
 use crate::effect::{Effect, Reader};
 use crate::{SnapshotCursor, Store};
@@ -26,6 +26,8 @@ const STEADY_WRITERS: &[&str] = &[
     "lpush l N; ltrim l 0 199",
     "rpush l N; ltrim l -200 -1; lmove l l right left; lmove l l right left",
     "hset h fN N; hdel h fO",
+    "hsetex h px 200 fields 1 fN N",
+    "hset h fR N; hpexpire h 150 fields 1 fR; rename h hN; rename hN h",
     "sadd s mN; srem s mO",
     "set kN N; del kO",
     "set kN N px 200",
@@ -131,7 +133,7 @@ impl Adversary {
         let mut written = BTreeSet::new();
         for (key, effect) in Reader::new(&snapshot).map(Result::unwrap) {
             let cell = match effect {
-                Effect::Open(_) => continue,
+                Effect::Open(_) | Effect::FieldDeadline(..) => continue,
                 Effect::Field(_, name, _) | Effect::Score(name, _) => name.to_vec(),
                 Effect::Element(index, _) => index.to_le_bytes().to_vec(),
                 _ => Vec::new(),
@@ -224,7 +226,7 @@ fn a_step_overruns_its_budget_by_one_cell_however_large_they_are() {
 fn no_command_logs_a_name_for_each_cell_that_it_changes() {
     const NAME_BYTES: usize = 10_000;
     let (mut shard, mut rng) = (Shard::new(0), StdRng::seed_from_u64(0));
-    let templates = templates(TEMPLATES);
+    let templates = [templates(TEMPLATES), templates(NEWER_TEMPLATES)].concat();
     let generator = Generator { keys: 2, members: 60, time: |_| 1 << 40, templates };
     for _ in 0..20_000 {
         let (mut args, mut names) = (generator.command(&mut rng), 0);

@@ -24,7 +24,7 @@ pub const FAMILY: Family = Family {
             .differs(SHORTER),
         read("getbit", 3, getbit).doc("key offset", "Returns a bit."),
         read("bitcount", -2, bitcount)
-            .doc("key [start end [BYTE|BIT]]", "Counts the bits that are set."),
+            .doc("key [start [end [BYTE|BIT]]]", "Counts the bits that are set."),
         read("bitpos", -3, bitpos)
             .doc("key 0|1 [start [end [BYTE|BIT]]]", "Finds the first bit with this value."),
         grow("bitop", -4, bitop)
@@ -108,6 +108,7 @@ fn bitcount(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let Some(string) = db.string(key)? else { return Ok(out.int(0)) };
     let (start, end) = match args.len() {
         0 => (0, -1),
+        1 => (args.int()?, -1),
         2 | 3 => (args.int()?, args.int()?),
         _ => return Err(SYNTAX),
     };

@@ -157,6 +157,16 @@ impl Entry {
         Self::owned(tag, key, timer, BOXED, &address.to_ne_bytes())
     }
 
+    /// The same collection and timer under another key.
+    pub fn renamed(self, tag: u16, key: &[u8]) -> Self {
+        let address = self.collection_ptr().expect("it holds a collection").expose_provenance();
+        let new = Self::owned(tag, key, self.timer(), BOXED, &address.to_ne_bytes());
+        let old = std::mem::ManuallyDrop::new(self);
+        // SAFETY: a boxed entry owns its block, and is never dropped, so the box has one owner.
+        unsafe { alloc::dealloc(old.start(), old.header().layout()) };
+        new
+    }
+
     #[inline]
     fn owned(tag: u16, key: &[u8], timer: Option<Timer>, form: u8, value: &[u8]) -> Self {
         let header = Header::of(key.len(), timer, form, value);
