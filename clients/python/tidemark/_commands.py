@@ -82,7 +82,8 @@ class Commands:
     getex = _borrow(Redis.getex)
     mget = _borrow(Redis.mget)
     mset = _borrow(Redis.mset)
-    msetex = _borrow(Redis.msetex)
+    if hasattr(Redis, "msetex"):  # Older releases of redis-py lack it.
+        msetex = _borrow(Redis.msetex)
     msetnx = _borrow(Redis.msetnx)
     strlen = _borrow(Redis.strlen)
     append = _borrow(Redis.append)

@@ -29,11 +29,10 @@ const REDIS_COMMANDS = [
   "bitfield_ro", "pfadd", "pfcount", "pfmerge", "geoadd", "geopos", "geohash", "geodist",
   "geosearch", "geosearchstore", "georadius", "georadius_ro", "georadiusbymember",
   "georadiusbymember_ro", "sort", "sort_ro", "memory", "object",
+  "msetex", "hexpire", "hpexpire", "hexpireat", "hpexpireat", "hpersist", "httl", "hpttl",
+  "hexpiretime", "hpexpiretime", "hgetex", "hsetex", "hgetdel",
 ] as const;
-const OWN_COMMANDS = [
-  "debit", "hdebit", "delifeq", "msetex", "hexpire", "hpexpire", "hexpireat", "hpexpireat", "hpersist",
-  "httl", "hpttl", "hexpiretime", "hpexpiretime", "hgetex", "hsetex", "hgetdel",
-] as const;
+const OWN_COMMANDS = ["debit", "hdebit", "delifeq"] as const;
 /** These also take their names and values as an object or a Map. */
 const TAKE_PAIRS = new Set(["hset", "hmset", "mset", "msetnx"]);
 
@@ -44,6 +43,8 @@ type Method = Extract<keyof RedisCommander, Name | `${Name}Buffer`>;
 export interface Commands extends Pick<RedisCommander, Method> {
   /** Subtracts and returns the new balance, or throws the CommandError INSUFFICIENT. */
   debit(key: string | Buffer, amount: number | bigint | string): Promise<number>;
+  /** Deletes a string if it has this value, and returns 1 if it did. */
+  delifeq(key: string | Buffer, value: Argument): Promise<number>;
   /** As `debit`, for a field of a hash. */
   hdebit(key: string | Buffer, field: Argument, amount: number | bigint | string): Promise<number>;
 }

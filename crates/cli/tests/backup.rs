@@ -297,6 +297,10 @@ fn every_type_and_deadline_comes_back_exactly_and_survives_a_crash() {
         format!("LPUSH list {}", many(|n| format!("element{}", n % 7))),
         format!("ZADD zset {}", many(|n| format!("{} m{n}", n as f64 / 3.0))),
         "EXPIRE list 100000".to_owned(),
+        "HSETEX buffs EX 100000 FIELDS 1 a 1".to_owned(),
+        "HEXPIRE hash 100000 FIELDS 1 field7".to_owned(),
+        "GEOADD map 13.4 38.1 ann".to_owned(),
+        "SETBIT bits 1 1".to_owned(),
     ];
     commands.iter().for_each(|command| client.call::<()>(command).unwrap());
     let token: String = client.call("SESSION NEW").unwrap();

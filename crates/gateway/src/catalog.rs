@@ -34,6 +34,8 @@ pub enum Verb {
     Info,
     Config,
     Cluster,
+    /// `READONLY` and `READWRITE`. No replica answers reads, so neither changes anything.
+    ReadMode,
     Tidemark,
     Http,
     Unsupported(Feature),
@@ -73,6 +75,7 @@ impl Verb {
             b"INFO" => Verb::Info,
             b"CONFIG" => Verb::Config,
             b"CLUSTER" => Verb::Cluster,
+            b"READONLY" | b"READWRITE" => Verb::ReadMode,
             b"TIDEMARK" => Verb::Tidemark,
             b"POST" | b"HOST:" => Verb::Http,
             other => Verb::Unsupported(Feature::of(other)?),
@@ -141,6 +144,8 @@ const OWN: &[(&str, i32, &str)] = &[
     ("info", -1, "Describes the gateway and the cluster"),
     ("config", -2, "Reads settings"),
     ("cluster", -2, "Gives a key's slot"),
+    ("readonly", 1, "Changes nothing: every read goes to its shard's owner"),
+    ("readwrite", 1, "Changes nothing"),
     ("tidemark", -2, "Lists the workers, for native clients"),
 ];
 

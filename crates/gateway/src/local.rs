@@ -43,6 +43,7 @@ impl Conversation {
                 self.reply().ok();
                 self.is_over = true;
             }
+            (Verb::ReadMode, []) => _ = self.reply().ok(),
             (Verb::Reset, []) => self.reset(turn),
             (Verb::Time, []) => {
                 let (seconds, micros) = (turn.now.wall.0 / 1000, turn.now.wall.0 % 1000 * 1000);

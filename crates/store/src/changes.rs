@@ -2,6 +2,7 @@
 
 use tidemark_command::{Command, Database};
 use tidemark_dpr::cache::prefetch_bytes;
+use tidemark_dpr::probe::planted;
 
 use crate::changed_keys::ChangedKeys;
 use crate::data::Key;
@@ -210,7 +211,9 @@ impl Changes {
         self.writer.write(&mut self.redo, to.name, Effect::Delete);
         snapshot::describe(keyspace.table().get(from).expect("it exists"), |effect| {
             self.effects += 1;
-            self.writer.write_for_same_key(&mut self.redo, effect);
+            if !planted("log no cell of a renamed key") {
+                self.writer.write_for_same_key(&mut self.redo, effect);
+            }
         });
         self.writer.write(&mut self.redo, from.name, Effect::Delete);
         keyspace.rename(from.name, to.name, &mut self.undo);

@@ -454,7 +454,7 @@ impl<'s> Db<'s> {
         self.charge(cells * cost::VISIT + entry.memory_bytes())?;
         self.delete(to)?;
         let bytes = self.changes.rename(self.keyspace, from, to);
-        self.charge(cost::EFFECT + 2 * cost::REORDER + bytes + 2 * to.name.len())
+        self.charge(cost::EFFECT + 2 * cost::REORDER + 2 * bytes + to.name.len())
     }
 
     /// Every command that removes cells ends with this, for an empty collection is no key.

@@ -213,7 +213,6 @@ impl Keyspace {
                 self.delete(self.locate(key), past);
                 self.adopt(key.hash, entry);
             }
-            Displaced::Name(_) if planted("undo no rename") => {}
             Displaced::Name(names) => self.rename(&names[1], &names[0], past),
         }
     }

@@ -40,6 +40,31 @@ fn the_commands_that_clients_send_unasked_are_understood() {
 }
 
 #[test]
+fn the_rarer_types_and_the_newer_commands_are_served() {
+    let cluster = Cluster::up("--shards 4 --workers 2");
+    let mut raw = Raw::to(&cluster, 0);
+    for (command, reply) in [
+        ("READONLY; READWRITE", "+OK; +OK"),
+        ("SETBIT {a}x 7 1; BITOP NOT {a}y {a}x; BITCOUNT {a}y 0", ":0; :1; :7"),
+        ("BITOP NOT {b}y {a}x", "-CROSSSLOT"),
+        ("PFADD {a}p x y; PFMERGE {a}q {a}p; PFCOUNT {a}q", ":1; +OK; :2"),
+        ("PFCOUNT {a}p {b}p", "-CROSSSLOT"),
+        ("GEOADD g 0 0 x 1 0 y; GEOSEARCH g FROMMEMBER y BYRADIUS 200 km ASC", ":2; [y x]"),
+        ("RPUSH {a}l 3 1 2; SORT {a}l DESC STORE {a}m; LRANGE {a}m 0 -1", ":3; :3; [3 2 1]"),
+        ("SORT {a}l STORE {b}m", "-CROSSSLOT"),
+        ("SORT {a}l BY {b}*", "-CROSSSLOT"),
+        ("ZADD z 61.3 m; ZSCORE z m; ZRANK z m WITHSCORE", ":1; 61.3; [:0 61.3]"),
+        ("MSETEX 2 {a}k v {a}j w EX 900; DELIFEQ {a}k w; DELIFEQ {a}k v", ":1; :0; :1"),
+        ("MSETEX 2 {a}k v {b}j w", "-CROSSSLOT"),
+        ("HSETEX h EX 900 FIELDS 2 a 1 b 2; HGETDEL h FIELDS 1 a", ":1; [1]"),
+        ("HSCAN h 0 NOVALUES; HEXPIRE h 0 FIELDS 1 b; EXISTS h", "[0 [b]]; [:2]; :0"),
+        ("HEXPIRE h 9 FIELDS 2 b", "-ERR numfields"),
+    ] {
+        assert_starts(raw.call(command), reply);
+    }
+}
+
+#[test]
 fn a_stock_librarys_transactional_pipeline_works_in_both_protocols() {
     let cluster = Cluster::up("--shards 2");
     for (round, protocol) in [(1, "resp2"), (2, "resp3")] {

@@ -162,3 +162,14 @@ impl<T: Args> Args for Counted<T> {
         (count, &self.0).for_each(each);
     }
 }
+
+/// Pairs, after the number of them.
+pub(super) struct CountedPairs<T>(pub T);
+
+impl<T: Args> Args for CountedPairs<T> {
+    fn for_each(&self, each: &mut impl FnMut(&[u8])) {
+        let mut count = 0usize;
+        self.0.for_each(&mut |_| count += 1);
+        (count.div_ceil(2), &self.0).for_each(each);
+    }
+}

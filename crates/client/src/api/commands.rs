@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_command::Reply;
 
 use super::Session;
-use super::args::{Arg, Args, Counted, End, Place, Scores};
+use super::args::{Arg, Args, Counted, CountedPairs, End, Place, Scores};
 use super::replies::{Pending, Typed};
 
 type Value = Vec<u8>;
@@ -63,6 +63,8 @@ commands! {
     fn psetex(key, milliseconds: u64, value) -> () = "PSETEX", key, milliseconds, value;
     fn getset(key, value) -> Option<Value> = "GETSET", key, value;
     fn getdel(key) -> Option<Value> = "GETDEL", key;
+    /// Returns whether it had that value, and so was deleted.
+    fn delifeq(key, value) -> bool = "DELIFEQ", key, value;
     /// The expiry is such as `("EX", 60)` or `"PERSIST"`.
     fn getex(key, expiry: impl Args) -> Option<Value> = "GETEX", key, expiry;
     fn mget(keys: impl Args) -> Vec<Option<Value>> = "MGET", keys;
@@ -70,6 +72,8 @@ commands! {
     fn mset(pairs: impl Args) -> () = "MSET", pairs;
     /// Returns whether they were set.
     fn msetnx(pairs: impl Args) -> bool = "MSETNX", pairs;
+    /// The options are such as `("NX", "EX", 60)`. Returns whether they were set.
+    fn msetex(pairs: impl Args, options: impl Args) -> bool = "MSETEX", CountedPairs(pairs), options;
     fn strlen(key) -> i64 = "STRLEN", key;
     /// Returns the new length.
     fn append(key, value) -> i64 = "APPEND", key, value;
@@ -201,6 +205,8 @@ commands! {
     fn zrank(key, member) -> Option<i64> = "ZRANK", key, member;
     /// The highest score has rank 0.
     fn zrevrank(key, member) -> Option<i64> = "ZREVRANK", key, member;
+    fn zrank_withscore(key, member) -> Option<(i64, f64)> = "ZRANK", key, member, "WITHSCORE";
+    fn zrevrank_withscore(key, member) -> Option<(i64, f64)> = "ZREVRANK", key, member, "WITHSCORE";
     fn zpopmin(key, count: u64) -> Scored = "ZPOPMIN", key, count;
     fn zpopmax(key, count: u64) -> Scored = "ZPOPMAX", key, count;
     /// Returns the first key that has any members, and those taken from it.
@@ -294,6 +300,32 @@ commands! {
     fn sort(key, options: impl Args) -> Vec<Option<Value>> = "SORT", key, options;
     fn sort_ro(key, options: impl Args) -> Vec<Option<Value>> = "SORT_RO", key, options;
     fn lcs(key, other) -> Value = "LCS", key, other;
+}
+
+// Expiry of hash fields
+commands! {
+    /// The condition is `()` or such as `"GT"`. For each field it returns 1, or 2 if the time has passed
+    /// and it was removed, 0 if the condition failed, or -2 if it does not exist. So do the next three.
+    fn hexpire(key, seconds: i64, condition: impl Args, fields: impl Args) -> Vec<i64>
+        = "HEXPIRE", key, seconds, condition, "FIELDS", Counted(fields);
+    fn hpexpire(key, milliseconds: i64, condition: impl Args, fields: impl Args) -> Vec<i64>
+        = "HPEXPIRE", key, milliseconds, condition, "FIELDS", Counted(fields);
+    fn hexpireat(key, unix_seconds: i64, condition: impl Args, fields: impl Args) -> Vec<i64>
+        = "HEXPIREAT", key, unix_seconds, condition, "FIELDS", Counted(fields);
+    fn hpexpireat(key, unix_milliseconds: i64, condition: impl Args, fields: impl Args) -> Vec<i64>
+        = "HPEXPIREAT", key, unix_milliseconds, condition, "FIELDS", Counted(fields);
+    /// Returns -1 for a field that has no deadline and -2 for one that does not exist, as do the next four.
+    fn hpersist(key, fields: impl Args) -> Vec<i64> = "HPERSIST", key, "FIELDS", Counted(fields);
+    fn httl(key, fields: impl Args) -> Vec<i64> = "HTTL", key, "FIELDS", Counted(fields);
+    fn hpttl(key, fields: impl Args) -> Vec<i64> = "HPTTL", key, "FIELDS", Counted(fields);
+    fn hexpiretime(key, fields: impl Args) -> Vec<i64> = "HEXPIRETIME", key, "FIELDS", Counted(fields);
+    fn hpexpiretime(key, fields: impl Args) -> Vec<i64> = "HPEXPIRETIME", key, "FIELDS", Counted(fields);
+    /// The expiry is such as `("EX", 60)` or `"PERSIST"`.
+    fn hgetex(key, expiry: impl Args, fields: impl Args) -> Vec<Option<Value>>
+        = "HGETEX", key, expiry, "FIELDS", Counted(fields);
+    /// The options are such as `("FNX", "EX", 60)`. Returns whether the fields were set.
+    fn hsetex(key, options: impl Args, pairs: impl Args) -> bool = "HSETEX", key, options, "FIELDS", CountedPairs(pairs);
+    fn hgetdel(key, fields: impl Args) -> Vec<Option<Value>> = "HGETDEL", key, "FIELDS", Counted(fields);
 }
 
 // Scripts

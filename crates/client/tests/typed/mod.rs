@@ -245,6 +245,23 @@ async fn use_newer_types(session: &mut Session) -> Result<(), Error> {
         georadiusbymember_ro(c, "x", (1, "KM")) => ["x"];
         sort(a, "ALPHA") => [Some("x")];
         sort_ro(a, ("BY", "none")) => [Some("x")];
+        zadd("laps", 61.3, "kart") => true;
+        zrank_withscore("laps", "kart") => Some((0, 61.3));
+        zrevrank_withscore("laps", "none") => None;
+        msetex([(a, 1), (b, 2)], ("EX", 60)) => true;
+        delifeq(a, 1) => true;
+        hsetex(a, ("EX", 60), [("f", 1), ("g", 2)]) => true;
+        hexpire(a, 9, "GT", ["f", "none"]) => [0, -2];
+        hpexpire(a, 90_000, (), "f") => [1];
+        hexpireat(a, 9_000_000_000, (), "f") => [1];
+        hpexpiretime(a, "f") => [9000000000000];
+        hpexpireat(a, 8_000_000_000_000, "LT", "f") => [1];
+        hexpiretime(a, "f") => [8000000000];
+        hpersist(a, "f") => [1];
+        hgetex(a, "PERSIST", "g") => [Some("2")];
+        httl(a, "g") => [-1];
+        hgetdel(a, "g") => [Some("2")];
+        hpttl(a, "g") => [-2];
     }
     assert!(session.time().await?.1 < 1_000_000);
     assert!(session.fcall("none", a, ()).await.is_err());

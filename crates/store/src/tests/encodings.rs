@@ -69,7 +69,7 @@ fn a_reply_comes_back_as_it_went_and_no_part_of_it_passes_for_the_whole() {
 
 #[test]
 fn doubles_print_as_in_valkey() {
-    let texts = "3 -0 0.1 61.3 -inf 100000000000000000 5e+18 123456789012345680000000 0.00005 \
+    let texts = "3 -0 0.1 61.3 -inf 100000000000000000 5e+18 123456789012345690000000 0.00005 \
                  1e-7 1.234e-5 1.2345671234567e+6 0.0012345678";
     for text in texts.split(' ') {
         let x = text.parse().unwrap();

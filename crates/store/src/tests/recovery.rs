@@ -324,7 +324,8 @@ fn no_command_panics_on_an_empty_collection() {
 
 #[test]
 fn every_command_has_a_template() {
-    let all = [TEMPLATES, FLUSHES, ADDITIONS, "exec; eval"].map(templates).concat();
+    let all =
+        [TEMPLATES, NEWER_TEMPLATES, FLUSHES, ADDITIONS, "exec; eval"].map(templates).concat();
     let names: Vec<_> = all.iter().map(|t| t.trim_start_matches('!').split(' ').next()).collect();
     for spec in tidemark_command::SPECS {
         assert!(names.contains(&Some(spec.name)), "add {} to generate.rs", spec.name);

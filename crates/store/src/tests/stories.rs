@@ -243,7 +243,8 @@ fn a_scan_of_a_sorted_set_that_was_once_large_spells_a_score_as_redis_does() {
     let long = "m".repeat(65);
     shard.say(&format!("zadd z 1e17 a 0 {long}"));
     assert_eq!(shard.say(&format!("zrem z {long}")), Reply::Int(1));
-    let page = Reply::Array(vec![bulk("0"), Reply::Array(vec![bulk("a"), bulk("1e+17")])]);
+    shard.say("zadd z -0 a");
+    let page = Reply::Array(vec![bulk("0"), Reply::Array(vec![bulk("a"), bulk("-0")])]);
     assert_eq!(shard.say("zscan z 0"), page);
 }
 
@@ -264,7 +265,7 @@ fn signed_zeros_and_a_sets_history_are_the_same_after_undo_recovery_and_restore(
         assert!(key.write(&mut effects, usize::MAX >> 1));
         restored.import(&effects, &mut Default::default()).unwrap();
     }
-    let scan = ["a", "0", "b", "-0", "c", "0", "d", "-0", "big", "1e+17"];
+    let scan = ["a", "0", "b", "-0", "c", "0", "d", "-0", "big", "100000000000000000"];
     let page = Reply::Array(vec![bulk("0"), Reply::Array(scan.map(bulk).into())]);
     let stores = [&[&first[..], &second][..], &[&snapshot], &[&snapshot, &second]];
     for store in stores.map(|parts| super::load(2, parts)).into_iter().chain([restored]) {

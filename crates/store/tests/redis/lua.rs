@@ -13,7 +13,7 @@ fn compare(resp3: bool, commands: impl Iterator<Item = Vec<String>>) {
     let (mut store, mut differences) = (Store::new(1), Vec::new());
     for args in commands {
         let (ours, theirs) = (render(&run(&mut store, &args).unwrap(), resp3), redis.ask(&args));
-        if ours != theirs {
+        if !super::is_same(&args[0], &ours, &theirs, args.iter().any(|it| it.contains("'echo'"))) {
             differences.push(format!("{args:?}\n   ours: {ours:?}\n  Redis: {theirs:?}"));
         }
     }

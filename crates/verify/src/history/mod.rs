@@ -30,6 +30,7 @@
 //! assert_eq!(check(&history).violations[0].rule, Rule::Protocol); // RETRY never gets TRYAGAIN
 //! ```
 
+mod other_types;
 mod workload;
 
 use std::fmt;

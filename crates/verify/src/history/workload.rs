@@ -21,6 +21,8 @@ use tidemark_command::{Reply, encode_command, shard_of, slot_of};
 use tidemark_dpr::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::other_types;
+
 pub const OPS_PER_KEY: u32 = 32;
 /// The rest of a key's operations are reads.
 const WRITES_PER_KEY: u32 = 24;
@@ -184,6 +186,11 @@ pub struct Extras {
     pub has_expiry: bool,
     pub has_deletions: bool,
     pub has_transactions: bool,
+    // This tests bitmaps, places, estimates, `SORT`, `RENAME` and the deadlines of fields
+    // (journal/206-what-valkey-9-has.md). It is off in stories, whose sizes assume the plain
+    // traffic. One seed in five turns it on.
+    /// Whether a twin is of another type than its key.
+    pub has_other_types: bool,
 }
 
 /// One run's operations. Threads may share it.
@@ -258,6 +265,10 @@ impl Workload {
     pub fn untwin<'a>(&self, key: Key, reply: &'a Reply) -> Option<&'a Reply> {
         match reply {
             _ if !self.has_twin(key) => Some(reply),
+            Reply::Array(all) if self.extras.has_other_types => {
+                let (own, others) = all.split_first()?;
+                other_types::agree(self.kind(key), own, others).then_some(own)
+            }
             Reply::Array(both) if both.len() == 2 && both[0] == both[1] => both.first(),
             _ => None,
         }
@@ -293,7 +304,7 @@ impl Workload {
         let (key, value) = (self.key(op), op.value().to_string());
         let ttl_ms = self.ttl(key).map(|ttl| ttl.as_millis().to_string());
         let set: Vec<_> = ttl_ms.iter().flat_map(|ms| ["PX", ms]).collect();
-        match self.action(op) {
+        let words = match self.action(op) {
             Action::Push => self.words("RPUSH", key, &[&value]),
             Action::Length => self.words("LLEN", key, &[]),
             Action::Last => self.words("LRANGE", key, &["-1", "-1"]),
@@ -303,7 +314,8 @@ impl Workload {
             Action::Take => self.words("GETDEL", key, &[]),
             Action::Set => self.words("SET", key, &[&[&value[..]], &set[..]].concat()),
             Action::Swap => self.words("SET", key, &[&[&value, "GET"], &set[..]].concat()),
-        }
+        };
+        self.with_twin(words, key, self.action(op), op.value())
     }
 
     /// Every key that an operation drawn so far names, shard by shard.
@@ -320,10 +332,12 @@ impl Workload {
 
     /// The command that reads the whole of a key.
     pub fn final_read(&self, key: Key) -> Words {
-        match self.kind(key) {
-            Kind::List => self.words("LRANGE", key, &["0", "-1"]),
-            Kind::Wallet | Kind::Register => self.words("GET", key, &[]),
-        }
+        let (words, action) = match self.kind(key) {
+            Kind::List => (self.words("LRANGE", key, &["0", "-1"]), Action::Length),
+            Kind::Wallet => (self.words("GET", key, &[]), Action::Balance),
+            Kind::Register => (self.words("GET", key, &[]), Action::Get),
+        };
+        self.with_twin(words, key, action, 0)
     }
 
     fn words(&self, name: &str, key: Key, rest: &[&str]) -> Words {
@@ -334,11 +348,24 @@ impl Workload {
             vec![name.into(), key_name]
         };
         words.extend(rest.iter().map(|&word| word.into()));
-        if self.has_twin(key) {
-            let mut twin = words.clone();
-            twin[1] += ":twin";
-            words.extend([";".into()].into_iter().chain(twin));
+        Words(words)
+    }
+
+    /// Adds what does the same to the key's twin, if it has one.
+    fn with_twin(&self, Words(mut words): Words, key: Key, action: Action, value: i64) -> Words {
+        if !self.has_twin(key) {
+            return Words(words);
         }
+        let mut twin = words.clone();
+        if self.extras.has_other_types {
+            let expiry = self.ttl(key).map(|ttl| format!("PX {} ", ttl.as_millis()));
+            let commands =
+                other_types::commands(action, &words[1], value, &expiry.unwrap_or_default());
+            twin = commands.split(' ').map(String::from).collect();
+        } else {
+            twin[1] += ":twin";
+        }
+        words.extend([";".into()].into_iter().chain(twin));
         Words(words)
     }
 

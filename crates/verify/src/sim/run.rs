@@ -58,6 +58,7 @@ pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
         has_late_attempts: !seed.is_multiple_of(3),
         ..Shape::draw(&mut dice)
     };
+    shape.extras.has_other_types = seed.is_multiple_of(5);
     shape.has_brittle_store = seed % BRITTLE_STORE_EVERY == 2
         && shape.weather == Weather::Storm
         && shape.coordinators > 1
