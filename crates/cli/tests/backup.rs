@@ -276,7 +276,8 @@ fn dump(client: &mut Client) -> BTreeMap<String, String> {
                 cells.concat()
             }
         };
-        (key, format!("{kind} {deadline} {contents}"))
+        let of_fields = (kind == "hash").then(|| read("hpexpiretime K fields 2 a field7"));
+        (key, format!("{kind} {deadline} {of_fields:?} {contents}"))
     };
     keys.into_iter().map(describe).collect()
 }
@@ -312,7 +313,7 @@ fn every_type_and_deadline_comes_back_exactly_and_survives_a_crash() {
     target.crash();
     target.start(flags);
     let restored = dump(&mut target.connect());
-    assert!(restored.len() == 9 && restored == dump(&mut client));
+    assert!(restored.len() == 12 && restored == dump(&mut client));
     let refusal = target.connect().call::<()>(&format!("SESSION INFO {token}")).unwrap_err();
     assert_eq!(refusal.code(), Some("BADTOKEN"));
 }

@@ -250,7 +250,7 @@ async fn use_newer_types(session: &mut Session) -> Result<(), Error> {
         zrevrank_withscore("laps", "none") => None;
         msetex([(a, 1), (b, 2)], ("EX", 60)) => true;
         delifeq(a, 1) => true;
-        hsetex(a, ("EX", 60), [("f", 1), ("g", 2)]) => true;
+        hsetex(a, ("EX", 60), [("f", "v"), ("g", "w")]) => true;
         hexpire(a, 9, "GT", ["f", "none"]) => [0, -2];
         hpexpire(a, 90_000, (), "f") => [1];
         hexpireat(a, 9_000_000_000, (), "f") => [1];
@@ -258,9 +258,9 @@ async fn use_newer_types(session: &mut Session) -> Result<(), Error> {
         hpexpireat(a, 8_000_000_000_000, "LT", "f") => [1];
         hexpiretime(a, "f") => [8000000000];
         hpersist(a, "f") => [1];
-        hgetex(a, "PERSIST", "g") => [Some("2")];
+        hgetex(a, "PERSIST", "g") => [Some("w")];
         httl(a, "g") => [-1];
-        hgetdel(a, "g") => [Some("2")];
+        hgetdel(a, "g") => [Some("w")];
         hpttl(a, "g") => [-2];
     }
     assert!(session.time().await?.1 < 1_000_000);

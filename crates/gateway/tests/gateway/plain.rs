@@ -316,7 +316,7 @@ fn a_wait_that_a_library_may_have_repeated_without_its_write_is_refused() {
 fn an_unknown_command_in_a_librarys_handshake_is_no_data_command() {
     for port in BOTH {
         let (mut rig, id) = connected(port);
-        assert_eq!(rig.say_codes(id, "READONLY; WAITAOF 1 0 0"), "-ERR -ERR");
+        assert_eq!(rig.say_codes(id, "ASKING; WAITAOF 1 0 0"), "-ERR -ERR");
     }
 }
 

@@ -146,7 +146,7 @@ fn what_stock_clients_try_as_they_connect_may_be_refused_and_stops_nothing() {
         "CLUSTER NODES",
         "SENTINEL MASTERS",
         "CONFIG SET notify-keyspace-events Ex",
-        "READONLY",
+        "ASKING",
         "SUBSCRIBE __Booksleeve_MasterChanged",
     ] {
         on_each_port(|rig, id| {

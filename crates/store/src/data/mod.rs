@@ -62,10 +62,6 @@ impl Kind {
 }
 
 /// A value that has allocations of its own.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "it is boxed already, and a second box is a cache miss"
-)]
 pub enum Collection {
     /// A hash or a set that has outgrown [`Packed`].
     Fields(Kind, FieldTable),
