@@ -60,21 +60,13 @@ impl<'a> Scan<'a> {
 }
 
 pub fn cursor(arg: &[u8]) -> Result<u64, Fail> {
-    let number = str::from_utf8(arg).ok().and_then(|text| text.parse().ok());
-    number.map(mirror).ok_or(fail("ERR invalid cursor"))
-}
-
-/// Turns a table's cursor into a client's, or back. Above its low 16 bits, a table's has the first
-/// few bits of a hash and then zeros. Reversing those makes it a small number, as Redis's are.
-fn mirror(cursor: u64) -> u64 {
-    let hash = (cursor >> 16) as u32;
-    cursor ^ u64::from(hash ^ hash.reverse_bits()) << 16
+    str::from_utf8(arg).ok().and_then(|text| text.parse().ok()).ok_or(fail("ERR invalid cursor"))
 }
 
 /// Writes all of a reply but its array of items.
 pub fn begin_reply(out: &mut Out, next: Option<u64>) {
     out.array(2);
-    out.string(Some(Scalar::Int(next.map_or(0, mirror) as i64)));
+    out.string(Some(Scalar::Int(next.unwrap_or(0) as i64)));
 }
 
 /// `HSCAN` and `SSCAN`.

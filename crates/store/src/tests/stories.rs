@@ -137,7 +137,7 @@ fn a_scan_sees_every_lasting_key_while_the_table_grows_and_shrinks() {
         let [Reply::Bulk(next), Reply::Array(keys)] = &reply[..] else { panic!() };
         seen.extend(keys.iter().map(|key| format!("{key:?}")));
         cursor = str::from_utf8(next).unwrap().parse::<u64>().unwrap();
-        assert!(cursor < 1 << 48);
+        assert!(cursor < 1 << 39, "a gateway with the most shards has no room for {cursor}");
         if cursor == 0 {
             break;
         }
