@@ -96,6 +96,27 @@ fn old_witnesses_records_stand_in_for_a_store_that_is_gone() {
 }
 
 #[test]
+fn a_store_from_before_an_upgrade_is_refused_until_it_is_deleted() {
+    let mut cluster = unpack(RELEASES[1]);
+    let store = cluster.scratch().join("data/coordinator/store.redb");
+    let before = std::fs::read(&store).unwrap();
+    cluster.start(OLD_FLAGS);
+    cluster.wait_until_healthy();
+    cluster.stop();
+
+    std::fs::write(&store, before).unwrap();
+    let mut refused = cluster.spawn(OLD_FLAGS);
+    common::eventually("the steps", || refused.output().contains("stop every node and choose"));
+    assert!(!refused.has_said_ready());
+    refused.stop();
+
+    std::fs::remove_file(store).unwrap();
+    cluster.start(OLD_FLAGS);
+    cluster.wait_until_healthy();
+    assert_holds_the_old_data(&mut cluster.connect());
+}
+
+#[test]
 fn old_tokens_keep_their_place_their_losses_and_their_receipts() {
     RELEASES.into_iter().for_each(use_tokens);
 }
