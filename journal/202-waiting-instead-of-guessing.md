@@ -62,5 +62,6 @@ The expected failures of the three bugs pass under their names. That of A28 can 
 | Those in `wrong_disks.rs` and `procedures.rs` that leave one node of two | They follow the new steps for removing it |
 | The stories of A18, D39, D33 and of shards that are only in memory | An operator accepts the risk. D39's plants the old rule to make its two claims |
 | `a_tail_that_no_disk_takes_…` | Three nodes, since two now wait for the stalled disk |
+| `nodes_that_have_been_let_go_…` | Seed 2 came to miss the planted bug, as 3 of 32 did before. The story must now hold on nine seeds, and each three must catch the bug |
 | The standby's tests of back-outs | What was "only old" must now be refused |
 | `an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock` | Deleted with the comparison of times |

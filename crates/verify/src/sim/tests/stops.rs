@@ -161,7 +161,9 @@ fn stop_the_owners_last(seed: u64, coordinators: usize) -> Result<(), String> {
 fn nodes_that_have_been_let_go_are_not_made_witnesses_again_while_a_shard_is_in_service() {
     // With an embedded store, node 0 does not become the only witness, so the bug does not show.
     (0..3).for_each(|seed| stop_the_owners_last(seed, 1).unwrap());
-    let story = |seed| stop_the_owners_last(seed, 5);
+    // The bug needs a race, which one run in ten misses. So each seed has two more beside it.
+    let story =
+        |seed| [0, 3, 6].into_iter().try_for_each(|more| stop_the_owners_last(seed + more, 5));
     long_jobs::guards_against("count on witnesses that are stopping", story);
 }
 
