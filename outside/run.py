@@ -72,7 +72,11 @@ def record(cluster, faults, lockers, with_goods, options):
     time.sleep(CALM_S)
     # A drain is no fault.
     for undo in ([], ["--undo"]) if cluster.nodes > 1 else []:
-        sh(cluster.binary, "drain", cluster.nodes - 1, "--dir", cluster.dir, *undo, stdout=sys.stderr, timeout=60)
+        order = [cluster.binary, "drain", str(cluster.nodes - 1), "--dir", cluster.dir, *undo]
+        done = subprocess.run(order, capture_output=True, text=True, timeout=60)
+        # The second of two nodes is emptied, but must be told to keep running.
+        must_stay = cluster.nodes == 2 and not undo
+        assert (done.returncode, "holds no shard, but nothing commits" in done.stderr) == (must_stay, must_stay), done
         time.sleep(1)
     cluster.wait_healthy()
     calm = [(started, time.monotonic())]
