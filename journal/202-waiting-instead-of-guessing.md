@@ -61,7 +61,8 @@ The expected failures of the three bugs pass under their names. That of A28 can 
 | `with_one_copy_a_whole_machine_that_is_older_…` | The old shards are refused, where the whole claim was |
 | Those in `wrong_disks.rs` and `procedures.rs` that leave one node of two | They follow the new steps for removing it |
 | The stories of A18, D39, D33 and of shards that are only in memory | An operator accepts the risk. D39's plants the old rule to make its two claims |
-| `a_tail_that_no_disk_takes_…` | Three nodes, since two now wait for the stalled disk |
+| `a_tail_that_no_disk_takes_…`, and the stock clients' `test_a_silent_shard_…` | Three nodes, since two now wait for the one that is stalled |
+| The outside check's drain of one of two nodes | It must be told to keep that node running |
 | `nodes_that_have_been_let_go_…` | Seed 2 came to miss the planted bug, as 3 of 32 did before. The story must now hold on nine seeds, and each three must catch the bug |
 | The standby's tests of back-outs | What was "only old" must now be refused |
 | `an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock` | Deleted with the comparison of times |

@@ -26,7 +26,8 @@ class DefaultSettings(unittest.TestCase):
                 self.assertEqual(call("SESSION RESET", "GET gold:{b}", "GET trades:{b}"), ["OK", "70", None])
 
     def test_a_silent_shard_is_reported_before_the_client_gives_up_and_sends_again(self):
-        cluster = Cluster(self, *LONG_LEASE)
+        # With two nodes, the debit could not commit while the second is paused.
+        cluster = Cluster(self, *LONG_LEASE, nodes=3)
         calls = {library: connect(self, library, cluster.port) for library in LIBRARIES}
         for library, call in calls.items():
             call(f"INCRBY {library}:{{b}} 100", f"INCRBY {library}:{{a}} 0")
