@@ -49,6 +49,8 @@ The simulator has two new faults: a monotonic clock that jumps, and a suspension
 Two of its checks timed a gateway's timeouts by true time, and failed under the new faults. One now goes by the gateway's clock, and the other excuses a timeout that a jump brought forward. Without those faults both are as before.
 `no_jump_step_suspension_or_stop_ends_a_token_early_or_keeps_it_for_ever` (*the stories*, below) takes a used and an unused token through nine faults, among them both scenes of B30.
 Four planted bugs are caught: counting a jump, counting ahead of what is announced, aging receipts by the worker's clock, and judging a token by an old view.
+3,000 seeds were clean in each mode. On real processes, the independent check's run with wrong wall clocks passed, though it does not judge when tokens expire.
+With a TTL of one second, receipts went after 11 to 12 s. The main job's speed was not measured for this change alone.
 
 B30's test read the cluster's clock, so it was rewritten to read the horizon, under the same name. E60's test now demands the refusal that it allowed, and then a current stamp.
 `a_token_is_judged_by_its_age_when_it_was_resumed` moves the horizon, where it changed the TTL. `a_token_idle_past_the_ttl_is_refused` and `an_era_is_remembered_for_as_long_as_its_tokens_live_…`
