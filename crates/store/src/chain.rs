@@ -65,7 +65,7 @@ impl StepRunner {
         if rest.last().and_then(|amount| parse_int(amount)) == Some(0) {
             // The debit changed nothing, and may not have found a key.
             Item::Int(0).encode(out);
-            return Execution { work: 0, reply_bytes: 0, padded_bytes: 0, refusal: None };
+            return Execution::default();
         }
         let (start, mut expire) = (out.len(), None);
         if let Some(deadline) = deadline {

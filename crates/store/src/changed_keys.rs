@@ -44,6 +44,7 @@ impl ChangedKeys {
             match displaced {
                 Displaced::Entry(entry) => self.insert(entry.key()),
                 Displaced::Name(names) => names.iter().for_each(|name| self.insert(name)),
+                Displaced::Cells(key, _) => self.insert(key),
                 Displaced::Everything(_) => self.has_all = true,
             }
         }

@@ -88,7 +88,13 @@ impl<'s> Db<'s> {
     pub fn finish(self, written_bytes: usize) -> Execution {
         let reply_bytes = written_bytes + self.omitted_bytes;
         let (work, padded_bytes) = (self.work.get(), self.padded_bytes);
-        Execution { work, reply_bytes, padded_bytes, refusal: self.refusal.get() }
+        Execution {
+            work,
+            reply_bytes,
+            padded_bytes,
+            may_grow: self.may_grow,
+            refusal: self.refusal.get(),
+        }
     }
 
     #[inline]
@@ -157,6 +163,17 @@ impl<'s> Db<'s> {
     /// Fails if the data may not grow by this much.
     pub fn expect_growth(&self, bytes: usize) -> Result<(), Refusal> {
         if self.has_room_for(bytes) { Ok(()) } else { Err(self.refuse(Refusal::Memory)) }
+    }
+
+    /// For a command that is let in at the limits of memory and disk, since it may only remove data,
+    /// and that turns out to add some. It is then held to them as if it had said so.
+    pub fn begin_growth(&mut self) -> Result<(), Refusal> {
+        self.may_grow = true;
+        if self.limits.allows_growth {
+            self.expect_growth(0)
+        } else {
+            Err(self.refuse(Refusal::Memory))
+        }
     }
 
     pub fn has_room_for(&self, bytes: usize) -> bool {

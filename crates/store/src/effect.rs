@@ -44,6 +44,8 @@ pub enum Effect<'a> {
     Element(i64, Option<&'a [u8]>),
     /// One of the [cells](crate::data::Cells) of a stream has this value or is absent.
     Cell(&'a [u8], Option<&'a [u8]>),
+    /// A stream has no cells from the first name up to the second, without it.
+    NoCells(&'a [u8], &'a [u8]),
     /// The database has no keys.
     Clear,
     /// The effects that follow are for this database. Whoever selects one selects database 0 again
@@ -91,6 +93,7 @@ mod op {
     pub const CELL: u8 = 27;
     pub const NO_CELL: u8 = 28;
     pub const OPEN_STREAM: u8 = 29;
+    pub const NO_CELLS: u8 = 30;
     pub const SELECT: u8 = 31;
     pub const FIELD_DEADLINE: u8 = 32;
     pub const SAME_KEY: u8 = 0x80;
@@ -144,6 +147,7 @@ impl<'a> Effect<'a> {
             Effect::Element(_, None) => op::NO_ELEMENT,
             Effect::Cell(_, Some(_)) => op::CELL,
             Effect::Cell(_, None) => op::NO_CELL,
+            Effect::NoCells(..) => op::NO_CELLS,
             Effect::Clear => op::CLEAR,
             Effect::Select(_) => op::SELECT,
             Effect::Restore => op::RESTORE,
@@ -199,6 +203,9 @@ impl<'a> Effect<'a> {
             Effect::Cell(name, value) => {
                 [name].into_iter().chain(value).for_each(|bytes| varint::put_bytes(out, bytes));
             }
+            Effect::NoCells(first, end) => {
+                [first, end].into_iter().for_each(|name| varint::put_bytes(out, name));
+            }
             Effect::Select(database) => out.push(database.number()),
             Effect::Delete
             | Effect::Open(_)
@@ -248,6 +255,7 @@ impl<'a> Effect<'a> {
             op::OPEN_STREAM => Effect::Open(Kind::Stream),
             op::CELL => Effect::Cell(take_string(input)?, Some(take_string(input)?)),
             op::NO_CELL => Effect::Cell(take_string(input)?, None),
+            op::NO_CELLS => Effect::NoCells(take_string(input)?, take_string(input)?),
             op::CLEAR => Effect::Clear,
             op::SELECT => Effect::Select(Database::stored(varint::take_byte(input)?)?),
             op::RESTORE => Effect::Restore,

@@ -15,8 +15,8 @@ use tidemark_dpr::probe::planted;
 
 use crate::changes::Forgotten;
 use crate::data::{
-    Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, MemberKey, Packed,
-    Place, Region, Scalar, Score, Table, Timers, Value,
+    Cells, Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, MemberKey,
+    Packed, Place, Region, Scalar, Score, Table, Timers, Value,
 };
 use crate::effect::Effect;
 use crate::limits::cost;
@@ -38,6 +38,8 @@ pub enum Displaced {
     Entry(Entry),
     /// A collection's old name, and its new one.
     Name(Box<[Box<[u8]>; 2]>),
+    /// A part of the stream at this key.
+    Cells(Box<[u8]>, Box<Cells>),
     Everything(Box<Keyspace>),
 }
 
@@ -46,6 +48,7 @@ impl Displaced {
         match self {
             Displaced::Entry(entry) => entry.memory_bytes(),
             Displaced::Name(names) => size_of_val(&**names) + names[0].len() + names[1].len(),
+            Displaced::Cells(key, cells) => key.len() + cells.memory_bytes(),
             Displaced::Everything(keyspace) => keyspace.memory_bytes(),
         }
     }
@@ -197,6 +200,7 @@ impl Keyspace {
                 });
             }
             Effect::Cell(name, value) => self.cell(at, name, value, past),
+            Effect::NoCells(first, end) => self.remove_cells(at, first, end, past),
             Effect::Clear => self.restore_all(Keyspace::new(self.table().seed()), past),
             Effect::Select(database) => past.record(&[], Effect::Select(self.select(database))),
             Effect::Restore => panic!("only an undo restores, and it does so itself"),
@@ -207,6 +211,11 @@ impl Keyspace {
     pub fn restore(&mut self, displaced: Displaced, past: &mut impl Past) {
         match displaced {
             Displaced::Everything(keyspace) => self.restore_all(*keyspace, past),
+            Displaced::Cells(key, removed) => {
+                let at = self.locate(self.table().key(&key));
+                self.observers.note_change(self.id_of(at.key));
+                self.edit_cells(at, false, past, |cells, _| cells.restore(*removed));
+            }
             Displaced::Entry(entry) => {
                 let key = self.table().key(entry.key());
                 self.observers.note_change(self.id_of(key));
@@ -408,13 +417,35 @@ impl Keyspace {
         self.entries.insert(key, None, empty)
     }
 
-    fn cell(&mut self, at: Located, name: &[u8], value: Option<&[u8]>, past: &mut impl Past) {
-        self.edit(at, Kind::Stream, value.is_some(), past, |entry, past| {
+    fn edit_cells<P: Past>(
+        &mut self,
+        at: Located,
+        create: bool,
+        past: &mut P,
+        change: impl FnOnce(&mut Cells, &mut P),
+    ) {
+        self.edit(at, Kind::Stream, create, past, |entry, past| {
             if let Some(Collection::Stream(cells)) = entry.collection_mut() {
-                let old = cells.assign(name, value);
+                change(cells, past);
+            }
+        });
+    }
+
+    fn cell(&mut self, at: Located, name: &[u8], value: Option<&[u8]>, past: &mut impl Past) {
+        self.edit_cells(at, value.is_some(), past, |cells, past| {
+            cells.assign(name, value, |old| {
                 if !planted("streams: record no inverse") {
-                    past.record(at.key.name, Effect::Cell(name, old.as_deref()));
+                    past.record(at.key.name, Effect::Cell(name, old));
                 }
+            });
+        });
+    }
+
+    fn remove_cells(&mut self, at: Located, first: &[u8], end: &[u8], past: &mut impl Past) {
+        self.edit_cells(at, false, past, |cells, past| {
+            let removed = Box::new(cells.remove_range(first, end));
+            if !planted("streams: keep no removed range") {
+                past.keep(Displaced::Cells(at.key.name.into(), removed));
             }
         });
     }

@@ -102,6 +102,9 @@ pub struct Limits {
     /// About how much the disks have room for. It refuses nothing, but a command that has a choice
     /// logs less than this.
     pub log_bytes: usize,
+    /// Whether a command that [may grow](tidemark_command::Command::may_grow) would have been let in.
+    /// A script shows only as it runs that it is one.
+    pub allows_growth: bool,
 }
 
 impl Limits {
@@ -110,6 +113,7 @@ impl Limits {
         memory_bytes: usize::MAX,
         reply_bytes: usize::MAX,
         log_bytes: usize::MAX,
+        allows_growth: true,
     };
 }
 
@@ -138,7 +142,7 @@ pub enum Refusal {
 }
 
 /// What became of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Execution {
     /// All that it took, with the undoing if it was refused.
     pub work: usize,
@@ -146,6 +150,8 @@ pub struct Execution {
     pub reply_bytes: usize,
     /// The zeros that it padded strings with. The redo leaves them out, and a snapshot does not.
     pub padded_bytes: usize,
+    /// Whether it came to a command that may need more memory, if only inside a script.
+    pub may_grow: bool,
     /// If there is one, the request has left no trace in the data, the changes or the reply.
     pub refusal: Option<Refusal>,
 }

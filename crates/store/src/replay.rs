@@ -48,7 +48,7 @@ impl<'k> Replay<'k> {
             Effect::FieldDeadline(..) => Some(Kind::Hash),
             Effect::Score(..) => Some(Kind::Zset),
             Effect::Element(..) => Some(Kind::List),
-            Effect::Cell(..) => Some(Kind::Stream),
+            Effect::Cell(..) | Effect::NoCells(..) => Some(Kind::Stream),
             _ => None,
         };
         let at = self.locate(keyspace, key, kind);

@@ -248,7 +248,7 @@ impl Progress {
                 has_room || left.is_empty()
             }
             (Progress::Cells(next, last), Collection::Stream(cells)) => {
-                let mut left = cells.range(Bound::Included(next), Bound::Included(last));
+                let mut left = cells.range(next, Bound::Included(last));
                 left.all(|(name, value)| emit(Effect::Cell(name, Some(value))));
                 left.next().map(|(name, _)| *next = name.into()).is_none()
             }

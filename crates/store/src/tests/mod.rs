@@ -13,6 +13,7 @@ mod scripts;
 mod shrinking;
 mod snapshots;
 mod stories;
+mod streams;
 
 use tidemark_command::{Command, Reply, encode_command};
 use tidemark_dpr::WallTime;
@@ -77,7 +78,7 @@ impl Shard {
         let trace = |it: &Shard| (it.store.digest(), it.changes.bytes(), it.changes.effects());
         let (before, now, mut reply) = (trace(self), WallTime(self.now_ms), Vec::new());
         let Ok((command, _)) = Command::parse(encoded) else {
-            return (Execution { work: 0, reply_bytes: 0, padded_bytes: 0, refusal: None }, reply);
+            return (Execution::default(), reply);
         };
         let execution = self.store.execute_within(
             (command, []),

@@ -148,7 +148,7 @@ impl Host for Caller<'_, '_> {
         match self.admit(command) {
             Err(error) => Item::Error(&error).encode(reply),
             // A script is let in at the memory limit, since it may only read or delete.
-            Ok(command) if command.may_grow() && self.db.expect_growth(0).is_err() => {}
+            Ok(command) if command.may_grow() && self.db.begin_growth().is_err() => {}
             Ok(command) => {
                 commands::run(self.db, command, reply, tidemark_script::MAX_MEMORY_BYTES)
             }

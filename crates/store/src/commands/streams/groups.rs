@@ -11,7 +11,7 @@ use crate::commands::subcommand::{self, Subcommand};
 use crate::commands::{Fail, Out, Outcome, SYNTAX, fail};
 use crate::data::Key;
 use crate::db::Db;
-use crate::limits::{Refusal, cost};
+use crate::limits::cost;
 
 /// What decides whether a group can know how far behind it is. It cannot count entries that were
 /// deleted from the middle of the stream.
@@ -115,6 +115,7 @@ fn create(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if stream.is_some_and(|stream| stream.group(group).is_some()) {
         return Err(fail("BUSYGROUP Consumer Group name already exists"));
     }
+    db.begin_growth()?;
     let mut stream = StreamMut { db, key };
     if header.is_none() {
         stream.set_header(Header::default())?;
@@ -143,13 +144,7 @@ fn destroy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if stream.group(group).is_none() {
         return Ok(out.int(0));
     }
-    let consumers = stream.consumers(group).map(|(name, _)| db.copy(name));
-    let consumers = consumers.collect::<Result<Vec<_>, _>>()?;
-    let mut stream = StreamMut { db, key };
-    for consumer in consumers {
-        remove_consumer(&mut stream, group, &consumer)?;
-    }
-    stream.set_group(group, None)?;
+    StreamMut { db, key }.remove_group(group)?;
     Ok(out.int(1))
 }
 
@@ -157,6 +152,7 @@ fn create_consumer(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, group, consumer) = (db.key(args.bytes()), args.bytes(), args.bytes());
     let is_new = existing(db, key, group)?.0.consumer(group, consumer).is_none();
     if is_new {
+        db.begin_growth()?;
         StreamMut { db, key }.touch_consumer(group, consumer)?;
     }
     Ok(out.int(is_new))
@@ -167,17 +163,7 @@ fn delete_consumer(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if existing(db, key, group)?.0.consumer(group, consumer).is_none() {
         return Ok(out.int(0));
     }
-    Ok(out.count(remove_consumer(&mut StreamMut { db, key }, group, consumer)?))
-}
-
-/// Returns how many entries it had pending.
-fn remove_consumer(stream: &mut StreamMut, group: &[u8], name: &[u8]) -> Result<usize, Refusal> {
-    let ids = gather(stream.db, stream.read().pending_ids(group, Some(name), Id::MIN..=Id::MAX))?;
-    for &id in &ids {
-        stream.set_pending(group, id, None)?;
-    }
-    stream.set_consumer(group, name, None)?;
-    Ok(ids.len())
+    Ok(out.int(StreamMut { db, key }.remove_consumer(group, consumer)? as i64))
 }
 
 pub fn xack(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {

@@ -9,21 +9,30 @@
 //! | 4, group, consumer, id | Nothing: an index of what each consumer has pending |
 //! | 5, id | An entry's fields and values, encoded as a command's arguments are |
 //!
-//! Each part of a name but the last follows its length, and ids are big-endian, so that the cells
-//! of one kind and owner lie together and in order. Numbers in a value are varints, and any that are
-//! missing read as zero.
+//! Each part of a name but the last follows its length. A number in a name is a count of bytes and
+//! then those bytes, big-endian, and an id is two numbers. So the cells of one kind and owner lie
+//! together and in order. Numbers in a value are varints, and any that are missing read as zero.
 
 use std::ops::{Bound, RangeInclusive};
 
 use tidemark_command::args::Fail;
 use tidemark_command::varint;
 
+use super::gather;
 use super::id::Id;
 use crate::commands::WRONG_TYPE;
 use crate::data::{CellName, Cells, Collection, Entry, Key};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
+
+/// Removing a range of cells costs this much, and more for each block of them.
+const RANGE_WORK: usize = 1500;
+const BLOCK_WORK: usize = 300;
+/// Passing a cell in a walk that keeps nothing.
+pub const STEP_WORK: usize = 15;
+
+const SHORT_NAME_BYTES: usize = 256;
 
 const HEADER: u8 = 0;
 const GROUP: u8 = 1;
@@ -99,11 +108,32 @@ impl Pending {
 fn name(kind: u8, owners: &[&[u8]], last: &[u8]) -> CellName {
     let mut name = CellName::from_slice(&[kind]);
     for owner in owners {
-        name.extend_from_slice(&(owner.len() as u32).to_be_bytes());
+        put_number(&mut name, owner.len() as u64);
         name.extend_from_slice(owner);
     }
     name.extend_from_slice(last);
     name
+}
+
+fn put_number(name: &mut CellName, number: u64) {
+    let bytes = &number.to_be_bytes()[number.leading_zeros() as usize / 8..];
+    name.push(bytes.len() as u8);
+    name.extend_from_slice(bytes);
+}
+
+fn name_with_id(kind: u8, owners: &[&[u8]], id: Id) -> CellName {
+    let mut name = name(kind, owners, &[]);
+    [id.ms(), id.sequence()].into_iter().for_each(|number| put_number(&mut name, number));
+    name
+}
+
+/// The id that is the last part of a name.
+fn id_in(mut part: &[u8]) -> Id {
+    let [ms, sequence] = [(); 2].map(|()| {
+        let bytes = varint::take_bytes(&mut part).unwrap_or_default();
+        bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
+    });
+    Id::new(ms, sequence)
 }
 
 /// The stream at a key, to be read. Look-ups count their own work, and callers pay for each step
@@ -157,11 +187,11 @@ impl<'a> Stream<'a> {
         owners: &[&[u8]],
         ids: RangeInclusive<Id>,
     ) -> impl DoubleEndedIterator<Item = (Id, &'a [u8])> + use<'a> {
-        let bound = |id: &Id| self.search(name(kind, owners, &id.0.to_be_bytes()));
+        let bound = |id: &Id| self.search(name_with_id(kind, owners, *id));
         let (first, last) = (bound(ids.start()), bound(ids.end()));
         let last = if ids.is_empty() { Bound::Excluded(&*first) } else { Bound::Included(&*last) };
-        let id_of = |name: &[u8]| Id(name.last_chunk().map_or(0, |&id| u128::from_be_bytes(id)));
-        self.cells.range(Bound::Included(&first), last).map(move |(name, it)| (id_of(name), it))
+        let id_at = name(kind, owners, &[]).len();
+        self.cells.range(&first, last).map(move |(name, value)| (id_in(&name[id_at..]), value))
     }
 
     /// The cells of this kind and owner, each with the last part of its name.
@@ -171,12 +201,10 @@ impl<'a> Stream<'a> {
         owners: &[&[u8]],
     ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
         let prefix = self.search(name(kind, owners, &[]));
-        self.cells.range(Bound::Included(&prefix), Bound::Unbounded).map_while(
-            move |(name, value)| {
-                self.count(cost::reading(name.len()));
-                Some((name.strip_prefix(&*prefix)?, value))
-            },
-        )
+        self.cells.range(&prefix, Bound::Unbounded).map_while(move |(name, value)| {
+            self.count(cost::reading(name.len()));
+            Some((name.strip_prefix(&*prefix)?, value))
+        })
     }
 
     pub fn header(self) -> Header {
@@ -187,7 +215,7 @@ impl<'a> Stream<'a> {
     }
 
     pub fn entry(self, id: Id) -> Option<&'a [u8]> {
-        self.cells.get(&self.search(name(ENTRY, &[], &id.0.to_be_bytes())))
+        self.cells.get(&self.search(name_with_id(ENTRY, &[], id)))
     }
 
     pub fn entries(
@@ -218,7 +246,7 @@ impl<'a> Stream<'a> {
     }
 
     pub fn pending(self, group: &[u8], id: Id) -> Option<Pending> {
-        self.get(name(PENDING, &[group], &id.0.to_be_bytes())).map(Pending::decode)
+        self.get(name_with_id(PENDING, &[group], id)).map(Pending::decode)
     }
 
     /// Those of these ids that a group has pending, or one of its consumers.
@@ -251,6 +279,64 @@ impl StreamMut<'_, '_, '_> {
         self.db.write(self.key, Effect::Cell(&name, value))
     }
 
+    /// Removes at most `count` cells with one effect.
+    fn remove_range(&mut self, first: &[u8], end: &[u8], count: u64) -> Result<(), Refusal> {
+        let blocks = self.read().cells.blocks().min(count as usize);
+        self.db.charge(RANGE_WORK + blocks * BLOCK_WORK)?;
+        self.db.write(self.key, Effect::NoCells(first, end))
+    }
+
+    /// Removes every cell of this kind and owner, of which there are at most `count`.
+    fn remove_all(&mut self, kind: u8, owners: &[&[u8]], count: u64) -> Result<(), Refusal> {
+        let prefix = name(kind, owners, &[]);
+        let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("a kind is small");
+        let mut end = CellName::from_slice(&prefix[..=last]);
+        end[last] += 1;
+        self.remove_range(&prefix, &end, count)
+    }
+
+    /// Removes the `count` entries up to and with this one.
+    pub fn remove_entries_to(&mut self, last: Id, count: usize) -> Result<(), Refusal> {
+        if count == 1 {
+            return self.set_entry(last, None);
+        }
+        let mut end = name_with_id(ENTRY, &[], last);
+        end.push(0);
+        self.remove_range(&[ENTRY], &end, count as u64)
+    }
+
+    pub fn remove_group(&mut self, group: &[u8]) -> Result<(), Refusal> {
+        let pending = self.read().group(group).unwrap_or_default().pending;
+        let mut consumers = self.read().consumers(group);
+        let count = consumers.try_fold(0, |count, _| self.db.charge(STEP_WORK).map(|()| count + 1));
+        drop(consumers);
+        self.remove_all(CONSUMER, &[group], count?)?;
+        self.remove_all(PENDING, &[group], pending)?;
+        self.remove_all(OWNED, &[group], pending)?;
+        self.set_group(group, None)
+    }
+
+    /// Returns how many entries it had pending.
+    pub fn remove_consumer(&mut self, group: &[u8], consumer: &[u8]) -> Result<u64, Refusal> {
+        let state = self.read().group(group).unwrap_or_default();
+        let owned = self.read().consumer(group, consumer).unwrap_or_default().pending;
+        if owned == state.pending {
+            self.remove_all(PENDING, &[group], owned)?;
+        } else {
+            let ids = self.read().pending_ids(group, Some(consumer), Id::MIN..=Id::MAX);
+            for id in gather(self.db, ids)? {
+                self.set(name_with_id(PENDING, &[group], id), None)?;
+            }
+        }
+        self.remove_all(OWNED, &[group, consumer], owned)?;
+        self.set_consumer(group, consumer, None)?;
+        self.set_group(
+            group,
+            Some(Group { pending: state.pending.saturating_sub(owned), ..state }),
+        )?;
+        Ok(owned)
+    }
+
     pub fn set_header(&mut self, header: Header) -> Result<(), Refusal> {
         let Header { len, last, last_deleted: deleted, added } = header;
         let all = [len, last.ms(), last.sequence(), deleted.ms(), deleted.sequence(), added];
@@ -258,7 +344,7 @@ impl StreamMut<'_, '_, '_> {
     }
 
     pub fn set_entry(&mut self, id: Id, fields: Option<&[u8]>) -> Result<(), Refusal> {
-        self.set(name(ENTRY, &[], &id.0.to_be_bytes()), fields)
+        self.set(name_with_id(ENTRY, &[], id), fields)
     }
 
     pub fn set_group(&mut self, group: &[u8], state: Option<Group>) -> Result<(), Refusal> {
@@ -294,11 +380,11 @@ impl StreamMut<'_, '_, '_> {
         let value = new.map(|it| {
             [&encoded(&[it.delivered_ms as u64, it.deliveries])[..], &it.consumer].concat()
         });
-        self.set(name(PENDING, &[group], &id.0.to_be_bytes()), value.as_deref())?;
+        self.set(name_with_id(PENDING, &[group], id), value.as_deref())?;
         let (from, to) = (old.as_ref().map(|it| &*it.consumer), new.map(|it| &*it.consumer));
         for (consumer, change) in [(from, -1), (to, 1)].into_iter().filter(|_| from != to) {
             let Some(consumer) = consumer else { continue };
-            let owned = name(OWNED, &[group, consumer], &id.0.to_be_bytes());
+            let owned = name_with_id(OWNED, &[group, consumer], id);
             self.set(owned, (change > 0).then_some(&[]))?;
             let mut state = self.read().consumer(group, consumer).unwrap_or_default();
             state.pending = state.pending.saturating_add_signed(change);
@@ -314,7 +400,12 @@ impl StreamMut<'_, '_, '_> {
 
     /// Notes that a consumer is active now, and makes it if it is new.
     pub fn touch_consumer(&mut self, group: &[u8], consumer: &[u8]) -> Result<(), Refusal> {
-        let pending = self.read().consumer(group, consumer).map_or(0, |state| state.pending);
+        let known = self.read().consumer(group, consumer);
+        // A new consumer may be what drains a full shard, but its name must not be a way to add data.
+        if known.is_none() && consumer.len() > SHORT_NAME_BYTES {
+            self.db.begin_growth()?;
+        }
+        let pending = known.map_or(0, |state| state.pending);
         self.set_consumer(group, consumer, Some(Consumer { seen_ms: self.db.now_ms, pending }))
     }
 }

@@ -15,7 +15,7 @@ use tidemark_command::reply::Item;
 use tidemark_command::{Args, CommandWriter, Keys, words_of};
 
 use self::id::Id;
-use self::layout::{Header, Stream, StreamMut};
+use self::layout::{Header, STEP_WORK, Stream, StreamMut};
 use super::{
     Done, Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, read, write, wrong_arity,
 };
@@ -46,10 +46,10 @@ pub const FAMILY: Family = Family {
         ),
         write("xsetid", -3, xsetid)
             .doc("key id [ENTRIESADDED n] [MAXDELETEDID id]", "Sets a stream's last id."),
-        grow("xgroup", -2, groups::xgroup).keys(Keys::Second).doc(
+        write("xgroup", -2, groups::xgroup).keys(Keys::Second).doc(
             "CREATE|SETID|DESTROY|CREATECONSUMER|DELCONSUMER key group …",
             "Manages consumer groups.",
-        ),
+        ).differs("`DELCONSUMER` is too much work if the consumer has half a million entries pending, unless no other has any."),
         write("xreadgroup", -7, read::xreadgroup).keys(Keys::Streams).doc(
             "GROUP group consumer [COUNT n] [BLOCK milliseconds] [NOACK] STREAMS key… id…",
             "Delivers entries to one consumer of a group.",
@@ -150,13 +150,18 @@ impl Trim {
             false => count,
         };
         let most = whole_runs(if limit == 0 { excess } else { excess.min(limit) });
-        let ids = stream.read().entries(Id::MIN..=last).take(most).map(|(id, _)| id);
-        let mut ids = gather(stream.db, ids)?;
-        ids.truncate(whole_runs(ids.len()));
-        stream.db.expect_work(ids.len() * (cost::WRITE + cost::REORDER))?;
-        ids.iter().try_for_each(|&id| stream.set_entry(id, None))?;
-        header.len = header.len.saturating_sub(ids.len() as u64);
-        Ok(ids.len())
+        // The most entries that may go together, and the last of them.
+        let mut removed = None;
+        for ((id, _), count) in stream.read().entries(Id::MIN..=last).take(most).zip(1..) {
+            stream.db.charge(STEP_WORK)?;
+            if whole_runs(count) == count {
+                removed = Some((count, id));
+            }
+        }
+        let Some((count, last)) = removed else { return Ok(0) };
+        stream.remove_entries_to(last, count)?;
+        header.len = header.len.saturating_sub(count as u64);
+        Ok(count)
     }
 }
 
