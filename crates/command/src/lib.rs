@@ -15,6 +15,7 @@ mod integer;
 mod lookup;
 pub mod permit;
 pub mod reply;
+mod sha;
 mod slot;
 #[rustfmt::skip]
 mod specs;
@@ -28,6 +29,7 @@ pub use command::*;
 pub use database::Database;
 pub use integer::parse_int;
 pub use reply::{Reply, format_double};
+pub use sha::Sha;
 pub use slot::{SLOTS, shard_of, slot_of};
 pub use specs::SPECS;
 pub use topic::{SubscriptionId, Topic, TopicKind};

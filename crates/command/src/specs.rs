@@ -179,7 +179,7 @@ pub static SPECS: &[Spec] = &[
     Spec { name: "xrevrange", arity: -4, access: Read, keys: First(1), summary: "The same, newest first." },
     Spec { name: "xread", arity: -4, access: Read, keys: Streams, summary: "Returns the entries after an id." },
     Spec { name: "xsetid", arity: -3, access: Write, keys: First(1), summary: "Sets a stream's last id." },
-    Spec { name: "xgroup", arity: -2, access: Grow, keys: Second, summary: "Manages consumer groups." },
+    Spec { name: "xgroup", arity: -2, access: Write, keys: Second, summary: "Manages consumer groups." },
     Spec { name: "xreadgroup", arity: -7, access: Write, keys: Streams, summary: "Delivers entries to one consumer of a group." },
     Spec { name: "xack", arity: -4, access: Write, keys: First(1), summary: "Acknowledges delivered entries." },
     Spec { name: "xpending", arity: -3, access: Read, keys: First(1), summary: "Lists what is delivered and not acknowledged." },

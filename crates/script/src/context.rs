@@ -42,6 +42,8 @@ pub struct Run {
     pub heap_bytes: usize,
     /// The sum of its growths.
     pub grown_bytes: usize,
+    /// The most that its instructions can have passed over since the clock was read.
+    pub untimed_bytes: usize,
     /// Set while a library of functions is being loaded.
     pub registered: Option<Vec<Registration>>,
     /// For the command that is being called, and its reply.
@@ -73,6 +75,14 @@ pub fn with<T>(body: impl FnOnce(Context) -> T) -> T {
 }
 
 impl Run {
+    /// The price of these instructions, and of what the heap has grown by meanwhile.
+    pub fn work_of(&mut self, instructions: usize, heap_bytes: usize) -> usize {
+        let before = std::mem::replace(&mut self.heap_bytes, heap_bytes);
+        let paid_for = self.grown_bytes.max(FREE_GROWTH_BYTES);
+        self.grown_bytes += heap_bytes.saturating_sub(before);
+        instructions * cost::INSTRUCTION + self.grown_bytes.saturating_sub(paid_for)
+    }
+
     /// Turns the host's answer into Lua's.
     pub fn go_on(&mut self, answer: std::result::Result<(), Refused>) -> Result<()> {
         if let Err(refused) = answer {
@@ -84,17 +94,6 @@ impl Run {
 
 pub fn charge(work: usize) -> Result<()> {
     with(|Context { host, run }| run.go_on(host.charge(work)))
-}
-
-/// Pays for instructions, and for what the heap has grown by meanwhile.
-pub fn charge_instructions(lua: &Lua, count: usize) -> Result<()> {
-    with(|Context { host, run }| {
-        let before = std::mem::replace(&mut run.heap_bytes, lua.used_memory());
-        let paid_for = run.grown_bytes.max(FREE_GROWTH_BYTES);
-        run.grown_bytes += run.heap_bytes.saturating_sub(before);
-        let work = count * cost::INSTRUCTION + run.grown_bytes.saturating_sub(paid_for);
-        run.go_on(host.charge(work).and_then(|()| host.charge_for_time()))
-    })
 }
 
 /// An error, as a script or its caller will see it.

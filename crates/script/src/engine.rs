@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use mlua::chunk::ChunkMode;
-use mlua::{HookTriggers, Lua, LuaOptions, RegistryKey, StdLib, Table, Value, VmState};
+use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table, Value};
 use tidemark_command::Args;
 
 use crate::context::{self, Context, Raised, Run, charge, cost};
 use crate::libraries::{self, Registration};
-use crate::{Failure, Flags, Host, Sha, convert, header};
+use crate::{Failure, Flags, Host, Sha, convert, header, hook};
 
 /// What a script may add to Lua's heap, beyond its arguments. Garbage counts until it is collected.
 pub const MAX_MEMORY_BYTES: usize = 128 << 20;
@@ -17,8 +17,8 @@ pub const MAX_SOURCE_BYTES: usize = 1 << 20;
 
 /// An engine that holds more than this between scripts should be dropped.
 const MAX_IDLE_BYTES: usize = 8 << 20;
-/// A script is charged, and may be stopped, after every so many instructions.
-const INSTRUCTIONS_PER_CHARGE: u32 = 100;
+/// Larger arguments make the very first instructions slow.
+const SMALL_ARGUMENT_BYTES: usize = 1 << 20;
 
 /// The names that errors give to code. Lua 5.1's parser does not keep a chunk's name from the
 /// collector, so these are the only names used, and the engine keeps each alive.
@@ -64,11 +64,7 @@ impl Engine {
         lua.set_named_registry_value("chunk names", [SCRIPT, LIBRARY, LOADED])?;
         let sandbox = lua.load(include_str!("sandbox.lua")).set_name("=sandbox");
         let (globals, protected_call) = sandbox.call(libraries::open(&lua)?)?;
-        let trigger = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_CHARGE);
-        lua.set_global_hook(trigger, |lua, _| {
-            context::charge_instructions(lua, INSTRUCTIONS_PER_CHARGE as usize)?;
-            Ok(VmState::Continue)
-        })?;
+        hook::install(&lua)?;
         let (scripts, libraries) = Default::default();
         Ok(Engine { lua, globals, protected_call, scripts, libraries })
     }
@@ -129,6 +125,11 @@ impl Engine {
             self.globals.raw_set("ARGV", Value::Nil)?;
             self.reply(outcome?, &sha, SCRIPT, out)
         })
+    }
+
+    pub fn forget_libraries(&mut self) {
+        self.libraries.clear();
+        self.lua.expire_registry_values();
     }
 
     pub fn has_library(&self, sha: Sha) -> bool {
@@ -196,6 +197,9 @@ impl Engine {
         host.charge(RUN_WORK + argument_bytes)?;
         run.heap_bytes = self.lua.used_memory() + argument_bytes;
         self.lua.set_memory_limit(run.heap_bytes + MAX_MEMORY_BYTES).expect("the state is ours");
+        if argument_bytes > SMALL_ARGUMENT_BYTES {
+            hook::install(&self.lua).expect("it has just been given memory");
+        }
         let outcome = context::enter(Context { host, run }, || {
             body().map_err(|error| reply_for(&Value::Error(error.into())))
         });
@@ -222,7 +226,7 @@ impl Engine {
         source: &str,
         out: &mut Vec<u8>,
     ) -> mlua::Result<()> {
-        context::charge_instructions(&self.lua, INSTRUCTIONS_PER_CHARGE as usize / 2)?;
+        charge(0)?;
         let (is_resp3, line) = context::with(|it| (it.run.is_resp3, it.run.error_line));
         if has_succeeded {
             return convert::to_reply(&value, is_resp3, out);

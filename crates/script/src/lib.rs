@@ -5,22 +5,21 @@
 //!
 //! A script is not trusted. It can reach nothing but its arguments and the host, it leaves nothing
 //! behind for the next script, and it is stopped once the host refuses a charge or it passes its
-//! limit on memory. `sandbox.lua` builds what it sees; `context` meters it; and every library
+//! limit on memory. `sandbox.lua` builds what it sees; `hook` meters it; and every library
 //! function whose time the size of its arguments does not bound is written here, so that it can be
 //! stopped too.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod arguments;
 mod context;
 mod convert;
 mod engine;
 mod header;
+mod hook;
 mod libraries;
 
-use std::fmt;
-
-use tidemark_command::Command;
+use tidemark_command::{Command, Sha};
 
 pub use engine::{Engine, Function, MAX_MEMORY_BYTES, MAX_SOURCE_BYTES};
 pub use header::{Flags, library_name};
@@ -62,33 +61,5 @@ pub enum Failure {
 impl From<Refused> for Failure {
     fn from(_: Refused) -> Failure {
         Failure::Refused
-    }
-}
-
-/// The SHA-1 of a script's source in lower-case hexadecimal, which is its name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Sha(pub [u8; 40]);
-
-impl Sha {
-    /// The work of hashing each byte.
-    pub const BYTE_WORK: usize = 3;
-
-    pub fn of(source: &[u8]) -> Sha {
-        let digest = sha1_smol::Sha1::from(source).digest().bytes();
-        Sha(std::array::from_fn(|at| {
-            b"0123456789abcdef"[usize::from(digest[at / 2] >> (4 - at % 2 * 4) & 0xf)]
-        }))
-    }
-
-    /// In either case.
-    pub fn parse(text: &[u8]) -> Option<Sha> {
-        let text: [u8; 40] = text.try_into().ok()?;
-        text.iter().all(u8::is_ascii_hexdigit).then(|| Sha(text.map(|b| b.to_ascii_lowercase())))
-    }
-}
-
-impl fmt::Display for Sha {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.escape_ascii().fmt(f)
     }
 }

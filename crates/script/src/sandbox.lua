@@ -8,7 +8,7 @@ local charge, caught = native.charge, native.caught
 local error, pairs, pcall, rawset, select, setmetatable, tonumber, type, unpack, xpcall =
   error, pairs, pcall, rawset, select, setmetatable, tonumber, type, unpack, xpcall
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
-local resume = coroutine.resume
+local fmod, min, resume = math.fmod, math.min, coroutine.resume
 
 local function pick(from, names)
   local chosen = {}
@@ -24,7 +24,7 @@ end
 local globals = merge(native.libraries, pick(_G, [[
   _VERSION assert error gcinfo getmetatable ipairs next pairs rawequal rawget select tonumber
   tostring type]]))
-globals.table = pick(table, "concat foreach getn maxn")
+globals.table = pick(table, "foreach getn maxn")
 globals.coroutine = pick(coroutine, "running status yield")
 globals.math = merge(merge({}, math), globals.math)
 merge(globals.string, pick(string, "byte char dump format len sub"))
@@ -87,7 +87,7 @@ function globals.load(read)
   while piece and piece ~= "" do
     pieces[#pieces + 1], piece = piece, read()
   end
-  return native.loadstring(concat(pieces))
+  return native.loadstring(globals.table.concat(pieces))
 end
 
 -- Lua takes positions as C's ints, and does arithmetic on them that can overflow.
@@ -118,6 +118,21 @@ end
 function globals.table.remove(t, position)
   if position and type(t) == "table" then pay_for_moves(t, position) end
   return remove(t, position)
+end
+
+-- Printing a number takes far longer than copying a string, so a long table is joined in parts.
+function globals.table.concat(t, separator, first, last)
+  if type(t) ~= "table" then return (concat(t)) end
+  if not (is_small(first) and is_small(last)) then error("position out of bounds", 2) end
+  local from, to = tonumber(first) or 1, tonumber(last) or #t
+  if to - from < 1000 then return (concat(t, separator, first, last)) end
+  from, to = from - fmod(from, 1), to - fmod(to, 1)
+  local parts = {}
+  for at = from, to, 1000 do
+    charge(100000)
+    parts[#parts + 1] = concat(t, separator, at, min(at + 999, to))
+  end
+  return concat(parts, separator)
 end
 
 -- With a comparison in Lua, a sort runs instructions.

@@ -8,10 +8,9 @@ use tidemark_command::args::Fail;
 use tidemark_command::{CrossSlot, Database, slot_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{WallTime, long_turn};
-use tidemark_script::Engine;
 
 use crate::changes::Changes;
-use crate::commands::WRONG_TYPE;
+use crate::commands::{Interpreter, WRONG_TYPE};
 use crate::data::{
     Collection, Deadline, Entry, Fields, Key, Kind, List, MemberKey, Packed, Scalar, Table, Timers,
     Value, Zset,
@@ -37,7 +36,7 @@ pub struct Db<'s> {
     keyspace: &'s mut Keyspace,
     changes: &'s mut Changes,
     pub dice: &'s Dice,
-    pub engine: &'s mut Option<Box<Engine>>,
+    pub interpreter: &'s Interpreter,
     hint: &'s Hint<'s>,
     pub now_ms: i64,
     /// Whether a command has begun that is held to the limit on memory.
@@ -61,7 +60,7 @@ impl<'s> Db<'s> {
         keyspace: &'s mut Keyspace,
         changes: &'s mut Changes,
         dice: &'s Dice,
-        engine: &'s mut Option<Box<Engine>>,
+        interpreter: &'s Interpreter,
         hint: &'s Hint<'s>,
         now: WallTime,
         limits: Limits,
@@ -74,7 +73,7 @@ impl<'s> Db<'s> {
             keyspace,
             changes,
             dice,
-            engine,
+            interpreter,
             now_ms: now.0.try_into().unwrap_or(i64::MAX),
             may_grow: false,
             limits,
@@ -174,6 +173,11 @@ impl<'s> Db<'s> {
         } else {
             Err(self.refuse(Refusal::Memory))
         }
+    }
+
+    /// How large its shard may become, if no other grows.
+    pub fn max_memory_bytes(&self) -> usize {
+        self.limits.memory_bytes
     }
 
     pub fn has_room_for(&self, bytes: usize) -> bool {

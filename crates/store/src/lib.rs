@@ -36,6 +36,7 @@ mod tests;
 
 pub use chain::StepRunner;
 pub use changes::{Changes, Undo};
+pub use commands::Interpreter;
 pub use effect::{Corrupt, check_effects};
 pub use hint::{Hint, MAX_BATCH, set_bits};
 pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial, time_scripts_by};

@@ -85,9 +85,14 @@ operation: it commits or rolls back whole.
   includes half of its processor time, if that is more than was counted. Its source may have 1 MiB.
 - One that fails by its own error keeps what it had done, as in Redis.
 - At the memory limit a script may read and delete. One that then adds is undone and gets `OOM`, whatever its flags.
-- `SCRIPT LOAD` and `FUNCTION LOAD` reach every shard. What they load commits like data, is in backups,
-  and outlives restarts and `FLUSHALL`. `EVAL` keeps its script only on its own shard, until it has
-  been unused for a week or two, and only while that shard has fewer than 4,096.
+  Between scripts, each worker keeps up to 8 MiB for Lua outside that limit.
+- `SCRIPT LOAD` and `FUNCTION LOAD` visit every shard in turn, and on the fast port too they are answered only once
+  committed. What they load is in backups, and outlives restarts and `FLUSHALL`. Neither takes a token, or is allowed
+  in a transaction. After `INDOUBT`, `ROLLBACK` or a broken connection, send it again: until then shards may differ.
+- Loaded scripts may take 8 MiB in all, and so may functions. A worker with less than 2 GiB free allows
+  a 256th of what is free, and at least 128 KiB.
+- `EVAL` stores nothing. Each thread of a gateway remembers the last 500 scripts that it was sent, up to 4 MiB, so
+  `EVALSHA` finds them on the same connection. With a token or a native client, load the script or use `EVAL`.
 - `pairs` finds nothing in `_G` or a library's table, and the settings of `cjson` last for one script.
   `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, and there is no debugger.
 - A reply nests at most 28 deep. RESP3's booleans, big numbers and verbatim strings become integers and strings.

@@ -3,10 +3,10 @@
 use arrayvec::ArrayVec;
 use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::{WallTime, long_turn};
-use tidemark_script::Engine;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::{Changes, Garbage, Undo};
+use crate::commands::Interpreter;
 use crate::data::{Collection, Entry, Fields, ROOT_BYTES, Value};
 use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
@@ -29,8 +29,7 @@ pub struct Store {
     garbage: Garbage,
     dice: Dice,
     undone_draws: UndoneDraws,
-    /// Made for the first script.
-    engine: Option<Box<Engine>>,
+    interpreter: Interpreter,
 }
 
 impl Store {
@@ -44,7 +43,12 @@ impl Store {
     pub(crate) fn holding(keyspace: Keyspace) -> Self {
         let (garbage, undone_draws) = Default::default();
         let dice = Dice::new(keyspace.table().seed());
-        Store { keyspace, garbage, dice, undone_draws, engine: None }
+        Store { keyspace, garbage, dice, undone_draws, interpreter: Interpreter::default() }
+    }
+
+    /// Has its scripts run there. Otherwise it has an interpreter of its own.
+    pub fn share_interpreter(&mut self, interpreter: &Interpreter) {
+        self.interpreter = interpreter.clone();
     }
 
     /// Gives random commands a seed of their own. They would otherwise repeat their draws after
@@ -83,7 +87,7 @@ impl Store {
     ) -> Execution {
         let (savepoint, start) = (changes.savepoint(), reply.len());
         let mut db =
-            Db::new(&mut self.keyspace, changes, &self.dice, &mut self.engine, hint, now, limits);
+            Db::new(&mut self.keyspace, changes, &self.dice, &self.interpreter, hint, now, limits);
         let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
         for command in std::iter::once(first).chain(others) {
             let run = || crate::commands::run_in_its_database(&mut db, command, reply, end);
@@ -241,7 +245,7 @@ impl Store {
             &mut self.keyspace,
             changes,
             &self.dice,
-            &mut self.engine,
+            &self.interpreter,
             &Hint::NONE,
             now,
             limits,

@@ -42,6 +42,7 @@ use tidemark_command::{Access, Args, Command, Database, Keys, SPECS, Spec};
 
 pub use self::blocking::supply;
 use self::out::{Done, Out};
+pub use self::scripts::Interpreter;
 pub use self::streams::waiting::pin;
 use crate::data::MAX_STRING_BYTES;
 use crate::db::Db;

@@ -262,12 +262,12 @@ fn sintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn a_union_takes_memory_for_its_result_however_often_a_key_is_named() {
     use crate::{Changes, Limits, dice::Dice, keyspace::Keyspace};
     let (mut keyspace, mut changes, dice) = (Keyspace::new(0), Changes::default(), Dice::new(0));
-    let mut engine = None;
+    let interpreter = Default::default();
     let mut db = Db::new(
         &mut keyspace,
         &mut changes,
         &dice,
-        &mut engine,
+        &interpreter,
         &crate::Hint::NONE,
         Default::default(),
         Limits::NONE,

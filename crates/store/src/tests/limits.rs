@@ -41,7 +41,7 @@ zrangebyscore z -inf +inf; zrangebylex z - +; +keys *x; +scan 0 count 9999 match
 +renamenx z t; +lpop l 9999; +lmpop 1 l right count 9999; +zpopmin z 9999; spop s 9999
 +zmpop 1 z max count 9999; srandmember s 9999; hrandfield h 9999; zrandmember z 9999; lpos l x
 lrem l 0 x; linsert l before x y; +sort l alpha; +sort_ro s by none get {s}*; xrange x - +
-xread streams x 0; xreadgroup group g c noack streams x >; +xtrim x maxlen 0; +copy x t; xinfo stream x full count 0
+xread streams x 0; xreadgroup group g c noack streams x >; xtrim x maxlen 0; +copy x t; xinfo stream x full count 0
 georadius z -180 -85 9 km";
 
 #[test]

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tidemark_command::Reply;
+use tidemark_command::{Reply, Sha};
 
 use super::{Shard, bulk, encode, in_database, load, words};
 use crate::{Limits, MAX_WORK, Refusal, SnapshotCursor};
@@ -34,6 +34,7 @@ for _ in ('('):rep(1e5):gmatch('%b()') do end
 ('a'):rep(1e4):gsub('.', ('%0'):rep(1e4))
 ('ab'):rep(2^40)
 table.insert({}, -2^29, 1)
+local t = {} for n = 1, 2e4 do t[n] = 0.5 end for n = 1, 10 do table.concat(t) end
 local t = {} for n = 29, 0, -1 do t[2^n] = 1 end table.foreachi(t, type) while true do table.remove(t, 1) end
 local t = {} for n = 1, 2e4 do t[n] = -n end while true do table.sort(t, rawequal) end
 local t = {} for n = 1, 25 do t = {t, t} end return t
@@ -152,35 +153,98 @@ fn at_the_memory_limit_a_script_may_delete_and_is_undone_if_it_adds() {
 }
 
 #[test]
-fn scripts_outlive_a_flush_and_a_restart_and_only_loaded_ones_outlive_disuse() {
-    const DAY_MS: u64 = 86_400_000;
+fn a_script_that_adds_is_refused_wherever_the_plain_command_would_be() {
+    let (mut shard, limits) = (Shard::new(0), Limits { allows_growth: false, ..Limits::NONE });
+    let add = eval("redis.call('set', KEYS[1], 1)");
+    assert_eq!(shard.execute_within(&add, limits).0.refusal, Some(Refusal::Memory));
+    assert!(shard.execute_within(&add, Limits::NONE).0.may_grow);
+    let (deletion, _) = shard.execute_within(&eval("redis.call('del', KEYS[1])"), limits);
+    assert_eq!((deletion.refusal, deletion.may_grow), (None, false));
+}
+
+#[test]
+fn a_script_with_long_strings_is_timed_after_every_instruction() {
+    thread_local!(static READINGS: Cell<usize> = Cell::default());
+    crate::time_scripts_by(|| {
+        READINGS.set(READINGS.get() + 1);
+        Duration::ZERO
+    });
+    let count = "for n = 1, 1000 do end";
+    for script in [
+        format!("local s = ('x'):rep(4e7) {count}"),
+        format!("local f = coroutine.wrap(function() {count} end) local s = ('x'):rep(4e7) f()"),
+    ] {
+        READINGS.set(0);
+        assert_eq!(Shard::new(0).execute(&eval(&script)), Reply::Nil);
+        assert!(READINGS.get() > 980, "{} readings of {script}", READINGS.get());
+    }
+    crate::time_scripts_by(Duration::default);
+}
+
+#[test]
+fn a_long_table_is_joined_as_a_short_one_is() {
+    let join =
+        "local t = {} for n = 1, 3000 do t[n] = n end return table.concat(t, ',', 1.5, '2001')";
+    let numbers: Vec<_> = (1..=2001).map(|n| n.to_string()).collect();
+    assert_eq!(Shard::new(0).execute(&eval(join)), bulk(numbers.join(",")));
+}
+
+#[test]
+fn only_what_was_loaded_outlives_a_flush_and_a_restart() {
     let [loaded, run] = ["return 1", "return 2"];
-    let call =
-        |source: &str| words(&format!("evalsha {} 0", tidemark_script::Sha::of(source.as_bytes())));
+    let call = |source: &str| words(&format!("evalsha {} 0", Sha::of(source.as_bytes())));
     let mut shard = Shard::new(0);
     shard.execute(&encode(&["script", "load", loaded]));
+    shard.execute(&load_price(3));
     shard.execute(&encode(&["eval", run, "0"]));
     shard.say("flushall");
-    for (days, is_kept) in [(0, true), (10, true), (10, true), (15, false)] {
-        shard.now_ms += days * DAY_MS;
-        while shard.expire(10) {}
-        let mut snapshot = Vec::new();
-        while !shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, 1 << 20) {}
-        shard.store = load(1, &[&snapshot]);
-        assert_eq!(shard.execute(&call(loaded)), Reply::Int(1));
-        assert_eq!(shard.execute(&call(run)) == Reply::Int(2), is_kept);
-    }
+    let mut snapshot = Vec::new();
+    assert!(shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, 1 << 20));
+    shard.store = load(1, &[&snapshot]);
+    assert_eq!(shard.execute(&call(loaded)), Reply::Int(1));
+    assert_eq!(shard.say("fcall price 0"), Reply::Int(3));
+    assert!(error_of(shard.execute(&call(run))).starts_with("NOSCRIPT"));
 }
 
 #[test]
 fn a_script_for_each_call_does_not_fill_the_shard() {
     let mut shard = Shard::new(0);
-    let mut after = |calls: std::ops::Range<i64>| {
-        for n in calls {
-            assert_eq!(shard.execute(&eval(&format!("return {n}"))), Reply::Int(n));
-        }
-        shard.store.memory_bytes()
-    };
-    assert_eq!(after(0..5000), after(5000..40_000));
+    let empty_bytes = shard.store.memory_bytes();
+    for n in 0..40_000 {
+        assert_eq!(shard.execute(&eval(&format!("return {n}"))), Reply::Int(n));
+    }
+    assert_eq!((shard.store.memory_bytes(), shard.changes.redo_len()), (empty_bytes, 0));
     assert_eq!(shard.execute(&eval("return collectgarbage('count') < 9000")), Reply::Int(1));
+}
+
+#[test]
+fn loading_a_script_for_each_call_ends_in_an_error_that_says_what_to_do() {
+    let (mut shard, limits) = (Shard::new(0), Limits { memory_bytes: 64 << 20, ..Limits::NONE });
+    let error = (0..300).find_map(|n| {
+        let load = encode(&["script", "load", &format!("return {n:01000}")]);
+        let reply = Reply::decode(&shard.execute_within(&load, limits).1).unwrap().0;
+        matches!(reply, Reply::Error(_)).then_some(reply)
+    });
+    assert!(error_of(error.unwrap()).contains("SCRIPT FLUSH"));
+}
+
+fn load_price(price: u32) -> Vec<u8> {
+    let code =
+        format!("#!lua name=shop\nredis.register_function('price', function() return {price} end)");
+    encode(&["function", "load", "replace", &code])
+}
+
+#[test]
+fn a_shard_ends_with_the_newest_functions_in_whatever_order_they_come() {
+    let mut first = Shard::new(0);
+    let catalogs = [1, 2].map(|price| {
+        first.execute(&load_price(price));
+        let Reply::Bulk(catalog) = first.say("FUNCTION EXPORT") else { panic!() };
+        encode(&[b"FUNCTION", b"ADOPT" as &[u8], &catalog])
+    });
+    for order in [[0, 1], [1, 0]] {
+        let mut other = Shard::new(1);
+        order.into_iter().for_each(|at| drop(other.execute(&catalogs[at])));
+        assert_eq!(other.say("fcall price 0"), Reply::Int(2));
+    }
 }

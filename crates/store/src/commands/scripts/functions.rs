@@ -1,13 +1,15 @@
-//! Libraries of Lua functions. In the scripts' database, `library:NAME` holds a library's code,
-//! and `function:name` the hash of that code and then the library's name.
+//! Libraries of Lua functions, which are kept in the [`Catalog`].
 
 use tidemark_command::reply::Item;
-use tidemark_command::{Args, Database, SHOWN_BYTES, parse_int, shown};
-use tidemark_script::{Engine, Failure, Function, Sha, library_name};
+use tidemark_command::{Args, SHOWN_BYTES, Sha, parse_int, shown};
+use tidemark_script::{Failure, Function, library_name};
 
+use super::catalog::{Catalog, Library};
 use super::host::{Caller, with_engine};
-use super::{NOT_BUSY, arguments, change, kept, may_write, sha_of, text_of};
-use crate::commands::keys::{check_flush_mode, clear_if};
+use super::{
+    MAX_ROOM_BYTES, NOT_BUSY, arguments, change, check_room, kept, may_write, sha_of, text_of,
+};
+use crate::commands::keys::check_flush_mode;
 use crate::commands::subcommand::{self, Subcommand};
 use crate::commands::{Fail, Out, Outcome, SYNTAX, fail, scan};
 use crate::data::Scalar;
@@ -15,33 +17,43 @@ use crate::db::Db;
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
 
-const LIBRARY: &[u8] = b"library:";
-const FUNCTION: &[u8] = b"function:";
+/// In the scripts' database.
+pub const CATALOG_KEY: &[u8] = b"functions";
 const NOT_FOUND: &str = "ERR Function not found";
 
-fn function_key(name: &[u8]) -> Vec<u8> {
-    [FUNCTION, name].concat().to_ascii_lowercase()
+fn catalog<'d>(db: &'d Db) -> Catalog<'d> {
+    Catalog(kept(db, CATALOG_KEY).map_or(&[], text_of))
 }
 
-/// The library that has a function: the hash of its code, and its name.
-fn owner<'d>(db: &'d Db, function: &[u8]) -> Option<(Sha, &'d [u8])> {
-    let (sha, name) = text_of(kept(db, &function_key(function))?).split_first_chunk()?;
-    Some((Sha(*sha), name))
+fn set_catalog(db: &mut Db, encoded: &[u8]) -> Result<(), Refusal> {
+    db.interpreter.forget_libraries();
+    change(db, CATALOG_KEY, Effect::Put(Scalar::Bytes(encoded), None))
 }
 
-fn code_of(db: &Db, library: &[u8]) -> Result<Option<Vec<u8>>, Refusal> {
-    kept(db, &[LIBRARY, library].concat()).map(|entry| db.copy(text_of(entry))).transpose()
+/// Which of these libraries has a function.
+fn owner<'c>(
+    db: &Db,
+    libraries: impl IntoIterator<Item = Library<'c>>,
+    function: &[u8],
+) -> Result<Option<Library<'c>>, Refusal> {
+    for library in libraries {
+        db.charge(cost::VISIT + library.functions.len())?;
+        if library.has_function(function) {
+            return Ok(Some(library));
+        }
+    }
+    Ok(None)
 }
 
 pub fn fcall(db: &mut Db, mut args: Args, out: &mut Out, is_write: bool) -> Outcome {
     let name = args.bytes();
-    let (sha, library) = owner(db, name).ok_or(fail(NOT_FOUND))?;
-    let library = db.copy(library)?;
+    let sha = owner(db, catalog(db).libraries(), name)?.ok_or(fail(NOT_FOUND))?.sha;
     parse_int(args.clone().bytes()).ok_or(fail("ERR Bad number of keys provided"))?;
     let args = arguments(args)?;
     with_engine(db, |engine, db| {
         if !engine.has_library(sha) {
-            let code = code_of(db, &library)?.unwrap_or_default();
+            let library = owner(db, catalog(db).libraries(), name)?;
+            let code = db.copy(library.expect("it has just been found").code)?;
             engine.add_library(sha, &code, &mut Caller::idle(db))?;
         }
         let is_named = |(_, it): &(_, &Function)| name.eq_ignore_ascii_case(it.name.as_bytes());
@@ -63,14 +75,24 @@ pub fn function(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
         Subcommand("flush", -2, "[ASYNC|SYNC]", flush),
         Subcommand("kill", 2, "", |_, _, _| Err(NOT_BUSY)),
     ];
-    subcommand::run("function", SUBCOMMANDS, db, args, out)
+    // A gateway sends these two, and lets no client do so.
+    match (args.clone().bytes(), args.clone().nth(1)) {
+        (b"EXPORT", None) => Ok(out.bulk(catalog(db).0)),
+        (b"ADOPT", Some(other)) if other.len() <= MAX_ROOM_BYTES => {
+            // It is not refused for memory, or shards would differ.
+            if Catalog(other).version() > catalog(db).version() {
+                set_catalog(db, other)?;
+            }
+            Ok(out.ok())
+        }
+        _ => subcommand::run("function", SUBCOMMANDS, db, args, out),
+    }
 }
 
-fn compile(db: &mut Db, code: &[u8]) -> Result<(Sha, Vec<Function>), Fail> {
-    let sha = sha_of(db, code)?;
-    with_engine(db, |engine: &mut Engine, db| {
+fn compile(db: &mut Db, sha: Sha, code: &[u8]) -> Result<Vec<Function>, Fail> {
+    with_engine(db, |engine, db| {
         engine.add_library(sha, code, &mut Caller::idle(db))?;
-        Ok((sha, engine.functions(sha).cloned().collect()))
+        Ok(engine.functions(sha).cloned().collect())
     })
 }
 
@@ -83,59 +105,43 @@ fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         }
     }
     let code = args.bytes();
-    let (library, key) = library_name(code).map(|name| (name, [LIBRARY, name].concat()))?;
-    if kept(db, &key).is_some() && !may_replace {
-        return Err(format!("ERR Library '{}' already exists", shown(library, SHOWN_BYTES)).into());
+    let (name, old) = (library_name(code)?, db.copy(catalog(db).0)?);
+    let mut libraries = Catalog(&old).without(name);
+    if libraries.len() < Catalog(&old).libraries().count() && !may_replace {
+        return Err(format!("ERR Library '{}' already exists", shown(name, SHOWN_BYTES)).into());
     }
-    let (sha, functions) = compile(db, code)?;
-    let is_taken = |it: &&Function| owner(db, it.name.as_bytes()).is_some_and(|it| it.1 != library);
-    if let Some(taken) = functions.iter().find(is_taken) {
-        return Err(format!("ERR Function {} already exists", taken.name).into());
-    }
-    db.expect_growth(code.len())?;
-    remove_functions(db, library)?;
-    change(db, &key, Effect::Put(Scalar::Bytes(code), None))?;
-    let owner = [&sha.0, library].concat();
-    for function in functions {
-        let key = function_key(function.name.as_bytes());
-        change(db, &key, Effect::Put(Scalar::Bytes(&owner), None))?;
-    }
-    Ok(out.bulk(library))
-}
-
-/// What follows this prefix in the names that have it, in order.
-fn names(db: &Db, prefix: &[u8]) -> Result<Vec<Vec<u8>>, Refusal> {
-    let Some(table) = db.scripts() else { return Ok(Vec::new()) };
-    db.charge(table.len() * (cost::step(table.spread()) + cost::SORT))?;
-    let names = table.iter().filter_map(|entry| entry.key().strip_prefix(prefix));
-    let mut names = names.map(|name| db.copy(name)).collect::<Result<Vec<_>, _>>()?;
-    names.sort();
-    Ok(names)
-}
-
-fn remove_functions(db: &mut Db, library: &[u8]) -> Result<(), Refusal> {
-    for function in names(db, FUNCTION)? {
-        if owner(db, &function).is_some_and(|(_, owner)| owner == library) {
-            change(db, &function_key(&function), Effect::Delete)?;
+    let sha = sha_of(db, code)?;
+    let functions: Vec<_> = compile(db, sha, code)?.into_iter().map(|it| it.name).collect();
+    for function in &functions {
+        if owner(db, libraries.iter().copied(), function.as_bytes())?.is_some() {
+            return Err(format!("ERR Function {function} already exists").into());
         }
     }
-    Ok(())
+    let functions = functions.join(" ");
+    libraries.push(Library { name, functions: functions.as_bytes(), sha, code });
+    let new = Catalog(&old).next(libraries, db.now_ms);
+    if new.len() > old.len() {
+        check_room(db, new.len(), "functions", "delete a library, or raise max-memory")?;
+    }
+    set_catalog(db, &new)?;
+    Ok(out.bulk(name))
 }
 
 fn delete(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let library = args.bytes();
-    let key = [LIBRARY, library].concat();
-    kept(db, &key).ok_or(fail("ERR Library not found"))?;
-    remove_functions(db, library)?;
-    change(db, &key, Effect::Delete)?;
+    let old = catalog(db);
+    db.charge(old.0.len())?;
+    let others = old.without(args.bytes());
+    if others.len() == old.libraries().count() {
+        return Err(fail("ERR Library not found"));
+    }
+    set_catalog(db, &old.next(others, db.now_ms))?;
     Ok(out.ok())
 }
 
 fn flush(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     check_flush_mode(args)
         .map_err(|_| fail("ERR FUNCTION FLUSH only supports SYNC|ASYNC option"))?;
-    db.in_database(Database::SCRIPTS, |db| clear_if(db, |name| Sha::parse(name).is_none()))?;
-    *db.engine = None;
+    set_catalog(db, &catalog(db).next(Vec::new(), db.now_ms))?;
     Ok(out.ok())
 }
 
@@ -148,16 +154,15 @@ fn list(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
             _ => return Err(SYNTAX),
         }
     }
-    let mut libraries = Vec::new();
-    for name in names(db, LIBRARY)? {
-        libraries.extend(scan::matches(db, pattern, &name)?.then_some(name));
+    let (all, mut libraries) = (db.copy(catalog(db).0)?, Vec::new());
+    for library in Catalog(&all).libraries() {
+        libraries.extend(scan::matches(db, pattern, library.name)?.then_some(library));
     }
     let done = out.array(libraries.len());
-    for name in libraries {
-        let code = code_of(db, &name)?.unwrap_or_default();
-        let (_, functions) = compile(db, &code)?;
+    for Library { name, sha, code, .. } in libraries {
+        let functions = compile(db, sha, code)?;
         out.item(Item::Map(3 + usize::from(with_code)));
-        out.field("library_name").bulk(&name);
+        out.field("library_name").bulk(name);
         out.field("engine").bulk(b"LUA");
         out.field("functions").array(functions.len());
         for Function { name, description, flags } in functions {
@@ -168,7 +173,7 @@ fn list(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
             out.field("flags").item(Item::Set(flags.names().count()));
             flags.names().for_each(|flag| _ = out.item(Item::Status(flag)));
         }
-        with_code.then(|| out.field("library_code").bulk(&code));
+        with_code.then(|| out.field("library_code").bulk(code));
     }
     Ok(done)
 }

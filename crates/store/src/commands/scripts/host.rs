@@ -1,5 +1,6 @@
 //! What a running script may do to its shard, and how its work is counted.
 
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tidemark_command::permit::{Permit, Rule};
@@ -32,21 +33,39 @@ impl From<Refusal> for Failure {
     }
 }
 
-/// Lends the shard's engine, which is made when it is first needed.
+/// A Lua engine that stores can share, so that a worker has one heap and not one for each shard. It is
+/// made for the first script. What is compiled in it is only a cache, and is found by its hash.
+#[derive(Clone, Default)]
+pub struct Interpreter(Arc<Mutex<Option<Engine>>>);
+
+impl Interpreter {
+    fn lock(&self) -> MutexGuard<'_, Option<Engine>> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    /// A library that is loaded again starts with fresh variables.
+    pub(super) fn forget_libraries(&self) {
+        self.lock().iter_mut().for_each(Engine::forget_libraries);
+    }
+
+    pub(super) fn forget(&self) {
+        *self.lock() = None;
+    }
+}
+
 pub fn with_engine<T>(
     db: &mut Db,
     body: impl FnOnce(&mut Engine, &mut Db) -> Result<T, Failure>,
 ) -> Result<T, Fail> {
-    let engine =
-        db.engine.take().map_or_else(|| Engine::new(&mut Caller::idle(db)).map(Box::new), Ok);
-    let outcome = engine.and_then(|mut engine| {
-        let outcome = body(&mut engine, db);
-        match engine.is_bloated() || outcome.as_ref().err() == Some(&Failure::OutOfMemory) {
-            true => db.count(engine.memory_bytes()),
-            false => *db.engine = Some(engine),
-        }
-        outcome
-    });
+    let mut slot = db.interpreter.lock();
+    let outcome = match &mut *slot {
+        Some(engine) => body(engine, db),
+        None => Engine::new(&mut Caller::idle(db)).and_then(|new| body(slot.insert(new), db)),
+    };
+    let is_out_of_memory = outcome.as_ref().err() == Some(&Failure::OutOfMemory);
+    if let Some(engine) = slot.take_if(|engine| is_out_of_memory || engine.is_bloated()) {
+        db.count(engine.memory_bytes());
+    }
     outcome.map_err(|failure| match failure {
         Failure::Error(text) => text.into(),
         Failure::Refused => db.refuse(Refusal::Work).into(),

@@ -1,16 +1,18 @@
 //! Lua scripts. A script is one command: its effects are logged and it is not, so it need not be
 //! deterministic, and one that passes a limit is undone like any other command.
 //!
-//! Every shard keeps scripts' sources as keys of [`Database::SCRIPTS`], so they are logged, rolled
-//! back and moved with its data. What is compiled in its [`Engine`] is only a cache.
+//! Every shard keeps what has been loaded as keys of [`Database::SCRIPTS`], so it is logged, rolled
+//! back and moved with its data. A script's key is its hash. `EVAL` stores nothing.
 
+mod catalog;
 mod functions;
 mod host;
 
 use tidemark_command::permit::Permit;
-use tidemark_command::{Args, Database, Keys};
-use tidemark_script::{Engine, Failure, Flags, Sha};
+use tidemark_command::{Args, Database, Keys, Sha};
+use tidemark_script::{Engine, Failure, Flags};
 
+pub use self::host::Interpreter;
 use self::host::{Caller, with_engine};
 use super::keys::{check_flush_mode, clear_if};
 use super::subcommand::{self, Subcommand};
@@ -53,25 +55,43 @@ pub const FAMILY: Family = Family {
                 "Manages libraries of functions.",
             )
             .differs(
-                "Runs on each shard in turn. After a fault, repeat a `LOAD` with `REPLACE`. There \
-                 is no `DUMP`, `RESTORE` or `STATS`.",
+"There is no `DUMP`, `RESTORE` or `STATS`.",
             ),
     ],
 };
 
-/// A script that was only run, and never loaded, is forgotten once it has been unused for between
-/// half of this and all of it.
-const UNUSED_MS: i64 = 14 * 24 * 3_600_000;
-/// Nor is it kept if there are this many already: some applications make a script for each call.
-const MAX_SCRIPTS: usize = 4096;
+/// Scripts may take this much of a shard, and so may functions. Every shard has them all, and neither a
+/// restart nor `FLUSHALL` removes them, so an application that loads one for each call must be stopped.
+const MIN_ROOM_BYTES: usize = 128 << 10;
+/// Or, if that is more, one part in this many of the memory that is left for the shard.
+const ROOM_DIVISOR: usize = 256;
+const MAX_ROOM_BYTES: usize = 8 << 20;
 
 const NO_SCRIPT: Fail = fail("NOSCRIPT No matching script. Please use EVAL.");
 const NOT_BUSY: Fail = fail("NOTBUSY No scripts in execution right now.");
 
-/// A key of the scripts' database. One that has expired is as good as any other.
+/// Fails unless `what` may grow to `bytes`. There is room at the memory limit too, since a script
+/// may be how an application deletes.
+fn check_room(db: &Db, bytes: usize, what: &str, remedy: &str) -> Result<(), Fail> {
+    let room = (db.max_memory_bytes() / ROOM_DIVISOR).clamp(MIN_ROOM_BYTES, MAX_ROOM_BYTES);
+    if bytes > room {
+        let kib = room >> 10;
+        return Err(format!(
+            "ERR loaded {what} may take {kib} KiB with the memory that is free; {remedy}"
+        )
+        .into());
+    }
+    Ok(())
+}
+
+/// A key of the scripts' database.
 fn kept<'d>(db: &'d Db, name: &[u8]) -> Option<&'d Entry> {
     db.count(cost::LOOKUP + cost::reading(name.len()));
     db.scripts().and_then(|table| table.get(table.key(name)))
+}
+
+fn is_script(key: &[u8]) -> bool {
+    key != functions::CATALOG_KEY
 }
 
 fn text_of(entry: &Entry) -> &[u8] {
@@ -121,11 +141,6 @@ fn eval(db: &mut Db, mut args: Args, out: &mut Out, is_write: bool) -> Outcome {
     let sha = sha_of(db, source)?;
     with_engine(db, |engine, db| {
         engine.add_script(sha, source, &mut Caller::idle(db))?;
-        let has_room = db.scripts().is_none_or(|table| table.len() < MAX_SCRIPTS);
-        if is_write && has_room && kept(db, &sha.0).is_none() && db.has_room_for(source.len()) {
-            let deadline = Some(db.now_ms.saturating_add(UNUSED_MS));
-            change(db, &sha.0, Effect::Put(Scalar::Bytes(source), deadline))?;
-        }
         run(engine, db, sha, args, out, is_write)
     })
     .map(|()| out.written())
@@ -151,10 +166,6 @@ fn run(
     out: &mut Out,
     is_write: bool,
 ) -> Result<(), Failure> {
-    let deadline = kept(db, &sha.0).and_then(Entry::deadline).filter(|_| is_write);
-    if deadline.is_some_and(|deadline| deadline - UNUSED_MS / 2 < db.now_ms) {
-        change(db, &sha.0, Effect::Expire(Some(db.now_ms.saturating_add(UNUSED_MS))))?;
-    }
     let may_write = may_write(engine.flags(sha), is_write)?;
     let mut caller = Caller::new(db, &args, may_write);
     engine.run_script(sha, (args.keys, args.rest), &mut caller, out.bytes)
@@ -173,9 +184,13 @@ fn script(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
 fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let source = args.bytes();
     let sha = sha_of(db, source)?;
-    if kept(db, &sha.0).is_none_or(|entry| entry.deadline().is_some()) {
+    if kept(db, &sha.0).is_none() {
         with_engine(db, |engine, db| engine.add_script(sha, source, &mut Caller::idle(db)))?;
-        db.expect_growth(source.len())?;
+        db.charge(db.scripts().map_or(0, |table| table.len() * cost::step(table.spread())))?;
+        let all = db.scripts().into_iter().flat_map(|table| table.iter());
+        let bytes: usize = all.filter(|it| is_script(it.key())).map(Entry::memory_bytes).sum();
+        let remedy = "pass values in ARGV and not in a script's text, and run SCRIPT FLUSH";
+        check_room(db, bytes + source.len(), "scripts", remedy)?;
         change(db, &sha.0, Effect::Put(Scalar::Bytes(source), None))?;
     }
     Ok(out.bulk(&sha.0))
@@ -191,7 +206,7 @@ fn exists(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
 
 fn flush(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     check_flush_mode(args).map_err(|_| fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option"))?;
-    db.in_database(Database::SCRIPTS, |db| clear_if(db, |name| Sha::parse(name).is_some()))?;
-    *db.engine = None;
+    db.in_database(Database::SCRIPTS, |db| clear_if(db, is_script))?;
+    db.interpreter.forget();
     Ok(out.ok())
 }

@@ -30,7 +30,7 @@ use crate::limits::{Refusal, cost};
 const RANGE_WORK: usize = 1500;
 const BLOCK_WORK: usize = 300;
 /// Passing a cell in a walk that keeps nothing.
-pub const STEP_WORK: usize = 15;
+pub const STEP_WORK: usize = 20;
 
 const SHORT_NAME_BYTES: usize = 256;
 

@@ -1,0 +1,67 @@
+//! The *catalog*: every library of functions, as one value with a version. This is on disk.
+//!
+//! Every shard has a copy. A gateway makes each change on shard 0, which orders the changes and gives
+//! each catalog a higher version than the last. It then `EXPORT`s the catalog from there, and has the
+//! other shards `ADOPT` it, which they do only if it is newer than their own. So they end alike
+//! however changes race, and any change repairs one that was cut short.
+//!
+//! It is encoded as a command's words are: the version, and then four words for each [`Library`].
+
+use tidemark_command::{CommandWriter, Sha, words_of};
+
+#[derive(Clone, Copy)]
+pub struct Catalog<'a>(pub &'a [u8]);
+
+#[derive(Clone, Copy)]
+pub struct Library<'a> {
+    pub name: &'a [u8],
+    /// The names of its functions, with spaces between them.
+    pub functions: &'a [u8],
+    pub sha: Sha,
+    pub code: &'a [u8],
+}
+
+impl Library<'_> {
+    pub fn has_function(self, name: &[u8]) -> bool {
+        self.functions.split(|&byte| byte == b' ').any(|it| it.eq_ignore_ascii_case(name))
+    }
+}
+
+impl<'a> Catalog<'a> {
+    pub fn version(self) -> u64 {
+        let word = words_of(self.0).next().and_then(|word| word.try_into().ok());
+        word.map_or(0, u64::from_le_bytes)
+    }
+
+    /// In the order of their names.
+    pub fn libraries(self) -> impl Iterator<Item = Library<'a>> {
+        let mut words = words_of(self.0).skip(1);
+        std::iter::from_fn(move || {
+            let (name, functions) = (words.next()?, words.next()?);
+            Some(Library {
+                name,
+                functions,
+                sha: Sha(words.next()?.try_into().ok()?),
+                code: words.next()?,
+            })
+        })
+    }
+
+    pub fn without(self, name: &[u8]) -> Vec<Library<'a>> {
+        self.libraries().filter(|library| library.name != name).collect()
+    }
+
+    /// The catalog that follows this one. Its version is at least the time, so that it is the newest
+    /// even if shard 0 has lost its data.
+    pub fn next(self, mut libraries: Vec<Library>, now_ms: i64) -> Vec<u8> {
+        libraries.sort_by_key(|library| library.name);
+        let mut encoded = Vec::new();
+        let mut writer = CommandWriter::new(&mut encoded);
+        writer.push(&self.version().saturating_add(1).max(now_ms as u64).to_le_bytes());
+        for Library { name, functions, sha, code } in libraries {
+            [name, functions, &sha.0, code].into_iter().for_each(|word| writer.push(word));
+        }
+        writer.finish();
+        encoded
+    }
+}
