@@ -32,6 +32,13 @@ fn sessions_that_lose_operations_to_crashes_are_told_exactly() {
 }
 
 #[test]
+fn scripts_and_streams_roll_back_with_everything_else() {
+    let faults = "--seconds 6 --faults kill-worker,kill-all --on-crash rollback";
+    let said = chaos(&format!("--scripts {faults} --shards 4 --nodes 2 --workers 2"));
+    assert!(!said.contains("\n0 rollbacks told"), "{said}");
+}
+
+#[test]
 fn workers_that_are_killed_or_paused_under_load_cost_no_rollback() {
     for copies in [1, 2] {
         let shape = format!("--shards 6 --nodes 3 --workers 3 --copies {copies}");

@@ -10,8 +10,6 @@ impl Command<'_> {
         let name = self.spec().name;
         let feature = match (self.spec().keys, name) {
             (Keys::Nested, _) => return self.nested().try_for_each(Command::check_served),
-            (Keys::Script, _) | (_, "script" | "function") => "scripts",
-            _ if name.starts_with('x') => "streams",
             (Keys::BeforeTimeout | Keys::AfterTimeout, _) | (_, "blmove" | "brpoplpush") => {
                 "blocking commands"
             }

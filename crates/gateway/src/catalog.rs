@@ -45,8 +45,6 @@ pub enum Verb {
 pub enum Feature {
     Watch,
     Blocking,
-    Scripts,
-    Streams,
     PubSub,
     Wait,
 }
@@ -98,11 +96,6 @@ impl Feature {
             b"WAIT" => Feature::Wait,
             b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
             | b"BZPOPMAX" | b"BZMPOP" => Feature::Blocking,
-            b"EVAL" | b"EVALSHA" | b"EVAL_RO" | b"EVALSHA_RO" | b"SCRIPT" | b"FUNCTION"
-            | b"FCALL" | b"FCALL_RO" => Feature::Scripts,
-            b"XADD" | b"XREAD" | b"XREADGROUP" | b"XRANGE" | b"XREVRANGE" | b"XLEN" | b"XDEL"
-            | b"XTRIM" | b"XACK" | b"XGROUP" | b"XINFO" | b"XPENDING" | b"XCLAIM"
-            | b"XAUTOCLAIM" | b"XSETID" => Feature::Streams,
             b"SUBSCRIBE" | b"PSUBSCRIBE" | b"SSUBSCRIBE" | b"UNSUBSCRIBE" | b"PUNSUBSCRIBE"
             | b"SUNSUBSCRIBE" | b"PUBLISH" | b"SPUBLISH" | b"PUBSUB" => Feature::PubSub,
             _ => return None,
@@ -113,8 +106,6 @@ impl Feature {
         let advice = match self {
             Feature::Watch => "use SET with IFEQ, DEBIT or HDEBIT",
             Feature::Blocking => "Tidemark has no blocking commands; poll instead",
-            Feature::Scripts => "Tidemark has no scripts; use MULTI, SET with IFEQ, or DEBIT",
-            Feature::Streams => "Tidemark has no streams",
             Feature::PubSub => "Tidemark has no pub/sub",
             Feature::Wait => "use SESSION WAIT to wait for commit",
         };

@@ -21,6 +21,7 @@ use super::outbox::{Deferred, Outbox, PlaceId, Running, SpareBuffers};
 use super::plain::{BatchId, Pipeline};
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
+use super::scripts::{Sources, is_about_scripts};
 use super::session::{Confirming, Inquiry, TokenCall};
 use super::setup::{RefusedSetups, Setup};
 use super::silence::Silence;
@@ -64,6 +65,7 @@ pub struct Turn<'a> {
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,
     pub spare: &'a mut SpareBuffers,
+    pub sources: &'a mut Sources,
     /// Those of the whole thread.
     pub holdings: Holdings,
     pub room: Room,
@@ -132,6 +134,8 @@ pub enum Pending {
     Inquiry(Inquiry),
     /// The commit that withheld replies wait for.
     Commit,
+    /// That of a script's or library's load on a plain port, with its reply.
+    PlainLoad(Vec<u8>),
 }
 
 impl Pending {
@@ -141,6 +145,7 @@ impl Pending {
             Pending::Run(run) => (run.held_bytes(), 0),
             Pending::Sweep(sweep) => (0, sweep.held_bytes()),
             Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
+            Pending::PlainLoad(reply) => (0, reply.len()),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
         Holdings { running, replies, ..Holdings::default() }
@@ -288,6 +293,7 @@ impl Conversation {
         }
         match verb {
             verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
+            None if is_about_scripts(name) => self.start_script_command(turn, args),
             None if self.port == Port::Session => self.start_data(turn, args),
             None => self.start_plain(turn, args),
             Some(Verb::Session) => self.session_command(turn, rest),
@@ -432,6 +438,9 @@ impl Conversation {
                 self.finish_token_call(turn, session, token_call, result)
             }
             Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
+            Pending::PlainLoad(reply) => {
+                self.finish_plain_load(turn, session, result.is_ok().then_some(reply))
+            }
             Pending::Commit => self.finish_commit(turn, session, result),
         }
         self.file_reply(turn);

@@ -1,7 +1,7 @@
 //! Data commands on a connection's own session, alone, pipelined, or in a transaction.
 
 use tidemark_client_core::{Answer, Failure, Mode};
-use tidemark_command::{Command, Route, encode_command, shard_of};
+use tidemark_command::{Command, Route, encode_command, shard_of, words_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
@@ -11,6 +11,7 @@ use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::intake::Shed;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
+use super::scripts::{is_about_scripts, with_source};
 
 const MAX_RUN_OPERATIONS: u32 = 64;
 /// Bounds a run's commands. The size of its replies is not known beforehand, so runs start short, and
@@ -19,6 +20,8 @@ const MAX_RUN_BYTES: usize = 64 << 10;
 const MAX_TRANSACTION_COMMANDS: usize = 1 << 20;
 /// Leaves room for each command's length.
 const MAX_TRANSACTION_BYTES: usize = MAX_REQUEST_BYTES - 8 * MAX_TRANSACTION_COMMANDS;
+/// What the sources of scripts may add to a transaction.
+const MAX_SOURCES_BYTES: usize = 4 << 20;
 
 /// Appends a command to `out`, and checks its name and its number of arguments.
 #[inline]
@@ -54,7 +57,8 @@ impl Run {
     pub fn extend(&mut self, turn: &mut Turn, args: &[&[u8]]) -> bool {
         let length = turn.scratch.len();
         let bytes = length + args.iter().map(|arg| arg.len() + 1).sum::<usize>();
-        let is_data = args.first().is_some_and(|name| Verb::named(name).is_none());
+        let is_data =
+            args.first().is_some_and(|name| Verb::named(name).is_none() && !is_about_scripts(name));
         if self.operations == self.limit || bytes > MAX_RUN_BYTES || !is_data {
             return false;
         }
@@ -97,6 +101,7 @@ impl SentRun {
 pub struct Transaction {
     pub opened_at: Time,
     pub has_write: bool,
+    has_script: bool,
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
@@ -128,6 +133,7 @@ impl Transaction {
     fn queue(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
         let command = encode(&mut self.encoded, args)?;
         self.has_write |= command.is_write();
+        self.has_script |= is_about_scripts(args[0]);
         if command.route()? == Route::EveryShard {
             return Err(Refusal::other("a cluster-wide command is not allowed in a transaction"));
         }
@@ -147,9 +153,32 @@ impl Transaction {
         if self.is_spoiled {
             return Err(Refusal::ExecAbort);
         }
+        encode(out, &[&b"exec"[..]].into_iter().chain(self.commands()).collect::<Vec<_>>())
+    }
+
+    fn commands(&self) -> impl Iterator<Item = &[u8]> {
         let starts = [&0].into_iter().chain(&self.ends);
-        let commands = starts.zip(&self.ends).map(|(&start, &end)| &self.encoded[start..end]);
-        encode(out, &[&b"exec"[..]].into_iter().chain(commands).collect::<Vec<_>>())
+        starts.zip(&self.ends).map(|(&start, &end)| &self.encoded[start..end])
+    }
+
+    /// As [`with_source`] for each of its commands, as far as there is room.
+    pub fn with_sources(mut self: Box<Self>, turn: &mut Turn) -> Box<Self> {
+        if self.has_script {
+            let (mut encoded, mut ends) = (Vec::new(), Vec::new());
+            let mut room_bytes = MAX_SOURCES_BYTES.min(MAX_TRANSACTION_BYTES - self.encoded.len());
+            for command in self.commands() {
+                let args: Vec<_> = words_of(command).collect();
+                with_source(turn, &args, |_, spelled| {
+                    let added_bytes = if spelled[0] == args[0] { 0 } else { spelled[1].len() };
+                    let left = room_bytes.checked_sub(added_bytes);
+                    encode_command(&mut encoded, if left.is_some() { spelled } else { &args });
+                    room_bytes = left.unwrap_or(room_bytes);
+                });
+                ends.push(encoded.len());
+            }
+            (self.encoded, self.ends) = (encoded, ends);
+        }
+        self
     }
 }
 
@@ -355,7 +384,7 @@ impl Conversation {
             return outcome;
         }
         turn.scratch.clear();
-        let transaction = self.transaction.take().expect("the caller checked");
+        let transaction = self.transaction.take().expect("the caller checked").with_sources(turn);
         let command = transaction.encode(turn.scratch)?;
         let (route, may_grow, has_write) =
             (command.route()?, command.may_grow(), command.is_write());

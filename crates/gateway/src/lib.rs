@@ -35,6 +35,7 @@ mod plain;
 mod port;
 mod refusal;
 pub mod resp;
+mod scripts;
 mod session;
 mod setup;
 mod silence;

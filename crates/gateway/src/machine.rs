@@ -17,6 +17,7 @@ use super::conversation::{Conversation, Tag, Turn};
 use super::limits::Holdings;
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
+use super::scripts::Sources;
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
 /// replies keep another's command waiting and it can ask for them again.
@@ -69,6 +70,7 @@ pub struct Gateway {
     worldline: Option<WorldLine>,
     scratch: Vec<u8>,
     spare: SpareBuffers,
+    sources: Sources,
 }
 
 impl Gateway {
@@ -86,6 +88,7 @@ impl Gateway {
             worldline: None,
             scratch: Vec::new(),
             spare: SpareBuffers::default(),
+            sources: Sources::default(),
         }
     }
 
@@ -267,7 +270,7 @@ impl Gateway {
         core: &'a mut Core<Tag>,
         id: ConnectionId,
     ) -> (&'a mut Slot, Turn<'a>) {
-        let Gateway { config, slots, scratch, spare, .. } = self;
+        let Gateway { config, slots, scratch, spare, sources, .. } = self;
         let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
         let deadline = now.time + config.op_timeout;
         let holdings = self.holdings;
@@ -282,6 +285,7 @@ impl Gateway {
             config,
             scratch,
             spare,
+            sources,
             holdings,
             room,
             lacks_room,

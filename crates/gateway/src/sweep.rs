@@ -1,7 +1,8 @@
 //! Commands about the whole keyspace. They see no single moment, and are not atomic.
 //!
 //! On the session port they visit shards one after another, and each visit is an operation of the
-//! connection's session. As plain commands they go to every shard at once.
+//! connection's session. As plain commands they go to every shard at once, unless they load or
+//! remove [scripts](super::scripts).
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::encode_command;
@@ -10,7 +11,9 @@ use tidemark_dpr::{Session, ShardId, Time};
 
 use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
 use super::deadlines::with_grace;
+use super::port::Port;
 use super::refusal::Refusal;
+use super::scripts::{Sources, changes_code};
 
 /// A `SCAN` cursor is a shard's own cursor, in this many bits, with the shard above it. Some clients
 /// keep the whole in a double. The most shards leave 39 bits, enough for a billion keys in each.
@@ -32,20 +35,46 @@ pub struct Sweep {
 
 enum Goal {
     Size(i64),
-    Flush,
-    Keys { count: usize, encoded: Vec<u8> },
+    /// The same change on each shard, with the same reply.
+    Write,
+    /// A change to the functions. Shard 0 makes it, and so orders all such changes.
+    ChangeFunctions,
+    /// It then gives all the functions, with a version. This holds the reply to the change.
+    ExportFunctions(Vec<u8>),
+    /// Each other shard takes them, unless it has newer ones.
+    AdoptFunctions(Vec<u8>),
+    /// For each of some scripts, whether this gateway has it, and whether all shards so far do.
+    Scripts(Vec<(bool, bool)>),
+    /// Shard 0 answers for all.
+    AskFirst,
+    Keys {
+        count: usize,
+        encoded: Vec<u8>,
+    },
     RandomKey,
     Scan,
 }
 
 impl Sweep {
     /// The command is already encoded in the turn's scratch.
-    pub fn plan(turn: &Turn, args: &[&[u8]]) -> Result<Sweep, Refusal> {
+    pub fn plan(turn: &mut Turn, args: &[&[u8]]) -> Result<Sweep, Refusal> {
         let shards = turn.view().settings.shards;
         let mut command = turn.scratch.clone();
         let (goal, first) = match Keyword::of(args[0]).bytes() {
             b"DBSIZE" => (Goal::Size(0), 0),
-            b"FLUSHALL" | b"FLUSHDB" => (Goal::Flush, 0),
+            b"FLUSHALL" | b"FLUSHDB" => (Goal::Write, 0),
+            b"FUNCTION" if changes_code(args[1]) => (Goal::ChangeFunctions, 0),
+            b"SCRIPT" if changes_code(args[1]) => {
+                if args[1].eq_ignore_ascii_case(b"FLUSH") {
+                    *turn.sources = Sources::default();
+                }
+                (Goal::Write, 0)
+            }
+            b"SCRIPT" if args[1].eq_ignore_ascii_case(b"EXISTS") => {
+                let known = args[2..].iter().map(|sha| (turn.sources.get(sha).is_some(), true));
+                (Goal::Scripts(known.collect()), 0)
+            }
+            b"FUNCTION" | b"SCRIPT" => (Goal::AskFirst, 0),
             b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, 0),
             b"RANDOMKEY" => {
                 let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
@@ -78,9 +107,18 @@ impl Sweep {
         &self.command
     }
 
+    fn is_write(&self) -> bool {
+        use Goal::{AdoptFunctions, ChangeFunctions, ExportFunctions, Write};
+        matches!(self.goal, Write | ChangeFunctions | ExportFunctions(_) | AdoptFunctions(_))
+    }
+
+    fn has_written(&self) -> bool {
+        (self.is_write() && self.visited > 0) || matches!(self.goal, Goal::ExportFunctions(_))
+    }
+
     /// Those that it has yet to visit, in order.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        let visits = if let Goal::Scan = self.goal { 1 } else { self.shards };
+        let visits = if let Goal::Scan | Goal::AskFirst = self.goal { 1 } else { self.shards };
         (self.visited..visits).map(|visit| ShardId(((self.first + visit) % self.shards) as u16))
     }
 
@@ -90,10 +128,31 @@ impl Sweep {
         let is_last = self.visited == self.shards;
         let (mut reader, mut whole) = (Reader::new(reply), Vec::new());
         match (&mut self.goal, reader.next()?) {
-            (_, Item::Error(_)) | (Goal::RandomKey, Item::Bulk(_)) => {
+            // Even one that failed is followed by the rest, since it may repeat one that was cut short.
+            (Goal::ChangeFunctions, _) => {
+                (self.goal, self.visited) = (Goal::ExportFunctions(reply.to_vec()), 0);
+                self.command.clear();
+                encode_command(&mut self.command, &[b"FUNCTION", b"EXPORT"]);
+                return Ok(None);
+            }
+            (Goal::ExportFunctions(outcome), Item::Bulk(functions)) => {
+                whole = std::mem::take(outcome);
+                self.goal = Goal::AdoptFunctions(whole.clone());
+                self.command.clear();
+                encode_command(&mut self.command, &[b"FUNCTION", b"ADOPT", functions]);
+            }
+            (Goal::AskFirst, _) | (_, Item::Error(_)) | (Goal::RandomKey, Item::Bulk(_)) => {
                 return Ok(Some(reply.to_vec()));
             }
-            (Goal::Flush | Goal::RandomKey, item) => item.encode(&mut whole),
+            (Goal::AdoptFunctions(outcome), _) => whole.clone_from(outcome),
+            (Goal::Scripts(known), Item::Array(_)) => {
+                Item::Array(known.len()).encode(&mut whole);
+                for (is_here, is_everywhere) in known {
+                    *is_everywhere &= reader.next()? == Item::Int(1);
+                    Item::Int((*is_here || *is_everywhere).into()).encode(&mut whole);
+                }
+            }
+            (Goal::Write | Goal::RandomKey, item) => item.encode(&mut whole),
             (Goal::Size(total), Item::Int(size)) => {
                 *total = total.saturating_add(size);
                 Item::Int(*total).encode(&mut whole);
@@ -145,7 +204,7 @@ impl Conversation {
         mut sweep: Box<Sweep>,
         result: Result<Answer, Failure>,
     ) {
-        let (now, is_flush) = (turn.now.time, matches!(sweep.goal, Goal::Flush));
+        let (now, is_write) = (turn.now.time, sweep.is_write());
         let outcome = match result.map(|answer| sweep.absorb(&answer.replies)) {
             Ok(Ok(None)) if now < self.last_moment(turn, true) => {
                 return self.visit(turn, session, sweep);
@@ -156,19 +215,22 @@ impl Conversation {
                 Err(Failure::Lost(rollback))
             }
             // Any other error would say that nothing was done.
-            Ok(Ok(None)) | Err(_) if is_flush && sweep.visited > 0 => Err(Failure::InDoubt),
+            Ok(Ok(None)) | Err(_) if sweep.has_written() => Err(Failure::InDoubt),
             Ok(Ok(None)) => Err(Failure::NotRun),
             Err(failure) => Err(failure),
         };
+        if self.port != Port::Session {
+            return self.commit_plain_load(turn, session, outcome);
+        }
         // A flush limits the silence only of what follows it, and only if that leaves time for its own
         // commit. Otherwise a long one would fail with no fault at all.
         let commit_due = with_grace(Time(0), now, turn.config.op_timeout);
-        self.note_write_if(is_flush && commit_due <= self.silence_limit(turn));
+        self.note_write_if(is_write && commit_due <= self.silence_limit(turn));
         self.session = Some(session);
         self.withhold(turn, 1, sweep.due);
         match outcome {
             Ok(whole) => self.relay(&whole, 1),
-            Err(failure) => self.fail_data(failure, 1, is_flush),
+            Err(failure) => self.fail_data(failure, 1, is_write),
         }
     }
 

@@ -203,6 +203,7 @@ impl Engine {
         let outcome = context::enter(Context { host, run }, || {
             body().map_err(|error| reply_for(&Value::Error(error.into())))
         });
+        _ = run.go_on(host.charge_for_time());
         run.stop.take().map_or(outcome.map_err(Failure::Error), Err)
     }
 
@@ -226,7 +227,6 @@ impl Engine {
         source: &str,
         out: &mut Vec<u8>,
     ) -> mlua::Result<()> {
-        charge(0)?;
         let (is_resp3, line) = context::with(|it| (it.run.is_resp3, it.run.error_line));
         if has_succeeded {
             return convert::to_reply(&value, is_resp3, out);

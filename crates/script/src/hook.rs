@@ -36,8 +36,10 @@ unsafe extern "C-unwind" fn look(state: *mut ffi::lua_State, event: *mut ffi::lu
         if wanted != interval {
             ffi::lua_sethook(state, Some(look), EVENTS, wanted as c_int);
         }
-        let instructions = if (*event).event == ffi::LUA_HOOKCOUNT { interval } else { 1 };
-        if !context::with(|context| may_go_on(context, instructions, heap_bytes)) {
+        // The binding's own functions return too, even while no script runs.
+        if (*event).event == ffi::LUA_HOOKCOUNT
+            && !context::with(|context| may_go_on(context, interval, heap_bytes))
+        {
             ffi::lua_pushnil(state);
             ffi::lua_error(state);
         }

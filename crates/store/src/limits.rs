@@ -165,6 +165,8 @@ pub struct Trial {
     pub written_bytes: usize,
     /// That padding alone.
     pub padded_bytes: usize,
+    /// As [`Execution::may_grow`].
+    pub may_grow: bool,
     /// Whether it has changed more than deadlines.
     pub has_changed_data: bool,
 }

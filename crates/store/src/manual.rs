@@ -42,9 +42,7 @@ For all of them:
 Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`. The server also refuses these, though they are
 described below:
 
-- Scripts and functions.
-- Streams.
-- Blocking commands.
+- Blocking commands, and the option `BLOCK`.
 - `WATCH`.
 - Messages.
 - Databases 1 to 15.
@@ -67,7 +65,7 @@ own error: it takes one number in its session, and `SESSION RETRY` of a write gi
 | Combine sets or sorted sets | 1,000,000 members read, or half that if stored | Combine in the application, with `SSCAN` |
 | `KEYS` | 2,000,000 keys on a shard | `SCAN`, which looks at 262,144 keys at most, whatever its `COUNT` |
 | Match a pattern | 30,000,000 characters compared | Use a shorter pattern, or fewer `*` |
-| Add or trim a stream's entries | 500,000, or 100,000 delivered or claimed | Use `COUNT` or `LIMIT` |
+| Add a stream's entries | 500,000, or 100,000 delivered or claimed, or 10,000,000 small ones trimmed | Use `COUNT` or `LIMIT` |
 | Run a script | 60,000,000 instructions, or 200,000 simple commands | Split it |
 | Run a transaction | 500,000 simple writes, or 100 MiB written | Split it |
 

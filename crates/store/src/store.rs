@@ -131,6 +131,7 @@ impl Store {
                 freed_bytes: bytes.saturating_sub(self.memory_bytes()),
                 written_bytes: changes.redo_len() - redo_start + execution.padded_bytes,
                 padded_bytes: execution.padded_bytes,
+                may_grow: execution.may_grow,
                 has_changed_data: changes.has_changed_data(&savepoint),
             })
         {

@@ -23,6 +23,7 @@ mod leases;
 mod logs;
 mod long_turns;
 mod memory;
+mod scripts;
 #[expect(clippy::disallowed_types, reason = "a tail outlives its process in a real file")]
 mod tails;
 mod uplink;

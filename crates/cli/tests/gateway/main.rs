@@ -9,6 +9,7 @@ mod limits;
 mod ports;
 mod raw;
 mod receipts;
+mod scripts;
 mod sessions;
 mod stock;
 mod stopping;

@@ -81,7 +81,7 @@ impl Conversation {
             return Ok(Step::Later);
         }
         turn.scratch.clear();
-        let transaction = self.transaction.take().expect("the caller checked");
+        let transaction = self.transaction.take().expect("the caller checked").with_sources(turn);
         let command: Command = transaction.encode(turn.scratch)?;
         let view = turn.core.view().expect("it was not held");
         let shard = shard_for(command.route()?, view).expect("checked as each was queued");

@@ -10,6 +10,7 @@ mod plain;
 mod repeat;
 mod replies;
 mod rig;
+mod scripts;
 mod setup;
 mod silence;
 mod stopping;

@@ -37,7 +37,9 @@ pub enum BackupError {
     Interrupted(String),
     #[error("the backup was interrupted too often: {0}")]
     GivenUp(String),
-    #[error("the cluster already has keys; restore into a new one, or empty it with FLUSHALL")]
+    #[error(
+        "the cluster already has keys or functions; restore into a new one, or empty it with FLUSHALL and FUNCTION FLUSH"
+    )]
     ClusterInUse,
     #[error("the restore stopped part way: {0}. Run it again; no client sees part of a backup")]
     Partial(String),

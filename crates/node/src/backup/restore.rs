@@ -38,7 +38,7 @@ pub fn restore(
         keys += store.len();
         store
             .export()
-            .try_for_each(|key| target.write(key))
+            .try_for_each(|key| target.write(key, shard))
             .and_then(|()| target.flush())
             .map_err(BackupError::partial)?;
         progress(shard.index() + 1, manifest.shards.len());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
 use tidemark_command::reply::{Item, Malformed, Reader};
-use tidemark_command::{Reply, encode_command, shard_of};
+use tidemark_command::{Database, Reply, encode_command, shard_of};
 use tidemark_dpr::{NodeId, Session, SessionId, ShardId, Time};
 use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
 use tidemark_store::ExportedKey;
@@ -76,7 +76,8 @@ impl Target {
     pub fn claim(&mut self) -> Result<bool, Stop> {
         self.step(RestoreStep::Close)?;
         if self.restore().is_some_and(|restore| restore.is_filling) {
-            return self.on_every_shard(b"FLUSHALL").map(|_| true);
+            self.on_every_shard(&[b"FUNCTION", b"FLUSH"])?;
+            return self.on_every_shard(&[b"FLUSHALL"]).map(|_| true);
         }
         let is_empty = self.is_empty()?;
         // It may be empty only by a deletion that a rollback could still undo.
@@ -107,19 +108,33 @@ impl Target {
         Ok(())
     }
 
+    /// Functions count too, since a backup's would replace them.
     pub fn is_empty(&mut self) -> Result<bool, Stop> {
-        let sizes = self.on_every_shard(b"DBSIZE")?;
-        Ok(sizes.iter().all(|size| Reader::new(&size.replies).next() == Ok(Item::Int(0))))
+        let mut answers = self.on_every_shard(&[b"DBSIZE"])?;
+        answers.extend(self.on_every_shard(&[b"FUNCTION", b"LIST"])?);
+        let mut sizes = answers.iter().map(|answer| Reader::new(&answer.replies).next());
+        Ok(sizes.all(|size| matches!(size, Ok(Item::Int(0) | Item::Array(0)))))
     }
 
-    fn on_every_shard(&mut self, command: &[u8]) -> Result<Vec<Answer>, Stop> {
+    fn on_every_shard(&mut self, words: &[&[u8]]) -> Result<Vec<Answer>, Stop> {
         let mut commands = Vec::new();
-        encode_command(&mut commands, &[command]);
+        encode_command(&mut commands, words);
         ShardId::all(self.shards).map(|shard| self.run(shard, &commands)).collect()
     }
 
-    pub fn write(&mut self, mut key: ExportedKey) -> Result<(), Stop> {
-        let shard = shard_of(key.slot(), self.shards);
+    /// Takes a key of the backup's shard `from`.
+    pub fn write(&mut self, key: ExportedKey, from: ShardId) -> Result<(), Stop> {
+        match (key.database(), from) {
+            // Every shard needs the scripts and functions, and shard 0 has the newest.
+            (Database::SCRIPTS, ShardId(0)) => {
+                ShardId::all(self.shards).try_for_each(|shard| self.write_to(shard, key.again()))
+            }
+            (Database::SCRIPTS, _) => Ok(()),
+            _ => self.write_to(shard_of(key.slot(), self.shards), key),
+        }
+    }
+
+    fn write_to(&mut self, shard: ShardId, mut key: ExportedKey) -> Result<(), Stop> {
         let mut is_written = false;
         while !is_written {
             let batch = self.batches.entry(shard).or_default();

@@ -75,6 +75,10 @@ fn a_script_pays_for_time_that_its_instructions_do_not_account_for() {
     assert_eq!(Shard::new(0).execute_within(&script, TIGHT).0.refusal, None);
     crate::time_scripts_by(|| ELAPSED.replace(ELAPSED.get() + Duration::from_millis(1)));
     assert_eq!(Shard::new(0).execute_within(&script, TIGHT).0.refusal, Some(Refusal::Work));
+    // Nor may a transaction take that time a little at once.
+    let short = eval("return 1");
+    let many = encode(&[&[&b"exec"[..]][..], &[&short[..]; 20]].concat());
+    assert_eq!(Shard::new(0).execute_within(&many, TIGHT).0.refusal, Some(Refusal::Work));
     crate::time_scripts_by(Duration::default);
 }
 

@@ -87,6 +87,11 @@ pub struct Args {
     /// The stock clients to run, at their default options [default: those that are installed]
     #[arg(long, value_name = "LIBRARIES", value_delimiter = ',', conflicts_with = "flood")]
     stock: Vec<LibraryName>,
+    // This checks scripts and streams (journal/206-scripts-and-streams.md). It is off because it takes a
+    // third of the keys from the plain commands. Use it after changing either feature.
+    /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
+    #[arg(long)]
+    scripts: bool,
     // This puts shared connections under faults, and five such runs found no violation
     // (journal/28-bugs-found-on-real-processes.md). No gain was measured, and no reason is recorded
     // for leaving it off. Use it after changing I/O threads or trunks.
@@ -208,6 +213,7 @@ fn mix(args: &Args) -> Mix {
         gateway_sessions,
         rate,
         is_flood: false,
+        has_scripts: args.scripts,
     };
     args.flood.map_or(mix, |requests| Mix {
         // A margin, for the sessions that are between requests at any instant.

@@ -31,6 +31,7 @@
 //! ```
 
 mod other_types;
+mod scripts;
 mod workload;
 
 use std::fmt;

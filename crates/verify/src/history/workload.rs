@@ -11,6 +11,7 @@
 //!
 //! With [`Extras`], registers expire and are deleted, and some keys have a *twin*. Every operation
 //! on such a key is a transaction that does the same to both, so the two replies must always agree.
+//! Some keys are used through [scripts](super::scripts), or held in other types.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -22,6 +23,7 @@ use tidemark_dpr::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::other_types;
+use super::scripts::Scripting;
 
 pub const OPS_PER_KEY: u32 = 32;
 /// The rest of a key's operations are reads.
@@ -178,7 +180,7 @@ impl fmt::Display for Words {
 /// What a workload has beyond single commands on keys that last.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Extras {
-    // These three widen what a run checks. Adding expiry, transactions and the memory limit found
+    // These widen what a run checks. Adding expiry, transactions and the memory limit found
     // one bug, in 10 of the first 213 seeds (journal/50-adoption-gaps.md). They are off so that
     // each driver asks for what it can use: deletions make a flood's history too slow to check
     // (journal/91-checking-the-fast-and-durable-ports.md). Turn them on wherever the driver and the
@@ -191,6 +193,8 @@ pub struct Extras {
     // traffic. One seed in five turns it on.
     /// Whether a twin is of another type than its key.
     pub has_other_types: bool,
+    #[serde(default)]
+    pub has_scripts: bool,
 }
 
 /// One run's operations. Threads may share it.
@@ -259,6 +263,16 @@ impl Workload {
 
     fn has_twin(&self, key: Key) -> bool {
         self.extras.has_transactions && self.hash(4, key.shard, key.index).is_multiple_of(3)
+    }
+
+    fn scripting(&self, key: Key) -> Option<Scripting> {
+        match (self.hash(9, key.shard, key.index) % 6, self.form(key)) {
+            _ if !self.extras.has_scripts => None,
+            (0, 0 | 1) if !self.has_twin(key) => Some(Scripting::Stream),
+            (0, 4) if !self.has_twin(key) => Some(Scripting::Bitfield),
+            (0 | 1, _) => Some(Scripting::Call),
+            _ => None,
+        }
     }
 
     /// The reply for the key itself. `None` if it has a twin, and their replies disagree.
@@ -342,18 +356,25 @@ impl Workload {
 
     fn words(&self, name: &str, key: Key, rest: &[&str]) -> Words {
         let key_name = format!("{{{}}}{:x}:{}", self.tags[key.shard.index()], self.seed, key.index);
+        let scripting = self.scripting(key);
+        if let Some(words) = scripting.and_then(|it| it.in_another_type(name, &key_name, rest)) {
+            return words;
+        }
         let mut words = if self.form(key) == 3 {
             vec![format!("H{name}"), key_name, "gold".into()]
         } else {
             vec![name.into(), key_name]
         };
         words.extend(rest.iter().map(|&word| word.into()));
-        Words(words)
+        match scripting {
+            Some(_) => super::scripts::calling(words, self.has_twin(key)),
+            None => Words(words),
+        }
     }
 
-    /// Adds what does the same to the key's twin, if it has one.
+    /// Adds what does the same to the key's twin, if it has one and no script does that.
     fn with_twin(&self, Words(mut words): Words, key: Key, action: Action, value: i64) -> Words {
-        if !self.has_twin(key) {
+        if !self.has_twin(key) || self.scripting(key).is_some() {
             return Words(words);
         }
         let mut twin = words.clone();

@@ -59,6 +59,11 @@ pub struct Args {
     /// As for `up`. A seed tells a different story in each mode
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     on_crash: OnCrash,
+    // This checks scripts and streams (journal/206-scripts-and-streams.md). It is off because it takes a
+    // third of the keys from the plain commands. Use it after changing either feature.
+    /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
+    #[arg(long)]
+    scripts: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -97,6 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bug: args.plant.map(|bug| &*bug.leak()),
         detail: args.trace,
         on_crash: args.on_crash,
+        has_scripts: args.scripts,
     };
     let started = Instant::now();
     let results = campaign.run(first..first.saturating_add(count));
@@ -151,6 +157,7 @@ pub struct Campaign {
     // gain was measured. It is off here because the older tests were written for rollbacks
     // (journal/96-tests-that-changed-with-their-code.md). Choose it in a test of dying workers.
     pub on_crash: OnCrash,
+    pub has_scripts: bool,
 }
 
 impl Default for Campaign {
@@ -161,6 +168,7 @@ impl Default for Campaign {
             bug: None,
             detail: 0,
             on_crash: OnCrash::Rollback,
+            has_scripts: false,
         }
     }
 }
@@ -213,7 +221,7 @@ impl Campaign {
     pub fn run_one(self, seed: u64) -> (Result<Summary, String>, Paths) {
         SEED.set(Some(seed));
         probe::observe(self.bug, || {
-            catch_unwind(|| trace::traced(self.detail, || run::run(seed, self.on_crash)))
+            catch_unwind(|| trace::traced(self.detail, || run::run(seed, self)))
                 .unwrap_or_else(|panic| Err(describe(&*panic)))
         })
     }

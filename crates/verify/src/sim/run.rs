@@ -5,10 +5,10 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_gateway::Port;
-use tidemark_node::OnCrash;
 use tidemark_proto::Trust;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Campaign;
 use super::dice::Dice;
 use super::env::{Env, OPERATOR_HOST, PLAYER_HOSTS};
 use super::nemesis::Nemesis;
@@ -48,17 +48,18 @@ pub struct Summary {
     pub fingerprint: u64,
 }
 
-pub fn run(seed: u64, on_crash: OnCrash) -> Result<Summary, String> {
+pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
     let mut shape = Shape {
         is_large: seed % LARGE_CLUSTER_EVERY == LARGE_CLUSTER_EVERY - 1,
         min_checkpoint: Duration::from_secs(if seed % LARGE_CLUSTER_EVERY == 1 { 3600 } else { 0 }),
-        on_crash,
+        on_crash: campaign.on_crash,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),
         ..Shape::draw(&mut dice)
     };
-    shape.extras.has_other_types = seed.is_multiple_of(5);
+    shape.extras.has_other_types = seed.is_multiple_of(5) && !campaign.has_scripts;
+    shape.extras.has_scripts = campaign.has_scripts;
     shape.has_brittle_store = seed % BRITTLE_STORE_EVERY == 2
         && shape.weather == Weather::Storm
         && shape.coordinators > 1

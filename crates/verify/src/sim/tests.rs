@@ -19,11 +19,14 @@ use crate::history::{Event, Fault, Outcome};
 /// 1,100. A run stops at the first that shows it.
 #[cfg(debug_assertions)]
 macro_rules! are_caught {
-    ($on_crash:expr; $($test:ident: $bug:literal,)*) => {$(
+    ($on_crash:expr; $($rest:tt)*) => {
+        are_caught!(Campaign { on_crash: $on_crash, ..Campaign::default() } => $($rest)*);
+    };
+    ($sound:expr => $($test:ident: $bug:literal,)*) => {$(
         #[test]
         fn $test() {
             const MAX_SEEDS: u64 = 10_000;
-            let sound = Campaign { on_crash: $on_crash, ..Campaign::default() };
+            let sound = $sound;
             let results = Campaign { bug: Some($bug), ..sound }.run(0..MAX_SEEDS);
             let (&seed, _) = results.failures.first_key_value().expect("it goes unnoticed");
             sound.run_one(seed).0.expect("the seed fails without the bug too");
@@ -44,6 +47,7 @@ mod old_store;
 mod ports;
 mod relays;
 mod repairs;
+mod scripts;
 mod stops;
 mod token_ages;
 mod wrong_disks;

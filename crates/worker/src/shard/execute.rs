@@ -115,6 +115,9 @@ impl Shard {
         let mut limits = budget.limits(is_final, || self.store.memory_bytes());
         let room_bytes = request.reply_limit.bytes();
         limits.reply_bytes = limits.reply_bytes.min(room_bytes);
+        // A script is let in as a removal is, and is held to these limits once it adds.
+        let room_left = self.files.room_bytes.checked_sub(request.commands.len() as u64);
+        limits.allows_growth = run.may_grow || (room_left.is_some() && !budget.is_out_of_memory());
         let spent = budget.excess_bytes;
         let allowance = self.files.allowance.filter(|it| run.is_write && it.is_tight(spent));
         let (redo_start, mut lacks_disk) = (self.changes.redo_len(), false);
@@ -134,10 +137,10 @@ impl Shard {
             let memory_bytes = self.memory_bytes();
             let mut is_removal = false;
             let accepts = |trial: Trial| {
-                is_removal = !run.may_grow && trial.freed_bytes > 0;
+                is_removal = !trial.may_grow && trial.freed_bytes > 0;
                 let excess = excess(trial.written_bytes, trial.reply_bytes);
                 let most = (allowance.filter(|it| !it.fits_alone(excess, trial, spent)))
-                    .map(|it| it.most_bytes(run.may_grow, trial, memory_bytes));
+                    .map(|it| it.most_bytes(trial.may_grow, trial, memory_bytes));
                 lacks_disk = most.is_some_and(|most| excess > most.saturating_sub(spent));
                 !lacks_disk && cost.is_none_or(|cost| budget.allows_receipt(cost, Some(trial)))
             };
@@ -147,14 +150,18 @@ impl Shard {
                 is_removal && allowance.is_some_and(|it| it.is_nearly_spent());
             execution
         };
-        let Execution { work, reply_bytes, padded_bytes, refusal } = execution;
+        let Execution { work, reply_bytes, padded_bytes, may_grow, refusal } = execution;
+        if may_grow && !run.may_grow {
+            lacks_disk |= room_left.is_none();
+            self.files.room_bytes = room_left.unwrap_or(self.files.room_bytes);
+        }
         budget.spend(work);
         if refusal.is_none() && run.is_write {
             let written_bytes = self.changes.redo_len() - redo_start + padded_bytes;
             budget.excess_bytes += excess(written_bytes, reply_bytes);
             self.files.padded_bytes += padded_bytes as u64;
         }
-        if refusal.is_none() && !run.may_grow {
+        if refusal.is_none() && !may_grow {
             budget.removals.logged_bytes += (self.changes.redo_len() - redo_start) as u64;
         }
         // What a transaction had written is not counted once it has failed.

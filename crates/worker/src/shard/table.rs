@@ -1,6 +1,7 @@
 //! The table of a worker's loaded shards.
 
 use tidemark_dpr::{ShardId, long_turn};
+use tidemark_store::Interpreter;
 
 use crate::shard::Shard;
 
@@ -17,6 +18,8 @@ pub(crate) struct Shards {
     touched: u64,
     /// Whether, since then, shards have come, gone, or learned a cut.
     has_moved_on: bool,
+    /// Runs the scripts of them all.
+    interpreter: Interpreter,
 }
 
 impl Shards {
@@ -76,7 +79,8 @@ impl Shards {
         self.loaded.iter_mut().for_each(visit);
     }
 
-    pub fn insert(&mut self, shard: Shard) {
+    pub fn insert(&mut self, mut shard: Shard) {
+        shard.store.share_interpreter(&self.interpreter);
         assert!(self.place(shard.id).is_none(), "a shard is loaded once");
         self.places.resize(self.places.len().max(shard.id.index() + 1), None);
         self.places[shard.id.index()] = Some(self.loaded.len() as u16);

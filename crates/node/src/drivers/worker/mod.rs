@@ -3,6 +3,7 @@
 
 mod disk_threads;
 mod log_checker;
+mod script_clock;
 
 use std::fs::File;
 use std::net::{IpAddr, SocketAddr};
@@ -118,6 +119,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut affinity = Affinity::new(clock.now().time, node_workers.into())?;
     let mut slice = Slice::new(node_workers.into());
     let mut watchdog = WatchdogFeeder::default();
+    tidemark_store::time_scripts_by(script_clock::processor_time);
     loop {
         let now = clock.now();
         watchdog.tick(now.time, || condition(&worker));

@@ -13,10 +13,10 @@ use crate::commands::{self, Fail, scan};
 use crate::db::Db;
 use crate::limits::{Refusal, cost, processor_time};
 
-/// A script's time counts as work, at this fraction, once it has had this much. That matters only if
-/// its instructions are far slower than their price, as when they compare very long strings.
+/// A script's time counts as work, at this fraction. That matters only if its instructions are far
+/// slower than their price, as when they compare very long strings. The clock moves in steps of some
+/// milliseconds, so among many short scripts one now and then pays for the rest.
 const TIME_DIVISOR: u32 = 2;
-const FREE_TIME: Duration = Duration::from_millis(10);
 
 /// Commands that Redis keeps from scripts, or that only a gateway could answer.
 const NOT_ALLOWED: &str = "acl auth blmove blpop brpop brpoplpush bzpopmax bzpopmin \
@@ -184,7 +184,7 @@ impl Host for Caller<'_, '_> {
     }
 
     fn charge_for_time(&mut self) -> Result<(), Refused> {
-        let due = processor_time().saturating_sub(self.began.0 + FREE_TIME) / TIME_DIVISOR;
+        let due = processor_time().saturating_sub(self.began.0) / TIME_DIVISOR;
         self.charge((due.as_nanos() as usize).saturating_sub(self.db.work() - self.began.1))
     }
 

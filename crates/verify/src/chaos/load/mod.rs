@@ -80,6 +80,7 @@ pub struct Mix {
     // This is `--flood`, which chaos/mod.rs explains (journal/28-bugs-found-on-real-processes.md).
     /// Native sessions only write, never pause, and go on sending after they are told of a loss.
     pub is_flood: bool,
+    pub has_scripts: bool,
 }
 
 /// Starts the libraries that were asked for. If none was, it starts those that it can.
@@ -180,8 +181,11 @@ impl Load {
             multiplexer: mix.io_threads.map(start).transpose()?,
             target,
             mix,
-            workload: Workload::new(seed, settings.shards)
-                .with(Extras { has_deletions: !mix.is_flood, ..Extras::default() }),
+            workload: Workload::new(seed, settings.shards).with(Extras {
+                has_deletions: !mix.is_flood,
+                has_scripts: mix.has_scripts,
+                ..Extras::default()
+            }),
             began: Instant::now(),
             is_stopping: AtomicBool::new(false),
             give_up_at: OnceLock::new(),

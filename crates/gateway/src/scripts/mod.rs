@@ -1,0 +1,107 @@
+//! The gateway's part in Lua scripts and functions. Shards run them like any other data command.
+//!
+//! It remembers the [`Sources`] of `EVAL`. And it takes whatever loads or removes code to each shard
+//! in turn, as a [sweep](super::sweep) in a session, on every port. On the plain ports that is
+//! answered only once it is committed, or a rollback could leave some shards with old functions, and
+//! nobody would know.
+
+mod sources;
+
+pub use sources::Sources;
+use tidemark_client_core::Failure;
+use tidemark_dpr::Session;
+
+use super::conversation::{Conversation, Keyword, Pending, Step, Turn};
+use super::port::Port;
+use super::refusal::Refusal;
+
+/// Whether a data command is one that this module must see.
+#[inline]
+pub fn is_about_scripts(name: &[u8]) -> bool {
+    let is = |part: &[u8], word: &str| part.eq_ignore_ascii_case(word.as_bytes());
+    name.get(..4).is_some_and(|start| is(start, "EVAL"))
+        || is(name, "SCRIPT")
+        || is(name, "FUNCTION")
+}
+
+/// Whether `SCRIPT` or `FUNCTION` with this subcommand changes what shards keep.
+pub fn changes_code(subcommand: &[u8]) -> bool {
+    matches!(Keyword::of(subcommand).bytes(), b"LOAD" | b"DELETE" | b"FLUSH")
+}
+
+/// Gives `send` the command as a shard should get it. Not for a token's command, whose every attempt
+/// must have the same bytes, whichever gateway it passes.
+pub fn with_source<T>(
+    turn: &mut Turn,
+    args: &[&[u8]],
+    send: impl FnOnce(&mut Turn, &[&[u8]]) -> T,
+) -> T {
+    let [name, script, _, ..] = args else { return send(turn, args) };
+    let name: &[u8] = match Keyword::of(name).bytes() {
+        b"EVALSHA" => b"EVAL",
+        b"EVALSHA_RO" => b"EVAL_RO",
+        b"EVAL" | b"EVAL_RO" => {
+            turn.sources.remember(script);
+            return send(turn, args);
+        }
+        _ => return send(turn, args),
+    };
+    match turn.sources.get(script) {
+        Some(source) => send(turn, &[&[name, &source], &args[2..]].concat()),
+        None => send(turn, args),
+    }
+}
+
+impl Conversation {
+    pub fn start_script_command(
+        &mut self,
+        turn: &mut Turn,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        let subcommand = args.get(1).copied().unwrap_or_default();
+        match (Keyword::of(args[0]).bytes(), Keyword::of(subcommand).bytes()) {
+            (b"FUNCTION", b"EXPORT" | b"ADOPT") => Err(Refusal::subcommand("FUNCTION", subcommand)),
+            _ if self.port == Port::Session => {
+                with_source(turn, args, |turn, args| self.start_data(turn, args))
+            }
+            (b"FUNCTION" | b"SCRIPT", _) if changes_code(subcommand) => {
+                self.start_plain_load(turn, args)
+            }
+            _ => with_source(turn, args, |turn, args| self.start_plain(turn, args)),
+        }
+    }
+
+    /// It borrows the connection's own session, for which the plain ports have no other use.
+    fn start_plain_load(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        if !self.is_idle() {
+            return Ok(Step::Later);
+        }
+        turn.hold(true, Refusal::NotRun).map_or_else(
+            || self.start_data(turn, args),
+            |outcome| outcome.map_err(|refusal| refusal.doubted_if(true)),
+        )
+    }
+
+    /// Takes the outcome of a sweep on a plain port.
+    pub fn commit_plain_load(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        outcome: Result<Vec<u8>, Failure>,
+    ) {
+        let Ok(reply) = outcome else { return self.finish_plain_load(turn, session, None) };
+        let until = (turn.now.time + turn.config.op_timeout).min(self.last_moment(turn, true));
+        let tag = self.suspend(turn, &session, Pending::PlainLoad(reply));
+        turn.core.wait_committed(turn.now, session, Some(until), tag);
+    }
+
+    /// With no reply, some shards may have been changed.
+    pub fn finish_plain_load(&mut self, turn: &Turn, session: Session, reply: Option<Vec<u8>>) {
+        let worldline = turn.view().frontier.worldline;
+        self.session = Some(Session::restore(session.id(), worldline, 0, [], turn.now.time));
+        match reply {
+            Some(reply) => self.relay(&reply, 1),
+            None => _ = self.reply().error(Refusal::InDoubt),
+        }
+    }
+}
