@@ -113,6 +113,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 113 | [Testers](113-testers.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
 | 200 | [Moving today's files into the crates of e20c5aa](200-moving-the-files.md) |
+| 201 | [The record names each node's disk](201-naming-each-disk.md) |
 | 202 | [Waiting instead of guessing](202-waiting-instead-of-guessing.md) |
 | 203 | [The client says when it may be answered from memory](203-the-client-says.md) |
 | 204 | [Tokens age by how long the cluster has served](204-tokens-age-by-uptime.md) |
@@ -184,12 +185,12 @@ out of service, and E breaks another promise. Those that are still open are also
 | A52 | [Disks that came back together hid what their stand-ins had committed](bug-A52-disks-come-back-together.md) |
 | A53 | [A42 remained if the note could not be written again](bug-A53-note-cannot-be-written.md) |
 | A54 | [A52's fix deleted the record of a disk that was up to date](bug-A54-current-disk-loses-its-record.md) |
-| A55 | [A52 remains for disks that nothing proves to be old (open)](bug-A55-old-disks-with-no-proof.md) |
+| A55 | [A52 remains for disks that nothing proves to be old](bug-A55-old-disks-with-no-proof.md) |
 | A56 | [A sound cluster could be taken for a back-out, and the advice then lost data](bug-A56-advice-after-a-false-refusal.md) |
 | A57 | [A start that was refused left no note of its disk](bug-A57-refused-start-leaves-no-note.md) |
-| A58 | [A machine that was replaced while only cut off is still a witness (open)](bug-A58-replaced-machine-is-still-a-witness.md) |
+| A58 | [A machine that was replaced while only cut off is still a witness](bug-A58-replaced-machine-is-still-a-witness.md) |
 | A59 | [With one copy, a shard was moved to a disk that `status` asked to have replaced](bug-A59-shard-moves-to-a-wrong-disk.md) |
-| A60 | [With one copy, a shard confirms writes on a disk that `status` asks to have replaced (open)](bug-A60-idle-shard-serves-from-a-wrong-disk.md) |
+| A60 | [With one copy, a shard confirms writes on a disk that `status` asks to have replaced](bug-A60-idle-shard-serves-from-a-wrong-disk.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -1,4 +1,6 @@
-# A55. A52 remains for disks that nothing proves to be old (open)
+# A55. A52 remains for disks that nothing proves to be old
+
+**Fixed** by [naming each disk in the record](201-naming-each-disk.md). Disks that were replaced count as empty, however they came back, and no directory stands in by itself. The rest of this entry describes 496776a.
 
 **Found by** a tester of the fix for [A52](bug-A52-disks-come-back-together.md), on real processes. 539d363 does the same.
 

@@ -1,4 +1,6 @@
-# A58. A machine that was replaced while only cut off is still a witness (open)
+# A58. A machine that was replaced while only cut off is still a witness
+
+**Fixed** by [naming each disk in the record](201-naming-each-disk.md). The old machine's disk has another id than the record names, whatever its address and however often it restarts. `Standing::Replaced` is gone. The rest of this entry describes 496776a.
 
 **Found by** a tester of the operator's guide, on real processes. 539d363 does the same.
 

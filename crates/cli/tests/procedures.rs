@@ -233,56 +233,92 @@ fn a_drain_says_that_its_node_must_stay_while_the_only_other_has_a_shard_that_do
     (0..2).for_each(|drained| drain_beside_a_lost_shard("", drained));
 }
 
-/// Node 2 runs on a copy of its disk that lacks one of its shards, while another is written to.
-/// Returns whether that write can be read once the node has its own disk again.
-fn keeps_a_write_to_a_wrong_disk(drains_first: bool) -> bool {
+/// Of three nodes with one copy, node 2 runs on a copy of its disk that lacks the last write to the
+/// first of the two shards returned. Its own disk is set aside as "own".
+fn run_on_an_old_disk() -> (Fleet, Vec<Running>, [usize; 2]) {
     let fleet = configured("copies = 1\nfounders = 3", 3);
     let mut nodes = fleet.start(3);
     count(&fleet);
     let owners = fleet.wait_until_healthy().column("node");
     let its: Vec<_> = (0..SHARDS).filter(|&shard| owners[shard] == 2).collect();
-    let (disk, own) = (disk_of(&fleet, 2), fleet.0.scratch().join("own"));
+    let (disk, [old, own]) =
+        (disk_of(&fleet, 2), ["old", "own"].map(|it| fleet.0.scratch().join(it)));
     nodes[2].stop();
-    copy(&disk, &own);
-    fs::remove_dir_all(disk.join(format!("shard-{}", its[0]))).unwrap();
+    copy(&disk, &old);
     nodes[2] = fleet.spawn(2);
-    fleet.wait_for_problem("restore this disk");
-    let (mut client, key) = (fleet.0.connect(), key_on(its[1], SHARDS));
-    assert_eq!(client.call(&format!("INCR {key}")), Ok(2));
-    client.commit();
-
-    if drains_first {
-        let _drain = Running::spawn(fleet.command("drain 2"));
-        eventually("the moves", || {
-            fleet.status().0["shards"].as_array().is_some_and(|shards| {
-                let has_left = |it: &serde_json::Value| it["node"] != 2 && it["problem"].is_null();
-                its[1..].iter().all(|&shard| has_left(&shards[shard]))
-            })
-        });
-    }
+    nodes[2].wait_until_ready();
+    fleet.wait_until_healthy();
+    count_to_two(&fleet, its[0]);
     nodes[2].stop();
-    fs::remove_dir_all(&disk).unwrap();
-    fs::rename(own, &disk).unwrap();
+    fs::rename(&disk, own).unwrap();
+    fs::rename(old, disk).unwrap();
     nodes[2] = fleet.spawn(2);
-    let mut is_kept = false;
-    eventually("the loads", || {
+    eventually("each of its shards to say what to do", || {
         let status = fleet.status().0;
-        let problem = |shard: usize| status["shards"][shard]["problem"].to_string();
-        is_kept = status["healthy"] == true;
-        is_kept || (problem(its[1]).contains("restore this disk") && !drains_first)
+        let says = |&it: &usize| {
+            status["shards"][it]["problem"].to_string().contains("`tidemark accept disk 2`")
+        };
+        its.iter().all(says)
     });
-    is_kept && fleet.0.connect().call(&format!("GET {key}")) == Ok(2)
+    fleet.wait_for_problem("restore this disk; node 2's disk is an old one");
+    (fleet, nodes, [its[0], its[1]])
+}
+
+/// Commits a shard's second write.
+fn count_to_two(fleet: &Fleet, shard: usize) {
+    let mut client = fleet.0.connect();
+    assert_eq!(client.call(&format!("INCR {}", key_on(shard, SHARDS))), Ok(2));
+    client.commit();
+}
+
+fn counter_on(fleet: &Fleet, shard: usize) -> Option<u64> {
+    fleet.0.connect().call(&format!("GET {}", key_on(shard, SHARDS))).ok()
+}
+
+fn give_node_2_its_own_disk(fleet: &Fleet, nodes: &mut [Running]) {
+    nodes[2].stop();
+    fs::remove_dir_all(disk_of(fleet, 2)).unwrap();
+    fs::rename(fleet.0.scratch().join("own"), disk_of(fleet, 2)).unwrap();
+    nodes[2] = fleet.spawn(2);
 }
 
 #[test]
-#[should_panic(expected = "open bug A60:")]
 fn with_one_copy_a_write_outlasts_the_return_of_a_nodes_own_disk() {
-    assert!(keeps_a_write_to_a_wrong_disk(false), "open bug A60: it is only on the wrong disk");
+    let (fleet, mut nodes, [behind, idle]) = run_on_an_old_disk();
+    let write = fleet.0.connect().call::<u64>(&format!("INCR {}", key_on(idle, SHARDS)));
+    assert!(write.is_err(), "it is only on the wrong disk");
+    give_node_2_its_own_disk(&fleet, &mut nodes);
+    fleet.wait_until_healthy();
+    assert_eq!([behind, idle].map(|it| counter_on(&fleet, it)), [Some(2), Some(1)]);
 }
 
 #[test]
 fn with_one_copy_a_drain_saves_what_was_written_to_a_wrong_disk() {
-    assert!(keeps_a_write_to_a_wrong_disk(true));
+    let (fleet, mut nodes, [behind, idle]) = run_on_an_old_disk();
+    assert!(
+        Running::spawn(fleet.command("accept disk 1 --yes"))
+            .refusal()
+            .contains("nothing to accept")
+    );
+    let said = fleet.run("accept disk 2 --yes");
+    assert!(said.contains(&format!("Shards [{behind}] are lost")), "{said}");
+    eventually("the idle shard to serve", || counter_on(&fleet, idle) == Some(1));
+    count_to_two(&fleet, idle);
+    let _drain = Running::spawn(fleet.command("drain 2"));
+    eventually("the moves", || {
+        fleet.status().0["shards"].as_array().is_some_and(|shards| {
+            let has_left = |it: &serde_json::Value| it["node"] != 2 && it["problem"].is_null();
+            (0..SHARDS).all(|shard| shard == behind || has_left(&shards[shard]))
+        })
+    });
+
+    // It is now the one that is not on record.
+    give_node_2_its_own_disk(&fleet, &mut nodes);
+    eventually("its acceptance", || {
+        fleet.command("accept disk 2 --yes").output().unwrap().status.success()
+    });
+    fleet.wait_until_healthy();
+    assert_eq!([behind, idle].map(|it| counter_on(&fleet, it)), [Some(2); 2]);
 }
 
 #[test]
@@ -493,7 +529,7 @@ fn an_upgrade_is_backed_out_on_etcd_by_putting_its_members_back_with_the_nodes()
     put_back(&data);
     etcd.start_members();
     let mut nodes: Vec<_> = (0..3).map(|id| fleet.spawn(id)).collect();
-    fleet.wait_for_problem("restore this disk");
+    fleet.wait_for_problem("has an old disk");
     stop_all(&mut nodes);
     etcd.stop_members();
 

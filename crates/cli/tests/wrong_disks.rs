@@ -245,10 +245,16 @@ fn with_one_copy_a_node_that_starts_before_its_disk_is_mounted_waits_for_it() {
 
 #[test]
 fn with_two_copies_a_node_whose_disk_is_not_mounted_says_so_and_is_refilled() {
-    let Some((mut cluster, _aside)) = stopped_and_unmounted("--copies 2") else { return };
-    cluster.start(THREE_NODES);
-    wait_until_it_says(cluster.running(), "node 1's disk is not mounted");
+    let Some((cluster, aside)) = stopped_and_unmounted("--copies 2") else { return };
+    let (dir, mut up) = (node_dir(&cluster, 1), cluster.spawn(THREE_NODES));
+    wait_until_it_says(&up, "node 1's disk is not mounted");
+    wait_until_it_says(&up, "has been unmounted");
+    assert!(contents(&dir).is_empty());
+    fs::create_dir(aside.0.join("new")).unwrap();
+    let _new_disk = bind_dir(&aside.0.join("new"), &dir);
+    up.wait_until_ready();
     cluster.wait_until_healthy();
+    up.stop();
 }
 
 #[test]
@@ -515,7 +521,8 @@ fn data_stores_logs_and_backups_are_for_their_owner_alone() {
 
 #[test]
 fn no_cluster_is_founded_in_the_mount_point_of_the_disk_that_holds_the_whole_directory() {
-    for (nodes, words) in [(1, "is not mounted at"), (3, "has been part of a cluster")] {
+    let words = "is not mounted at";
+    for nodes in [1, 3] {
         let fleet = Fleet(Cluster::stopped());
         let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
         fleet.configure("", nodes);
@@ -557,7 +564,8 @@ fn assert_waits(running: &Running, words: &str) {
 
 #[test]
 fn no_cluster_is_founded_when_the_mount_point_has_gone_with_its_disk() {
-    for (nodes, words) in [(1, "is not mounted at"), (3, "has been part of a cluster")] {
+    let words = "is not mounted at";
+    for nodes in [1, 3] {
         let fleet = Fleet(Cluster::stopped());
         let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
         let disk = bind(&aside, &fleet.0.dir());
@@ -737,8 +745,8 @@ fn with_two_copies_a_node_that_has_lost_its_disk_and_its_mount_point_is_refilled
     running[2].stop();
     drop(disk);
     fs::remove_dir(&dir).unwrap();
-    for _ in 0..2 {
-        running[2] = fleet.spawn(2);
+    for start in [start_without_disk, Fleet::spawn] {
+        running[2] = start(&fleet, 2);
         running[2].wait_until_ready();
         eventually("a label", || dir.join("node-2/label").exists());
         fleet.wait_until_healthy();
@@ -757,17 +765,10 @@ fn a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_has_been_ba
     let mut running = fleet.start(3);
     fleet.wait_until_healthy();
     running[2].stop();
-    let mut run_once = || {
-        running[2] = fleet.spawn(2);
-        running[2].wait_until_ready();
-        eventually("a label", || dir.join("node-2/label").exists());
-        fleet.wait_until_healthy();
-        running[2].stop();
-    };
     drop(disk);
-    run_once();
+    start_without_disk(&fleet, 2).stop();
     let disk = bind(&aside, &dir);
-    run_once();
+    run_until_healthy(&fleet, fleet.spawn(2));
     drop(disk);
     assert_waits(&fleet.spawn(2), "from the old copy underneath");
 }
@@ -787,41 +788,33 @@ fn mount_own(fleet: &Fleet, aside: &SmallDisk, id: u16) -> SmallDisk {
     bind_dir(&aside.0.join(&name), &fleet.0.scratch().join(name))
 }
 
-/// Starts a node whose disk is not mounted, and gives its supervisor time to see that it takes part.
-fn stand_in(fleet: &Fleet, id: u16) -> Running {
+/// Starts a node whose disk is not mounted, sees it wait, and deletes the note as it says.
+fn start_without_disk(fleet: &Fleet, id: u16) -> Running {
     let mut node = fleet.spawn(id);
+    assert_waits(&node, "waiting, since the disk that held");
+    let is_own = |note: &PathBuf| note.to_string_lossy().contains(&format!("/node-{id}-"));
+    notes(fleet).into_iter().filter(is_own).for_each(|note| fs::remove_file(note).unwrap());
     node.wait_until_ready();
-    let dir = fleet.0.scratch().join(format!("own-{id}/node-{id}"));
-    eventually("a record", || dir.join("record.0.0").exists());
     fleet.wait_until_healthy();
-    let start = std::time::Instant::now();
-    eventually("a tag", || dir.join("stand-in").exists() || start.elapsed().as_secs() > 10);
     node
+}
+
+/// How often the coordinator of [`on_three_disks`] has found that node 2 has another disk.
+fn replacements(running: &[Running]) -> usize {
+    running[1].output().matches("node 2's disk is not the one on record").count()
 }
 
 #[test]
 fn a_directory_that_stood_in_for_a_disk_is_not_served_though_the_note_could_not_be_written_again() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
-    let mut disks = on_three_disks(&fleet, &aside);
-    let mut running = fleet.start(3);
-    fleet.wait_until_healthy();
-    running[2].stop();
-    disks[2] = None;
-    stand_in(&fleet, 2).stop();
-
-    // As on a full disk, files can be deleted and none can be made.
+    let (running, mut disks) = after_a_stand_in(&fleet, &aside);
     disks[2] = Some(mount_own(&fleet, &aside, 2));
-    let files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
-    let notes: Vec<_> = files.filter(|it| it.extension().is_some_and(|it| it == "mount")).collect();
-    notes.iter().for_each(|note| fs::create_dir(note.with_extension("new")).unwrap());
-    let script = r#"mount -o remount,bind,ro "$0""#;
-    let mut node = spawn_homeless_node(&fleet, 2, script);
-    node.wait_until_ready();
-    fleet.wait_until_healthy();
-    node.stop();
+    run_until_healthy(&fleet, fleet.spawn(2));
     disks[2] = None;
-    assert_waits(&spawn_homeless_node(&fleet, 2, script), "from the old copy underneath");
+    notes(&fleet).into_iter().for_each(|note| fs::remove_file(note).unwrap());
+    run_until_healthy(&fleet, fleet.spawn(2));
+    eventually("each change of disk to be noticed", || replacements(&running) == 3);
 }
 
 #[test]
@@ -834,26 +827,19 @@ fn disks_that_come_back_together_do_not_hide_what_their_stand_ins_committed() {
         fleet.wait_until_healthy();
         running[usize::from(id)].stop();
         disks[usize::from(id)] = None;
-        running[usize::from(id)] = stand_in(&fleet, id);
+        running[usize::from(id)] = start_without_disk(&fleet, id);
     }
     count_once(&fleet.0);
     running.iter_mut().for_each(Running::stop);
 
     disks = (0..3).map(|id| Some(mount_own(&fleet, &aside, id))).collect();
     running = (0..3).map(|id| fleet.spawn(id)).collect();
-    eventually("the coordinator to wait", || {
-        let status = fleet.status();
-        assert!(!status.is_healthy(), "the old disks are served");
-        status.0["problems"].to_string().contains("has lost its record")
-    });
-    running.iter().for_each(|node| wait_until_it_says(node, "unmount the disks again"));
+    assert_old_disks_are_not_served(&fleet);
 
-    // The remedy that the warning gives.
+    // The remedy that the status gives.
     running.iter_mut().for_each(Running::stop);
     disks.clear();
-    let files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
-    let notes = files.filter(|it| it.extension().is_some_and(|it| it == "mount"));
-    notes.for_each(|note| fs::remove_file(note).unwrap());
+    notes(&fleet).into_iter().for_each(|note| fs::remove_file(note).unwrap());
     running = fleet.start(3);
     for id in 0..3 {
         fleet.wait_until_healthy();
@@ -874,56 +860,41 @@ fn after_a_stand_in(fleet: &Fleet, aside: &SmallDisk) -> (Vec<Running>, Vec<Opti
     fleet.wait_until_healthy();
     running[2].stop();
     disks[2] = None;
-    stand_in(fleet, 2).stop();
+    start_without_disk(fleet, 2).stop();
     (running, disks)
 }
 
-/// Returns what the node said.
-fn run_until_healthy(fleet: &Fleet, mut node: Running) -> String {
+fn assert_old_disks_are_not_served(fleet: &Fleet) {
+    eventually("the coordinator to wait", || {
+        let status = fleet.status();
+        assert!(!status.is_healthy(), "the old disks are served");
+        status.0["problems"]
+            .to_string()
+            .contains("has an old disk, or another than the one it last")
+    });
+}
+
+fn run_until_healthy(fleet: &Fleet, mut node: Running) {
     node.wait_until_ready();
     fleet.wait_until_healthy();
     node.stop();
-    node.output()
 }
 
-fn files_beside_config(fleet: &Fleet, extension: &str) -> Vec<PathBuf> {
+fn notes(fleet: &Fleet) -> Vec<PathBuf> {
     let files = fs::read_dir(fleet.0.scratch()).unwrap().map(|it| it.unwrap().path());
-    files.filter(|it| it.extension().is_some_and(|it| it == extension)).collect()
+    files.filter(|it| it.extension().is_some_and(|it| it == "mount")).collect()
 }
 
 #[test]
-fn a_disk_that_has_run_since_its_stand_in_keeps_its_record_though_a_copy_of_the_tag_is_left() {
+fn a_disk_that_has_run_since_its_stand_in_stays_on_record() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
-    let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
-    let copy = files_beside_config(&fleet, "stand-in").remove(0);
-    let tag = fs::read(&copy).unwrap();
+    let (running, mut disks) = after_a_stand_in(&fleet, &aside);
     disks[2] = Some(mount_own(&fleet, &aside, 2));
-    assert!(run_until_healthy(&fleet, fleet.spawn(2)).contains("starts with no record"));
-    // An earlier release leaves it, and so does a start with another state directory.
-    fs::write(&copy, tag).unwrap();
-    assert!(!run_until_healthy(&fleet, fleet.spawn(2)).contains("starts with no record"));
-    assert!(!copy.exists());
-}
-
-#[test]
-fn a_disk_on_which_253b789_has_run_since_its_stand_in_keeps_its_record() {
-    let fleet = Fleet(Cluster::stopped());
-    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
-    let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
-    disks[2] = Some(mount_own(&fleet, &aside, 2));
-    // That release writes its own marks, and knows nothing of the disk's list.
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/253b789.tar.gz");
-    let marks = Command::new("tar")
-        .args(["-xzOf", archive, "--wildcards", "*/node-0/marks"])
-        .output()
-        .unwrap();
-    assert!(marks.status.success());
-    fs::write(fleet.0.scratch().join("own-2/node-2/marks"), marks.stdout).unwrap();
-    let mut node = fleet.spawn(2);
-    wait_until_it_says(&node, "gateway started");
-    node.stop();
-    assert!(!node.output().contains("starts with no record"));
+    for _ in 0..2 {
+        run_until_healthy(&fleet, fleet.spawn(2));
+        eventually("two changes of disk", || replacements(&running) == 2);
+    }
 }
 
 #[test]
@@ -931,18 +902,16 @@ fn a_stand_in_and_its_disk_are_known_however_the_config_is_reached() {
     for is_disk_back in [false, true] {
         let fleet = Fleet(Cluster::stopped());
         let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
-        let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
+        let (running, mut disks) = after_a_stand_in(&fleet, &aside);
         disks[2] = is_disk_back.then(|| mount_own(&fleet, &aside, 2));
         let link = fleet.0.scratch().join("current");
         std::os::unix::fs::symlink(".", &link).unwrap();
         let mut command = tidemark(["node", "--id", "2", "--config"]);
         command.arg(link.join("tidemark.toml"));
-        let node = Running::spawn(command);
-        eventually("it to start", || {
-            assert!(!node.output().contains("waiting, since"));
-            node.has_said_ready()
+        run_until_healthy(&fleet, Running::spawn(command));
+        eventually("its changes of disk", || {
+            replacements(&running) == 1 + usize::from(is_disk_back)
         });
-        assert_eq!(run_until_healthy(&fleet, node).contains("starts with no record"), is_disk_back);
     }
 }
 
@@ -950,13 +919,14 @@ fn a_stand_in_and_its_disk_are_known_however_the_config_is_reached() {
 fn a_start_that_is_refused_does_not_make_an_outdated_disk_look_as_if_it_had_run() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
-    let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
+    let (running, mut disks) = after_a_stand_in(&fleet, &aside);
     disks[2] = Some(mount_own(&fleet, &aside, 2));
     let taken =
         wait_for("its port", || TcpListener::bind(("127.0.0.12", fleet.0.ports.first)).ok());
     assert!(!fleet.spawn(2).wait_for_exit().success());
     drop(taken);
-    assert!(run_until_healthy(&fleet, fleet.spawn(2)).contains("starts with no record"));
+    run_until_healthy(&fleet, fleet.spawn(2));
+    eventually("two changes of disk", || replacements(&running) == 2);
 }
 
 #[test]
@@ -982,41 +952,28 @@ fn a_disk_is_noted_though_the_first_start_on_it_is_refused() {
 
 #[test]
 fn disks_that_come_back_together_do_not_hide_what_their_second_stand_ins_committed() {
-    open_bug("A55", || {
-        let fleet = Fleet(Cluster::stopped());
-        let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
-        let mut disks = on_three_disks(&fleet, &aside);
-        let mut running = fleet.start(3);
-        for id in 0..3 {
-            let at = usize::from(id);
-            fleet.wait_until_healthy();
-            running[at].stop();
-            disks[at] = None;
-            stand_in(&fleet, id).stop();
-            let disk = mount_own(&fleet, &aside, id);
-            run_until_healthy(&fleet, fleet.spawn(id));
-            drop(disk);
-            running[at] = fleet.spawn(id);
-            assert_waits(&running[at], "from the old copy underneath");
-            let is_own = |note: &PathBuf| note.to_string_lossy().contains(&format!("/node-{id}-"));
-            let notes = files_beside_config(&fleet, "mount").into_iter().filter(is_own);
-            notes.for_each(|note| fs::remove_file(note).unwrap());
-            running[at].wait_until_ready();
-        }
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let mut disks = on_three_disks(&fleet, &aside);
+    let mut running = fleet.start(3);
+    for id in 0..3 {
+        let at = usize::from(id);
         fleet.wait_until_healthy();
-        count_once(&fleet.0);
-        running.iter_mut().for_each(Running::stop);
+        running[at].stop();
+        disks[at] = None;
+        start_without_disk(&fleet, id).stop();
+        let disk = mount_own(&fleet, &aside, id);
+        run_until_healthy(&fleet, fleet.spawn(id));
+        drop(disk);
+        running[at] = start_without_disk(&fleet, id);
+        assert!(running[at].output().contains("from the old copy underneath"));
+    }
+    count_once(&fleet.0);
+    running.iter_mut().for_each(Running::stop);
 
-        let _disks: Vec<_> = (0..3).map(|id| mount_own(&fleet, &aside, id)).collect();
-        let _running: Vec<_> = (0..3).map(|id| fleet.spawn(id)).collect();
-        let is_served = wait_for("the coordinator to lead or to wait", || {
-            let status = fleet.status();
-            let waits = status.0["problems"].to_string().contains("has lost its record");
-            (waits || status.is_healthy()).then_some(!waits)
-        });
-        let is_right = !is_served || fleet.0.connect().counters(SHARDS) == [1; SHARDS];
-        assert!(is_right, "open bug A55: the old disks are served");
-    });
+    let _disks: Vec<_> = (0..3).map(|id| mount_own(&fleet, &aside, id)).collect();
+    let _running: Vec<_> = (0..3).map(|id| fleet.spawn(id)).collect();
+    assert_old_disks_are_not_served(&fleet);
 }
 
 #[test]
@@ -1028,7 +985,7 @@ fn a_new_disk_that_replaces_a_stand_in_keeps_its_record() {
     fleet.wait_until_healthy();
     running[2].stop();
     disks[2] = None;
-    stand_in(&fleet, 2).stop();
+    start_without_disk(&fleet, 2).stop();
     fs::remove_dir_all(aside.0.join("own-2")).unwrap();
     disks[2] = Some(mount_own(&fleet, &aside, 2));
     for _ in 0..2 {
@@ -1036,7 +993,7 @@ fn a_new_disk_that_replaces_a_stand_in_keeps_its_record() {
         running[2].wait_until_ready();
         fleet.wait_until_healthy();
         running[2].stop();
-        assert!(!running[2].output().contains("starts with no record"));
+        eventually("two changes of disk", || replacements(&running) == 2);
     }
 }
 
@@ -1072,8 +1029,7 @@ fn a_directory_that_stood_in_for_a_disk_is_not_served_once_that_disk_was_mounted
     fleet.wait_until_healthy();
     running[2].stop();
     drop(disk);
-    running[2] = fleet.spawn(2);
-    running[2].wait_until_ready();
+    running[2] = start_without_disk(&fleet, 2);
     eventually("a label", || dir.join("node-2/label").exists());
     let list = || fs::read(aside.0.join("run/node-2.points")).ok();
     let (old_list, disk) = (list(), bind(&aside, &dir));

@@ -176,6 +176,10 @@ impl Coordinator {
                 leader.accept_one_witness(now, &mut self.links);
                 leader.handle_get_status(now, link, &mut self.links);
             }
+            (OperatorToCoordinator::Accept(Risk::OldDisk(node)), Role::Leader(leader)) => {
+                leader.accept_disk(node);
+                leader.handle_get_status(now, link, &mut self.links);
+            }
             (OperatorToCoordinator::SetDraining(node, is_draining), Role::Leader(leader)) => {
                 match leader.set_draining(node, is_draining) {
                     Ok(()) => leader.handle_get_status(now, link, &mut self.links),
@@ -196,7 +200,7 @@ impl Coordinator {
                 OperatorToCoordinator::GetStatus
                 | OperatorToCoordinator::GetHealth(_)
                 | OperatorToCoordinator::SetDraining(..)
-                | OperatorToCoordinator::Accept(Risk::OneWitness)
+                | OperatorToCoordinator::Accept(Risk::OneWitness | Risk::OldDisk(_))
                 | OperatorToCoordinator::Restore(..),
                 Role::Standby(_),
             ) => self.send_excuse(now, link),

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::lost::LostOperations;
 use super::rewind::{GivenUp, Rewound};
 use super::sealing::SealedKey;
-use super::witnesses::{Marking, Nodes};
+use super::witnesses::{DiskNames, Marking, Nodes};
 use super::{Contents, CoordinatorConfig, Swap};
 
 /// It is also raised when the nodes' files change, so that an older release stops before it reads them.
@@ -43,6 +43,8 @@ const TOKEN_KEY: &str = "token-key";
 /// One from before there were terms lacks these two.
 const TERM: &str = "term";
 const LINEAGE: &str = "lineage";
+/// A store of format 5 or earlier lacks this.
+const DISKS: &str = "disks";
 /// Only a store that has been rewound has this, and not one that an earlier release rewound.
 const REWOUND: &str = "rewound";
 /// Nor has it this until it has been claimed, beside a node that had a record.
@@ -266,6 +268,9 @@ impl Record {
         if has_term {
             (marking.term, lineage) = (read(contents, TERM)?, read(contents, LINEAGE)?);
         }
+        if contents.entries.contains_key(DISKS) {
+            marking.disks = read(contents, DISKS)?;
+        }
         let is_sealed = contents.entries.contains_key(TOKEN_KEY);
         if !is_sealed && view.token_key == NO_KEY {
             return Err(format!("`{TOKEN_KEY}` is missing"));
@@ -388,6 +393,7 @@ impl Record {
             entry(UPTIME, &view.uptime),
             entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
             entry(TERM, &marking.term),
+            entry(DISKS, &marking.disks),
             entry(LINEAGE, lineage),
         ]);
         entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
@@ -464,6 +470,10 @@ pub(super) fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {
 
 pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
     swap.puts.push(entry(WATCHED, &watched));
+}
+
+pub(super) fn write_disks(swap: &mut Swap, disks: &DiskNames) {
+    swap.puts.push(entry(DISKS, disks));
 }
 
 pub(super) fn write_lost(swap: &mut Swap, lost: &LostOperations) {

@@ -164,10 +164,11 @@ impl Rewind {
         let mark = Mark { count, id, at: now, ..mark };
         let at = now.max(known_at);
         (record.rewound, record.given_up) = (Some(Rewound(Mark { at, ..mark })), None);
-        // The operator has vouched for the store, so a witness that has lost its record is no obstacle.
+        // The operator has vouched for the store, so a witness with another disk, or no record, is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());
-        record.marking = Marking { term, mark, witnesses, former, unmarked };
+        record.marking =
+            Marking { term, mark, witnesses, former, unmarked, disks: Default::default() };
         record.lineage.rewinds.push(id);
         let mut swap = record.replace(&found);
         write_unchecked(&mut swap, unchecked);

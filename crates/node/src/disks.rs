@@ -15,10 +15,10 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each disk stays locked until all are checked, so two nodes that were given one are found too.
 pub(super) fn check(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
-    let (mut locked, start, copies) = (Vec::new(), Instant::now(), cluster.config.copies());
+    let (mut locked, start) = (Vec::new(), Instant::now());
     for &node in nodes {
         let machine = cluster.machines.get_mut(&node).expect("its ports have been checked");
-        machine.mount = find_mount(machine, node, copies);
+        machine.mount = find_mount(machine, node);
         let dir = cluster.data_dir(node);
         let root = loop {
             match dir.create_root() {
@@ -43,10 +43,7 @@ pub(super) fn is_blank(dir: &Path) -> bool {
 }
 
 /// Where the node's disk belongs. A note in `run/` remembers that from one run to the next.
-///
-/// With two copies a bare mount point is taken for an empty disk, since a disk that has died must be
-/// refilled with no operator. If the real one is mounted later, it is only an old disk.
-fn find_mount(machine: &Machine, node: NodeId, copies: usize) -> Mount {
+fn find_mount(machine: &Machine, node: NodeId) -> Mount {
     let (dir, note) = (&machine.data_dir, machine.dir.join(format!("run/node-{node}.mount")));
     let heading = format!("{} is on the disk that is mounted at\n", dir.display());
     let text = fs::read_to_string(&note).unwrap_or_default();
@@ -55,13 +52,7 @@ fn find_mount(machine: &Machine, node: NodeId, copies: usize) -> Mount {
         noted.map(Path::new).map(Mount::at).filter(|it| it.is_bare() && is_blank(dir))
     {
         tracing::warn!("node {node}'s disk is not mounted at {}", mount.point.display());
-        if copies == 1 {
-            return mount;
-        }
-        // The note stays until the directory has been refilled.
-        let mut stand_in = Mount::of(dir);
-        stand_in.is_stand_in = true;
-        return stand_in;
+        return mount;
     }
     let mount = Mount::of(dir);
     if mount.point == Mount::of(&machine.dir).point {

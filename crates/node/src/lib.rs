@@ -23,7 +23,6 @@ mod monitor;
 mod mount_note;
 mod processes;
 mod sealing_keys;
-mod stand_in;
 pub mod stores;
 mod supervisor;
 pub mod up;
@@ -132,34 +131,16 @@ pub fn run(config_file: &Path, node: NodeId) -> Result<(), NodeError> {
     let note = MountNote::new(&machine.dir, &machine.data_dir, &name, Some(config_file));
     let (description, is_blank) =
         (Description::of(&cluster.config), disks::is_blank(&machine.data_dir));
-    // With two copies, a disk that has died must be refilled with no operator. And a node whose data
-    // is on another disk has lost no more than a store.
-    let must_wait = match is_blank {
-        true => cluster.config.copies() == 1,
-        false => note.missing_disk(&description, is_blank).is_some_and(|disk| disk.lacks_shards),
-    };
-    if must_wait {
+    // A node whose data is on another disk has lost no more than a store.
+    if note.missing_disk(&description, is_blank).is_some_and(|disk| is_blank || disk.lacks_shards) {
         note.wait_for_disk(&description, is_blank);
     }
     let points = note.points();
-    let missing_disk = note.missing_disk(&description, is_blank).filter(|_| is_blank);
     let list = ProcessList::claim(&machine.dir, &name)?;
-    // A disk is noted even if this start is refused. But the note's new id makes it count as having
-    // run, so one that may be out of date is checked first.
-    let may_be_old = missing_disk.is_none() && note.stand_in().is_replaced();
-    match &missing_disk {
-        Some(disk) => note.stand_in_for(disk),
-        None if !may_be_old => note.write(&description),
-        None => {}
-    }
+    // The disk is noted even if this start is refused.
+    note.write(&description);
     preflight(&mut cluster, &[node])?;
-    note.stand_in().check_disk(&cluster.data_dir(node), note.list_of_last_start().as_deref())?;
-    if may_be_old {
-        note.write(&description);
-    }
-    note.follow_mounts(description, points, missing_disk.as_ref(), health_check(&cluster, node))?;
-    let machine = cluster.machines.get_mut(&node).expect("it has been checked");
-    machine.mount.is_stand_in |= missing_disk.is_some();
+    note.follow_mounts(description, points, health_check(&cluster, node))?;
     supervisor::supervise(cluster, &[node], list, LogForwarder::to_stderr())
 }
 

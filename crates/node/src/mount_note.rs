@@ -1,15 +1,15 @@
 //! Remembering, on another disk, that a node's whole directory is on a disk that must be mounted.
 //!
 //! A node that starts before that disk is mounted finds nothing at all, just as on its first day,
-//! and would found an empty cluster. So a note of the mount points lies beside the config, or else in
-//! the user's state directory, or else in `/var/tmp`. To do without the disk, an operator deletes the note.
+//! and would found an empty cluster. The record cannot prevent that, since every copy of it may be on such
+//! disks. So a note of the mount points lies beside the config, or else in the user's state directory, or
+//! else in `/var/tmp`, and the node waits. To do without the disk, an operator deletes the note.
 //!
 //! Some systems remove a mount point along with its disk. So the note also describes the cluster, and
 //! counts even then, unless the node is now being started as part of a different one.
 //!
-//! An old copy of the directory may lie underneath, from before it was moved to that disk, or from
-//! a time when it stood in for the disk. So each start on the disk draws an id, which goes in the note
-//! and in the directory's own list of its mount points. Only a copy with that list may stand for it.
+//! An old copy of the directory may lie underneath. So each start on the disk draws an id, which goes in
+//! the note and in the directory's own list of its mount points. Only a copy with that list is used instead.
 
 use std::collections::BTreeSet;
 use std::fs::DirBuilder;
@@ -18,11 +18,10 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 use std::{env, fs, io, thread};
 
-use rustix::process::{Signal, geteuid, getpid, kill_process};
+use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::Config;
-use super::stand_in::{StandIn, TAG_FILE};
 use super::up::save;
 use crate::data_dir::Mount;
 
@@ -52,7 +51,6 @@ pub(super) struct MountNote {
 pub(super) struct MissingDisk {
     /// What to tell an operator.
     words: String,
-    list: String,
     /// The shards were on it too, or on another disk that is missing.
     pub lacks_shards: bool,
 }
@@ -127,18 +125,12 @@ impl MountNote {
         beside_config.chain(elsewhere).collect()
     }
 
-    pub fn stand_in(&self) -> StandIn {
-        StandIn::new(&self.dir, &self.data_dir, self.paths(), self.find_files(TAG_FILE))
-    }
-
-    /// The files that supervisors of this name, for any directory, keep where notes may be.
-    fn find_files(&self, extension: &'static str) -> impl Iterator<Item = PathBuf> {
+    /// The notes that supervisors of this name keep, for any directory.
+    fn find_notes(&self) -> impl Iterator<Item = PathBuf> {
         let configs = self.config_file.iter().flat_map(|file| [file.clone(), resolve(file)]);
         let places = configs.filter_map(|file| Some(file.parent()?.into())).chain(note_dirs());
         let is_named = move |path: &PathBuf| {
-            let name = path
-                .file_name()
-                .and_then(|name| name.to_str()?.strip_suffix(extension)?.strip_suffix('.'));
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".mount"));
             name.and_then(|name| name.rsplit_once('-')).is_some_and(|(name, _)| name == self.name)
         };
         let listed = places.flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
@@ -149,7 +141,7 @@ impl MountNote {
     fn notes(&self) -> Vec<(PathBuf, Noted)> {
         let dir = resolve(&self.dir);
         // A directory may be closed to listing, and still be searched.
-        let paths = self.paths().into_iter().chain(self.find_files("mount"));
+        let paths = self.paths().into_iter().chain(self.find_notes());
         let notes = paths.filter_map(|path| read(&path).map(|noted| (path, noted)));
         let is_own = |noted: &Noted| {
             resolve(&noted.dir) == dir || noted.path_after(RESOLVED_PREFIX).as_ref() == Some(&dir)
@@ -164,7 +156,6 @@ impl MountNote {
             let (list, Noted { points, description, .. }) = (noted.list(), noted);
             let is_listed = || {
                 fs::read_to_string(&self.list).is_ok_and(|it| it == list)
-                    && !self.stand_in().is_retired(&list)
             };
             if !is_blank && (description.0.is_empty() || is_listed()) {
                 return None;
@@ -186,7 +177,7 @@ impl MountNote {
             let data_dir = resolve(&self.data_dir);
             let lacks_shards = self.data_dir.starts_with(&self.dir)
                 || data_point.iter().chain([point]).any(|point| data_dir.starts_with(point));
-            Some(MissingDisk { words, list, lacks_shards })
+            Some(MissingDisk { words, lacks_shards })
         })
     }
 
@@ -199,25 +190,11 @@ impl MountNote {
         }
     }
 
-    /// Lets the directory underneath stand for the one on that disk, until that one is used again.
-    pub fn stand_in_for(&self, MissingDisk { words, list, .. }: &MissingDisk) {
-        tracing::warn!("{words}");
-        self.write_list(Some(list));
-    }
-
     /// Without the list, a copy of the directory is only waited for.
     fn write_list(&self, list: Option<&str>) {
         if list.is_none_or(|list| save(&self.list, list, 0o644).is_err()) {
             let _ = fs::remove_file(&self.list);
         }
-    }
-
-    /// The directory's list, if it was written on the disks that are there now, with an id, and the
-    /// shards are on the same disk. Any other says nothing of when the shards were last used.
-    pub fn list_of_last_start(&self) -> Option<String> {
-        let ([dir, data], list) = (self.points(), fs::read_to_string(&self.list).ok()?);
-        let start = lines(&self.points_outwards()) + START_ID_PREFIX;
-        (dir == data && list.starts_with(&start)).then_some(list)
     }
 
     /// Where the directory's disk is mounted, then the disk that holds that point, and so on.
@@ -300,17 +277,15 @@ impl MountNote {
     /// goes on with that disk, and what it covers grows old. A disk that hangs holds up only this.
     ///
     /// If that disk goes again, the node is back where it began. That is noted once it has written
-    /// its files there again, unless the directory only stands in for the disk. The cluster's health
-    /// shows that they are written, but only after the workers have had time to find them out of date.
+    /// its files there again. The cluster's health shows that they are written, but only after the
+    /// workers have had time to find them out of date.
     pub fn follow_mounts(
         self,
         cluster: Description,
         mut points: [PathBuf; 2],
-        missing_disk: Option<&MissingDisk>,
         is_healthy: impl Fn() -> bool + Send + 'static,
     ) -> io::Result<()> {
-        let home = missing_disk.is_none().then(|| points.clone());
-        let mut untagged = missing_disk.map(|disk| disk.list.clone());
+        let home = points.clone();
         let mut polls_at_home = 0_u64;
         let follow = move || {
             loop {
@@ -318,17 +293,12 @@ impl MountNote {
                 let now = self.points();
                 let [dir, data] =
                     [0, 1].map(|n| now[n] != points[n] && now[n].starts_with(&points[n]));
-                polls_at_home = if home.as_ref() == Some(&now) { polls_at_home + 1 } else { 0 };
+                polls_at_home = if home == now { polls_at_home + 1 } else { 0 };
                 let is_back = now != points && polls_at_home > POLLS_TO_FORGET && is_healthy();
                 if dir || is_back || (data && self.missing_disk(&cluster, true).is_none()) {
                     self.write(&cluster);
-                    (points, untagged) = (now, None);
-                    if let Err(error) = self.stand_in().note_late_mount() {
-                        tracing::error!("stopping, or an old directory might be served: {error}");
-                        let _ = kill_process(getpid(), Signal::TERM);
-                    }
+                    points = now;
                 }
-                untagged.take_if(|list| self.stand_in().tag(list));
             }
         };
         thread::Builder::new().name("mounts".into()).spawn(follow).map(drop)
@@ -349,7 +319,7 @@ fn lines(points: &[PathBuf]) -> String {
 }
 
 /// An absolute path with no link and no `..`. Unlike [`Path::canonicalize`], it need not exist.
-pub(super) fn resolve(path: &Path) -> PathBuf {
+fn resolve(path: &Path) -> PathBuf {
     fn walk(mut at: PathBuf, path: &Path, links_left: &mut usize) -> PathBuf {
         for part in path.components() {
             match part {

@@ -90,7 +90,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let mut anchored = config.clone();
     anchored.anchor_at(dir);
     let mut cluster = local(Cluster::new(anchored)?);
-    note.follow_mounts(Description::of(&config), points, None, health_check(&cluster, nodes[0]))?;
+    note.follow_mounts(Description::of(&config), points, health_check(&cluster, nodes[0]))?;
     preflight(&mut cluster, &nodes)?;
 
     let text = toml::to_string(&config).map_err(io::Error::other)?;

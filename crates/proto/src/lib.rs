@@ -13,6 +13,7 @@ mod mark;
 mod message;
 pub mod problems;
 mod readings;
+mod stamp;
 mod ticket;
 mod token;
 pub mod trunk;
@@ -36,6 +37,7 @@ pub use message::{
     WorkerStatus, WorkerToClient, WorkerToWorker,
 };
 pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};
+pub use stamp::{DiskState, Stamp};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
 pub use uptime::{Date, Made, Uptime};

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, Incarnation, Version, WallTime};
 
-use crate::Revision;
+use crate::{DiskState, Revision, Stamp};
 
 /// Names one change to the coordinator's record. A claim keeps the mark, and changes the term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,12 +111,14 @@ pub enum Ask {
         /// A suspect run accepts only a record that names it here.
         cleared: Option<Run>,
     },
+    /// Give the disk the stamp `to`, if it has that or `from`. `highest` is the highest committed version.
+    Stamp { from: Option<Stamp>, to: Stamp, highest: Version },
 }
 
 impl Ask {
     /// Whether the answer may have to wait for a sync.
     pub fn writes(&self) -> bool {
-        matches!(self, Ask::Promise | Ask::Accept { .. })
+        matches!(self, Ask::Promise | Ask::Accept { .. } | Ask::Stamp { .. })
     }
 }
 
@@ -132,6 +134,7 @@ pub struct Verdict {
     pub is_suspect: bool,
     /// The highest term that its node has promised.
     pub promised: Term,
+    pub disk: DiskState,
     pub answer: Answer,
 }
 
@@ -150,7 +153,9 @@ pub enum Answer {
     Promised,
     /// It has synced the record with this count.
     Accepted(u64),
-    /// It has promised a higher term, or is suspect.
+    /// It has synced this stamp.
+    Stamped(Stamp),
+    /// It has promised a higher term, is suspect, or has another stamp.
     Refused,
     /// Its disk gave this error.
     Failed(String),
@@ -169,6 +174,7 @@ impl Verdict {
             }
             Ask::Promise => Answer::Promised,
             Ask::Accept { mark, .. } => Answer::Accepted(mark.count),
+            Ask::Stamp { .. } => Answer::Refused,
         };
         let run = Run { incarnation, losses: 0 };
         Verdict {
@@ -178,6 +184,7 @@ impl Verdict {
             run,
             is_suspect: false,
             promised: term,
+            disk: DiskState::default(),
             answer,
         }
     }

@@ -12,8 +12,9 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, Bundle, CopyStatus, Edition, Feed, Job, Lost, LostCounts, Member, Message, Outline, Phase,
-    Placement, Readings, RestoreId, Revision, Settings, Show, Term, Verdict, WorkerId,
+    Ack, Bundle, CopyStatus, DiskState, Edition, Feed, Job, Lost, LostCounts, Member, Message,
+    Outline, Phase, Placement, Readings, RestoreId, Revision, Settings, Show, Term, Verdict,
+    WorkerId,
 };
 
 macro_rules! kinds {
@@ -344,8 +345,8 @@ pub struct DiskOrigin {
     pub cluster: Option<ClusterId>,
     /// It is a copy of the disk of a node that ran at another address, and may still.
     pub is_copy: bool,
-    /// It stands in for a disk that is not mounted, so its being empty shows nothing.
-    pub is_stand_in: bool,
+    /// As the worker last found it.
+    pub state: DiskState,
     /// Its shards, if it has no label. They are then the only sign of whose disk it is.
     pub unlabelled: Vec<ShardId>,
     /// The last process to join with it was told that another machine has its node's id.
@@ -540,21 +541,24 @@ pub enum Risk {
     NoEtcd,
     /// With one copy, the machine with the store is the only witness that takes changes.
     OneWitness,
+    /// With one copy, this node's disk is older than the one that it last ran on, or may be.
+    OldDisk(NodeId),
 }
 
 impl Risk {
     /// What a coordinator says while it waits. `tidemark accept` acts only if it finds these words.
-    pub fn advice(self) -> &'static str {
+    pub fn advice(self) -> String {
         match self {
             Risk::NoEtcd => {
                 "Every witness has restarted, so the cluster waits for etcd, which alone can show \
                  that their disks have not gone back to a snapshot. Start or reconnect etcd. If it is \
-                 gone for good, or you know that the disks are the newest, run `tidemark accept no-etcd`"
+                 gone for good, or you know that the disks are the newest, run `tidemark accept no-etcd`".to_owned()
             }
             Risk::OneWitness => {
                 "To go on meanwhile with only the machine that has the store, run `tidemark accept \
-                 one-witness`"
+                 one-witness`".to_owned()
             }
+            Risk::OldDisk(node) => format!("run `tidemark accept disk {node}`"),
         }
     }
 }

@@ -69,7 +69,7 @@ use self::shard::Shard;
 use self::shutdown::Shutdown;
 use self::subscribers::Subscribers;
 use self::witness::Witness;
-pub use self::witness::{MARKS_PREFIX, MarkFile, Question, RECORD_PREFIX, has_later_bare_mark};
+pub use self::witness::{MarkFile, Question, RECORD_PREFIX, STAMP_FILE};
 
 const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
 /// Left to requests between two steps of expiry, while more keys are due.
@@ -386,7 +386,7 @@ impl Worker {
             node_workers: config.node_workers,
             supervisor: config.supervisor,
             dead: config.dead.clone(),
-            is_blank: config.on_disk.is_empty() && !config.disk.is_stand_in,
+            is_blank: config.on_disk.is_empty(),
             disk: config.disk.clone(),
             seen: view.as_ref().map(|view| (view.cluster, view.revision)),
             mark: config.mark,

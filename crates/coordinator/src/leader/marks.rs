@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Leader, Requests};
 use crate::Swap;
 use crate::alone::{barred_node, is_drained};
-use crate::witnesses::{MAX_WITNESSES, Marking, Nodes, Witnesses, in_turn};
+use crate::witnesses::{DiskNames, MAX_WITNESSES, Marking, Nodes, Stamps, Witnesses, in_turn};
 
 /// A change that has waited this long for its witnesses is worth an operator's attention.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
@@ -42,6 +42,9 @@ pub(super) struct Marks {
     candidates: Nodes,
     /// The store's node, while an operator lets it confirm changes alone.
     waived: Option<NodeId>,
+    /// The disks that the next change should name, and those that the last announced one did.
+    pub wanted_stamps: Stamps,
+    pub announced_disks: DiskNames,
     seed: u64,
     wall: WallTime,
 }
@@ -52,6 +55,8 @@ impl Marks {
         let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
         let (held, requests, unconfirmed_since) = Default::default();
         Marks {
+            wanted_stamps: stored.disks.stamps.clone(),
+            announced_disks: stored.disks.clone(),
             stored,
             held,
             requests,
@@ -69,6 +74,12 @@ impl Marks {
         &self.stored
     }
 
+    /// Whether the node is shown the record, and has yet to accept one since it last joined.
+    pub fn is_refilling(&self, node: NodeId) -> bool {
+        (self.candidates.contains(&node) || self.stored.audience().any(|it| it == node))
+            && !self.witnesses.has_a_record(node)
+    }
+
     pub fn is_holding(&self) -> bool {
         self.held.is_some()
     }
@@ -81,9 +92,10 @@ impl Marks {
 
     /// Whether the record must change for the witnesses' sake alone.
     pub fn needs_change(&self) -> bool {
-        let Marking { witnesses, former, unmarked, .. } = &self.stored;
+        let Marking { witnesses, former, unmarked, disks, .. } = &self.stored;
         self.wanted != *witnesses
             || !former.is_empty()
+            || disks.next(&self.wanted_stamps) != *disks
             || unmarked.iter().any(|&node| self.witnesses.has_a_record(node))
     }
 
@@ -112,12 +124,16 @@ impl Marks {
                 && !self.witnesses.has_a_record(**node)
         };
         let unmarked = self.wanted.union(&former).filter(is_unmarked).copied().collect();
-        Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked }
+        let disks = self.stored.disks.next(&self.wanted_stamps);
+        Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked, disks }
     }
 
     /// The store now has `step`, by `swap`, under `marking`.
     pub fn hold(&mut self, now: Time, (marking, swap): (Marking, Swap), step: Step) {
-        self.witnesses.offer(marking.mark, swap);
+        self.witnesses.offer(&marking, swap);
+        if !self.stored.disks.new.is_empty() {
+            reached("coordinator: gives a new disk its vote");
+        }
         if !marking.former.is_empty() {
             reached("coordinator: changes its witnesses");
             let ids: Vec<u16> = marking.witnesses.iter().map(|node| node.0).collect();
@@ -131,7 +147,9 @@ impl Marks {
         let is_synced = self.witnesses.have_synced(&self.stored)
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
-        self.held.take_if(|_| is_synced).map(|(_, step)| step)
+        let (_, step) = self.held.take_if(|_| is_synced)?;
+        self.announced_disks = self.stored.disks.clone();
+        Some(step)
     }
 
     pub fn hold_requests(&mut self, now: Time, requests: Requests) {
@@ -208,6 +226,9 @@ impl Leader {
         verdict: &Verdict,
         links: &mut Links,
     ) {
+        if self.disks.handle_verdict(from.0, verdict, &mut self.marks.wanted_stamps) {
+            self.review_soon();
+        }
         let Marks { stored, witnesses, waived, .. } = &mut self.marks;
         witnesses.handle_verdict(now, from, verdict);
         let has_second = |own: &mut NodeId| {
@@ -436,9 +457,15 @@ impl Leader {
         let has_copies = self.view.settings.copies > 1;
         let candidates =
             candidates.iter().filter(|&&it| has_copies || !witnesses.is_overdue(now, it));
-        let problem = match stored.witnesses.iter().find(is_blank) {
-            Some(&node) => format!("lacks the record: {}", witnesses.excuse(node, stored)),
-            None => format!("is being added: node {}", added.chain(candidates).find(|_| is_short)?),
+        let is_unrecorded = |&&node: &&NodeId| {
+            self.disks.is_being_recorded(node, &self.marks.announced_disks)
+                && !self.roster.links_to(node).is_empty()
+        };
+        let own = || stored.witnesses.iter();
+        let problem = match (own().find(is_blank), own().find(is_unrecorded)) {
+            (Some(&node), _) => format!("lacks the record: {}", witnesses.excuse(node, stored)),
+            (_, Some(node)) => format!("is having its disk recorded: node {node}"),
+            _ => format!("is being added: node {}", added.chain(candidates).find(|_| is_short)?),
         };
         Some((format!("a witness of the store {problem}"), false))
     }

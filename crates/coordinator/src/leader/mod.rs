@@ -13,6 +13,7 @@ mod admission;
 mod delays;
 mod deletion;
 mod demand;
+mod disks;
 mod histories;
 mod large_cluster;
 mod marks;
@@ -47,6 +48,7 @@ pub use self::admission::ALREADY_RUNNING;
 pub(super) use self::admission::Admission;
 use self::delays::Delays;
 use self::demand::Demand;
+use self::disks::Disks;
 use self::large_cluster::{Allowance, Greetings, HealthAskers, LevelWatch, Stragglers};
 use self::marks::Marks;
 use self::placement::{Ailments, Balance, Plans};
@@ -153,6 +155,7 @@ pub(super) struct Leader {
     /// The store's revision, which moves on without `announced` while nothing changes.
     stored: Revision,
     marks: Marks,
+    disks: Disks,
     lineage: Lineage,
     rewound: Option<Rewound>,
     given_up: Option<GivenUp>,
@@ -238,6 +241,7 @@ impl Leader {
             term: view.revision,
             stored: view.revision,
             marks,
+            disks: Disks::new(config.mark_seed()),
             next: Batch::default(),
             writing: None,
             grants: None,
@@ -376,6 +380,7 @@ impl Leader {
             self.finish_for_stopped_owners(now.time);
             self.review_failures(now, links);
             self.review_resignation(now.time, links);
+            self.review_disks(now.time, links);
             if self.failure.is_none() {
                 self.review_placement(now.time);
                 self.ask_for_remote_preloads(links);
@@ -394,6 +399,14 @@ impl Leader {
             self.announce_fence(now.time, links);
         } else if self.announced.frontier.fenced < self.announced.frontier.worldline {
             self.announce_fence(now.time, links);
+        }
+    }
+
+    fn review_disks(&mut self, now: Time, links: &mut Links) {
+        let Leader { disks, view, finder, roster, heard, marks, .. } = self;
+        disks.judge(now, view, finder, roster, heard, &marks.wanted_stamps);
+        if self.resignation.is_none() {
+            disks.stamp(now, marks, roster, links);
         }
     }
 
@@ -458,6 +471,9 @@ impl Leader {
             let (positions, leader) = (self.finder.positions(), self.config.process_id());
             record::write(&mut swap, &self.view, positions, leader, &marking, &batch.changes);
             self.save(now, &mut swap);
+            if marking.disks != self.marks.stored().disks {
+                record::write_disks(&mut swap, &marking.disks);
+            }
             swap.next = Revision(expected.0 + 1);
             batch.marking = Some((marking, swap.clone()));
         }

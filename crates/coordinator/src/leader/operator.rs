@@ -1,4 +1,4 @@
-//! What an operator asks of the leader: its status, a drain, and the steps of a restore.
+//! What an operator asks of the leader: its status, a drain, the use of an old disk, and the steps of a restore.
 
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{
@@ -58,6 +58,11 @@ impl Leader {
             self.decide(Change::Node(id, Node { is_draining, ..node.clone() }));
         }
         Ok(())
+    }
+
+    /// It does nothing unless the node's disk waits for this order.
+    pub fn accept_disk(&mut self, node: NodeId) {
+        self.disks.accept(node);
     }
 
     /// Any step may be repeated. The newest restore to close the cluster has it.

@@ -45,6 +45,7 @@ impl Leader {
         self.repeat_orders(link, links);
         self.review_soon();
         self.marks.witnesses.handle_join(join.worker.node, link);
+        self.disks.handle_join(&join);
         self.roster.join(now, link, join)
     }
 

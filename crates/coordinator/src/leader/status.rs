@@ -172,7 +172,16 @@ impl Leader {
         }
         let state = self.heard[shard.index()].state.as_ref();
         let state = match (state.map(|state| (state, &state.stage)), placement.phase) {
-            (Some((_, Stage::Unloadable(reason))), _) => return Some(reason.clone()),
+            (Some((_, Stage::Unloadable(reason))), _) => {
+                let of_disk = self
+                    .disks
+                    .problem(worker.node)
+                    .filter(|_| self.disks.awaits_operator(worker.node));
+                return Some(of_disk.map_or(reason.clone(), |it| format!("{reason}; {it}")));
+            }
+            (Some((_, Stage::Loaded)), Phase::Loading(_)) if !self.disks.may_serve(worker.node) => {
+                return self.disks.problem(worker.node);
+            }
             (Some((state, Stage::Loading)), _) if !state.copies.is_empty() => {
                 let reasons = state.copies.iter().filter_map(copy_problem).collect::<Vec<_>>();
                 return Some(format!("loaded, and waiting for its copies: {}", reasons.join("; ")));

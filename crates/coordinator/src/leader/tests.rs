@@ -80,7 +80,7 @@ impl Rig {
         let vigil = Vigil { began: now.time, leases_asked_by: now.time };
         record.marking.term = Term { number: 1, id: 1 };
         let mut witnesses = Witnesses::new(record.marking.term, config.settings.copies);
-        witnesses.offer(record.marking.mark, record.replace(&Contents::default()));
+        witnesses.offer(&record.marking, record.replace(&Contents::default()));
         let mut leader = Leader::new(config, record, witnesses, vigil, now);
         let join = |node: u16| {
             let (link, worker) = (links.accept(), WorkerId { node: NodeId(node), index: 0 });

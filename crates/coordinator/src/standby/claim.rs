@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{Answer, Edition, Join, Layout, Link, Links, Revision, Term};
+use tidemark_proto::{Edition, Join, Link, Links, Revision, Term};
 
 use crate::record::Record;
 use crate::witnesses::{Nodes, Witnesses};
-use crate::{Contents, CoordinatorStore, StoreRequest, Swap, wrong_disk};
+use crate::{Contents, CoordinatorStore, StoreRequest, Swap};
 
 /// If the witnesses that a record names have not vouched for it by now, it may be so old that they
 /// have all been replaced.
@@ -48,11 +48,6 @@ pub(super) struct Claim {
     /// Enough witnesses vouch for the draft, but they have all restarted.
     pub lacks_sound_witness: bool,
     pub began: Time,
-    /// That of the draft's source. The draft itself may have forgotten the addresses.
-    layout: Option<Layout>,
-    /// Who has answered on each link that is open, and whether it has shown that it is not on its own
-    /// record. If it is, and the draft has its node elsewhere, it has been replaced and has not moved.
-    speakers: BTreeMap<Link, (Join, bool)>,
 }
 
 impl Claim {
@@ -65,8 +60,6 @@ impl Claim {
             is_stale: false,
             lacks_sound_witness: false,
             began: now,
-            layout: None,
-            speakers: BTreeMap::new(),
         }
     }
 
@@ -74,22 +67,7 @@ impl Claim {
         self.witnesses.term() != Term::default()
     }
 
-    pub fn set_draft(&mut self, draft: Option<Draft>) {
-        let source = draft.as_ref().and_then(|it| Record::decode(&it.source).ok());
-        (self.layout, self.draft) = (source.map(|it| it.view.layout), draft);
-    }
-
-    pub fn note_speaker(&mut self, join: &Join, link: Link, answer: &Answer) {
-        let (_, is_new) = self.speakers.entry(link).or_insert_with(|| (join.clone(), false));
-        if let Answer::Report { record: Some(kept), .. } = answer
-            && let Ok(own) = Record::decode_kept(kept)
-        {
-            *is_new = own.view.layout.member(join.worker) != Some(join.member);
-        }
-    }
-
     pub fn ask(&mut self, now: Time, visitors: &BTreeMap<Link, Option<Join>>, links: &mut Links) {
-        self.speakers.retain(|link, _| visitors.contains_key(link));
         let mut by_node = BTreeMap::<NodeId, Vec<Link>>::new();
         for (&link, join) in visitors {
             join.iter().for_each(|it| by_node.entry(it.worker.node).or_default().push(link));
@@ -124,19 +102,13 @@ impl Claim {
         if self.unheard().next().is_some() {
             return false;
         }
-        let Claim { draft, witnesses, is_stale, layout, speakers, .. } = self;
-        let is_replaced = |(join, is_new): &(Join, bool)| {
-            !is_new && layout.as_ref().is_some_and(|it| wrong_disk::rivals(it, join).count() > 0)
-        };
-        witnesses.replaced =
-            speakers.iter().filter(|(_, it)| is_replaced(it)).map(|(&link, _)| link).collect();
+        let Claim { draft, witnesses, is_stale, .. } = self;
         draft.as_ref().is_some_and(|it| !*is_stale && witnesses.check(&it.record.marking))
     }
 
     /// Puts the claim's term on the draft, and gives the swap that makes the store hold it.
     pub fn seal(&mut self) -> Swap {
         let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
-        self.witnesses.replaced.clear();
         if source.revision != Revision::default() && *source != self.found {
             reached("coordinator: writes a store again that has gone back");
             tracing::warn!(
@@ -157,7 +129,7 @@ impl Claim {
 
     pub fn handle_swapped(&mut self) {
         let Draft { record, source, .. } = self.draft.as_ref().expect("it was sealed");
-        self.witnesses.offer(record.marking.mark, Contents::default().swap_to(source));
+        self.witnesses.offer(&record.marking, Contents::default().swap_to(source));
         self.found = source.clone();
     }
 

@@ -351,7 +351,6 @@ impl Standby {
     ) {
         let node = join.worker.node;
         let Some(claim) = &mut self.claim else { return };
-        claim.note_speaker(join, link, &verdict.answer);
         let draft = claim.draft.as_ref();
         if join.disk.is_copy && draft.is_none() && !is_of_this_copy(config, join, &verdict) {
             return;
@@ -542,7 +541,7 @@ impl Standby {
                 let mut claim =
                     earlier.unwrap_or_else(|| Claim::new(now, contents, config.settings.copies));
                 claim.is_stale = draft.as_ref().is_some_and(|it| self.has_heard_more(it));
-                claim.set_draft(draft);
+                claim.draft = draft;
                 self.claim = Some(claim);
                 self.explain_claim(now);
             }

@@ -1,5 +1,5 @@
 use tidemark_dpr::{Incarnation, ShardId, Version, WallTime};
-use tidemark_proto::{DiskOrigin, Member, Run, Settings, WorkerId};
+use tidemark_proto::{DiskOrigin, Member, Run, Settings, Stamp, WorkerId};
 
 use super::*;
 use crate::{CoordinatorStore, Rewind};
@@ -109,6 +109,7 @@ fn report_of(theirs: Contents) -> Verdict {
     let entries = theirs.entries.into_iter().map(|(name, value)| (name, value.into())).collect();
     let record = Some(Box::new(Kept { entries, edition, revision: theirs.revision }));
     Verdict {
+        disk: Default::default(),
         term: Term::default(),
         round: 0,
         writes: false,
@@ -486,12 +487,16 @@ fn do_vouch(own: u8, machines: &[u8], change: impl Fn(u8, &mut Verdict)) -> bool
     let first = gone_on(&config, Contents::default(), 1);
     let cluster = Record::decode(&first).unwrap().view.cluster;
     let join_of = |machine| running_on(machine, node_on(machine), cluster);
+    // Machine 4 has the disk of machine 3.
+    let stamp_on = |machine: u8| Stamp { starts: 1, id: machine.min(3).into() };
     let with_machines = |mut store: Contents, machines: [u8; 3]| {
         let mut record = Record::decode(&store).unwrap();
         for Join { worker, member, .. } in machines.map(join_of) {
             record.view.layout.nodes.get_mut(&worker.node).unwrap().workers = vec![Some(member)];
         }
         record.marking.unmarked.clear();
+        let stamps = machines.map(|it| (NodeId(node_on(it)), stamp_on(it)));
+        record.marking.disks.stamps = BTreeMap::from(stamps).into();
         record.marking.mark.count += 1;
         store.call(StoreRequest::Swap(record.replace(&store)));
         store
@@ -509,6 +514,7 @@ fn do_vouch(own: u8, machines: &[u8], change: impl Fn(u8, &mut Verdict)) -> bool
         let (join, link) = (join_of(machine), links.accept());
         let held = if machine == 2 { &before } else { &store };
         let mut verdict = Verdict { is_suspect: false, ..report_of(held.clone()) };
+        verdict.disk.stamp = Some(stamp_on(machine));
         change(machine, &mut verdict);
         visitors.insert(link, Some(join.clone()));
         standby.ask_witnesses(now.time, &visitors, &mut links);
@@ -541,11 +547,10 @@ fn neither_a_replaced_machine_nor_one_that_has_moved_keeps_sound_witnesses_waiti
 }
 
 #[test]
-#[should_panic(expected = "open bug A58:")]
 fn a_replaced_machine_that_has_restarted_does_not_make_up_for_a_lost_disk() {
     let change = |machine, verdict: &mut Verdict| match machine {
         0 => verdict.answer = Answer::Report { held: None, record: None, later_bare: None },
         _ => verdict.is_suspect = machine == 2,
     };
-    assert!(!do_vouch(1, &[0, 1, 2], change), "open bug A58: it counts as any other suspect");
+    assert!(!do_vouch(1, &[0, 1, 2], change), "it counts as any other suspect");
 }

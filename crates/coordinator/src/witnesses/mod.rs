@@ -14,9 +14,12 @@
 //! 6. A change is announced once a majority have accepted it. A lease is granted once a majority have
 //!    confirmed the term, in a round that began after it was asked for.
 //! 7. A change of witnesses, and a check of that record, need both the old group and the new.
+//! 8. The record [names](names) each node's disk. Any other disk, or an older copy, is empty in a check.
+//!    Its vote counts only if every witness agrees. `models/named_disks.py` searches these rules.
 //!
 //! [`Witnesses`] is one coordinator's talk with them, in one term.
 
+mod names;
 mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,10 +30,11 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{
-    Answer, Ask, CoordinatorToNode, Edition, Link, Links, Mark, Revision, Run, Show, Term, Verdict,
-    View,
+    Answer, Ask, CoordinatorToNode, Edition, Link, Links, Mark, Revision, Run, Show, Stamp, Term,
+    Verdict, View,
 };
 
+pub(super) use self::names::{DiskNames, Stamps};
 use self::quorum::{Quorum, Standing};
 use super::Swap;
 
@@ -44,6 +48,8 @@ const SHOW_EVERY: Duration = Duration::from_millis(250);
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// One that has accepted a record this lately was not lost at the same moment as one that is overdue.
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
+
+const HAS_OTHER_DISK: &str = "has an old disk, or another than the one it last ran on";
 
 pub(super) type Nodes = BTreeSet<NodeId>;
 
@@ -68,6 +74,9 @@ pub(super) struct Marking {
     /// Those of either that may never have had a record, as in a new cluster. If such a node has none,
     /// its disk is taken to be old, and not empty.
     pub unmarked: Nodes,
+    /// It has an entry of its own in the store.
+    #[serde(skip)]
+    pub disks: DiskNames,
 }
 
 impl Marking {
@@ -78,7 +87,14 @@ impl Marking {
         let witnesses: Nodes =
             in_turn(staying.map(|(&id, _)| id)).into_iter().take(MAX_WITNESSES).collect();
         let (term, mark) = (Term::default(), Mark { cluster, highest, ..Mark::default() });
-        Marking { term, mark, unmarked: witnesses.clone(), witnesses, former: Nodes::new() }
+        Marking {
+            term,
+            mark,
+            unmarked: witnesses.clone(),
+            witnesses,
+            former: Nodes::new(),
+            disks: DiskNames::default(),
+        }
     }
 
     pub fn edition(&self) -> Edition {
@@ -105,6 +121,8 @@ struct Peer {
     promised_by: Option<u64>,
     /// The round of its latest report, what its node then held, and whether it was then suspect.
     report: Option<(u64, Option<Edition>, bool)>,
+    /// Its disk's, in that report.
+    stamp: Option<Stamp>,
     /// The round in which it was last asked for a promise or a report, and when to ask again.
     asked: Option<u64>,
     ask_at: Time,
@@ -123,15 +141,32 @@ impl Peer {
     }
 }
 
-/// What one node has been asked, and has said.
+/// What a node has agreed to.
 #[derive(Default)]
-struct Witness {
-    peers: BTreeMap<Link, Peer>,
+struct Vote {
     /// The count of the newest record that it has accepted.
     accepted: Option<u64>,
     accepted_at: Time,
     /// The latest round in which it has confirmed the term.
     confirmed: u64,
+}
+
+impl Vote {
+    fn note(&mut self, now: Time, round: u64, accepted: Option<u64>) {
+        self.confirmed = self.confirmed.max(round);
+        if accepted.is_some() {
+            (self.accepted, self.accepted_at) = (accepted.max(self.accepted), now);
+        }
+    }
+}
+
+/// What one node has been asked, and has said.
+#[derive(Default)]
+struct Witness {
+    peers: BTreeMap<Link, Peer>,
+    /// With whatever disk, and with one that was on record.
+    any: Vote,
+    on_record: Vote,
     failure: Option<String>,
     /// To the worker that was first to accept that record, and the first to confirm that round.
     writer: Option<Link>,
@@ -146,6 +181,7 @@ struct Witness {
 /// The record that the witnesses are to accept.
 struct Offer {
     mark: Mark,
+    disks: DiskNames,
     revision: Revision,
     /// Each with the count at which it last changed, in that order.
     entries: Vec<(u64, String, Bytes)>,
@@ -166,35 +202,22 @@ pub(super) struct Witnesses {
     pub proven: Nodes,
     /// Under a leader, the store's node if it may confirm nothing [alone](super::alone).
     pub barred: Option<NodeId>,
-    /// In a claim, the links to machines that seem to have been replaced. Unless it has restarted, each
-    /// is asked for its whole record, which may show that it has only moved.
-    pub replaced: BTreeSet<Link>,
 }
 
 impl Witnesses {
     pub fn new(term: Term, copies: usize) -> Witnesses {
         let (quorum, nodes) = (Quorum::new(copies), BTreeMap::new());
         let (round, check_round, lease_round, offer, proven, barred) = Default::default();
-        Witnesses {
-            term,
-            quorum,
-            nodes,
-            round,
-            check_round,
-            lease_round,
-            offer,
-            proven,
-            barred,
-            replaced: BTreeSet::new(),
-        }
+        Witnesses { term, quorum, nodes, round, check_round, lease_round, offer, proven, barred }
     }
 
     pub fn term(&self) -> Term {
         self.term
     }
 
-    /// From now on they are offered the record as `swap` leaves it, which has this mark.
-    pub fn offer(&mut self, mark: Mark, swap: Swap) {
+    /// From now on they are offered the record as `swap` leaves it, which has this marking.
+    pub fn offer(&mut self, marking: &Marking, swap: Swap) {
+        let (mark, disks) = (marking.mark, marking.disks.clone());
         let mut entries = self.offer.take().map(|it| it.entries).unwrap_or_default();
         let mut puts = BTreeMap::from_iter(swap.puts);
         entries.retain(|(_, name, value)| match puts.get(name) {
@@ -202,7 +225,7 @@ impl Witnesses {
             None => !swap.deletes.contains(name),
         });
         entries.extend(puts.into_iter().map(|(name, value)| (mark.count, name, value.into())));
-        self.offer = Some(Offer { mark, revision: swap.next, entries });
+        self.offer = Some(Offer { mark, disks, revision: swap.next, entries });
     }
 
     /// Begins a round for the leases, and the like, that have been asked for so far.
@@ -238,8 +261,7 @@ impl Witnesses {
                 let (ask, due_in) = if peer.promised_by.is_none() && term != Term::default() {
                     (Ask::Promise, 0)
                 } else if is_checking {
-                    let is_in_doubt = self.replaced.contains(&link) && !peer.is_suspect;
-                    (Ask::Report { known: known.filter(|_| !is_in_doubt) }, self.check_round)
+                    (Ask::Report { known }, self.check_round)
                 } else if peer.is_writing {
                     // A worker that hears nothing makes its link again, and its answer is then lost.
                     (Ask::Confirm, 0)
@@ -276,38 +298,49 @@ impl Witnesses {
 
     /// A higher promise, and a newer record, are for the caller to act on.
     pub fn handle_verdict(&mut self, now: Time, (node, link): (NodeId, Link), verdict: &Verdict) {
-        let &Verdict { term, round, writes, run, is_suspect, promised, ref answer } = verdict;
+        let &Verdict { term, round, writes, run, is_suspect, promised, disk, ref answer } = verdict;
         let Some(witness) = self.nodes.get_mut(&node).filter(|_| term == self.term) else { return };
         let Some(peer) = witness.peers.get_mut(&link) else { return };
-        peer.is_writing &= !writes || *answer == Answer::Promised;
+        peer.is_writing &= !writes || matches!(answer, Answer::Promised | Answer::Stamped(_));
         if peer.run.is_some_and(|known| known.losses > run.losses) {
             return;
         } else if peer.run.replace(run).is_none_or(|known| known != run) {
             if peer.promised_by.is_some() {
                 let (sent, is_writing) = (peer.sent, peer.is_writing);
                 *peer = Peer { run: Some(run), sent, is_writing, ..Peer::default() };
-                (witness.accepted, witness.shown) = (None, None);
+                (witness.any.accepted, witness.on_record.accepted, witness.shown) =
+                    (None, None, None);
             }
             (peer.is_suspect, peer.report) = (true, None);
         }
         // Its two threads' answers may overtake each other, and a run is cleared only once.
         peer.is_suspect &= is_suspect;
+        let is_on_record =
+            self.offer.as_ref().is_some_and(|it| it.disks.is_on_record(node, disk.stamp))
+                || planted("another disk's vote counts");
         match answer {
             Answer::Failed(reason) => witness.failure = Some(reason.clone()),
             _ if promised > term && term != Term::default() => {}
-            Answer::Refused => {}
+            Answer::Refused | Answer::Stamped(_) => {}
             Answer::Promised if peer.promised_by.is_some() => {}
             Answer::Promised => {
                 self.round += 1;
                 (peer.promised_by, self.check_round) = (Some(self.round), self.round);
                 peer.is_cleared = self.offer.is_some() && planted("clear a suspect unchecked");
             }
-            Answer::Report { held, .. } => peer.report = Some((round, *held, is_suspect)),
+            Answer::Report { held, .. } => {
+                (peer.report, peer.stamp) = (Some((round, *held, is_suspect)), disk.stamp)
+            }
             Answer::Confirmed if is_suspect => {}
-            Answer::Confirmed => witness.note_confirmed(now, link, round, self.lease_round),
-            &Answer::Accepted(count) => {
+            Answer::Confirmed | Answer::Accepted(_) => {
+                let accepted =
+                    if let Answer::Accepted(count) = *answer { Some(count) } else { None };
                 witness.note_confirmed(now, link, round, self.lease_round);
-                witness.note_accepted(now, link, count);
+                accepted.into_iter().for_each(|count| witness.note_accepted(now, link, count));
+                witness.any.note(now, round, accepted);
+                if is_on_record {
+                    witness.on_record.note(now, round, accepted);
+                }
             }
         }
     }
@@ -358,7 +391,12 @@ impl Witnesses {
 
     /// The best that the node has said in a check whose second asking began with `round`.
     fn standing(&self, node: NodeId, round: u64, marking: &Marking) -> Option<Standing> {
-        let of_peer = |(link, peer): (&Link, &Peer)| {
+        // Where no witness can be spared, a check needs every node anyway. The cluster has one copy,
+        // so the leader serves nothing from such a disk.
+        let mut groups = marking.groups().filter(|group| group.contains(&node));
+        let can_be_spared = groups.all(|group| self.quorum.spares_one(group.len()))
+            && !planted("a check knows a witness only by its node");
+        let of_peer = |peer: &Peer| {
             let (answered, held, was_suspect) = peer.report?;
             let has_promised = peer.promised_by.is_some_and(|by| by <= round);
             (answered >= round && (has_promised || self.term == Term::default())).then_some(())?;
@@ -366,19 +404,24 @@ impl Witnesses {
                 // It has accepted a record that it can no longer give.
                 Some(held) if held.refutes(&marking.edition()) => Standing::Empty,
                 None if !marking.unmarked.contains(&node) => Standing::Empty,
+                _ if can_be_spared && !marking.disks.is_on_record(node, peer.stamp) => {
+                    Standing::Empty
+                }
                 _ if was_suspect => Standing::Suspect,
-                Some(_) if self.replaced.contains(link) => Standing::Replaced,
                 _ => Standing::Sound,
             })
         };
-        self.nodes.get(&node)?.peers.iter().filter_map(of_peer).max()
+        self.nodes.get(&node)?.peers.values().filter_map(of_peer).max()
     }
 
-    fn is_quorum(&self, group: &Nodes, is_so: impl Fn(&Witness) -> bool) -> bool {
-        let agreed = || group.iter().filter(|node| self.nodes.get(node).is_some_and(&is_so));
-        let count = agreed().count();
-        count >= self.quorum.needed(group.len())
-            && (count > 1 || group.len() == 1 || agreed().all(|&node| self.may_accept_alone(node)))
+    fn is_quorum(&self, group: &Nodes, is_so: impl Fn(&Vote) -> bool) -> bool {
+        let witnesses = || group.iter().filter_map(|&node| Some((node, self.nodes.get(&node)?)));
+        let agreed = || witnesses().filter(|(_, it)| is_so(&it.on_record));
+        let (count, in_all) =
+            (agreed().count(), witnesses().filter(|(_, it)| is_so(&it.any)).count());
+        in_all == group.len().max(1)
+            || (count >= self.quorum.needed(group.len())
+                && (count > 1 || agreed().all(|(node, _)| self.may_accept_alone(node))))
     }
 
     /// A node whose shards do not load may have the wrong disk. Its own will then be put back, and
@@ -393,9 +436,10 @@ impl Witnesses {
 
     /// Whether the change may be announced.
     pub fn have_synced(&self, marking: &Marking) -> bool {
-        let has_accepted = |it: &Witness| it.accepted == Some(marking.mark.count);
+        let has_accepted = |it: &Vote| it.accepted == Some(marking.mark.count);
         // Beside an only witness, the other node is one that is about to become a witness.
-        let is_elsewhere = |(&node, it)| Some(node) != self.barred && has_accepted(it);
+        let is_elsewhere =
+            |(&node, it): (&NodeId, &Witness)| Some(node) != self.barred && has_accepted(&it.any);
         marking.groups().all(|group| self.is_quorum(group, has_accepted))
             && (self.nodes.iter().any(is_elsewhere) || planted("a growing cluster confirms alone"))
     }
@@ -412,12 +456,12 @@ impl Witnesses {
     }
 
     pub fn has_accepted(&self, node: NodeId, marking: &Marking) -> bool {
-        self.nodes.get(&node).is_some_and(|it| it.accepted == Some(marking.mark.count))
+        self.nodes.get(&node).is_some_and(|it| it.any.accepted == Some(marking.mark.count))
     }
 
     /// Whether it has accepted some record since it last joined.
     pub fn has_a_record(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|it| it.accepted.is_some())
+        self.nodes.get(&node).is_some_and(|it| it.any.accepted.is_some())
     }
 
     pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
@@ -439,15 +483,22 @@ impl Witnesses {
         let witness = self.nodes.get(&node);
         let peers = witness.into_iter().flat_map(|it| it.peers.values());
         let round = peers.clone().filter_map(|peer| Some(peer.report?.0)).max().unwrap_or(0);
+        let is_other = |peer: &Peer| !marking.disks.is_on_record(node, peer.stamp);
+        let has_other_disk = match witness.filter(|it| it.any.accepted.is_some()) {
+            Some(it) => it.on_record.accepted != it.any.accepted,
+            None => {
+                peers.clone().any(|it| matches!(it.report, Some((_, Some(_), _))) && is_other(it))
+            }
+        };
         let is_cleared = self.offer.is_some() && peers.clone().any(Peer::may_accept);
         let standing = self.standing(node, round, marking).filter(|_| !is_cleared);
         let words = match (witness.and_then(|it| it.failure.as_ref()), standing) {
             (Some(reason), _) => format!("failed: {reason}"),
+            _ if has_other_disk && peers.count() > 0 => {
+                return (Some(Standing::Empty), format!("node {node} {HAS_OTHER_DISK}"));
+            }
             (None, None) => "has not answered".to_owned(),
             (None, Some(Standing::Empty)) => "has lost its record".to_owned(),
-            (None, Some(Standing::Replaced)) => {
-                "answers only from a machine that has been replaced".to_owned()
-            }
             (None, Some(Standing::Suspect)) => "has restarted".to_owned(),
             (None, Some(Standing::Sound)) => "is ready".to_owned(),
         };
@@ -457,7 +508,7 @@ impl Witnesses {
     /// The same of every witness that has not accepted, with what the operator can safely do.
     pub fn excuses(&self, now: Time, marking: &Marking) -> String {
         let has_accepted = |node: &NodeId| {
-            let is_current = |it: &Witness| {
+            let is_current = |Witness { on_record: it, .. }: &Witness| {
                 it.accepted == Some(marking.mark.count) && now - it.accepted_at < PROMPT_WITHIN
             };
             self.nodes.get(node).is_some_and(is_current)
@@ -467,7 +518,10 @@ impl Witnesses {
             missing.map(|node| self.trouble(node, marking)).unzip();
         let is_any_empty = standings.contains(&Some(Standing::Empty));
         let spares_one = marking.groups().all(|group| self.quorum.spares_one(group.len()));
-        let advice = if !standings.contains(&None) && is_any_empty {
+        let advice = if words.iter().any(|it| it.ends_with(HAS_OTHER_DISK)) {
+            "Start every node with the disk that it last ran on, which may lie underneath a mount \
+             point. If too many of those are gone for good, `tidemark rewind` gives up what only they had"
+        } else if !standings.contains(&None) && is_any_empty {
             "Put a lost disk back. If none can be, and the store is known to be the newest, \
              `tidemark rewind` starts from it"
         } else if spares_one && !is_any_empty {
@@ -491,7 +545,7 @@ impl Witness {
     }
 
     fn ask_to_confirm(&mut self, now: Time, round: u64, send: &mut impl FnMut(Link, Ask)) {
-        if self.confirmed >= round {
+        if self.any.confirmed >= round {
             return;
         }
         let owed_for = now - *self.unconfirmed_since.get_or_insert(now);
@@ -506,7 +560,7 @@ impl Witness {
     }
 
     fn ask_to_accept(&mut self, now: Time, offer: &Offer, send: &mut impl FnMut(Link, Ask)) {
-        let &Offer { mark, revision, ref entries } = offer;
+        let &Offer { mark, revision, ref entries, .. } = offer;
         let count = Some(mark.count);
         let is_due = std::mem::replace(&mut self.shown, count) != count || now >= self.show_at;
         if is_due {
@@ -532,19 +586,18 @@ impl Witness {
     }
 
     fn note_confirmed(&mut self, now: Time, link: Link, round: u64, wanted: u64) {
-        if round > self.confirmed {
-            (self.confirmed, self.confirmer) = (round, Some(link));
+        if round > self.any.confirmed {
+            self.confirmer = Some(link);
             self.unconfirmed_since = (round < wanted).then_some(now);
         }
     }
 
     fn note_accepted(&mut self, now: Time, link: Link, count: u64) {
-        if Some(count) > self.accepted || self.owing_since.is_some() {
+        if Some(count) > self.any.accepted || self.owing_since.is_some() {
             self.writer = Some(link);
         }
-        (self.accepted, self.accepted_at) = (Some(count).max(self.accepted), now);
         self.failure = None;
-        if self.accepted == self.shown {
+        if self.any.accepted.max(Some(count)) == self.shown {
             (self.owing_since, self.show_at) = (None, now + SHOW_EVERY);
         } else {
             self.owing_since = Some(now);
@@ -577,6 +630,7 @@ mod tests {
             run,
             is_suspect: true,
             promised: term,
+            disk: Default::default(),
             answer,
         };
         witnesses.handle_verdict(now, (node, link), &verdict);

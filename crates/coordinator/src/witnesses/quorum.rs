@@ -9,9 +9,8 @@ use tidemark_dpr::probe::planted;
 /// What a witness's report is worth, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
+    /// It has lost its record, or its disk is not the one on record.
     Empty,
-    /// Another machine has taken its id, and may have accepted changes since. It is worth no more.
-    Replaced,
     /// It has restarted, so its disk may be an old one.
     Suspect,
     Sound,
@@ -47,13 +46,7 @@ impl Quorum {
             answers += 1;
             match standing {
                 Standing::Empty if !planted("an empty disk counts") => empty += 1,
-                // Where none can be spared, a check needs every node anyway.
-                Standing::Replaced if self.spares_one(size) => empty += 1,
-                Standing::Suspect | Standing::Replaced
-                    if !planted("a check strikes out no suspect") =>
-                {
-                    suspects += 1
-                }
+                Standing::Suspect if !planted("a check strikes out no suspect") => suspects += 1,
                 _ => {}
             }
         }

@@ -95,9 +95,9 @@ impl Admin {
         match self.status() {
             Ok(status) => {
                 let mut problems = status.shards.iter().flat_map(|shard| &shard.problem);
-                Ok(problems.any(|problem| problem.contains(risk.advice())))
+                Ok(problems.any(|problem| problem.contains(&risk.advice())))
             }
-            Err(AdminError::Refused(why)) if why.contains(risk.advice()) => Ok(true),
+            Err(AdminError::Refused(why)) if why.contains(&risk.advice()) => Ok(true),
             Err(error) => Err(error),
         }
     }

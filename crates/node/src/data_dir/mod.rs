@@ -117,11 +117,6 @@ impl Root {
     }
 }
 
-/// The cluster that a directory's label names. This takes no lock.
-pub(crate) fn labelled_cluster(dir: &Path) -> Option<ClusterId> {
-    Label::read(dir).map(|label| label.cluster)
-}
-
 fn path_of(dir: &File) -> PathBuf {
     format!("/proc/self/fd/{}", dir.as_raw_fd()).into()
 }
@@ -155,10 +150,7 @@ impl DataDir {
 
     /// Where the disk comes from, and the shards that have a directory on it.
     pub fn survey(&self) -> Result<(DiskOrigin, Vec<ShardId>), DataDirError> {
-        let is_stand_in = self.0.mount.is_stand_in;
-        let Some(root) = self.root()? else {
-            return Ok((DiskOrigin { is_stand_in, ..DiskOrigin::default() }, Vec::new()));
-        };
+        let Some(root) = self.root()? else { return Ok(Default::default()) };
         let shards = DiskVolume(root.path()).shards().map_err(|error| self.0.unusable(error))?;
         Ok((root.origin.clone(), shards))
     }
@@ -213,13 +205,7 @@ impl Shared {
             // A node with a full disk must still run. The next confirmation tries again.
             tracing::debug!("cannot label {}: {error}", self.path.display());
         }
-        let origin = DiskOrigin {
-            cluster,
-            is_copy,
-            is_stand_in: self.mount.is_stand_in,
-            unlabelled,
-            was_turned_away: false,
-        };
+        let origin = DiskOrigin { cluster, is_copy, unlabelled, ..DiskOrigin::default() };
         Ok(Some(Root { dir, state, origin }))
     }
 

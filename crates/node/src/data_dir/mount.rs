@@ -22,8 +22,6 @@ pub struct Mount {
     pub point: PathBuf,
     /// The devices that show through when it is not mounted.
     devices_beneath: Vec<u64>,
-    /// Whether it is used only because the node's own disk is not mounted.
-    pub is_stand_in: bool,
 }
 
 impl Mount {
@@ -43,7 +41,7 @@ impl Mount {
         if let Some(own) = device(point).filter(|own| devices_beneath.first() != Some(own)) {
             devices_beneath.retain(|&beneath| beneath != own);
         }
-        Mount { point: point.into(), devices_beneath, is_stand_in: false }
+        Mount { point: point.into(), devices_beneath }
     }
 
     pub fn is_bare(&self) -> bool {

@@ -1,13 +1,15 @@
 //! The faults. Each run draws its own few kinds, since a rare bug is often hidden by a common fault.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_coordinator::Contents;
 use tidemark_dpr::probe::{reached, times_reached};
-use tidemark_dpr::{NodeId, Time};
+use tidemark_dpr::{Incarnation, NodeId, Time};
 use tidemark_log::DiskImage;
 use tidemark_node::OnCrash;
+use tidemark_worker::MarkFile;
 
 use super::env::{
     COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, REFUSED_WRITE_HANGS, RELAY_PORT,
@@ -148,6 +150,7 @@ enum Cure {
     Mend(Vec<(Host, Host)>),
     Hasten(Host),
     HealDisk(Host),
+    ReturnDisk(Host),
     HealStore,
     SetClock(Host, i64),
     Undrain,
@@ -167,6 +170,8 @@ pub struct Nemesis {
     store_broken_until: Time,
     /// Disks as they once were, each with the store of that moment.
     backups: BTreeMap<Host, (DiskImage, Contents)>,
+    /// That of the node which is running on a wrong one.
+    own_disk: Option<DiskImage>,
 }
 
 impl Nemesis {
@@ -205,7 +210,7 @@ impl Nemesis {
         while self.cures.first().is_some_and(|(at, _)| *at <= end) {
             let (at, cure) = self.cures.remove(0);
             world.run_for(at - world.env.now);
-            apply(world, cure);
+            apply(world, cure, &mut self.own_disk);
         }
         world.run_for(end - world.env.now);
     }
@@ -318,6 +323,9 @@ impl Nemesis {
             Fault::PauseNode => pause_node(world, host, until),
             Fault::PowerLoss => return Some(lose_power(world, host)),
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
+            Fault::BadDisk if env.shape.settings.copies == 1 => {
+                return self.lend_wrong_disk(world, host);
+            }
             Fault::BadDisk => return self.harm_disk(world, host),
             Fault::Meddle => {
                 (env.shape.settings.copies > 1 && self.harmed.is_none()).then_some(())?;
@@ -378,6 +386,29 @@ impl Nemesis {
         Some(Cure::Nothing)
     }
 
+    /// With one copy, a node that has data runs for a while on an empty disk, or one from an earlier start.
+    fn lend_wrong_disk(&mut self, world: &mut World, host: Host) -> Option<Cure> {
+        let env = &world.env;
+        let (_, status) =
+            env.status.as_ref().filter(|(asked, it)| it.healthy && *asked > self.calm_at)?;
+        let its = status.shards.iter().filter(|it| usize::from(it.worker.node.0) == host);
+        its.flat_map(|it| &it.state)
+            .find(|state| state.keys > 0 && state.uncommitted_bytes == 0)?;
+        (env.draining.is_none() && !env.network.powered_off.contains(&host)).then_some(())?;
+        reached("disk: is the wrong one for a while");
+        world.power_off(host);
+        let disk = &world.env.machines[host].disk;
+        let stamp = || MarkFile::new(Arc::new(disk.clone()), 0, Incarnation(0)).disk().stamp;
+        let own = stamp();
+        self.own_disk = Some(disk.image());
+        self.backups.get(&host).inspect(|(old, _)| disk.restore(old.clone()));
+        if stamp() == own || stamp().is_none() {
+            disk.wipe();
+        }
+        world.boot(host);
+        Some(Cure::ReturnDisk(host))
+    }
+
     /// The node loses power, and comes back with an empty, old or damaged disk. An embedded store is on
     /// that disk. A shared one may go back with it, as when a member of etcd votes with an old disk.
     fn harm_disk(&mut self, world: &mut World, host: Host) -> Option<Cure> {
@@ -416,6 +447,8 @@ impl Nemesis {
             }
             _ => {
                 reached("disk: comes back empty");
+                // It may only have been taken out, and come back in the place of its replacement.
+                self.backups.insert(host, (disk.image(), world.env.store.copy()));
                 disk.wipe();
             }
         }
@@ -570,7 +603,7 @@ fn jump_clock(world: &mut World, node: Host) -> Option<Cure> {
     Some(Cure::SetClock(host, std::mem::replace(offset_ms, wrong_ms)))
 }
 
-fn apply(world: &mut World, cure: Cure) {
+fn apply(world: &mut World, cure: Cure, own_disk: &mut Option<DiskImage>) {
     let env = &mut world.env;
     match cure {
         Cure::Nothing => {}
@@ -583,6 +616,11 @@ fn apply(world: &mut World, cure: Cure) {
         }
         Cure::Hasten(host) => drop(env.network.delays.remove(&host)),
         Cure::HealDisk(host) => env.machines[host].disk.heal(),
+        Cure::ReturnDisk(host) => {
+            let cure = power_off(world, host..host + 1);
+            world.env.machines[host].disk.restore(own_disk.take().expect("it was set aside"));
+            apply(world, cure, own_disk);
+        }
         Cure::HealStore => {
             env.store.is_read_only = false;
             // Either half of a split store may be the one that is kept.

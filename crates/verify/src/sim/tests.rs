@@ -43,6 +43,7 @@ mod demand;
 mod dying_workers;
 mod full_shard;
 mod long_jobs;
+mod named_disks;
 mod old_store;
 mod ports;
 mod relays;

@@ -11,12 +11,13 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClusterId, Incarnation};
+use tidemark_dpr::{ClusterId, Incarnation, Version};
 use tidemark_log::Volume;
-use tidemark_proto::{Answer, Edition, Kept, Link, Mark, Run, Term, Verdict};
+use tidemark_proto::{Answer, DiskState, Edition, Kept, Link, Mark, Run, Stamp, Term, Verdict};
 
 use super::records::{Found, Records};
 use super::slots::{Slot, Slots};
+use super::stamps::{Entry, Stamps};
 use super::{Job, Question};
 
 pub(super) const FOREIGN_DISK: &str = "its disk is another cluster's";
@@ -40,13 +41,29 @@ struct Memory {
     written: Slot,
     /// What the process's earlier runs had.
     lost: Slot,
+    entry: Entry,
+    needs_count: bool,
+}
+
+impl Memory {
+    fn disk(&self, accepted: Option<Edition>) -> DiskState {
+        let Memory { entry, needs_count, .. } = *self;
+        DiskState { stamp: entry.stamp, needs_count, reached: entry.reached_with(accepted) }
+    }
 }
 
 impl MarkFile {
     pub fn new(volume: Arc<dyn Volume>, index: u16, incarnation: Incarnation) -> MarkFile {
         let (run, blank) = (Run { incarnation, losses: 0 }, Slot::default());
         let is_suspect = !planted("a restart is not suspect");
-        let memory = Arc::new(Mutex::new(Memory { run, is_suspect, written: blank, lost: blank }));
+        let memory = Arc::new(Mutex::new(Memory {
+            run,
+            is_suspect,
+            written: blank,
+            lost: blank,
+            entry: Entry::default(),
+            needs_count: true,
+        }));
         MarkFile { volume, index, memory, records: Arc::new(Mutex::new(Records::new(index))) }
     }
 
@@ -54,6 +71,13 @@ impl MarkFile {
     pub fn newest(&self) -> Option<Edition> {
         let noted = Slots::read(&*self.volume).ok()?.of_node().accepted;
         noted.or_else(|| Some(Found::read(&*self.volume).ok()?.newest?.edition))
+    }
+
+    /// A file that cannot be read counts as none. Each answer reads it again.
+    pub fn disk(&self) -> DiskState {
+        let accepted = self.newest();
+        let _ = self.read_stamps();
+        self.memory().disk(accepted)
     }
 
     /// The marks of the newest note and of the newest record. An earlier release writes only notes,
@@ -66,22 +90,66 @@ impl MarkFile {
     pub fn answer(&self, question: Question) -> (Link, Verdict) {
         let (writes, Question { link, cluster, term, round, job }) = (question.writes(), question);
         let run = self.memory().run;
-        let result = self.read().and_then(|slots| match job {
-            _ if is_foreign(slots.of_node().accepted, cluster) => {
-                Err(io::Error::other(FOREIGN_DISK))
+        let mut accepted = None;
+        let result = self.read().and_then(|slots| {
+            // Read second, since a worker notes a restart there before it accepts a record.
+            let stamps = self.read_stamps()?;
+            accepted = slots.of_node().accepted;
+            match job {
+                _ if is_foreign(accepted, cluster) => Err(io::Error::other(FOREIGN_DISK)),
+                Job::Confirm => Ok((slots.of_node().promised, Answer::Confirmed)),
+                Job::Report { known } => self.report(&slots, known),
+                Job::Promise => self.promise(&slots, term),
+                Job::Accept { record, cleared } => self.accept(&slots, &stamps, record, cleared),
+                Job::Stamp { from, to, highest } => {
+                    let promised = slots.of_node().promised;
+                    let is_expected = [from, Some(to)].contains(&self.memory().entry.stamp);
+                    match is_expected && promised <= term {
+                        true => Ok((promised, self.stamp(&stamps, run, to, highest)?)),
+                        false => Ok((promised, Answer::Refused)),
+                    }
+                }
             }
-            Job::Confirm => Ok((slots.of_node().promised, Answer::Confirmed)),
-            Job::Report { known } => self.report(&slots, known),
-            Job::Promise => self.promise(&slots, term),
-            Job::Accept { record, cleared } => self.accept(&slots, record, cleared),
         });
-        let Memory { run: current, is_suspect, .. } = *self.memory();
+        let memory @ Memory { run: current, is_suspect, .. } = *self.memory();
+        let disk = memory.disk(accepted);
         let (promised, answer) = match result {
             Ok((promised, _)) if current != run => (promised, Answer::Refused),
             Ok(result) => result,
             Err(error) => (Term::default(), Answer::Failed(error.to_string())),
         };
-        (link, Verdict { term, round, writes, run: current, is_suspect, promised, answer })
+        (link, Verdict { term, round, writes, run: current, is_suspect, promised, disk, answer })
+    }
+
+    fn read_stamps(&self) -> io::Result<Stamps> {
+        let (stamps, mut memory) = (Stamps::read(&*self.volume)?, self.memory());
+        memory.entry = stamps.newest().after(memory.entry);
+        Ok(stamps)
+    }
+
+    fn stamp(&self, stamps: &Stamps, run: Run, to: Stamp, reached: Version) -> io::Result<Answer> {
+        let entry = Entry { stamp: Some(to), has_restarted: false, reached };
+        stamps.write(&*self.volume, self.index, entry)?;
+        self.update(run, |memory| (memory.entry, memory.needs_count) = (entry, false));
+        Ok(Answer::Stamped(to))
+    }
+
+    /// Before a record replaces the `accepted` one, notes how far that had got, if this start has not
+    /// been counted. It also puts back an entry that has been lost.
+    fn keep_entry(&self, stamps: &Stamps, accepted: Option<Edition>) -> io::Result<()> {
+        let Memory { mut entry, needs_count, .. } = *self.memory();
+        if needs_count {
+            let has_restarted = !planted("a record makes an old disk seem new");
+            entry = Entry { has_restarted, reached: entry.reached_with(accepted), ..entry };
+        }
+        if entry <= stamps.newest() {
+            return Ok(());
+        }
+        match stamps.write(&*self.volume, self.index, entry) {
+            // A disk that was full before it had this file must still be a witness.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            result => result,
+        }
     }
 
     /// Reads the slots. If this run's own have gone, so may another worker's promise, and the run ends.
@@ -142,6 +210,7 @@ impl MarkFile {
     fn accept(
         &self,
         slots: &Slots,
+        stamps: &Stamps,
         record: Kept,
         cleared: Option<Run>,
     ) -> io::Result<(Term, Answer)> {
@@ -150,6 +219,7 @@ impl MarkFile {
         if promised > edition.term || (is_suspect && cleared != Some(run)) {
             return Ok((promised, Answer::Refused));
         }
+        self.keep_entry(stamps, slots.of_node().accepted)?;
         let mut records = self.records.lock().expect("no thread panics while it holds this");
         // A record that came by an earlier link may have been overtaken.
         let newer = records.last.clone().filter(|last| last.edition.refutes(&edition));

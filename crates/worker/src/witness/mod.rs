@@ -3,11 +3,12 @@
 //!
 //! Any worker can answer for its node, so one that is paused or dead holds nothing up. This file is
 //! the event loop's part: it queues the questions for two threads, of which one never waits for a
-//! sync. They answer with a [`MarkFile`], which is made of `slots` and `records`.
+//! sync. They answer with a [`MarkFile`], which is made of `slots`, `records` and `stamps`.
 
 mod answers;
 mod records;
 mod slots;
+mod stamps;
 #[cfg(test)]
 mod tests;
 
@@ -17,15 +18,15 @@ use std::mem::discriminant;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_dpr::ClusterId;
+use tidemark_dpr::{ClusterId, Version};
 use tidemark_proto::{
-    Answer, Ask, Edition, Kept, Link, NodeToCoordinator, Run, Show, Term, Verdict,
+    Answer, Ask, Edition, Kept, Link, NodeToCoordinator, Run, Show, Stamp, Term, Verdict,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::answers::MarkFile;
-pub use self::records::{RECORD_PREFIX, has_later_bare_mark};
-pub use self::slots::FILE as MARKS_PREFIX;
+pub use self::records::RECORD_PREFIX;
+pub use self::stamps::FILE as STAMP_FILE;
 use super::context::Context;
 
 /// A [`Show`] that is ready for [`MarkFile::answer`].
@@ -42,12 +43,13 @@ enum Job {
     Report { known: Option<Edition> },
     Promise,
     Accept { record: Kept, cleared: Option<Run> },
+    Stamp { from: Option<Stamp>, to: Stamp, highest: Version },
 }
 
 impl Question {
     /// Whether it may have to wait for a sync. At most one of each sort is out at a time.
     pub fn writes(&self) -> bool {
-        matches!(self.job, Job::Promise | Job::Accept { .. })
+        matches!(self.job, Job::Promise | Job::Accept { .. } | Job::Stamp { .. })
     }
 }
 
@@ -92,6 +94,7 @@ impl Witness {
             Ask::Confirm => Job::Confirm,
             Ask::Report { known } => Job::Report { known },
             Ask::Promise => Job::Promise,
+            Ask::Stamp { from, to, highest } => Job::Stamp { from, to, highest },
             Ask::Accept { entries, mark, revision, cleared } => {
                 let Some(entries) = self.complete(link, entries) else {
                     return false;
@@ -105,7 +108,16 @@ impl Witness {
             let run = Run { incarnation: cx.config.member.incarnation, losses: 0 };
             let answer = Answer::Failed(answers::FOREIGN_DISK.to_owned());
             let (writes, promised) = (question.writes(), Term::default());
-            let verdict = Verdict { term, round, writes, run, is_suspect: true, promised, answer };
+            let verdict = Verdict {
+                term,
+                round,
+                writes,
+                run,
+                is_suspect: true,
+                promised,
+                disk: cx.config.disk.state,
+                answer,
+            };
             cx.links.send(link, &NodeToCoordinator::Verdict(verdict));
             return true;
         }
@@ -136,6 +148,7 @@ impl Witness {
 
     pub fn handle_verdict(&mut self, cx: &mut Context, link: Link, verdict: Verdict) {
         self.is_out[usize::from(verdict.writes)] = false;
+        cx.config.disk.state = verdict.disk;
         if let Answer::Accepted(_) = verdict.answer {
             cx.config.mark = self.offered;
         }

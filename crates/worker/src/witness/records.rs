@@ -59,11 +59,6 @@ impl Found {
     }
 }
 
-/// Whether a release from before there were terms has run on the disk since its newest record.
-pub fn has_later_bare_mark(volume: &dyn Volume) -> io::Result<bool> {
-    Ok(Found::read(volume)?.later_bare(&Slots::read(volume)?).is_some())
-}
-
 /// One worker's two files.
 pub(super) struct Records {
     names: [String; 2],

@@ -14,12 +14,12 @@ use tidemark_proto::{Edition, Mark, Term};
 
 use super::{decode, encode};
 
-pub const FILE: &str = "marks";
+pub(super) const FILE: &str = "marks";
 /// A disk on which this many files in a row cannot be read is given up on.
 const MAX_FILES: usize = 64;
 /// Before there were marks, a node noted only the highest committed version, in this file.
 pub(super) const OLD_FILE: &str = "high-water";
-const SLOT_BYTES: usize = 128;
+pub(super) const SLOT_BYTES: usize = 128;
 /// A worker's two slots are half a sector apart.
 const WORKERS_PER_SECTOR: usize = SECTOR_BYTES / 2 / SLOT_BYTES;
 
@@ -130,7 +130,7 @@ impl Slots {
     }
 }
 
-fn offsets(worker_index: u16) -> [usize; 2] {
+pub(super) fn offsets(worker_index: u16) -> [usize; 2] {
     let index = usize::from(worker_index);
     let first = index / WORKERS_PER_SECTOR * SECTOR_BYTES + index % WORKERS_PER_SECTOR * SLOT_BYTES;
     [first, first + SECTOR_BYTES / 2]

@@ -269,3 +269,35 @@ fn a_mark_that_a_power_cut_brings_back_does_not_seem_later() {
     disk.overwrite(FILE, 0, &synced).unwrap();
     assert_eq!(later_bare(disk), None);
 }
+
+impl Witness {
+    fn stamp(&self, number: u64, from: Option<Stamp>, to: Stamp) -> bool {
+        let job = Job::Stamp { from, to, highest: Version(0) };
+        self.ask(term(number), job).answer == Answer::Stamped(to)
+    }
+}
+
+#[test]
+fn a_stamp_is_replaced_only_by_a_leader_that_knows_it_and_has_not_been_deposed() {
+    let (disk, [first, second]) = (&MemDisk::new(), [1, 2].map(|starts| Stamp { starts, id: 7 }));
+    let witness = Witness::start(disk, 0);
+    witness.accept(edition(2, 1));
+    assert!(witness.stamp(2, None, first));
+    assert!(!witness.stamp(2, None, second) && !witness.stamp(1, Some(first), second));
+    assert!(Witness::start(disk, 17).stamp(2, Some(first), second));
+    assert_eq!(witness.ask(term(2), Job::Confirm).disk.stamp, Some(second));
+}
+
+#[test]
+fn a_running_worker_writes_back_a_stamp_that_is_lost_but_leaves_that_of_another_disk() {
+    let (disk, [own, other]) = (&MemDisk::new(), [2, 1].map(|id| Stamp { starts: id, id }));
+    assert!(Witness::start(disk, 0).stamp(1, None, other));
+    let (other_disk, witness) = (disk.image(), Witness::start(disk, 0));
+    assert!(witness.stamp(1, Some(other), own));
+    for (image, expected) in [(Default::default(), own), (other_disk, other)] {
+        disk.restore(image);
+        witness.ask(term(1), Job::Confirm);
+        witness.accept(edition(1, 1));
+        assert_eq!(Witness::start(disk, 1).0.disk().stamp, Some(expected));
+    }
+}

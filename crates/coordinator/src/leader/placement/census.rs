@@ -94,7 +94,8 @@ impl Leader {
                         matches!(placement.phase, Phase::Loading(_)) && placement.copies.len() == 1
                     }
                 };
-                census.of(placement.owner).may_have_wrong_disk |= is_missing;
+                census.of(placement.owner).may_have_wrong_disk |=
+                    is_missing || self.disks.awaits_operator(placement.owner);
             }
         }
         // Evening out can wait for a node to prove itself. An operator should not have to.

@@ -278,7 +278,10 @@ impl Leader {
             if frontier.fenced < frontier.worldline && !planted("serve before the fence") {
                 return;
             }
-            if may_be_a_copy || !self.may_enter_service(now, shard) {
+            if may_be_a_copy
+                || !self.disks.may_serve(worker.node)
+                || !self.may_enter_service(now, shard)
+            {
                 return;
             }
             self.plans.attempts.remove(&shard);

@@ -74,7 +74,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let volume = Arc::new(dir.clone());
     let (mut disk, on_disk) = dir.survey()?;
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
-    disk.was_turned_away = options.was_turned_away;
+    (disk.state, disk.was_turned_away) = (marks.disk(), options.was_turned_away);
     let heartbeats = Heartbeats::new(worker, &coordinators, &relays, options.lease);
     spawn_heartbeats(heartbeats, options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };

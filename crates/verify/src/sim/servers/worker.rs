@@ -8,7 +8,7 @@ use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
 use tidemark_membership::Heartbeats;
 use tidemark_node::OnCrash;
-use tidemark_proto::{Link, Member, Verdict, WorkerId};
+use tidemark_proto::{DiskOrigin, Link, Member, Verdict, WorkerId};
 use tidemark_worker::{DiskJob, Disks, Exit, Finished, MarkFile, Question, Worker, WorkerConfig};
 
 use crate::sim::env::{Env, worker_address};
@@ -73,7 +73,7 @@ impl WorkerProcess {
             coordinators: env.coordinators_for(me.host),
             relays: env.relays_for(worker),
             on_disk: ShardId::all(env.shape.settings.shards).filter(has_files).collect(),
-            disk: Default::default(),
+            disk: DiskOrigin { state: marks.disk(), ..DiskOrigin::default() },
             mark: marks.newest(),
             tuning: (env.shape.retune)(
                 env.shape.tighten(draw_tuning(&mut env.dice), &mut env.dice),

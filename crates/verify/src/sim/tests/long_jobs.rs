@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, ShardId, WorldLine, probe};
 use tidemark_log::{Limits, SharedLogLimits, Volume};
 use tidemark_proto::Phase;
-use tidemark_worker::Tuning;
+use tidemark_worker::{STAMP_FILE, Tuning};
 
 use super::repairs::black_out;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
@@ -319,7 +319,8 @@ fn a_load_that_is_stuck_is_tried_on_another_node() {
     finish_quickly(world).unwrap();
 }
 
-/// Nodes 0 and 1 come back with the log of one large shard, and node 2 with nothing.
+/// Nodes 0 and 1 come back with the log of one large shard, and node 2 with nothing but its stamp.
+/// Without that it would have no vote until both of the others had let it in.
 fn blacked_out_with_an_empty_disk(seed: u64) -> World {
     let mut world = cluster_with(seed, 3, 2, 1, |shape| {
         one_large_shard(shape);
@@ -329,7 +330,10 @@ fn blacked_out_with_an_empty_disk(seed: u64) -> World {
     play(&mut world, GROW_MS);
     allow_rollbacks(&mut world);
     black_out(&mut world);
-    world.env.machines[2].disk.wipe();
+    let disk = &world.env.machines[2].disk;
+    let stamp = disk.read_file(STAMP_FILE).unwrap();
+    disk.wipe();
+    disk.overwrite(STAMP_FILE, 0, &stamp).unwrap();
     world
 }
 

@@ -6,13 +6,19 @@ use tidemark_node::admin::is_needed_as_witness;
 use tidemark_proto::Risk;
 
 use super::*;
+use crate::sim::env::OPERATOR_HOST;
 use crate::sim::run::settle;
 
 const REPAIRS: &str = "coordinator: writes a store again that has gone back";
-const CLAIMS: &str = "coordinator: claims the store";
+pub(super) const CLAIMS: &str = "coordinator: claims the store";
 const LEADS: &str = "coordinator: takes the lead";
 
-fn with_a_shard_each(seed: u64, nodes: usize, copies: usize, coordinators: usize) -> World {
+pub(super) fn with_a_shard_each(
+    seed: u64,
+    nodes: usize,
+    copies: usize,
+    coordinators: usize,
+) -> World {
     let mut world = cluster_with(seed, nodes, copies, coordinators, |shape| {
         (shape.settings.shards, shape.roaming) = (nodes.max(2), 1);
         (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
@@ -26,7 +32,12 @@ fn does_within(world: &mut World, millis: u64, path: &str) -> bool {
 }
 
 /// It stops at once if so, since the bug may go on to fail the run in other ways.
-fn does_with(bug: Option<&'static str>, world: &mut World, millis: u64, path: &str) -> bool {
+pub(super) fn does_with(
+    bug: Option<&'static str>,
+    world: &mut World,
+    millis: u64,
+    path: &str,
+) -> bool {
     (0..millis).any(|_| probe::observe(bug, || play(world, 1)).1.contains_key(path))
 }
 
@@ -34,7 +45,7 @@ fn stall_disk(world: &mut World, host: Host, millis: u64) {
     world.env.machines[host].disk_stalled_until = world.env.now + Duration::from_millis(millis);
 }
 
-fn power_off_all(world: &mut World) {
+pub(super) fn power_off_all(world: &mut World) {
     (0..world.env.nodes).for_each(|host| world.power_off(host));
 }
 
@@ -50,7 +61,7 @@ fn commits_on(world: &mut World, host: Host) -> bool {
     committed(world) > before
 }
 
-fn end(world: &mut World) {
+pub(super) fn end(world: &mut World) {
     world.env.history.faults[0].ended = world.env.now;
     finish(world).unwrap();
 }
@@ -673,6 +684,8 @@ fn deposed_leader_grants_a_lease(bug: Option<&'static str>) -> bool {
         world.pause(other, world.env.now + Duration::from_secs(1));
     }
     world.env.store.put(world.env.now, old);
+    // With the bug it would also give an old status, at which the operator might panic first.
+    world.env.network.cuts.extend(bug.map(|_| (leader, OPERATOR_HOST)));
     if does_with(bug, world, 1000, "coordinator: grants a lease") {
         return true;
     }
@@ -687,7 +700,7 @@ fn a_deposed_leader_grants_no_lease_from_a_store_that_was_put_back() {
 }
 
 /// Requires that the story ends well, and that it does not with the bug.
-fn needs_the_rule(bug: &'static str, goes_wrong: impl Fn(Option<&'static str>) -> bool) {
+pub(super) fn needs_the_rule(bug: &'static str, goes_wrong: impl Fn(Option<&'static str>) -> bool) {
     assert!(!goes_wrong(None));
     assert!(!cfg!(debug_assertions) || goes_wrong(Some(bug)), "the story misses: {bug}");
 }

@@ -1,10 +1,12 @@
-//! Disks that an operator has mixed up. The simulator's disks have no labels, like those of 13c9553,
-//! so only the rule that nothing is deleted without fresh proof protects them.
+//! Disks that an operator has mixed up. The simulator's disks have no labels, like those of 13c9553.
+//! Their stamps stay with the nodes here, so only the rule that nothing is deleted without fresh proof protects them.
 
 use std::collections::BTreeSet;
 
 use tidemark_dpr::{NodeId, ShardId, Time, probe};
+use tidemark_log::{SECTOR_BYTES, Volume};
 use tidemark_proto::{Phase, ShardStatus, Stage};
+use tidemark_worker::STAMP_FILE;
 
 use super::long_jobs::guards_against;
 use super::{allow_rollbacks, cluster_with, play, status};
@@ -18,7 +20,11 @@ fn pass_disks_on(world: &mut World, step: usize) {
     (0..nodes).for_each(|host| world.power_off(host));
     let images: Vec<_> = (0..nodes).map(|host| world.env.machines[host].disk.image()).collect();
     for host in 0..nodes {
-        world.env.machines[host].disk.restore(images[(host + step) % nodes].clone());
+        let disk = &world.env.machines[host].disk;
+        let mut stamp = disk.read_file(STAMP_FILE).unwrap();
+        disk.restore(images[(host + step) % nodes].clone());
+        stamp.resize(SECTOR_BYTES, 0);
+        disk.overwrite(STAMP_FILE, 0, &stamp).unwrap();
     }
 }
 
