@@ -111,12 +111,19 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |
 | 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
 | 113 | [Testers](113-testers.md) |
+| 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
+| 190 | [Redis and Valkey, as an expert would run them](190-redis-and-valkey-again.md) |
+| 191 | [One rule for failure](191-one-rule-for-failure.md) |
+| 192 | [The leader's components, and one `Timing`](192-the-leaders-components.md) |
+| 193 | [What a kill does to the other shards](193-what-a-kill-does-to-the-others.md) |
+| 194 | [What Valkey 9 has](194-what-valkey-9-has.md) |
 | 200 | [Moving today's files into the crates of e20c5aa](200-moving-the-files.md) |
 | 201 | [The record names each node's disk](201-naming-each-disk.md) |
 | 202 | [Waiting instead of guessing](202-waiting-instead-of-guessing.md) |
 | 203 | [The client says when it may be answered from memory](203-the-client-says.md) |
 | 204 | [Tokens age by how long the cluster has served](204-tokens-age-by-uptime.md) |
+| 205 | [Merging the store](205-merging-the-store.md) |
 
 ## Bugs
 

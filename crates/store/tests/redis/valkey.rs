@@ -89,7 +89,7 @@ fn record() -> String {
 #[test]
 fn replies_are_those_that_valkey_gave() {
     // `RECORD_ANSWERS` asks Valkey afresh. It is off so that this test needs no Valkey. Set it after
-    // adding a command to the templates (journal/206-what-valkey-9-has.md). No gain was measured.
+    // adding a command to the templates (journal/194-what-valkey-9-has.md). No gain was measured.
     if std::env::var_os("RECORD_ANSWERS").is_some() {
         std::fs::write(ANSWERS, record()).unwrap();
     }

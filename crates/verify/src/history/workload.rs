@@ -189,7 +189,7 @@ pub struct Extras {
     pub has_deletions: bool,
     pub has_transactions: bool,
     // This tests bitmaps, places, estimates, `SORT`, `RENAME` and the deadlines of fields
-    // (journal/206-what-valkey-9-has.md). It is off in stories, whose sizes assume the plain
+    // (journal/194-what-valkey-9-has.md). It is off in stories, whose sizes assume the plain
     // traffic. One seed in five turns it on.
     /// Whether a twin is of another type than its key.
     pub has_other_types: bool,
