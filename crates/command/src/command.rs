@@ -12,6 +12,9 @@ use crate::lookup::find;
 use crate::word::Word;
 use crate::{Database, slot_of, varint};
 
+/// Begins the id that a gateway puts after each key of a `WATCH`, so that no key is taken for one.
+pub const WATCH_ID_MARK: &[u8] = b"\0id:";
+
 /// Appends the encoding of a command. `args[0]` is its name, in any case.
 #[inline]
 pub fn encode_command(out: &mut Vec<u8>, args: &[&[u8]]) {

@@ -15,7 +15,6 @@ impl Command<'_> {
             }
             (Keys::Streams, _) if self.timeout().is_some() => "blocking commands",
             (Keys::Channel, _) | (_, "pubsub") => "pub/sub",
-            (_, "watch" | "unwatch") => "WATCH",
             _ => return Ok(()),
         };
         Err(CommandError::Unserved { name, feature })

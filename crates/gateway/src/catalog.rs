@@ -19,6 +19,7 @@ pub enum Verb {
     Multi,
     Exec,
     Discard,
+    Watch,
     Unwatch,
     WaitAof,
     Ping,
@@ -43,7 +44,6 @@ pub enum Verb {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
-    Watch,
     Blocking,
     PubSub,
     Wait,
@@ -58,6 +58,7 @@ impl Verb {
             b"MULTI" => Verb::Multi,
             b"EXEC" => Verb::Exec,
             b"DISCARD" => Verb::Discard,
+            b"WATCH" => Verb::Watch,
             b"UNWATCH" => Verb::Unwatch,
             b"WAITAOF" => Verb::WaitAof,
             b"PING" => Verb::Ping,
@@ -92,7 +93,6 @@ impl Feature {
     #[inline]
     fn of(name: &[u8]) -> Option<Feature> {
         Some(match name {
-            b"WATCH" => Feature::Watch,
             b"WAIT" => Feature::Wait,
             b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
             | b"BZPOPMAX" | b"BZMPOP" => Feature::Blocking,
@@ -104,7 +104,6 @@ impl Feature {
 
     pub fn refusal(self, name: &[u8]) -> Refusal {
         let advice = match self {
-            Feature::Watch => "use SET with IFEQ, DEBIT or HDEBIT",
             Feature::Blocking => "Tidemark has no blocking commands; poll instead",
             Feature::PubSub => "Tidemark has no pub/sub",
             Feature::Wait => "use SESSION WAIT to wait for commit",
@@ -120,7 +119,8 @@ const OWN: &[(&str, i32, &str)] = &[
     ("multi", 1, "Starts a transaction on one slot"),
     ("exec", 1, "Runs the transaction as one operation"),
     ("discard", 1, "Drops the transaction"),
-    ("unwatch", 1, "Lets the next transaction run though a WATCH was refused"),
+    ("watch", -2, "Makes the next transaction fail if one of these keys changes first"),
+    ("unwatch", 1, "Forgets the watched keys"),
     ("waitaof", 4, "On the fast and durable ports, waits for this connection's writes to commit"),
     ("ping", -1, "Checks that the gateway answers"),
     ("echo", 2, "Returns its argument"),

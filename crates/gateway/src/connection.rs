@@ -17,6 +17,7 @@ use super::intake::{Hindrance, Intake, Shed, ShedCommands, USUAL_READ_AHEAD_BYTE
 use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
+use super::setup::Setup;
 use super::stopping::{Input, Stopping};
 
 /// How many commands a connection may start before the others have had a turn. It is about what one
@@ -321,13 +322,16 @@ impl Connection {
         }
     }
 
-    /// Gives up all the input that it can, and any transaction.
+    /// Gives up all the input that it can, and any transaction or watches.
     #[cold]
     pub fn shed_all(&mut self) {
         if self.has_always_been_stranger() {
             return self.abandon();
         }
         while self.shed_next(true) {}
+        if self.conversation.watched.take().is_some() {
+            self.conversation.note_refused(Setup::Watch);
+        }
         self.conversation.transaction.iter_mut().for_each(|transaction| transaction.shed());
     }
 

@@ -27,6 +27,7 @@ use super::setup::{RefusedSetups, Setup};
 use super::silence::Silence;
 use super::stopping::Stopping;
 use super::sweep::Sweep;
+use super::watch::Watched;
 use super::withheld::Withheld;
 use super::{ConnectionId, GatewayConfig, Port, Ports};
 
@@ -177,6 +178,8 @@ pub struct Conversation {
     /// The current command's reply, if it must wait for earlier ones.
     draft: Vec<u8>,
     pub transaction: Option<Box<Transaction>>,
+    /// Until the next `MULTI`, which takes them.
+    pub watched: Option<Box<Watched>>,
     pub refused_setups: RefusedSetups,
     pub confirming: Option<Confirming>,
     /// How many commands the next run may hold.
@@ -230,6 +233,7 @@ impl Conversation {
             resumed: None,
             draft: Vec::new(),
             transaction: None,
+            watched: None,
             refused_setups: RefusedSetups::default(),
             confirming: None,
             run_limit: 1,
@@ -294,10 +298,18 @@ impl Conversation {
         match verb {
             verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
             None if is_about_scripts(name) => self.start_script_command(turn, args),
-            None if self.port == Port::Session => self.start_data(turn, args),
-            None => self.start_plain(turn, args),
+            None => self.data_command(turn, args),
+            Some(Verb::Watch) if !rest.is_empty() => self.watch(turn, rest),
             Some(Verb::Session) => self.session_command(turn, rest),
             Some(verb) => self.local_command(turn, verb, args),
+        }
+    }
+
+    #[inline(always)]
+    pub fn data_command(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        match self.port {
+            Port::Session => self.start_data(turn, args),
+            Port::Fast | Port::Durable => self.start_plain(turn, args),
         }
     }
 
@@ -574,7 +586,7 @@ impl Conversation {
     pub fn abandon(&mut self) {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
-        self.withheld = Withheld::default();
+        (self.withheld, self.watched) = Default::default();
         (self.unsent_run, self.is_over) = (None, true);
     }
 
@@ -587,7 +599,7 @@ impl Conversation {
     pub fn holdings(&self) -> Holdings {
         let own = Holdings {
             early_input: 0,
-            input: self.transaction_bytes(),
+            input: self.transaction_bytes() + self.watched.as_ref().map_or(0, |it| it.held_bytes()),
             running: self.outbox.table_bytes(),
             replies: self.output.bytes().len() + self.withheld.held_bytes(),
         };

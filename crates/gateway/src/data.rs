@@ -12,6 +12,7 @@ use super::intake::Shed;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::scripts::{is_about_scripts, with_source};
+use super::watch::Watched;
 
 const MAX_RUN_OPERATIONS: u32 = 64;
 /// Bounds a run's commands. The size of its replies is not known beforehand, so runs start short, and
@@ -105,6 +106,7 @@ pub struct Transaction {
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
+    pub watched: Option<Box<Watched>>,
     /// A `WATCH` was to guard it, and was refused.
     is_unguarded: bool,
     /// Its commands were given up for want of room, so all the rest of it is refused too.
@@ -119,6 +121,7 @@ impl Transaction {
     /// A command was refused, so `EXEC` will be too.
     pub fn spoil(&mut self) {
         (self.encoded, self.ends, self.is_spoiled) = (Vec::new(), Vec::new(), true);
+        self.watched = None;
     }
 
     pub fn shed(&mut self) {
@@ -127,7 +130,8 @@ impl Transaction {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.encoded.capacity() + self.ends.capacity() * size_of::<usize>()
+        let watched = self.watched.as_ref().map_or(0, |it| it.held_bytes());
+        self.encoded.capacity() + self.ends.capacity() * size_of::<usize>() + watched
     }
 
     fn queue(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
@@ -153,7 +157,9 @@ impl Transaction {
         if self.is_spoiled {
             return Err(Refusal::ExecAbort);
         }
-        encode(out, &[&b"exec"[..]].into_iter().chain(self.commands()).collect::<Vec<_>>())
+        let condition = self.watched.as_ref().map(|it| it.condition());
+        let head = [&b"exec"[..]].into_iter().chain(condition.as_deref());
+        encode(out, &head.chain(self.commands()).collect::<Vec<_>>())
     }
 
     fn commands(&self) -> impl Iterator<Item = &[u8]> {
@@ -369,7 +375,10 @@ impl Conversation {
             (Some(verb @ (Verb::Quit | Verb::Reset | Verb::Unsupported(_))), _) => {
                 return self.local_command(turn, verb, args);
             }
-            (None | Some(Verb::Ping | Verb::Echo), _) => {
+            (Some(Verb::Watch), _) => {
+                return Err(Refusal::other("WATCH inside MULTI is not allowed"));
+            }
+            (None | Some(Verb::Ping | Verb::Echo), _) | (Some(Verb::Unwatch), [_]) => {
                 self.transaction.as_mut().expect("the caller checked").queue(args)?;
                 self.reply().status("QUEUED");
             }

@@ -41,6 +41,7 @@ mod setup;
 mod silence;
 mod stopping;
 mod sweep;
+mod watch;
 mod withheld;
 
 pub use conversation::Tag;

@@ -52,7 +52,9 @@ impl Conversation {
             (Verb::Multi, []) => {
                 self.has_sent_multi_or_exec = true;
                 let is_unguarded = self.refused_setups.withdraw(Setup::Watch);
-                self.transaction = Some(Box::new(Transaction::new(turn.now.time, is_unguarded)));
+                let mut transaction = Transaction::new(turn.now.time, is_unguarded);
+                transaction.watched = self.take_watched();
+                self.transaction = Some(Box::new(transaction));
                 self.withdraw(Setup::Multi);
             }
             (Verb::Exec, []) => return Err(self.refuse_lone_exec()),
@@ -60,7 +62,10 @@ impl Conversation {
                 self.reply().ok();
             }
             (Verb::Discard, []) => return Err(Refusal::other("DISCARD without MULTI")),
-            (Verb::Unwatch, []) => self.withdraw(Setup::Watch),
+            (Verb::Unwatch, []) => {
+                self.watched = None;
+                self.withdraw(Setup::Watch);
+            }
             (Verb::Client, [tracking, off]) if is(tracking, "TRACKING") && is(off, "OFF") => {
                 self.withdraw(Setup::Tracking);
             }
@@ -183,6 +188,7 @@ impl Conversation {
     fn reset(&mut self, turn: &Turn) {
         (self.transaction, self.refused_setups, self.client_name, self.protocol) =
             Default::default();
+        self.watched = None;
         if !self.is_stranger() {
             self.require_password(turn.config, turn.now.time);
         }

@@ -106,11 +106,13 @@ pub enum Refusal {
     NoProtocol,
     #[error("EXECABORT Transaction discarded because of previous errors.")]
     ExecAbort,
-    #[error(
-        "EXECABORT Transaction discarded because its WATCH was refused. \
-         Use SET with IFEQ, DEBIT or HDEBIT."
-    )]
+    #[error("EXECABORT Transaction discarded because its WATCH was refused.")]
     Unguarded,
+    #[error(
+        "EXECABORT Transaction discarded because WATCH belongs to this connection, and a token's \
+         retry could not count on it. Use a script, or end it with a plain EXEC."
+    )]
+    WatchedWithToken,
     #[error(transparent)]
     Command(#[from] CommandError),
     #[error(transparent)]

@@ -156,6 +156,8 @@ impl Conversation {
             }
             (b"RESET", []) => {
                 (self.session, self.halt) = (Some(turn.core.new_session()), None);
+                // A `WATCH` may be what halted it.
+                self.watched.iter_mut().for_each(|watched| watched.invalidate());
                 self.reply().ok();
                 return Ok(Step::Taken);
             }
@@ -311,6 +313,9 @@ impl Conversation {
         let token = token?;
         turn.scratch.clear();
         let command = match (transaction, Verb::named(args[0])) {
+            (Some(transaction), _) if transaction.watched.is_some() => {
+                return Err(Refusal::WatchedWithToken);
+            }
             (Some(transaction), _) => transaction.encode(turn.scratch)?,
             (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, args)?,
             (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),

@@ -9,7 +9,7 @@
 //! protocol (`HELLO`). On the session port, a refused `SESSION BEGIN` only leaves replies waiting for
 //! their commit.
 
-use super::catalog::{Feature, Verb};
+use super::catalog::Verb;
 use super::conversation::{Conversation, Keyword, integer};
 use super::port::Port;
 use super::refusal::Refusal;
@@ -34,7 +34,7 @@ impl Setup {
         let word = |index| Keyword::of(args.get(index).copied().unwrap_or_default());
         let is_zero = |arg: &&[u8]| integer::<i64>(arg) == Ok(0);
         Some(match (Verb::named(args.first()?)?, word(1).bytes(), word(2).bytes()) {
-            (Verb::Unsupported(Feature::Watch), ..) => Setup::Watch,
+            (Verb::Watch, ..) => Setup::Watch,
             (Verb::Multi, ..) => Setup::Multi,
             (Verb::Select, ..) if !args.get(1).is_none_or(is_zero) => Setup::Database,
             (Verb::Client, b"TRACKING", b"ON") => Setup::Tracking,

@@ -43,7 +43,6 @@ Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`. The server a
 described below:
 
 - Blocking commands, and the option `BLOCK`.
-- `WATCH`.
 - Messages.
 - Databases 1 to 15.
 

@@ -23,6 +23,13 @@ pub struct KeyId {
 /// Drawn by the gateway for each `WATCH`.
 pub type WatchId = u64;
 
+#[derive(Clone, Copy)]
+struct Watch {
+    key: KeyId,
+    id: WatchId,
+    began_ms: i64,
+}
+
 #[derive(Default)]
 struct Observed {
     is_awaited: bool,
@@ -37,8 +44,9 @@ pub struct Observers {
     keys: HashMap<KeyId, Observed>,
     /// The awaited keys that have changed.
     changed: Vec<KeyId>,
-    /// Every watch, with when it began.
-    by_age: BTreeMap<u64, (KeyId, WatchId, i64)>,
+    by_age: BTreeMap<u64, Watch>,
+    /// The watches that the current request has ended, with their places in `by_age`.
+    ended: Vec<(u64, Watch)>,
     watches_made: u64,
 }
 
@@ -51,12 +59,26 @@ impl Observers {
     /// Ends the key's watches, and reports it if it is awaited.
     #[cold]
     pub fn note_change(&mut self, key: KeyId) {
-        self.update(key, |observed, by_age, changed| {
-            std::mem::take(&mut observed.watches).values().for_each(|at| _ = by_age.remove(at));
-            if observed.is_awaited && !std::mem::replace(&mut observed.is_reported, true) {
-                changed.push(key);
-            }
-        });
+        let Some(observed) = self.keys.get_mut(&key) else { return };
+        let places = std::mem::take(&mut observed.watches).into_values();
+        self.ended.extend(places.filter_map(|place| self.by_age.remove_entry(&place)));
+        if observed.is_awaited && !std::mem::replace(&mut observed.is_reported, true) {
+            self.changed.push(key);
+        }
+        self.forget_if_unobserved(key);
+    }
+
+    #[inline(always)]
+    pub fn begin_request(&mut self) {
+        self.ended.clear();
+    }
+
+    /// The current request has been taken back. Nobody saw its changes, so they end no watch.
+    #[cold]
+    pub fn revert_request(&mut self) {
+        while let Some((place, watch)) = self.ended.pop() {
+            self.insert(place, watch);
+        }
     }
 
     /// In order, so that a simulation repeats exactly.
@@ -69,12 +91,7 @@ impl Observers {
 
     pub fn watch(&mut self, key: KeyId, id: WatchId, now_ms: i64) {
         self.watches_made += 1;
-        if let Some(earlier) =
-            self.keys.entry(key).or_default().watches.insert(id, self.watches_made)
-        {
-            self.by_age.remove(&earlier);
-        }
-        self.by_age.insert(self.watches_made, (key, id, now_ms));
+        self.insert(self.watches_made, Watch { key, id, began_ms: now_ms });
         self.drop_old_watches(now_ms);
     }
 
@@ -84,22 +101,33 @@ impl Observers {
     }
 
     pub fn unwatch(&mut self, key: KeyId, id: WatchId) {
-        self.update(key, |observed, by_age, _| {
-            observed.watches.remove(&id).inspect(|at| _ = by_age.remove(at));
-        });
+        let removed = self.remove(key, id);
+        self.ended.extend(removed);
     }
 
     pub fn drop_old_watches(&mut self, now_ms: i64) {
-        while let Some((_, &(key, id, began_ms))) = self.by_age.first_key_value()
+        while let Some((_, &Watch { key, id, began_ms })) = self.by_age.first_key_value()
             && (self.by_age.len() > MAX_WATCHES || now_ms.saturating_sub(began_ms) > MAX_WATCH_MS)
         {
-            self.unwatch(key, id);
+            self.remove(key, id);
         }
     }
 
+    fn insert(&mut self, place: u64, watch: Watch) {
+        let earlier = self.keys.entry(watch.key).or_default().watches.insert(watch.id, place);
+        earlier.inspect(|earlier| _ = self.by_age.remove(earlier));
+        self.by_age.insert(place, watch);
+    }
+
+    fn remove(&mut self, key: KeyId, id: WatchId) -> Option<(u64, Watch)> {
+        let place = self.keys.get_mut(&key)?.watches.remove(&id)?;
+        self.forget_if_unobserved(key);
+        self.by_age.remove_entry(&place)
+    }
+
     pub fn set_awaited(&mut self, key: KeyId, is_awaited: bool) {
-        self.keys.entry(key).or_default();
-        self.update(key, |observed, _, _| observed.is_awaited = is_awaited);
+        self.keys.entry(key).or_default().is_awaited = is_awaited;
+        self.forget_if_unobserved(key);
     }
 
     pub fn has_changed(&self) -> bool {
@@ -107,20 +135,14 @@ impl Observers {
     }
 
     pub fn take_changed(&mut self) -> Vec<KeyId> {
-        let changed = std::mem::take(&mut self.changed);
-        changed.iter().for_each(|&key| self.update(key, |it, _, _| it.is_reported = false));
-        changed
+        for key in &self.changed {
+            self.keys.get_mut(key).into_iter().for_each(|it| it.is_reported = false);
+        }
+        std::mem::take(&mut self.changed)
     }
 
-    /// Changes a key that is observed, and forgets it if it no longer is.
-    fn update(
-        &mut self,
-        key: KeyId,
-        change: impl FnOnce(&mut Observed, &mut BTreeMap<u64, (KeyId, WatchId, i64)>, &mut Vec<KeyId>),
-    ) {
-        let Some(observed) = self.keys.get_mut(&key) else { return };
-        change(observed, &mut self.by_age, &mut self.changed);
-        if !observed.is_awaited && observed.watches.is_empty() {
+    fn forget_if_unobserved(&mut self, key: KeyId) {
+        if self.keys.get(&key).is_some_and(|it| !it.is_awaited && it.watches.is_empty()) {
             self.keys.remove(&key);
         }
     }

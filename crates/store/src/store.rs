@@ -86,6 +86,7 @@ impl Store {
         limits: Limits,
     ) -> Execution {
         let (savepoint, start) = (changes.savepoint(), reply.len());
+        self.keyspace.observers.begin_request();
         let mut db =
             Db::new(&mut self.keyspace, changes, &self.dice, &self.interpreter, hint, now, limits);
         let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
@@ -105,6 +106,7 @@ impl Store {
             if changes.revert(savepoint, &mut self.keyspace, &mut self.garbage) {
                 execution.work *= 2;
             }
+            self.keyspace.observers.revert_request();
             if execution.refusal == Some(Refusal::Reply) {
                 draws.into_iter().for_each(|(it, roll)| self.undone_draws.keep(it, roll, now));
             }
@@ -137,6 +139,7 @@ impl Store {
         {
             reply.truncate(start);
             changes.revert(savepoint, &mut self.keyspace, &mut self.garbage);
+            self.keyspace.observers.revert_request();
             (execution.work, execution.refusal) = (2 * execution.work, Some(Refusal::Memory));
         }
         execution

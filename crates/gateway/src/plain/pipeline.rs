@@ -30,6 +30,8 @@ pub struct Pipeline {
     /// Of the connection's tokens too.
     pub timeouts: Timeouts,
     pub is_for_go_redis: bool,
+    /// How many writes have been answered while an attempt at them may still run.
+    pub doubts: u64,
     /// Everything ends by then, however much time it has been given.
     pub cutoff: Time,
     /// The queue holds a cluster-wide command, which nothing may join.
@@ -58,6 +60,7 @@ impl Pipeline {
             writes: Writes::default(),
             timeouts: Timeouts::default(),
             is_for_go_redis: false,
+            doubts: 0,
             cutoff: Time(u64::MAX),
             is_exclusive: false,
             settled_until: 0,
@@ -390,6 +393,7 @@ impl Pipeline {
     #[inline]
     fn retire(&mut self, turn: &Turn, part: Part, has_result: bool) {
         let State::Replied(batch, _) = part.state else {
+            self.doubts += u64::from(self.outcome(&part) == Err(&Refusal::InDoubt));
             if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
                 self.timeouts.note(turn, Some(part.shard));
             }

@@ -157,6 +157,14 @@ impl Rig {
         self.requests.iter().map(names).collect()
     }
 
+    /// The commands of the newest of those, as they were sent.
+    pub fn last_request(&self) -> Vec<u8> {
+        match Frames(&self.requests.back().expect("a request has been sent").1).next() {
+            Some(Ok(Frame::Request(request))) => request.commands.to_vec(),
+            _ => unreachable!("only requests are kept"),
+        }
+    }
+
     /// Leaves the oldest request for last.
     pub fn skip_request(&mut self) {
         self.requests.rotate_left(1);

@@ -3,7 +3,7 @@
 use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
 
-use crate::rig::Rig;
+use crate::rig::{OP_TIMEOUT_MS, Rig};
 
 fn on_each_port(test: impl Fn(&mut Rig, ConnectionId)) {
     for port in Port::ALL {
@@ -27,7 +27,7 @@ const PURCHASE: &str = "MULTI; SET {a} me; EXEC";
 #[test]
 fn a_refused_watch_aborts_the_next_transaction_and_no_other() {
     on_each_port(|rig, id| {
-        assert_eq!(run(rig, id, "WATCH {a}; EXISTS {a}"), "-ERR :1");
+        assert_eq!(run(rig, id, "WATCH {a} {b}; EXISTS {a}"), "-CROSSSLOT :1");
         assert_eq!(run(rig, id, PURCHASE), "+OK +QUEUED -EXECABORT");
         assert_eq!(rig.ran, 1);
         assert_eq!(run(rig, id, PURCHASE), "+OK +QUEUED :1");
@@ -38,22 +38,54 @@ fn a_refused_watch_aborts_the_next_transaction_and_no_other() {
 fn a_refused_watch_aborts_a_tokens_transaction_too() {
     on_each_port(|rig, id| {
         let token = rig.new_token(id);
-        let commands = format!("WATCH {{a}}; MULTI; SET {{a}} me; SESSION DO {token} EXEC");
-        assert_eq!(run(rig, id, &commands), "-ERR +OK +QUEUED -EXECABORT");
+        let commands = format!("WATCH {{a}} {{b}}; MULTI; SET {{a}} me; SESSION DO {token} EXEC");
+        assert_eq!(run(rig, id, &commands), "-CROSSSLOT +OK +QUEUED -EXECABORT");
     });
 }
 
 #[test]
 fn whatever_would_end_a_watch_ends_its_refusal() {
     for (commands, replies) in [
-        ("WATCH {a}; UNWATCH", "-ERR +OK"),
-        ("WATCH {a}; RESET", "-ERR +RESET"),
-        ("WATCH {a}; MULTI; DISCARD", "-ERR +OK +OK"),
-        ("MULTI; WATCH {a}; EXEC", "+OK -ERR -EXECABORT"),
+        ("WATCH {a} {b}; UNWATCH", "-CROSSSLOT +OK"),
+        ("WATCH {a} {b}; RESET", "-CROSSSLOT +RESET"),
+        ("WATCH {a} {b}; MULTI; DISCARD", "-CROSSSLOT +OK +OK"),
+        ("MULTI; WATCH {a} {b}; EXEC", "+OK -ERR -EXECABORT"),
     ] {
         on_each_port(|rig, id| {
             assert_eq!(run(rig, id, commands), replies);
             assert_eq!(run(rig, id, PURCHASE), "+OK +QUEUED :1", "{commands}");
+        });
+    }
+}
+
+#[test]
+fn a_watched_transaction_takes_no_token() {
+    on_each_port(|rig, id| {
+        let token = rig.new_token(id);
+        assert_eq!(run(rig, id, "WATCH {a}"), ":1");
+        let commands = format!("MULTI; SET {{a}} me; SESSION DO {token} EXEC");
+        assert_eq!(run(rig, id, &commands), "+OK +QUEUED -EXECABORT");
+    });
+}
+
+#[test]
+fn a_transaction_does_not_count_on_a_watch_that_may_reach_its_shard_late() {
+    for is_answered in [true, false] {
+        on_each_port(|rig, id| {
+            rig.send(id, "WATCH {a}");
+            let watch = rig.last_request();
+            if is_answered {
+                run(rig, id, "PING");
+            } else {
+                rig.pass_ms(OP_TIMEOUT_MS + 1);
+                assert_eq!(rig.hear_codes(id), "-INDOUBT");
+                rig.confirm();
+                rig.say(id, "SESSION RESET");
+            }
+            rig.send(id, PURCHASE);
+            let (exec, watch_id) = (rig.last_request(), &watch[watch.len() - 16..]);
+            assert_ne!(exec, watch);
+            assert_eq!(exec.windows(16).any(|it| it == watch_id), is_answered);
         });
     }
 }

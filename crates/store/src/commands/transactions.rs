@@ -5,8 +5,10 @@
 //! still stand. `WATCH` counts as a write so that it has a receipt: a late second attempt would
 //! otherwise renew a watch that a change had ended.
 
+use tidemark_command::args::fail;
 use tidemark_command::reply::Item;
-use tidemark_command::{Args, Command, Keys};
+use tidemark_command::{Args, Command, Keys, WATCH_ID_MARK};
+use tidemark_dpr::probe::planted;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Family, Out, Outcome, definition, grow, read, write};
@@ -32,6 +34,10 @@ pub const FAMILY: Family = Family {
 };
 
 fn watch(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    // A session that sent the command as it is would be told `OK`, and its transaction would be unguarded.
+    if args.len() % 2 == 1 || args.clone().pairs().any(|(_, id)| !id.starts_with(WATCH_ID_MARK)) {
+        return Err(fail("ERR WATCH needs a connection of its own to a gateway; use a script"));
+    }
     let now_ms = db.now_ms;
     for (name, id) in args.pairs() {
         db.charge(cost::WRITE)?;
@@ -50,7 +56,7 @@ fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     db.charge(condition.args().len() * cost::WRITE)?;
     let is_unchanged = watches().all(|(name, id)| {
         let (observers, key) = db.observe(name);
-        observers.is_watched(key, id)
+        observers.is_watched(key, id) || planted("overlook a change to a watched key")
     });
     let mut commands = args;
     commands.next();

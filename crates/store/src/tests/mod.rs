@@ -8,6 +8,7 @@ mod generate;
 mod large_values;
 mod limits;
 mod model;
+mod observers;
 mod recovery;
 mod scripts;
 mod shrinking;

@@ -1,0 +1,66 @@
+//! `WATCH`. The shard keeps the watches, and the connection only what it must name in its `EXEC`.
+
+use tidemark_command::{WATCH_ID_MARK, encode_command};
+
+use super::conversation::{Conversation, Step, Turn};
+use super::refusal::Refusal;
+
+const MAX_WATCHED_BYTES: usize = 4 << 20;
+
+/// The keys that a connection has watched since its last transaction.
+pub struct Watched {
+    /// Each key, and then the id of its watch.
+    words: Vec<Vec<u8>>,
+    bytes: usize,
+    /// How many of the connection's plain writes had been left in doubt before the first.
+    doubts: u64,
+}
+
+impl Watched {
+    /// The command that makes a transaction depend on them.
+    pub fn condition(&self) -> Vec<u8> {
+        let words = [&b"unwatch"[..]].into_iter().chain(self.words.iter().map(Vec::as_slice));
+        let mut command = Vec::new();
+        encode_command(&mut command, &words.collect::<Vec<_>>());
+        command
+    }
+
+    /// Fails the transaction as a change would, by naming a watch that no shard has.
+    pub fn invalidate(&mut self) {
+        self.words[1].clear();
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Conversation {
+    /// If the shard refuses the command, it has no such watches, and so the transaction fails too.
+    pub fn watch(&mut self, turn: &mut Turn, keys: &[&[u8]]) -> Result<Step, Refusal> {
+        let id = [WATCH_ID_MARK, &turn.core.new_session().id().0.to_le_bytes()].concat();
+        let pairs = keys.iter().flat_map(|&key| [key, &id]);
+        let bytes: usize = pairs.clone().map(|word| size_of::<Vec<u8>>() + word.len()).sum();
+        if bytes + self.watched.as_ref().map_or(0, |it| it.bytes) > MAX_WATCHED_BYTES {
+            return Err(Refusal::other("too many keys are watched; split the transaction"));
+        }
+        let args: Vec<_> = [&b"watch"[..]].into_iter().chain(pairs.clone()).collect();
+        let step = self.data_command(turn, &args)?;
+        if let Step::Taken | Step::Run(_) = step {
+            let none = Watched { words: Vec::new(), bytes: 0, doubts: self.plain.doubts };
+            let watched = self.watched.get_or_insert_with(|| Box::new(none));
+            watched.words.extend(pairs.map(<[u8]>::to_vec));
+            watched.bytes += bytes;
+        }
+        Ok(step)
+    }
+
+    /// A `WATCH` that was left in doubt may reach its shard late, after a change that it should have seen.
+    pub fn take_watched(&mut self) -> Option<Box<Watched>> {
+        let mut watched = self.watched.take()?;
+        if watched.doubts != self.plain.doubts {
+            watched.invalidate();
+        }
+        Some(watched)
+    }
+}
