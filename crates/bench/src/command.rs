@@ -57,8 +57,8 @@ pub struct Args {
     // 347 and 371 µs (journal/09-sharing-connections.md). They are off below eight threads because
     // each takes a core and slows a lone client. Ask for them if many threads talk to many workers.
     /// Threads that carry the others' requests on shared connections; with 0 each has its own
-    /// [default: one for every six threads, if there are eight or more]
-    #[arg(long = "ios", value_name = "N")]
+    /// [default: one for every four threads, if there are eight or more]
+    #[arg(long = "couriers", value_name = "N")]
     io_threads: Option<usize>,
     /// Decides the data and the draws [default: random]
     #[arg(long, value_name = "N")]
@@ -163,10 +163,14 @@ impl Args {
         workload.validate().context("--rate or --sessions does not suit the workload")?;
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
-        // Each thread that speaks to a gateway keeps one of the gateway's busy too.
-        let share = if self.client == ClientKind::Resp { 5 } else { 3 };
-        let threads =
-            self.threads.map_or(((cores + 1) / share).max(1), |threads| threads.get().into());
+        let default = match self.client {
+            // Its I/O threads need cores too.
+            ClientKind::Reactor => (cores * 5 + 8) / 16,
+            ClientKind::Async => (cores + 1) / 3,
+            // Each thread that speaks to a gateway keeps one of the gateway's busy too.
+            ClientKind::Resp => (cores + 1) / 5,
+        };
+        let threads = self.threads.map_or(default.max(1), |threads| threads.get().into());
         Ok(Settings {
             workload,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
@@ -204,7 +208,7 @@ impl Args {
     }
 
     fn io_threads(&self, threads: u32) -> usize {
-        self.io_threads.unwrap_or(if threads >= 8 { threads.div_ceil(6) as usize } else { 0 })
+        self.io_threads.unwrap_or(if threads >= 8 { threads.div_ceil(4) as usize } else { 0 })
     }
 }
 

@@ -9,6 +9,9 @@ use tidemark_command::{SLOTS, shard_of, slot_of};
 use tidemark_dpr::ShardId;
 
 use crate::random::{below, nth};
+use crate::text::{PADDING_BYTES, Piece, Writer};
+
+const MAX_KEY_BYTES: usize = 32;
 
 /// Which shard, or which Redis master, owns each slot.
 #[derive(Clone, Debug)]
@@ -35,7 +38,7 @@ impl Topology {
         self.shards
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn shard_of(&self, key: &[u8]) -> ShardId {
         self.owner(slot_of(key))
     }
@@ -59,15 +62,14 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Padded to one size, so that copying it is one instruction.
-    #[inline]
-    fn prefix(self) -> (&'static [u8; 8], usize) {
+    #[inline(always)]
+    fn prefix(self) -> Piece {
         match self {
-            Kind::Gold => (b"gold:{  ", 6),
-            Kind::Inventory => (b"inv:{   ", 5),
-            Kind::State => (b"state:{ ", 7),
-            Kind::Board => (b"board:{ ", 7),
-            Kind::Queue => (b"queue:{ ", 7),
+            Kind::Gold => const { Piece::new(b"gold:{") },
+            Kind::Inventory => const { Piece::new(b"inv:{") },
+            Kind::State => const { Piece::new(b"state:{") },
+            Kind::Board => const { Piece::new(b"board:{") },
+            Kind::Queue => const { Piece::new(b"queue:{") },
         }
     }
 }
@@ -76,10 +78,8 @@ impl Kind {
 pub fn is_generated(key: &[u8]) -> bool {
     let is_number = |text: &[u8]| text.iter().all(u8::is_ascii_digit);
     let kinds = [Kind::Gold, Kind::Inventory, Kind::State, Kind::Board, Kind::Queue];
-    let mut rests = kinds
-        .map(Kind::prefix)
-        .into_iter()
-        .filter_map(|(prefix, length)| key.strip_prefix(&prefix[..length]));
+    let mut rests =
+        kinds.into_iter().filter_map(|kind| key.strip_prefix(&kind.prefix().to_vec()[..]));
     rests.any(|rest| {
         rest.splitn(2, |&byte| byte == b'}').filter(|part| is_number(part)).count() == 2
     })
@@ -87,7 +87,7 @@ pub fn is_generated(key: &[u8]) -> bool {
 
 pub struct Key {
     pub shard: ShardId,
-    text: [u8; 32],
+    text: [u8; MAX_KEY_BYTES + PADDING_BYTES],
     length: usize,
 }
 
@@ -95,12 +95,6 @@ impl Key {
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.text[..self.length]
-    }
-
-    #[inline]
-    fn push(&mut self, bytes: &[u8]) {
-        self.text[self.length..][..bytes.len()].copy_from_slice(bytes);
-        self.length += bytes.len();
     }
 }
 
@@ -130,20 +124,30 @@ impl Keys {
 
     #[inline]
     pub fn key(&self, kind: Kind, number: u32, realm: u32) -> Key {
+        let mut text = [0; _];
+        let mut writer = Writer::new(&mut text);
+        let shard = self.write(kind, number, realm, &mut writer);
+        Key { shard, length: writer.finish().len(), text }
+    }
+
+    /// Appends a key's name, and gives its shard.
+    #[inline(always)]
+    pub fn write(&self, kind: Kind, number: u32, realm: u32, out: &mut Writer) -> ShardId {
         let tags = self.tags.get(realm as usize);
         let spread =
             |tags: &Vec<u32>| tags[below(nth(0, number.into()), tags.len() as u32) as usize];
-        let mut digits = itoa::Buffer::new();
-        let tag = digits.format(tags.map_or(number, spread)).as_bytes();
-        let (prefix, length) = kind.prefix();
-        let mut key = Key { shard: self.topology.shard_of(tag), text: [0; 32], length };
-        key.text[..prefix.len()].copy_from_slice(prefix);
-        key.push(tag);
-        key.push(b"}");
+        let tag = Piece::decimal(tags.map_or(number, spread));
+        out.put(kind.prefix());
+        out.put(tag);
+        out.put(const { Piece::new(b"}") });
         if tags.is_some() {
-            key.push(digits.format(number).as_bytes());
+            out.put(Piece::decimal(number));
         }
-        key
+        // Leading zero bytes do not change a slot's checksum, and a fixed length needs no branches.
+        match tag.right_aligned() {
+            Some(padded) => self.topology.shard_of(&padded),
+            None => self.topology.shard_of(&tag.to_vec()),
+        }
     }
 }
 

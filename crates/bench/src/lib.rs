@@ -26,6 +26,7 @@ mod state;
 mod target;
 #[cfg(test)]
 mod tests;
+mod text;
 mod workload;
 mod world;
 

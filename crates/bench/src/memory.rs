@@ -1,6 +1,6 @@
 //! Millions of sessions do not fit in any cache. These hints hide the misses, and change nothing else.
 
-pub use tidemark_dpr::cache::prefetch;
+pub use tidemark_dpr::cache::{prefetch, prefetch_to_write};
 
 /// Collects into memory that the kernel is asked to back with huge pages.
 pub fn on_huge_pages<T>(count: usize, values: impl Iterator<Item = T>) -> Vec<T> {

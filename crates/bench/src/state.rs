@@ -5,6 +5,7 @@
 //! it has seen, and that not a byte of it has changed, with no copy of what was written.
 
 use crate::random::{Rng, below, nth};
+use crate::text::{PADDING_BYTES, Writer};
 
 /// One `SET` of one player's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,17 +61,22 @@ impl States {
     }
 
     /// The value that `write` gives to `player`'s state, built in `scratch`.
-    #[inline]
     pub fn value<'a>(&self, player: u32, write: Write, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        scratch.resize(scratch.len().max(self.most_bytes + 2 * PADDING_BYTES), 0);
+        let mut writer = Writer::new(scratch);
+        let length = self.put(player, write, &mut writer);
+        let counted = writer.finish();
+        &counted[counted.len() - length..]
+    }
+
+    /// Appends the same value after its length, and gives that length.
+    #[inline(always)]
+    pub fn put(&self, player: u32, write: Write, out: &mut Writer) -> usize {
         let (length, mut word, mut rng) = self.recipe(player, write);
-        let padded = length.next_multiple_of(8);
-        if scratch.len() < padded {
-            scratch.resize(padded, 0);
-        }
-        for bytes in scratch[..padded].as_chunks_mut().0 {
+        for bytes in out.reserve_counted(length)[..length.next_multiple_of(8)].as_chunks_mut().0 {
             *bytes = std::mem::replace(&mut word, rng.bits()).to_le_bytes();
         }
-        &scratch[..length]
+        length
     }
 
     /// Whether `value` is exactly what `write` gave to `player`'s state.
@@ -82,7 +88,15 @@ impl States {
         for &bytes in words {
             difference |= u64::from_le_bytes(bytes) ^ std::mem::replace(&mut word, rng.bits());
         }
-        value.len() == length && difference == 0 && word.to_le_bytes().starts_with(tail)
+        let has_tail = match value.last_chunk() {
+            Some(&last) => {
+                let spare_bits = 64 - 8 * tail.len() as u32;
+                let expected = word.unbounded_shl(spare_bits);
+                (u64::from_le_bytes(last) ^ expected).unbounded_shr(spare_bits) == 0
+            }
+            None => word.to_le_bytes().starts_with(tail),
+        };
+        value.len() == length && difference == 0 && has_tail
     }
 
     #[inline]

@@ -4,11 +4,12 @@
 
 use std::ops::Range;
 
-use tidemark_dpr::Time;
+use tidemark_dpr::{ShardId, Time};
 
 use crate::keys::{Key, Keys, Kind, Topology};
 use crate::random::{Zipf, below, nth};
 use crate::state::States;
+use crate::text::Writer;
 use crate::workload::Workload;
 
 pub const STARTING_GOLD: i64 = 1_000_000;
@@ -101,12 +102,22 @@ impl World {
 
     #[inline]
     pub fn key(&self, kind: Kind, number: u32) -> Key {
-        let population = match kind {
-            Kind::Gold | Kind::Inventory | Kind::State => &self.players,
-            Kind::Board => &self.boards,
-            Kind::Queue => &self.queues,
-        };
-        self.keys.key(kind, number, population.realm_of(number))
+        self.keys.key(kind, number, self.realm_of(kind, number))
+    }
+
+    /// Appends a key's name, and gives its shard.
+    #[inline(always)]
+    pub fn write_key(&self, kind: Kind, number: u32, out: &mut Writer) -> ShardId {
+        self.keys.write(kind, number, self.realm_of(kind, number), out)
+    }
+
+    #[inline(always)]
+    fn realm_of(&self, kind: Kind, number: u32) -> u32 {
+        match kind {
+            Kind::Gold | Kind::Inventory | Kind::State => self.players.realm_of(number),
+            Kind::Board => self.boards.realm_of(number),
+            Kind::Queue => self.queues.realm_of(number),
+        }
     }
 
     pub fn shards(&self) -> usize {

@@ -24,3 +24,15 @@ pub fn prefetch<T>(value: &T) {
         prefetch_bytes(start.wrapping_add(1).wrapping_byte_sub(1), 1);
     }
 }
+
+/// Asks for the cache line that `value` begins in, and for other cores to give up their copies.
+#[inline(always)]
+pub fn prefetch_to_write<T>(value: &T) {
+    #[cfg(not(target_arch = "x86_64"))]
+    prefetch(value);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch changes nothing and cannot fault. Processors that lack this one ignore it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) value, options(nostack, readonly, preserves_flags));
+    }
+}

@@ -48,7 +48,7 @@ impl<S: PlayerSession> Actors<S> {
     }
 
     /// An actor by the law, busy or not. Its memory is on the way.
-    #[inline]
+    #[inline(always)]
     pub fn draw(&self, rng: &mut Rng) -> u32 {
         let actor = self.law.pick(rng.bits());
         self.prefetch(actor);
@@ -76,6 +76,12 @@ impl<S: PlayerSession> Actors<S> {
         let mut onward = (self.cursor + 1..self.len()).chain(0..=self.cursor);
         self.cursor = onward.find(is_free).expect("an actor is free");
         self.cursor
+    }
+
+    /// Who has the actor, or last had it.
+    #[inline]
+    pub fn last_player(&self, actor: u32) -> u32 {
+        self.players[actor as usize] & !BUSY
     }
 
     #[inline]

@@ -1,6 +1,7 @@
 //! The next few actions, drawn ahead so that what they will touch can be fetched meanwhile.
-
-use std::collections::VecDeque;
+//!
+//! They are drawn a batch at a time. Each fetch also misses the TLB, and a processor overlaps those
+//! misses only if the fetches are close together.
 
 use tidemark_dpr::Time;
 
@@ -11,38 +12,41 @@ use crate::random::{Rng, Weighted};
 use crate::target::PlayerSession;
 use crate::workload::Action;
 
-/// An actor is fetched this many actions ahead, and its player's records half as many.
-const LOOKAHEAD: usize = 16;
+const BATCH: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Plan {
     pub action: Action,
     pub actor: u32,
-    /// The actor's player and first operation, if it was free when last looked at.
-    pub prepared: Option<(u32, Operation)>,
+    /// Who had the actor when the plan was made.
+    pub player: u32,
+    pub operation: Operation,
 }
 
 pub struct Agenda {
     mix: Weighted<Action>,
-    plans: VecDeque<Plan>,
+    /// Two batches. One is being taken, while the records of the other's players are on the way.
+    plans: [Plan; 2 * BATCH],
+    next: usize,
+    /// The actors of the batch after those, which are on the way.
+    actors: [u32; BATCH],
 }
 
 impl Agenda {
     pub fn new(model: &Model, actors: &Actors<impl PlayerSession>, rng: &mut Rng) -> Agenda {
         let mix = model.world.workload.mix.iter().map(|(&action, &weight)| (action, weight));
-        let mix = Weighted::new(&mix.collect::<Vec<_>>());
-        let mut agenda = Agenda { mix, plans: VecDeque::with_capacity(LOOKAHEAD) };
-        (0..LOOKAHEAD).for_each(|_| agenda.draw(actors, rng));
+        let blank = Plan { action: Action::Top, actor: 0, player: 0, operation: Operation::Top };
+        let mut agenda = Agenda {
+            mix: Weighted::new(&mix.collect::<Vec<_>>()),
+            plans: [blank; _],
+            next: 0,
+            actors: std::array::from_fn(|_| actors.draw(rng)),
+        };
+        agenda.plan(0, Time(0), model, actors, rng);
         agenda
     }
 
-    #[inline]
-    fn draw(&mut self, actors: &Actors<impl PlayerSession>, rng: &mut Rng) {
-        let action = self.mix.pick(rng.bits());
-        self.plans.push_back(Plan { action, actor: actors.draw(rng), prepared: None });
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn pop(
         &mut self,
         due: Time,
@@ -50,15 +54,30 @@ impl Agenda {
         actors: &Actors<impl PlayerSession>,
         rng: &mut Rng,
     ) -> Plan {
-        let soon = &mut self.plans[LOOKAHEAD / 2];
-        if let Some(player) = actors.player_if_free(soon.actor) {
-            let operation = Operation::first(soon.action, player, due, model.world, rng);
-            model.prefetch(player, operation);
-            actors.prefetch_session(soon.actor);
-            soon.prepared = Some((player, operation));
+        let at = self.next % self.plans.len();
+        if at.is_multiple_of(BATCH) {
+            self.plan(BATCH - at, due, model, actors, rng);
         }
-        let plan = self.plans.pop_front().expect("one is drawn for each that is taken");
-        self.draw(actors, rng);
-        plan
+        self.next = at + 1;
+        self.plans[at]
+    }
+
+    #[inline(never)]
+    fn plan(
+        &mut self,
+        first: usize,
+        due: Time,
+        model: &Model,
+        actors: &Actors<impl PlayerSession>,
+        rng: &mut Rng,
+    ) {
+        for (plan, &actor) in self.plans[first..].iter_mut().zip(&self.actors) {
+            let (action, player) = (self.mix.pick(rng.bits()), actors.last_player(actor));
+            let operation = Operation::first(action, player, due, model.world, rng);
+            model.prefetch_to_send(player, operation);
+            actors.prefetch_session(actor);
+            *plan = Plan { action, actor, player, operation };
+        }
+        self.actors.fill_with(|| actors.draw(rng));
     }
 }

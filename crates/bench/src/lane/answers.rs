@@ -13,9 +13,9 @@ use crate::operation::Operation;
 use crate::target::{Completion, Link, PlayerSession};
 
 /// The clock is read again after this many, so time spent on a long queue is charged to it.
-const ANSWERS_PER_CLOCK_READ: u32 = 32;
-/// What an answer will touch is fetched this many answers ahead.
-const LOOKAHEAD: usize = 6;
+const ANSWERS_PER_CLOCK_READ: usize = 32;
+/// What answers will touch is fetched for this many at a time, while as many others are checked.
+const BATCH: usize = 16;
 /// Without the cut, commits are timed by having a session wait this often, while few are waiting.
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
 const ACTORS_PER_SAMPLE: usize = 16;
@@ -23,10 +23,12 @@ const ACTORS_PER_SAMPLE: usize = 16;
 impl<L: Link<Job>> Lane<'_, '_, L> {
     /// Handles every completion, and says if there was any.
     pub(super) fn collect(&mut self, mut now: Time) -> Result<bool> {
-        let mut count = 0u32;
-        (0..LOOKAHEAD).for_each(|ahead| self.prefetch(ahead));
+        let mut count = 0usize;
+        self.prefetch(0);
         while let Some(Completion { mut session, tag: job, result }) = self.link.poll_completion() {
-            self.prefetch(LOOKAHEAD - 1);
+            if count.is_multiple_of(BATCH) {
+                self.prefetch(BATCH - 1);
+            }
             count += 1;
             if count.is_multiple_of(ANSWERS_PER_CLOCK_READ) {
                 now = self.meter.now();
@@ -50,18 +52,20 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
                 }
                 (Err(failure), _) => self.refuse(&job, failure).map(|()| None)?,
             };
-            match (next, job.actor) {
-                (Some(step), _) => self.send(session, Job { due: now, step, ..job }),
-                (None, Some(actor)) => self.actors.put(actor, job.player, session),
-                (None, None) if !session.is_committed() => {
-                    let step = Step::AwaitCommit { is_purchase: false };
-                    self.send(session, Job { due: now, step, ..job });
+            let step = match (next, job.actor) {
+                (Some(step), _) => step,
+                (None, Some(actor)) => {
+                    self.actors.put(actor, job.player, session);
+                    continue;
                 }
+                (None, None) if !session.is_committed() => Step::AwaitCommit { is_purchase: false },
                 (None, None) => {
                     self.actors.log_out(job.player);
                     self.log_in(now);
+                    continue;
                 }
-            }
+            };
+            self.send(session, Job { due: now, step, ..job });
         }
         Ok(count > 0)
     }
@@ -75,17 +79,23 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
         }
     }
 
-    #[inline]
-    fn prefetch(&mut self, ahead: usize) {
-        if let Some(&Job { player, actor: Some(actor), step: Step::Send(operation, _), .. }) =
-            self.link.peek_tag(ahead)
-        {
-            self.actors.prefetch(actor);
-            self.model.prefetch(player, operation);
+    #[inline(never)]
+    fn prefetch(&mut self, first: usize) {
+        for ahead in first..first + BATCH {
+            match self.link.peek_tag(ahead) {
+                Some(&Job {
+                    player, actor: Some(actor), step: Step::Send(operation, _), ..
+                }) => {
+                    self.actors.prefetch(actor);
+                    self.model.prefetch_to_check(player, operation);
+                }
+                Some(_) => {}
+                None => return,
+            }
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn answered(
         &mut self,
         session: &mut L::Session,
@@ -104,7 +114,7 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             if operation.sees_others() && self.link.may_have_run_after(worldline)? {
                 tally.answers_checked -= 1;
             } else {
-                tally.wrong(|| {
+                tally.wrong(move || {
                     format!("player {player}: {operation:?} got {}; {rule}", show(replies))
                 });
             }

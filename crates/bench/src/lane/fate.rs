@@ -8,6 +8,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{Cut, Edge, Frontier, Time, Version, WorldLine};
 use tidemark_proto::Revision;
 
@@ -16,6 +17,7 @@ use crate::model::Effect;
 
 /// Replies this close share an entry, and the earliest one's time: commit times only round up.
 const GRAIN_NS: u64 = 1_000_000;
+const PREFETCH_ENTRIES: usize = 8;
 
 /// An answered operation.
 pub struct Answered {
@@ -32,6 +34,8 @@ struct Replies {
     replied: Time,
     realm: u32,
     count: u32,
+    /// How many entries the journal had ever had before the first of these.
+    journaled: u64,
 }
 
 pub struct Entry {
@@ -48,6 +52,8 @@ pub struct Fates {
     worldline: WorldLine,
     replies: Vec<VecDeque<Replies>>,
     journal: VecDeque<Entry>,
+    /// How many entries it has ever had.
+    journaled: u64,
     /// Effects that are lost, oldest first, by the player whose session has not been told yet.
     doomed: HashMap<u32, Vec<Entry>>,
     /// Operations of any kind that fell outside the cut that ended their world-line.
@@ -63,6 +69,7 @@ impl Fates {
             worldline: frontier.map_or(WorldLine(1), |(_, frontier)| frontier.worldline),
             replies: (0..shards).map(|_| VecDeque::new()).collect(),
             journal: VecDeque::new(),
+            journaled: 0,
             doomed: HashMap::new(),
             lost: 0,
             rollbacks: 0,
@@ -70,7 +77,7 @@ impl Fates {
     }
 
     /// `frontier` must be the one last given to [`follow`](Self::follow).
-    #[inline]
+    #[inline(always)]
     pub fn record(
         &mut self,
         answered: Answered,
@@ -95,16 +102,17 @@ impl Fates {
             {
                 last.count += 1;
             }
-            _ => queue.push_back(Replies { version: at.version, replied: now, realm, count: 1 }),
+            _ => {
+                let (version, journaled) = (at.version, self.journaled);
+                queue.push_back(Replies { version, replied: now, realm, count: 1, journaled });
+            }
         }
         if let Some(entry) = entry {
-            // Two out for one in keeps the journal short, with no pause when the cut moves.
-            for _ in 0..2 {
-                if self.journal.front().is_some_and(|oldest| covers(&frontier.cut, oldest.at)) {
-                    self.journal.pop_front();
-                }
-            }
             self.journal.push_back(entry);
+            self.journaled += 1;
+            // The journal is too long for the cache, and a store that misses holds up later ones.
+            let newest = self.journal.back().expect("it was just added");
+            prefetch_bytes(std::ptr::from_ref(newest).wrapping_add(PREFETCH_ENTRIES), 1);
         }
     }
 
@@ -123,7 +131,8 @@ impl Fates {
         let cut = frontier.cut_of(self.worldline).expect("a recovery is kept for minutes");
         for (queue, &committed) in self.replies.iter_mut().zip(cut.versions()) {
             while queue.front().is_some_and(|oldest| has_ended || oldest.version <= committed) {
-                let Replies { version, replied, realm, count } = queue.pop_front().expect("seen");
+                let Replies { version, replied, realm, count, .. } =
+                    queue.pop_front().expect("seen");
                 if version <= committed {
                     meter.commit(replied, now, realm, count);
                 } else {
@@ -140,6 +149,10 @@ impl Fates {
             self.rollbacks += frontier.worldline.0 - self.worldline.0;
             self.worldline = frontier.worldline;
         }
+        // Entries from before the oldest uncommitted reply are dropped without being read.
+        let oldest = self.replies.iter().filter_map(|queue| Some(queue.front()?.journaled)).min();
+        let needed = oldest.map_or(0, |oldest| self.journaled - oldest);
+        self.journal.drain(..self.journal.len() - needed as usize);
     }
 
     /// With no cut to follow, rollbacks are counted by what sessions are told.

@@ -45,7 +45,8 @@ const GRACE: Duration = Duration::from_secs(1);
 const SPIN: Duration = Duration::from_micros(10);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-/// What buffers would take, beyond the link's reserve, if every session were waiting for the cluster.
+/// What buffers would take, beyond the link's reserve, if every session were waiting for the
+/// cluster.
 const BACKLOG_BYTES_PER_ACTOR: usize = 256;
 
 /// Travels with a session while it is away from its actor.
@@ -242,7 +243,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
                 return;
             }
             let plan = match self.refused.pop_front() {
-                Some((_, action)) => Plan { action, actor: 0, prepared: None },
+                Some((_, action)) => self.plan_on_any_actor(action, due),
                 None => {
                     self.meter.offer(due, self.ops_per_action);
                     self.timetable.advance();
@@ -253,22 +254,20 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         }
     }
 
-    #[inline]
-    fn start(&mut self, Plan { action, actor, prepared }: Plan, due: Time, now: Time) {
-        let (actor, player, operation) = match prepared {
-            Some((player, operation)) if self.actors.player_if_free(actor) == Some(player) => {
-                (actor, player, operation)
-            }
-            _ => {
-                let actor = self.actors.draw_free(&mut self.rng);
-                let player = self.actors.player_if_free(actor).expect("drawn for being free");
-                (
-                    actor,
-                    player,
-                    Operation::first(action, player, due, self.model.world, &mut self.rng),
-                )
-            }
-        };
+    #[cold]
+    fn plan_on_any_actor(&mut self, action: Action, due: Time) -> Plan {
+        let actor = self.actors.draw_free(&mut self.rng);
+        let player = self.actors.last_player(actor);
+        let operation = Operation::first(action, player, due, self.model.world, &mut self.rng);
+        Plan { action, actor, player, operation }
+    }
+
+    #[inline(always)]
+    fn start(&mut self, mut plan: Plan, due: Time, now: Time) {
+        if self.actors.player_if_free(plan.actor) != Some(plan.player) {
+            plan = self.plan_on_any_actor(plan.action, due);
+        }
+        let Plan { action, actor, player, operation } = plan;
         if self.in_flight == 0 {
             self.meter.start_waiting(now);
         }
@@ -279,14 +278,14 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
         );
     }
 
-    #[inline]
+    #[inline(always)]
     fn send(&mut self, session: L::Session, mut job: Job) {
         let Step::Send(operation, _) = &mut job.step else {
             self.awaiting_commit += 1;
             return self.link.wait_committed(session, job);
         };
         self.model.announce(job.player, operation);
-        let board = self.model.board_of(job.player);
+        let board = || self.model.board_of(job.player);
         let (shard, command) = self.encoder.encode(*operation, job.player, board);
         self.in_flight += 1;
         self.link.submit(session, shard, command, 1, job);
@@ -295,8 +294,8 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
     /// Churn. The actor goes to a new session at once, while the old one waits to learn its fate.
     fn log_out(&mut self, now: Time) {
         for _ in 0..MAX_BURST {
-            let is_crowded = self.vacant.len() > self.actors.len() as usize / 8;
-            if self.next_logout > now || is_crowded || !self.actors.any_free() {
+            let has_many_vacant = self.vacant.len() > self.actors.len() as usize / 8;
+            if self.next_logout > now || has_many_vacant || !self.actors.any_free() {
                 return;
             }
             let actor = self.rng.below(self.actors.len());

@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
 
 use tidemark_dpr::{Time, WorldLine};
 
+use crate::memory::prefetch;
 use crate::operation::{MATCH, TOP};
+use crate::text::Piece;
 use crate::world::{SCORE_BAND, SCORE_BANDS, World};
 
 /// Scores above the last band share it.
@@ -58,15 +60,14 @@ impl AnsweredSum {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Standing {
     pub score: i64,
-    name: [u8; 10],
+    name: u128,
     pub player: u32,
 }
 
 impl Standing {
+    #[inline]
     pub fn new(score: i64, player: u32) -> Standing {
-        let (mut name, mut digits) = ([0; 10], itoa::Buffer::new());
-        let digits = digits.format(player).as_bytes();
-        name[..digits.len()].copy_from_slice(digits);
+        let name = Piece::decimal(player).sort_key();
         Standing { score, name, player }
     }
 }
@@ -85,17 +86,23 @@ impl Leaders {
     }
 }
 
+/// What every trade reads is on other cache lines than what trades and top tens write.
 #[derive(Default)]
+#[repr(C, align(64))]
 pub struct Board {
     /// For each band, how many members started in it or above. No score falls below its start.
     started_in: [u32; LIVE_BANDS],
     /// For each band, at most how many members can be in it or above.
     may_be_in: [AtomicU32; LIVE_BANDS],
-    first_leaders: Leaders,
-    leaders: Mutex<(WorldLine, Leaders)>,
     /// It spares nearly every trade the lock.
     leading_score: AtomicI64,
+    first_leaders: Leaders,
+    leaders: OwnLine<Mutex<(WorldLine, Leaders)>>,
 }
+
+#[derive(Default)]
+#[repr(align(64))]
+struct OwnLine<T>(T);
 
 #[inline]
 fn band_of(score: i64) -> usize {
@@ -122,6 +129,13 @@ impl Board {
         boards
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.started_in[0]);
+        prefetch(&self.may_be_in[0]);
+        prefetch(&self.leading_score);
+    }
+
     pub fn size(&self) -> u32 {
         self.started_in[0]
     }
@@ -137,7 +151,7 @@ impl Board {
     #[inline]
     pub fn note_score(&self, player: u32, score: i64, worldline: WorldLine, now: Time) {
         if score >= self.leading_score.load(Relaxed) {
-            let (newest, leaders) = &mut *self.leaders.lock().unwrap();
+            let (newest, leaders) = &mut *self.leaders.0.lock().unwrap();
             if *newest < worldline || leaders.0.is_empty() {
                 (*newest, *leaders) = (worldline, self.first_leaders.clone());
             }
@@ -158,7 +172,7 @@ impl Board {
 
     /// Whether a top ten that was asked for after `due` leaves out nobody who is known to lead.
     pub fn has_every_leader(&self, top: &[Standing], worldline: WorldLine, due: Time) -> bool {
-        let (newest, live) = &*self.leaders.lock().unwrap();
+        let (newest, live) = &*self.leaders.0.lock().unwrap();
         let answered = live.0.iter().filter(|(_, at)| *newest == worldline && *at < due);
         answered.chain(&self.first_leaders.0).all(|(leader, _)| {
             match top.iter().find(|shown| shown.player == leader.player) {

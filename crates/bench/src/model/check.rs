@@ -13,6 +13,7 @@ use super::{
     Answered, Balance, Effect, Latest, Ledger, Model, Replies, Standing, add, milliseconds,
     queue_bit,
 };
+use crate::memory::prefetch;
 use crate::operation::{MATCH, Operation, TOP};
 use crate::random::nth;
 use crate::state::{Origin, Write};
@@ -41,7 +42,7 @@ pub struct Verdict {
 type Holds = Option<bool>;
 
 impl Model<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn check(&mut self, me: u32, operation: Operation, answer: &Answer) -> Verdict {
         let (player, reply) = (self.own(me), &mut Replies::new(answer.bytes));
         let (mut effect, mut next, worldline) = (None, None, answer.worldline);
@@ -49,10 +50,10 @@ impl Model<'_> {
             Operation::Debit { amount, other, since } => {
                 let holds = self.debit(me, amount, (since, worldline), reply, &mut effect);
                 let since = Balance::default();
-                next = effect.map(|_| Operation::Credit { amount, other, since });
+                next = effect.map(|_| Operation::Credit { amount, other, since, is_repeat: false });
                 holds
             }
-            Operation::Credit { amount, other, since } => {
+            Operation::Credit { amount, other, since, .. } => {
                 self.ledger.credit(self.world, other, amount.into());
                 effect = Some(Effect::Credited { amount, other });
                 next = Some(Operation::Score { amount });
@@ -110,7 +111,7 @@ impl Model<'_> {
 
     /// What a player's balance can be, apart from `unpaid` of what has been promised to them.
     #[inline]
-    fn possible_gold(
+    pub(super) fn possible_gold(
         &self,
         number: u32,
         unpaid: i64,
@@ -132,7 +133,7 @@ impl Model<'_> {
 
     /// A balance that is too high but within bounds is caught later, because it raises the floor.
     #[inline]
-    fn debit(
+    pub(super) fn debit(
         &mut self,
         me: u32,
         n: u8,
@@ -293,9 +294,12 @@ impl Model<'_> {
         let (board, count) = (self.board(player.board), reply.pairs()?);
         let (mine, mut holds) =
             (Standing::new(player.score(), me), count == TOP.min(board.size() as usize));
-        let mut top = [mine; TOP];
-        for rank in 0..count.min(TOP) {
-            let shown @ Standing { score, player: member, .. } = reply.standing()?;
+        let top = &mut [mine; TOP][..count.min(TOP)];
+        for shown in top.iter_mut() {
+            *shown = reply.standing()?;
+            self.roster.get(shown.player).map(prefetch);
+        }
+        for (rank, &shown @ Standing { score, player: member, .. }) in top.iter().enumerate() {
             let start = world.starting_score(member);
             holds &= top[..rank].iter().all(|above| shown < *above && above.player != member)
                 && member < world.players.total
@@ -304,9 +308,7 @@ impl Model<'_> {
                 && self.roster.get(member).is_none_or(|member| score <= start + member.spent())
                 && (member != me || shown == mine)
                 && board.possible_ranks(score, self.roster.sees_all()).contains(&(rank as i64));
-            top[rank] = shown;
         }
-        let top = &top[..count.min(TOP)];
         holds &= top.contains(&mine) || *top.last()? > mine;
         Some(holds && board.has_every_leader(top, answer.worldline, answer.due))
     }
@@ -335,7 +337,10 @@ impl Model<'_> {
     /// have asked to join with those ratings. Gives their number, and the change to the ledger.
     pub fn leave_queue(&mut self, queue: u32, reply: &mut Replies) -> Option<(usize, u64)> {
         let (count, realm) = (reply.pairs()?, self.world.queues.realm_of(queue));
-        let (mut marks, mut last) = (0u64, None);
+        let (mut marks, mut last, mut ahead) = (0u64, None, reply.clone());
+        for member in std::iter::from_fn(|| ahead.standing()).take(count.min(MATCH)) {
+            self.roster.get(member.player).map(prefetch);
+        }
         for _ in 0..count {
             let order @ Standing { score: rating, player: member, .. } = reply.standing()?;
             let asked = self.roster.get(member).map(|member| member.queues.load(Acquire));

@@ -21,7 +21,7 @@ use self::bounds::{AnsweredSum, Board, Queue};
 pub use self::check::Answer;
 pub use self::ledger::Ledger;
 pub use self::replies::{Replies, show};
-use crate::memory::{on_huge_pages, prefetch};
+use crate::memory::{on_huge_pages, prefetch, prefetch_to_write};
 use crate::operation::Operation;
 use crate::random::Stripe;
 use crate::world::World;
@@ -34,7 +34,7 @@ struct Player {
     gold_floor: AtomicI32,
     /// The sum of all debits ever sent, but for those that were refused.
     spent: AtomicI32,
-    /// The sum of all trades ever begun with this player as the payee.
+    /// The sum of all credits ever sent to this player, but for repeats.
     promised: AtomicI64,
     debited: AnsweredSum,
     credited: AnsweredSum,
@@ -153,9 +153,12 @@ impl Effect {
     /// The operation to send again, if this is the first that a session lost: the rest of a trade.
     pub fn repair(self) -> Option<Operation> {
         match self {
-            Effect::Credited { amount, other } => {
-                Some(Operation::Credit { amount, other, since: Balance::default() })
-            }
+            Effect::Credited { amount, other } => Some(Operation::Credit {
+                amount,
+                other,
+                since: Balance::default(),
+                is_repeat: true,
+            }),
             Effect::Scored { amount } => Some(Operation::Score { amount }),
             _ => None,
         }
@@ -227,36 +230,50 @@ impl<'a> Model<'a> {
         &mut self.inventories[at]
     }
 
-    /// Starts to fetch what sending and checking `operation` will touch.
-    #[inline]
-    pub fn prefetch(&self, me: u32, operation: Operation) {
-        prefetch(self.own(me));
+    /// Starts to fetch what sending an action's first operation will touch.
+    #[inline(always)]
+    pub fn prefetch_to_send(&self, me: u32, operation: Operation) {
         match operation {
-            Operation::Debit { other, .. }
-            | Operation::Credit { other, .. }
-            | Operation::Peek { other, .. } => {
-                self.roster.get(other).map(prefetch);
+            Operation::Peek { other, .. } => _ = self.roster.get(other).map(prefetch),
+            Operation::ReadState | Operation::Loot { .. } | Operation::Inventory => {}
+            _ => prefetch(self.own(me)),
+        }
+    }
+
+    /// The same for checking an answer, and for sending the operation that follows it.
+    #[inline(always)]
+    pub fn prefetch_to_check(&self, me: u32, operation: Operation) {
+        match operation {
+            Operation::Debit { other, .. } | Operation::Credit { other, .. } => {
+                prefetch(self.own(me));
+                self.roster.get(other).map(prefetch_to_write);
             }
+            Operation::Peek { other, .. } => _ = self.roster.get(other).map(prefetch),
             Operation::Loot { item, .. } => prefetch(&self.inventory(me)[item as usize]),
             Operation::Inventory => self.inventory(me).iter().step_by(16).for_each(prefetch),
-            _ => {}
+            Operation::Enqueue { queue, .. } | Operation::Match { queue, .. } => {
+                prefetch_to_write(&self.roster.queues[queue as usize]);
+            }
+            Operation::Score { .. } | Operation::Rank => self.board(self.board_of(me)).prefetch(),
+            _ => prefetch(self.own(me)),
         }
     }
 
     /// Publishes what `operation` may do. Call it just before sending.
-    #[inline]
+    #[inline(always)]
     pub fn announce(&self, me: u32, operation: &mut Operation) {
         let player = self.own(me);
         match operation {
-            Operation::Debit { amount, other, since } => {
+            Operation::Debit { amount, since, .. } => {
                 *since = player.balance();
                 add(&player.spent, i32::from(*amount));
-                if let Some(payee) = self.roster.get(*other) {
+            }
+            Operation::Credit { amount, other, since, is_repeat } => {
+                let Some(payee) = self.roster.get(*other) else { return };
+                *since = payee.balance();
+                if !*is_repeat {
                     payee.promised.fetch_add(i64::from(*amount), Release);
                 }
-            }
-            Operation::Credit { other, since, .. } => {
-                *since = self.roster.get(*other).map(Player::balance).unwrap_or_default();
             }
             Operation::Score { amount } => {
                 let score = player.score();

@@ -4,30 +4,31 @@ use tidemark_command::reply::{Item, Reader};
 
 use super::Standing;
 
+#[derive(Clone)]
 pub struct Replies<'a>(Reader<'a>);
 
 impl<'a> Replies<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Replies<'a> {
         Replies(Reader::new(bytes))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn item(&mut self) -> Option<Item<'a>> {
         self.0.next().ok()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn is_over(&self) -> bool {
         self.0.rest().is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn is_ok(&mut self) -> bool {
         self.item() == Some(Item::Status("OK"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn int(&mut self) -> Option<i64> {
         match self.item()? {
             Item::Int(n) => Some(n),
@@ -35,7 +36,7 @@ impl<'a> Replies<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bulk(&mut self) -> Option<&'a [u8]> {
         match self.item()? {
             Item::Bulk(bytes) => Some(bytes),
@@ -44,13 +45,13 @@ impl<'a> Replies<'a> {
     }
 
     /// A string that holds a whole number.
-    #[inline]
+    #[inline(always)]
     pub fn decimal(&mut self) -> Option<i64> {
         decimal(self.bulk()?)
     }
 
     /// A whole score. Redis sends it as a string.
-    #[inline]
+    #[inline(always)]
     pub fn score(&mut self) -> Option<i64> {
         match self.item()? {
             Item::Double(x) if x as i64 as f64 == x => Some(x as i64),
@@ -60,7 +61,7 @@ impl<'a> Replies<'a> {
     }
 
     /// How many pairs follow. Redis sends them as one flat array.
-    #[inline]
+    #[inline(always)]
     pub fn pairs(&mut self) -> Option<usize> {
         match self.item()? {
             Item::Map(pairs) | Item::Pairs(pairs) => Some(pairs),
@@ -70,7 +71,7 @@ impl<'a> Replies<'a> {
     }
 
     /// A sorted set's member, which must be a player's number, and its score.
-    #[inline]
+    #[inline(always)]
     pub fn standing(&mut self) -> Option<Standing> {
         let player = u32::try_from(self.decimal()?).ok()?;
         Some(Standing::new(self.score()?, player))
@@ -78,7 +79,7 @@ impl<'a> Replies<'a> {
 }
 
 /// Only the one way in which a number is printed: no plus sign, and no leading zero.
-#[inline]
+#[inline(always)]
 fn decimal(text: &[u8]) -> Option<i64> {
     let (sign, digits) = match text {
         [digit @ b'0'..=b'9'] => return Some(i64::from(digit - b'0')),

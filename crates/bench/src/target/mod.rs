@@ -1,8 +1,10 @@
 //! What the generator drives. Every client of Tidemark, and Redis, gets the same operations from
 //! the same loop.
 //!
-//! A [`Target`] loads and audits in long runs of commands. The measured operations go by any [`Link`].
+//! A [`Target`] loads and audits in long runs of commands. The measured operations go by any
+//! [`Link`].
 
+mod executor;
 pub mod native;
 pub mod redis;
 pub mod resp;

@@ -72,7 +72,7 @@ impl<T> Link<T> for NativeLink<T> {
         self.reactor.core().reserve(sessions);
     }
 
-    #[inline]
+    #[inline(always)]
     fn submit(&mut self, session: Session, shard: ShardId, commands: &[u8], count: u32, tag: T) {
         let call = Call { shard, commands, operations: count, mode: Mode::Native, deadline: None };
         self.reactor.core().submit(self.now, session, call, tag);
@@ -88,7 +88,7 @@ impl<T> Link<T> for NativeLink<T> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn poll_completion(&mut self) -> Option<Completion<Session, T>> {
         let tidemark_client::Completion { session, tag, result } =
             self.reactor.core().poll_completion()?;

@@ -54,8 +54,23 @@ pub struct History {
     pub issued: u64,
     pub committed: u64,
     pub worldline: WorldLine,
-    /// Oldest first, each with its number and the time of its reply.
-    effects: SmallVec<[(u64, Time, Effect); 3]>,
+    /// Oldest first.
+    effects: SmallVec<[Noted; 3]>,
+}
+
+struct Noted {
+    effect: Effect,
+    /// The low bits of the operation's number.
+    number: u32,
+    /// Rounded up.
+    replied_ms: u32,
+}
+
+impl Noted {
+    #[inline]
+    fn number(&self, issued: u64) -> u64 {
+        issued - u64::from((issued as u32).wrapping_sub(self.number))
+    }
 }
 
 impl History {
@@ -63,15 +78,18 @@ impl History {
     /// be lost together with it, and so by promise 2 cannot be lost at all.
     #[inline]
     pub fn record(&mut self, effect: Option<Effect>, now: Time, safe_before: Time) {
-        let is_safe = |&&(number, replied, _): &&(u64, Time, Effect)| {
-            number <= self.committed || replied < safe_before
+        let is_safe = |noted: &&Noted| {
+            noted.number(self.issued) <= self.committed
+                || u64::from(noted.replied_ms) * 1_000_000 < safe_before.0
         };
-        let safe = self.effects.iter().take_while(is_safe).count();
-        if safe > 0 {
-            self.effects.drain(..safe);
+        match self.effects.iter().take_while(is_safe).count() {
+            safe if safe == self.effects.len() => self.effects.clear(),
+            0 => {}
+            safe => drop(self.effects.drain(..safe)),
         }
         if let Some(effect) = effect {
-            self.effects.push((self.issued, now, effect));
+            let replied_ms = now.0.div_ceil(1_000_000) as u32;
+            self.effects.push(Noted { effect, number: self.issued as u32, replied_ms });
         }
     }
 
@@ -85,9 +103,10 @@ impl History {
 
     /// Accepts a loss, and gives the lost effects, oldest first.
     pub fn roll_back(&mut self, Rollback { kept, .. }: Rollback) -> Vec<Effect> {
-        (self.issued, self.committed) = (kept, kept);
-        let lost = self.effects.drain(..).filter(|(number, ..)| *number > kept);
-        lost.map(|(.., effect)| effect).collect()
+        let issued = std::mem::replace(&mut self.issued, kept);
+        self.committed = kept;
+        let lost = self.effects.drain(..).filter(|noted| noted.number(issued) > kept);
+        lost.map(|noted| noted.effect).collect()
     }
 }
 

@@ -2,18 +2,14 @@
 
 use std::collections::VecDeque;
 use std::num::NonZero;
-use std::sync::Arc;
-use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::stream::{FuturesUnordered, StreamExt};
-use smallvec::SmallVec;
 use tidemark_client::{Answer, Args, Client, Config, Error, Failure, Options, Replies, Session};
-use tidemark_command::Command;
+use tidemark_command::words_of;
 use tidemark_dpr::ShardId;
 
+use super::executor::Executor;
 use super::{Completion, Link, Tracked};
 
 pub fn connect(options: &Options, threads: u32) -> Result<Client> {
@@ -28,28 +24,28 @@ type Done<T> = Completion<Tracked<Session>, T>;
 struct AsyncLink<T, S, F> {
     client: Client,
     start: S,
-    calls: FuturesUnordered<F>,
+    calls: Executor<F>,
     done: VecDeque<Done<T>>,
+    spare_commands: Vec<Encoded>,
 }
 
 pub fn link<T: Send>(client: Client) -> impl Link<T> + Send {
-    AsyncLink { client, start: call, calls: FuturesUnordered::new(), done: VecDeque::new() }
+    let (done, spare_commands) = Default::default();
+    AsyncLink { client, start: call, calls: Executor::new(), done, spare_commands }
 }
 
 /// A command in the store's encoding. An empty one stands for a wait until the session is committed.
 #[derive(Default)]
-struct Encoded(SmallVec<[u8; 56]>);
+struct Encoded(Vec<u8>);
 
 impl Args for Encoded {
     #[inline]
     fn for_each(&self, take: &mut impl FnMut(&[u8])) {
-        let (command, _) = Command::parse(&self.0).expect("the generator's own command");
-        take(command.spec().name.as_bytes());
-        command.args().for_each(take);
+        words_of(&self.0).for_each(take);
     }
 }
 
-async fn call<T>(mut tracked: Tracked<Session>, command: Encoded, tag: T) -> Done<T> {
+async fn call<T>(mut tracked: Tracked<Session>, command: Encoded, tag: T) -> (Done<T>, Encoded) {
     let (history, session) = tracked.parts();
     let outcome = match command.0.is_empty() {
         true => Box::pin(session.wait_committed()).await.map(|()| Replies::new()),
@@ -63,33 +59,29 @@ async fn call<T>(mut tracked: Tracked<Session>, command: Encoded, tag: T) -> Don
         }
         Err(error) => Err(Box::pin(explain(session, error)).await),
     };
-    Completion { session: tracked, tag, result }
+    (Completion { session: tracked, tag, result }, command)
 }
 
-struct Unparker(Thread);
-
-impl Wake for Unparker {
-    fn wake(self: Arc<Self>) {
-        self.0.unpark();
+impl<T, S, F> AsyncLink<T, S, F>
+where
+    S: Fn(Tracked<Session>, Encoded, T) -> F,
+    F: Future<Output = (Done<T>, Encoded)>,
+{
+    #[inline(always)]
+    fn spawn(&mut self, mut session: Tracked<Session>, command: &[u8], tag: T) {
+        let mut encoded = self.spare_commands.pop().unwrap_or_default();
+        encoded.0.clear();
+        encoded.0.extend_from_slice(command);
+        let (start, bytes) =
+            (std::ptr::from_ref(session.parts()).addr(), size_of_val(session.parts()));
+        let future = (self.start)(session, encoded, tag);
+        self.calls.spawn(future, start..start + bytes, |(done, _)| self.done.push_back(done));
     }
 
-    fn wake_by_ref(self: &Arc<Self>) {
-        self.0.unpark();
-    }
-}
-
-thread_local! {
-    static WAKER: Waker = Arc::new(Unparker(thread::current())).into();
-}
-
-impl<T, S, F: Future<Output = Done<T>>> AsyncLink<T, S, F> {
-    #[inline]
-    fn poll_calls(&mut self) {
-        WAKER.with(|waker| {
-            let context = &mut Context::from_waker(waker);
-            while let Poll::Ready(Some(done)) = self.calls.poll_next_unpin(context) {
-                self.done.push_back(done);
-            }
+    fn run_calls(&mut self) {
+        self.calls.run(|(done, command)| {
+            self.done.push_back(done);
+            self.spare_commands.push(command);
         });
     }
 }
@@ -113,7 +105,7 @@ async fn explain(session: &mut Session, error: Error) -> Failure {
 impl<T, S, F> Link<T> for AsyncLink<T, S, F>
 where
     S: Fn(Tracked<Session>, Encoded, T) -> F,
-    F: Future<Output = Done<T>>,
+    F: Future<Output = (Done<T>, Encoded)>,
 {
     type Session = Tracked<Session>;
 
@@ -123,18 +115,18 @@ where
 
     #[inline]
     fn submit(&mut self, session: Self::Session, _: ShardId, command: &[u8], _: u32, tag: T) {
-        self.calls.push((self.start)(session, Encoded(SmallVec::from_slice(command)), tag));
+        self.spawn(session, command, tag);
     }
 
     fn wait_committed(&mut self, session: Self::Session, tag: T) {
-        self.calls.push((self.start)(session, Encoded::default(), tag));
+        self.spawn(session, &[], tag);
     }
 
     fn turn(&mut self, timeout: Duration) -> Result<()> {
-        self.poll_calls();
+        self.run_calls();
         if self.done.is_empty() && !timeout.is_zero() {
-            thread::park_timeout(timeout);
-            self.poll_calls();
+            self.calls.park(timeout);
+            self.run_calls();
         }
         Ok(())
     }

@@ -34,6 +34,10 @@ const FENCED_AFTER: Duration = Duration::from_secs(2);
 /// A session is fetched this many replies ahead.
 const LOOKAHEAD: usize = 4;
 
+/// Room is set aside for a backlog of this many commands, of about this size.
+const MAX_RESERVED_CALLS: usize = 1 << 16;
+const CALL_BYTES: usize = 192;
+
 const COMMANDS: usize = 0;
 const WAITS: usize = 1;
 
@@ -370,6 +374,17 @@ impl<T> Link<T> for TokenLink<T> {
     fn new_session(&mut self) -> Session {
         let token = if self.failure.is_none() { self.fresh_token() } else { Ok(Token::new()) };
         Tracked::new(token.map_err(|error| self.failure = Some(error)).unwrap_or_default())
+    }
+
+    /// Otherwise a stall makes the buffers grow, and a fresh page makes the next stall.
+    fn reserve(&mut self, sessions: usize) {
+        let calls = sessions.min(MAX_RESERVED_CALLS);
+        let connection = &mut self.connections[COMMANDS];
+        connection.output.resize(calls * CALL_BYTES, 1);
+        connection.output.clear();
+        connection.commands.resize(calls * CALL_BYTES, 1);
+        connection.commands.clear();
+        connection.calls.reserve(calls);
     }
 
     #[inline]
