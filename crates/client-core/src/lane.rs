@@ -1,15 +1,15 @@
 //! One shard's requests: the slots that they are sent in, and the queue for those slots.
 //!
 //! A lane is open until its shard says `Busy` or its link breaks. Then it pauses, and *probes* with
-//! one request at a time until one is served, so a struggling shard is not buried in repeats. News
-//! of a commit ends a pause that `Busy` caused. A refused request keeps its place in the queue.
+//! one request at a time until one is served, so a struggling shard is not buried in repeats. A
+//! commit ends a pause that `Busy` caused. A refused request keeps its place in the queue.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::{Epoch, MAX_SLOTS, Time};
 
-use super::lists::{Chains, List};
+use super::lists::{List, Nodes};
 use super::peers::PeerId;
 use super::table::{Key, Ticket};
 
@@ -33,7 +33,14 @@ enum Kept {
     Released,
 }
 
+#[derive(Clone, Copy)]
+enum ReceiptSlot {
+    Held(Key),
+    Free { next: Option<u16> },
+}
+
 #[derive(Default)]
+#[repr(align(64))]
 pub struct Lane {
     pub route: Option<Route>,
     pub in_flight: u16,
@@ -42,11 +49,11 @@ pub struct Lane {
     /// How many pauses `Busy` has caused in a row.
     refusals: u32,
     serial: u64,
-    slots: Vec<Option<Key>>,
+    slots: Vec<ReceiptSlot>,
     /// By slot.
     kept: Vec<Kept>,
-    /// Reused newest first, so that few slots, and so few receipts, are ever in use.
-    free: Vec<u16>,
+    /// Slots are reused newest first, so that few of them, and so few receipts, are ever in use.
+    first_free: Option<u16>,
     /// Requests that hold a slot and are to be sent again, by serial, which is to say oldest first.
     returned: BTreeMap<u64, Key>,
     /// Requests without a slot, oldest first.
@@ -61,76 +68,82 @@ struct Turns {
     was_oldest: bool,
     /// Requests with a slot and without one alternate.
     is_for_new: bool,
-    /// Those with a slot go round, and this one went last.
+    /// Requests with a slot take turns by serial number, and this one went last.
     serial: u64,
 }
 
 impl Lane {
-    #[inline]
+    #[inline(always)]
     fn is_open(&self) -> bool {
         self.route.is_some()
             && self.paused_until.is_none()
             && (!self.is_probing || self.in_flight == 0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn has_room(&self) -> bool {
-        !self.free.is_empty() || self.slots.len() < MAX_SLOTS
+        self.first_free.is_some() || self.slots.len() < MAX_SLOTS
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn admits(&self, has_ticket: bool) -> bool {
         self.is_open() && (has_ticket || self.has_room())
     }
 
     #[inline]
-    pub fn push(&mut self, chains: &mut Chains, key: Key, ticket: Option<Ticket>) {
+    pub fn push(&mut self, nodes: &mut Nodes, key: Key, ticket: Option<Ticket>) {
         match ticket {
             Some(ticket) => _ = self.returned.insert(ticket.serial, key),
-            None => chains.push(&mut self.waiting, key),
+            None => nodes.push(&mut self.waiting, key),
         }
     }
 
-    pub fn remove(&mut self, chains: &mut Chains, key: Key, ticket: Option<Ticket>) {
+    pub fn remove(&mut self, nodes: &mut Nodes, key: Key, ticket: Option<Ticket>) {
         match ticket {
             Some(ticket) => _ = self.returned.remove(&ticket.serial),
-            None => chains.remove(&mut self.waiting, key),
+            None => nodes.remove(&mut self.waiting, key),
         }
     }
 
     /// Takes all that waits, oldest first.
-    pub fn take_all(&mut self, chains: &mut Chains) -> Vec<Key> {
+    pub fn take_all(&mut self, nodes: &mut Nodes) -> Vec<Key> {
         let returned = std::mem::take(&mut self.returned).into_values();
-        returned.chain(std::iter::from_fn(|| chains.pop(&mut self.waiting))).collect()
+        returned.chain(std::iter::from_fn(|| nodes.pop(&mut self.waiting))).collect()
+    }
+
+    #[inline]
+    pub fn has_queue(&self) -> bool {
+        !self.waiting.is_empty() || !self.returned.is_empty()
     }
 
     /// Takes the next request that the lane would admit.
     #[inline]
-    pub fn pop_ready(&mut self, chains: &mut Chains) -> Option<Key> {
+    pub fn pop_ready(&mut self, nodes: &mut Nodes) -> Option<Key> {
         let has_new = !self.waiting.is_empty() && self.has_room();
         if (!has_new && self.returned.is_empty()) || !self.is_open() {
             return None;
         }
         if self.is_probing && self.refusals > 0 {
-            return self.pop_probe(chains, has_new);
+            return self.pop_probe(nodes, has_new);
         }
-        self.pop_oldest(chains)
+        self.pop_oldest(nodes)
     }
 
     #[inline]
-    fn pop_oldest(&mut self, chains: &mut Chains) -> Option<Key> {
-        self.returned.pop_first().map(|(_, key)| key).or_else(|| chains.pop(&mut self.waiting))
+    fn pop_oldest(&mut self, nodes: &mut Nodes) -> Option<Key> {
+        self.returned.pop_first().map(|(_, key)| key).or_else(|| nodes.pop(&mut self.waiting))
     }
 
-    /// The room that a commit makes goes to the oldest request. Every other probe is another's turn,
-    /// since a refusal may be for one request alone: a write that is refused for want of memory must
-    /// not keep out the delete that would make room for it.
+    /// Chooses the request that probes a paused lane. Every second probe is the oldest request, so
+    /// that it gets the room that a commit makes. The other requests take turns in between, since a
+    /// refusal may concern one request alone: a write that is refused for lack of memory must not
+    /// block the delete that would make room for it.
     #[cold]
-    fn pop_probe(&mut self, chains: &mut Chains, has_new: bool) -> Option<Key> {
+    fn pop_probe(&mut self, nodes: &mut Nodes, has_new: bool) -> Option<Key> {
         let Turns { follows_commit, was_oldest, is_for_new, serial } = &mut self.turns;
         *was_oldest = std::mem::take(follows_commit) && !*was_oldest;
         if *was_oldest {
-            return self.pop_oldest(chains);
+            return self.pop_oldest(nodes);
         }
         let is_for_new = std::mem::replace(is_for_new, !*is_for_new);
         let next = self.returned.range(*serial + 1..).chain(&self.returned).next();
@@ -139,7 +152,7 @@ impl Lane {
                 *serial = next;
                 self.returned.remove(&next)
             }
-            None => chains.pop(&mut self.waiting),
+            None => nodes.pop(&mut self.waiting),
         }
     }
 
@@ -148,27 +161,32 @@ impl Lane {
         self.turns.follows_commit = true;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take_ticket(&mut self, key: Key) -> Ticket {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
+        let slot = self.first_free.unwrap_or_else(|| {
+            self.slots.push(ReceiptSlot::Free { next: None });
             self.kept.push(Kept::Never);
             self.slots.len() as u16 - 1
         });
-        self.slots[usize::from(slot)] = Some(key);
+        match std::mem::replace(&mut self.slots[usize::from(slot)], ReceiptSlot::Held(key)) {
+            ReceiptSlot::Free { next } => self.first_free = next,
+            ReceiptSlot::Held(_) => unreachable!("a slot is given back once"),
+        }
         self.serial += 1;
         Ticket { slot, serial: self.serial }
     }
 
-    #[inline]
-    pub fn give_back(&mut self, ticket: Ticket) {
-        self.slots[usize::from(ticket.slot)] = None;
-        self.free.push(ticket.slot);
+    #[inline(always)]
+    pub fn give_back(&mut self, Ticket { slot, .. }: Ticket) {
+        self.slots[usize::from(slot)] = ReceiptSlot::Free { next: self.first_free.replace(slot) };
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn holder(&self, slot: u16) -> Option<Key> {
-        *self.slots.get(usize::from(slot))?
+        match self.slots.get(usize::from(slot))? {
+            ReceiptSlot::Held(key) => Some(*key),
+            ReceiptSlot::Free { .. } => None,
+        }
     }
 
     pub fn slots(&self) -> std::ops::Range<u16> {
@@ -192,7 +210,7 @@ impl Lane {
         for ((slot, kept), holder) in (0..).zip(&mut self.kept).zip(&self.slots) {
             match (*kept, holder, self.route) {
                 (Kept::Fresh, ..) => *kept = Kept::Idle,
-                (Kept::Idle, None, Some(route)) => {
+                (Kept::Idle, ReceiptSlot::Free { .. }, Some(route)) => {
                     *kept = Kept::Released;
                     release(route, Ticket { slot, serial: self.serial });
                 }
@@ -215,8 +233,9 @@ impl Lane {
         self.refusals > 0
     }
 
-    /// The shard answered. During a pause that is old news, from before the refusal.
-    #[inline]
+    /// The shard ran a request. During a pause this is ignored, since the request came before the
+    /// refusal.
+    #[inline(always)]
     pub fn served(&mut self) {
         if self.is_probing && self.paused_until.is_none() {
             self.reopen();

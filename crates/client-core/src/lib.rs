@@ -29,7 +29,7 @@ use std::time::Duration;
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
 use lane::{Lane, Route};
 use late_answers::LateAnswers;
-use lists::{Chains, Groups};
+use lists::{Groups, Nodes};
 use meter::Meter;
 use peers::Peers;
 use probes::Probes;
@@ -37,7 +37,7 @@ use siphasher::sip128::SipHasher24;
 pub use subscription::Lineage;
 use subscription::{News, Subscription};
 use suspensions::Suspensions;
-use table::{Goal, Key, Kind, Pending, Place, Run, Table, Until};
+use table::{Goal, Key, Kind, Run, Table, Until};
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_proto::{
@@ -48,8 +48,7 @@ pub use token_age::TokenAge;
 
 /// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
 const DEADLINE_GRAIN_NS: u64 = 1_000_000;
-/// A table of up to this many entries stays in the processor's cache.
-const CACHED_ENTRIES: usize = 512;
+/// How many replies or completions ahead their entries are prefetched.
 const LOOKAHEAD: usize = 8;
 
 /// `T` is the caller's tag, handed back with each result. The core holds one entry for each session
@@ -64,7 +63,7 @@ pub struct Core<T> {
     table: Table<T>,
     /// By shard. Empty until there is a view.
     lanes: Vec<Lane>,
-    lane_chains: Chains,
+    lane_nodes: Nodes,
     pauses: BTreeSet<(Time, ShardId)>,
     parked: Groups<Until>,
     /// When the oldest deferred request of each shard is next sent again.
@@ -98,7 +97,7 @@ impl<T> Core<T> {
             probes: Probes::default(),
             table: Table::new(),
             lanes: Vec::new(),
-            lane_chains: Chains::default(),
+            lane_nodes: Nodes::default(),
             pauses: BTreeSet::new(),
             parked: Groups::new(),
             turn_at: None,
@@ -152,7 +151,7 @@ impl<T> Core<T> {
 
     /// All of these must be taken before any completion is.
     pub fn poll_overdue(&mut self) -> Option<&T> {
-        self.overdue.as_mut()?.pop_front().map(|key| &self.table[key].tag)
+        self.overdue.as_mut()?.pop_front().map(|key| self.table[key].tag())
     }
 
     pub fn links(&mut self) -> &mut Links {
@@ -246,7 +245,7 @@ impl<T> Core<T> {
     /// backlog grows, which is when the thread can least afford to wait for it.
     pub fn reserve(&mut self, sessions: usize) {
         self.table.reserve(sessions);
-        self.lane_chains.reserve(sessions);
+        self.lane_nodes.reserve(sessions);
     }
 
     pub fn new_session(&mut self) -> Session {
@@ -257,13 +256,13 @@ impl<T> Core<T> {
     }
 
     /// Runs `call` as the session's next operations, once, however often it has to be sent.
-    #[inline]
+    #[inline(always)]
     pub fn submit(&mut self, now: Now, session: impl Into<Lent>, call: Call<'_>, tag: T) {
         self.submit_within(now, session, call, ReplyLimit::NONE, tag);
     }
 
     /// The same, unless its replies would pass `limit`. It then fails with [`Failure::TooLong`].
-    #[inline]
+    #[inline(always)]
     pub fn submit_within(
         &mut self,
         now: Now,
@@ -312,7 +311,7 @@ impl<T> Core<T> {
         );
     }
 
-    #[inline]
+    #[inline(always)]
     fn start(
         &mut self,
         now: Now,
@@ -325,9 +324,7 @@ impl<T> Core<T> {
         self.suspensions.watch(now, self.max_exposure);
         let Call { shard, commands, operations, mode, deadline } = call;
         if commands.len() > MAX_REQUEST_BYTES {
-            let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
-            let key = self.admit(now.time, lent, Goal::Decide, &[], None, tag);
-            return self.completions.push_back((key, Err(Failure::Invalid(why))));
+            return self.refuse_oversized(now.time, lent, tag);
         }
         let session = &lent.session;
         let (kind, stamp, made_in) = match mode {
@@ -360,6 +357,13 @@ impl<T> Core<T> {
             self.meter.start(now.time, key);
         }
         self.begin(now.time, key);
+    }
+
+    #[cold]
+    fn refuse_oversized(&mut self, now: Time, lent: Lent, tag: T) {
+        let why = format!("ERR a request may take at most {MAX_REQUEST_BYTES} bytes");
+        let key = self.admit(now, lent, Goal::Decide, &[], None, tag);
+        self.completions.push_back((key, Err(Failure::Invalid(why))));
     }
 
     /// Completes once every operation of the session is committed, or it has lost some.
@@ -404,13 +408,13 @@ impl<T> Core<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         let (key, result) = self.completions.pop_front()?;
-        if let Some(&(ahead, _)) = self.completions.get(2 * LOOKAHEAD) {
+        if let Some(&(ahead, _)) = self.completions.get(LOOKAHEAD) {
             self.table.prefetch(ahead);
         }
-        let Pending { session, tag, .. } = self.table.remove(key);
+        let (session, tag) = self.table.remove(key);
         Some(Completion { session, tag, result })
     }
 
@@ -418,7 +422,7 @@ impl<T> Core<T> {
     /// state than fits in cache can start to fetch it.
     #[inline]
     pub fn peek_tag(&self, ahead: usize) -> Option<&T> {
-        self.completions.get(ahead).map(|&(key, _)| &self.table[key].tag)
+        self.completions.get(ahead).map(|&(key, _)| self.table[key].tag())
     }
 
     pub fn has_completions(&self) -> bool {
@@ -497,7 +501,7 @@ impl<T> Core<T> {
     fn admit(
         &mut self,
         now: Time,
-        Lent { session, seen }: Lent,
+        lent: Lent,
         goal: Goal,
         commands: &[u8],
         deadline: Option<Time>,
@@ -505,8 +509,7 @@ impl<T> Core<T> {
     ) -> Key {
         let round_up = |due: Time| due.0.checked_next_multiple_of(DEADLINE_GRAIN_NS).map(Time);
         let deadline = deadline.and_then(|due| if due <= now { Some(due) } else { round_up(due) });
-        let pending = Pending { session, seen, tag, deadline, place: Place::Nowhere, goal };
-        let key = self.table.insert(pending, commands);
+        let key = self.table.insert(lent, tag, deadline, goal, commands);
         if let Some(deadline) = deadline {
             self.deadlines.insert(deadline, key);
         }
@@ -518,22 +521,19 @@ impl<T> Core<T> {
             self.probes.handle_answer(link, &mut self.links);
             return Ok(());
         };
-        // In a backlog, entries leave the cache before their replies come. Without looking ahead,
-        // falling behind would make each reply dearer, and the client would never catch up.
-        let mut ahead = Frames(if self.table.len() > CACHED_ENTRIES { bytes } else { &[] });
-        ahead.by_ref().take(LOOKAHEAD).for_each(|frame| self.prefetch_for(frame.ok()));
-        let mut replies = 0;
-        for frame in Frames(bytes) {
-            self.prefetch_for(ahead.next().and_then(Result::ok));
-            match frame.map_err(|error| error.to_string())? {
-                Frame::Reply(reply) => {
-                    replies += 1;
-                    // An I/O thread wrote these bytes on another core, and each frame leads to the next.
-                    prefetch_bytes(reply.body.as_ptr().wrapping_add(512), 128);
-                    self.handle_reply(now, link, &reply);
-                }
-                Frame::Message(message) => check_not_refused(decode(message)?)?,
-                Frame::Request(_) => {}
+        let (mut unread, mut ahead, mut replies) = (Frames(bytes), Frames(bytes), 0);
+        (0..LOOKAHEAD).for_each(|_| self.prefetch_next(&mut ahead));
+        while !unread.0.is_empty() {
+            let from = unread.0;
+            if let Some(reply) = unread.next_reply() {
+                self.prefetch_next(&mut ahead);
+                let body_onward = &from[from.len() - unread.0.len() - reply.body.len()..];
+                self.handle_reply(now, link, reply, body_onward);
+                replies += 1;
+            } else if let Some(frame) = unread.next()
+                && let Frame::Message(message) = frame.map_err(|error| error.to_string())?
+            {
+                check_not_refused(decode(message)?)?;
             }
         }
         self.links.note_replies(link, replies);
@@ -541,12 +541,15 @@ impl<T> Core<T> {
         Ok(())
     }
 
-    #[inline]
-    fn prefetch_for(&self, frame: Option<Frame>) {
-        if let Some(Frame::Reply(reply)) = frame
-            && let Some(key) =
-                self.lanes.get(reply.shard.index()).and_then(|lane| lane.holder(reply.slot))
-        {
+    /// In a backlog, entries leave the cache before their replies come. Without looking ahead,
+    /// falling behind would make each reply dearer, and the client would never catch up.
+    #[inline(always)]
+    fn prefetch_next(&self, ahead: &mut Frames) {
+        let Some(reply) = ahead.next_reply() else { return };
+        // Another core may have written these bytes, and each frame leads to the next.
+        prefetch_bytes(reply.body.as_ptr().wrapping_add(512), 128);
+        let lane = self.lanes.get(reply.shard.index());
+        if let Some(key) = lane.and_then(|lane| lane.holder(reply.slot)) {
             self.table.prefetch(key);
         }
     }

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 
 use super::table::Key;
 
-/// The two ends of a queue. Its links are in a [`Chains`].
+/// The two ends of a queue. Its links are in a [`Nodes`].
 #[derive(Debug, Default)]
 pub struct List {
     first: Option<Key>,
@@ -28,9 +28,9 @@ struct Neighbours {
 
 /// The links of many lists. A key is in at most one of them.
 #[derive(Default)]
-pub struct Chains(Vec<Neighbours>);
+pub struct Nodes(Vec<Neighbours>);
 
-impl Chains {
+impl Nodes {
     pub fn reserve(&mut self, keys: usize) {
         self.0.resize(self.0.len().max(keys), Neighbours::default());
     }
@@ -63,13 +63,13 @@ impl Chains {
 /// Keys grouped by what they wait for. The map grows with the groups, not with their members.
 pub struct Groups<G> {
     lists: BTreeMap<G, List>,
-    chains: Chains,
+    nodes: Nodes,
     members: usize,
 }
 
 impl<G: Copy + Ord> Groups<G> {
     pub fn new() -> Self {
-        Groups { lists: BTreeMap::new(), chains: Chains::default(), members: 0 }
+        Groups { lists: BTreeMap::new(), nodes: Nodes::default(), members: 0 }
     }
 
     pub fn members(&self) -> usize {
@@ -77,7 +77,7 @@ impl<G: Copy + Ord> Groups<G> {
     }
 
     pub fn insert(&mut self, group: G, key: Key) {
-        self.chains.push(self.lists.entry(group).or_default(), key);
+        self.nodes.push(self.lists.entry(group).or_default(), key);
         self.members += 1;
     }
 
@@ -85,7 +85,7 @@ impl<G: Copy + Ord> Groups<G> {
         let Entry::Occupied(mut list) = self.lists.entry(group) else {
             unreachable!("a group exists while it has members")
         };
-        self.chains.remove(list.get_mut(), key);
+        self.nodes.remove(list.get_mut(), key);
         self.members -= 1;
         if list.get().is_empty() {
             list.remove();
@@ -114,7 +114,7 @@ impl<G: Copy + Ord> Groups<G> {
         let over: Vec<G> = self.groups_from(lowest).filter(|&group| is_over(group)).collect();
         let mut keys = Vec::new();
         for mut list in over.iter().filter_map(|group| self.lists.remove(group)) {
-            keys.extend(std::iter::from_fn(|| self.chains.pop(&mut list)));
+            keys.extend(std::iter::from_fn(|| self.nodes.pop(&mut list)));
         }
         self.members -= keys.len();
         keys

@@ -71,7 +71,7 @@ impl Meter {
         self.awaiting_commit.extend(at.map(|at| (at, Sample { since: now, ..sample })));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn count(&mut self, Edge { shard, version }: Edge, operations: u32) {
         let latest = &mut self.latest[shard.index()];
         if latest.0 != version {

@@ -1,6 +1,6 @@
 //! The links that carry requests: one for each worker, opened when first needed.
 //!
-//! A client at a switchboard may have two, one carried and one of its own. New requests take the
+//! A client at a multiplexer may have two, one carried and one of its own. New requests take the
 //! kind that its driver last chose, and replies come back on either. They are given up together.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,14 +14,14 @@ use tidemark_proto::{ClientToWorker, Link, Links, Member, Release, RestoreId, Tr
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
 const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
-/// Hints gather for this long, and then ride with the next request to their worker.
+/// Hints gather for this long, and then go with the next request to their worker.
 const RELEASE_GATHER: Duration = Duration::from_millis(1);
 /// They wait no longer than this for one.
 const RELEASE_DELAY: Duration = Duration::from_millis(50);
 const MAX_RELEASES: usize = 1024;
 /// A request that is given up stays in its link's buffer, though its slot goes to the next. So a
 /// link is left once this much has been given up on it with no answer in between.
-const MAX_FORSAKEN_BYTES: usize = 4 << 20;
+const MAX_ABANDONED_BYTES: usize = 4 << 20;
 /// A worker is unreachable once its links have broken for this long with no answer, and no longer gap.
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
 /// About what a request takes beyond its commands.
@@ -38,20 +38,20 @@ pub struct PeerId(usize);
 struct Peer {
     address: SocketAddr,
     link: Option<Link>,
-    /// Of the kind that new requests do not take.
-    resting: Option<Link>,
+    /// The link of the kind that new requests are not using.
+    unused: Option<Link>,
     failures: u32,
     incarnation: Incarnation,
     /// When the first and the last of a run of those failures came.
     failed: (Time, Time),
-    forsaken_bytes: usize,
+    abandoned_bytes: usize,
     releases: Vec<Release>,
-    releases_ride_at: Time,
+    releases_go_at: Time,
 }
 
 impl Peer {
     fn has(&self, link: Link) -> bool {
-        self.link == Some(link) || self.resting == Some(link)
+        self.link == Some(link) || self.unused == Some(link)
     }
 
     fn is_unreachable(&self) -> bool {
@@ -59,7 +59,7 @@ impl Peer {
     }
 
     fn hang_up(&mut self, links: &mut Links) {
-        self.link.take().into_iter().chain(self.resting.take()).for_each(|link| links.close(link));
+        self.link.take().into_iter().chain(self.unused.take()).for_each(|link| links.close(link));
     }
 }
 
@@ -95,19 +95,20 @@ impl Peers {
         ClientToWorker::Hello { client: self.client, cluster: self.cluster }
     }
 
-    /// A new process at an old address is a new peer: a machine that lost power never hung up.
+    /// Returns the peer for a member. A new process at an old address is a new peer, because a
+    /// machine that lost power never closed its connections.
     pub fn meet(&mut self, Member { address, incarnation }: Member) -> PeerId {
         *self.by_member.entry((address, incarnation)).or_insert_with(|| {
             PeerId(self.peers.insert(Peer {
                 address,
                 link: None,
-                resting: None,
+                unused: None,
                 failures: 0,
                 incarnation,
                 failed: Default::default(),
-                forsaken_bytes: 0,
+                abandoned_bytes: 0,
                 releases: Vec::new(),
-                releases_ride_at: Time(0),
+                releases_go_at: Time(0),
             }))
         })
     }
@@ -149,17 +150,17 @@ impl Peers {
     pub fn carry(&mut self, is_carried: bool, links: &mut Links) {
         if links.carry_requests(is_carried) != is_carried {
             for (_, peer) in &mut self.peers {
-                std::mem::swap(&mut peer.link, &mut peer.resting);
+                std::mem::swap(&mut peer.link, &mut peer.unused);
             }
         }
     }
 
     /// The link to write a request to.
-    #[inline]
+    #[inline(always)]
     pub fn link(&mut self, now: Time, id: PeerId, links: &mut Links) -> Link {
         let peer = self.peer(id);
         match peer.link {
-            Some(link) if peer.releases.is_empty() || now < peer.releases_ride_at => link,
+            Some(link) if peer.releases.is_empty() || now < peer.releases_go_at => link,
             _ => self.connect_and_release(id, links),
         }
     }
@@ -185,15 +186,15 @@ impl Peers {
 
     pub fn answered(&mut self, id: PeerId) {
         let peer = self.peer(id);
-        (peer.failures, peer.forsaken_bytes) = (0, 0);
+        (peer.failures, peer.abandoned_bytes) = (0, 0);
     }
 
     /// A request on `link` has been given up. Returns whether the link should be too.
-    pub fn forsake(&mut self, link: Link, command_bytes: usize) -> bool {
+    pub fn abandon_request(&mut self, link: Link, command_bytes: usize) -> bool {
         let Some(id) = self.at(link) else { return false };
         let peer = self.peer(id);
-        peer.forsaken_bytes += REQUEST_HEAD_BYTES + command_bytes;
-        peer.forsaken_bytes > MAX_FORSAKEN_BYTES
+        peer.abandoned_bytes += REQUEST_HEAD_BYTES + command_bytes;
+        peer.abandoned_bytes > MAX_ABANDONED_BYTES
     }
 
     /// Call it before each [`disconnect`](Self::disconnect). Returns the process if it is unreachable.
@@ -210,7 +211,7 @@ impl Peers {
         let peer = self.peer(id);
         peer.hang_up(links);
         peer.releases.clear();
-        peer.forsaken_bytes = 0;
+        peer.abandoned_bytes = 0;
         peer.failures = peer.failures.saturating_add(1);
         reconnect_delay(peer.failures - 1)
     }
@@ -219,7 +220,7 @@ impl Peers {
         self.releases_due.get_or_insert(now + RELEASE_DELAY);
         let peer = self.peer(id);
         if peer.releases.is_empty() {
-            peer.releases_ride_at = now + RELEASE_GATHER;
+            peer.releases_go_at = now + RELEASE_GATHER;
         }
         peer.releases.push(release);
         if peer.releases.len() >= MAX_RELEASES {

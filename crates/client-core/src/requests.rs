@@ -18,7 +18,7 @@ use super::{Answer, Core, Failure, Mode, OnDeferral, Replies, Returned};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
-const LAST_CALL: Duration = Duration::from_millis(20);
+const RESEND_MARGIN: Duration = Duration::from_millis(20);
 /// How often a shard is offered one of the requests that it has deferred.
 const TURN_EVERY: Duration = Duration::from_millis(10);
 /// A slot's replies are dropped once it has been idle for between one and two of these.
@@ -83,18 +83,21 @@ impl<T> Core<T> {
         }
         let has_ticket = run.ticket.is_some();
         let was_refused = has_ticket || run.was_deferred;
-        if was_refused && !run.is_doubtful() && deadline.is_some_and(|due| due - now < LAST_CALL) {
+        if was_refused
+            && !run.is_doubtful()
+            && deadline.is_some_and(|due| due - now < RESEND_MARGIN)
+        {
             return self.park(key, Until::Decided);
         }
         if lane.admits(has_ticket) {
             return self.send(now, key);
         }
         run.waits_since.get_or_insert(self.subscription.cut_bits(run.shard));
-        lane.push(&mut self.lane_chains, key, run.ticket);
+        lane.push(&mut self.lane_nodes, key, run.ticket);
         self.table[key].place = Place::InLane;
     }
 
-    /// A retry's answer counts if its own world-line commits it. Otherwise the retry starts again,
+    /// A held answer counts if its own world-line commits it. Otherwise the request starts again,
     /// from a session that never heard of that answer.
     #[cold]
     fn advance_held(&mut self, now: Time, key: Key) {
@@ -125,7 +128,7 @@ impl<T> Core<T> {
         self.park(key, committed(edge));
     }
 
-    #[inline]
+    #[inline(always)]
     fn send(&mut self, now: Time, key: Key) {
         let (pending, commands) = self.table.with_commands(key);
         let Pending { session, goal: Goal::Run(run), place, .. } = pending else {
@@ -138,10 +141,13 @@ impl<T> Core<T> {
             _ => Attempt::First,
         };
         let is_native = run.kind == Kind::Native;
-        let Ticket { slot, serial } = *run.ticket.get_or_insert_with(|| {
-            assert!(!is_native || attempt == Attempt::First, "a new serial would run it twice");
-            lane.take_ticket(key)
-        });
+        let Ticket { slot, serial } = match run.ticket {
+            Some(ticket) => ticket,
+            None => {
+                assert!(!is_native || attempt == Attempt::First, "a new serial would run it twice");
+                *run.ticket.insert(lane.take_ticket(key))
+            }
+        };
         let claim = TokenClaim {
             session: session.id(),
             number: session.issued() + 1,
@@ -170,9 +176,10 @@ impl<T> Core<T> {
         *place = Place::InFlight(link, request.worldline);
     }
 
-    #[inline]
-    pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: &Reply) {
-        let Reply { worldline, shard, slot, serial, outcome, body } = *reply;
+    /// `body_onward` is the reply's body, with whatever follows it in the buffer.
+    #[inline(always)]
+    pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: Reply, body_onward: &[u8]) {
+        let Reply { worldline, shard, slot, serial, outcome, body } = reply;
         let Some(lane) = self.lanes.get_mut(shard.index()) else { return };
         let Some(key) = lane.holder(slot) else { return };
         let Pending { session, goal: Goal::Run(run), place, .. } = &mut self.table[key] else {
@@ -195,7 +202,7 @@ impl<T> Core<T> {
         if outcome == Outcome::Busy || waits_alone || is_behind {
             *place = Place::InLane;
             run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
-            lane.push(&mut self.lane_chains, key, run.ticket);
+            lane.push(&mut self.lane_nodes, key, run.ticket);
             if let Some(pause) = lane.refused() {
                 self.pause(shard, now + pause);
             }
@@ -211,7 +218,7 @@ impl<T> Core<T> {
             }
             Outcome::Ran(version) if run.asks_last_change => {
                 let at = (version != Version(0)).then_some(Edge { shard, version });
-                self.complete(key, Ok(Answer { at, replies: Replies::from_slice(body) }));
+                self.answer(key, at, body.len(), body_onward);
             }
             Outcome::Ran(version) => {
                 let at = Edge { shard, version };
@@ -223,7 +230,7 @@ impl<T> Core<T> {
                         self.links.send(link, &ClientToWorker::Received { shard, slot, serial });
                     }
                 }
-                self.complete(key, Ok(Answer { at: Some(at), replies: Replies::from_slice(body) }));
+                self.answer(key, Some(at), body.len(), body_onward);
             }
             Outcome::Stale if run.kind == Kind::Native => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
@@ -331,9 +338,16 @@ impl<T> Core<T> {
     }
 
     /// Sends what the lane now has room for.
-    #[inline]
+    #[inline(always)]
     pub(super) fn pump(&mut self, now: Time, shard: ShardId) {
-        while let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_chains) {
+        if self.lanes[shard.index()].has_queue() {
+            self.send_queued(now, shard);
+        }
+    }
+
+    #[inline(never)]
+    fn send_queued(&mut self, now: Time, shard: ShardId) {
+        while let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_nodes) {
             self.advance(now, key);
         }
     }
@@ -347,7 +361,7 @@ impl<T> Core<T> {
             if let Place::InFlight(_, worldline) = pending.place {
                 pending.run().unanswered_in = Some(worldline);
                 pending.place = Place::InLane;
-                lane.push(&mut self.lane_chains, key, pending.run().ticket);
+                lane.push(&mut self.lane_nodes, key, pending.run().ticket);
             }
         }
         lane.in_flight = 0;
@@ -359,7 +373,7 @@ impl<T> Core<T> {
     /// Looks again at all that waits in a lane, so that a session hears of its loss even while
     /// the shard that it wants is down.
     pub(super) fn reconsider(&mut self, now: Time, shard: ShardId) {
-        for key in self.lanes[shard.index()].take_all(&mut self.lane_chains) {
+        for key in self.lanes[shard.index()].take_all(&mut self.lane_nodes) {
             self.advance(now, key);
         }
     }
@@ -384,7 +398,9 @@ impl<T> Core<T> {
         let may_hold_waits = |until| !matches!(until, Until::Turn(..));
         for key in self.parked.take_from(Until::Decided, may_hold_waits) {
             match &self.table[key] {
-                Pending { goal: Goal::Commit | Goal::Decide, tag, .. } if is_unwanted(tag) => {
+                wait @ Pending { goal: Goal::Commit | Goal::Decide, .. }
+                    if is_unwanted(wait.tag()) =>
+                {
                     self.complete(key, Err(Failure::NotRun));
                 }
                 // To advance it would be to take its confirmation as given.
@@ -408,7 +424,7 @@ impl<T> Core<T> {
         }
         if let (&mut Pending { place: Place::InFlight(link, _), .. }, commands) =
             self.table.with_commands(key)
-            && self.peers.forsake(link, commands.len())
+            && self.peers.abandon_request(link, commands.len())
         {
             self.lose(now, link);
         }
@@ -420,7 +436,7 @@ impl<T> Core<T> {
             Place::InLane => {
                 let run = pending.run();
                 let lane = &mut self.lanes[shard.insert(run.shard).index()];
-                lane.remove(&mut self.lane_chains, key, run.ticket);
+                lane.remove(&mut self.lane_nodes, key, run.ticket);
             }
             Place::InFlight(..) => {
                 self.lanes[shard.insert(pending.run().shard).index()].in_flight -= 1;
@@ -466,8 +482,29 @@ impl<T> Core<T> {
         run.held.is_some()
     }
 
-    #[inline]
+    /// The replies are the first `length` of `bytes`.
+    #[inline(always)]
+    fn answer(&mut self, key: Key, at: Option<Edge>, length: usize, bytes: &[u8]) {
+        self.retire(key, at);
+        // A copy of fixed size costs no call, and no branch on the length.
+        let replies = match bytes.first_chunk() {
+            Some(&chunk) if length <= size_of_val(&chunk) => {
+                Replies::from_buf_and_len(chunk, length)
+            }
+            _ => Replies::from_slice(&bytes[..length]),
+        };
+        self.completions.push_back((key, Ok(Answer { at, replies })));
+    }
+
+    #[inline(never)]
     fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
+        self.retire(key, result.as_ref().ok().and_then(|answer| answer.at));
+        self.completions.push_back((key, result));
+    }
+
+    /// Frees what an entry holds, now that it has a result. `at` is where it ran, if it did.
+    #[inline(always)]
+    fn retire(&mut self, key: Key, at: Option<Edge>) {
         let Pending { deadline, goal, .. } = &self.table[key];
         if let Some(deadline) = *deadline {
             self.deadlines.remove(deadline, key);
@@ -477,10 +514,9 @@ impl<T> Core<T> {
                 self.lanes[run.shard.index()].give_back(ticket);
             }
             if run.is_timed {
-                self.meter.finish(self.latest, key, result.as_ref().ok().and_then(|it| it.at));
+                self.meter.finish(self.latest, key, at);
             }
         }
-        self.completions.push_back((key, result));
     }
 }
 

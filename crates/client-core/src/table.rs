@@ -2,14 +2,15 @@
 //!
 //! Entries are reused newest first, and keep their command buffers, so a request allocates nothing.
 
+use std::mem::{forget, replace};
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
-use tidemark_dpr::cache::prefetch;
-use tidemark_dpr::{Edge, Frontier, Session, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_dpr::cache::{prefetch, prefetch_bytes};
+use tidemark_dpr::{Edge, Frontier, Session, SessionId, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_proto::{Link, Point, ReplyLimit};
 
-use super::{Failure, OnDeferral};
+use super::{Failure, Lent, OnDeferral};
 
 /// A free entry keeps a command buffer of up to this size.
 const MAX_KEPT_COMMAND_BYTES: usize = 4096;
@@ -19,7 +20,7 @@ const RESERVED_COMMAND_BYTES: usize = 64;
 pub struct Key(NonZeroU32);
 
 impl Key {
-    #[inline]
+    #[inline(always)]
     pub fn index(self) -> usize {
         self.0.get() as usize - 1
     }
@@ -29,7 +30,8 @@ pub struct Pending<T> {
     pub session: Session,
     /// See [`Lent`](super::Lent).
     pub seen: Option<Point>,
-    pub tag: T,
+    /// `None` only in a free entry.
+    tag: Option<T>,
     pub deadline: Option<Time>,
     pub place: Place,
     pub goal: Goal,
@@ -79,7 +81,7 @@ pub struct Run {
 
 impl Run {
     /// Whether some attempt may have run, or may yet.
-    #[inline]
+    #[inline(always)]
     pub fn is_doubtful(&self) -> bool {
         self.unanswered_in.is_some() || self.kind == Kind::Retry
     }
@@ -135,7 +137,12 @@ pub enum Until {
 }
 
 impl<T> Pending<T> {
-    #[inline]
+    #[inline(always)]
+    pub fn tag(&self) -> &T {
+        self.tag.as_ref().expect("the key is live")
+    }
+
+    #[inline(always)]
     pub fn run(&mut self) -> &mut Run {
         match &mut self.goal {
             Goal::Run(run) => run,
@@ -144,8 +151,10 @@ impl<T> Pending<T> {
     }
 }
 
+/// It is filled and emptied field by field. Moving it whole would copy it twice.
+#[repr(align(64))]
 struct Entry<T> {
-    pending: Option<Pending<T>>,
+    pending: Pending<T>,
     commands: Vec<u8>,
 }
 
@@ -164,22 +173,38 @@ impl<T> Table<T> {
         self.entries.len() - self.free.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn command_bytes(&self) -> usize {
         self.command_bytes
     }
 
     #[inline(always)]
-    pub fn insert(&mut self, pending: Pending<T>, commands: &[u8]) -> Key {
+    pub fn insert(
+        &mut self,
+        Lent { session, seen }: Lent,
+        tag: T,
+        deadline: Option<Time>,
+        goal: Goal,
+        commands: &[u8],
+    ) -> Key {
         let key = self.free.pop().unwrap_or_else(|| self.grow(0));
+        if let [.., after_next, next] = self.free[..] {
+            self.prefetch(after_next);
+            prefetch_bytes(self.entries[next.index()].commands.as_ptr(), 1);
+        }
         let entry = &mut self.entries[key.index()];
-        entry.pending = Some(pending);
+        let pending = &mut entry.pending;
+        // What a free entry holds owns no memory, so it need not be read to be dropped.
+        forget(replace(&mut pending.session, session));
+        forget(pending.tag.replace(tag));
+        forget(replace(&mut pending.goal, goal));
+        (pending.seen, pending.deadline, pending.place) = (seen, deadline, Place::Nowhere);
         entry.commands.extend_from_slice(commands);
         self.command_bytes += commands.len();
         key
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, key: Key) {
         prefetch(&self.entries[key.index()]);
     }
@@ -194,13 +219,15 @@ impl<T> Table<T> {
 
     #[cold]
     fn grow(&mut self, command_bytes: usize) -> Key {
-        self.entries.push(Entry { pending: None, commands: Vec::with_capacity(command_bytes) });
+        let (session, place, goal) = (Session::new(SessionId(0)), Place::Nowhere, Goal::Decide);
+        let pending = Pending { session, seen: None, tag: None, deadline: None, place, goal };
+        self.entries.push(Entry { pending, commands: Vec::with_capacity(command_bytes) });
         let count = u32::try_from(self.entries.len()).ok().and_then(NonZeroU32::new);
         Key(count.expect("fewer than four billion sessions are busy"))
     }
 
-    #[inline]
-    pub fn remove(&mut self, key: Key) -> Pending<T> {
+    #[inline(always)]
+    pub fn remove(&mut self, key: Key) -> (Session, T) {
         let entry = &mut self.entries[key.index()];
         self.command_bytes -= entry.commands.len();
         if entry.commands.capacity() > MAX_KEPT_COMMAND_BYTES {
@@ -208,27 +235,32 @@ impl<T> Table<T> {
         }
         entry.commands.clear();
         self.free.push(key);
-        entry.pending.take().expect("a key is removed once")
+        let Pending { session, tag, goal, .. } = &mut entry.pending;
+        *goal = Goal::Decide;
+        (replace(session, Session::new(SessionId(0))), tag.take().expect("a key is removed once"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn with_commands(&mut self, key: Key) -> (&mut Pending<T>, &[u8]) {
         let entry = &mut self.entries[key.index()];
-        (entry.pending.as_mut().expect("the key is live"), &entry.commands)
+        assert!(entry.pending.tag.is_some(), "the key is live");
+        (&mut entry.pending, &entry.commands)
     }
 }
 
 impl<T> Index<Key> for Table<T> {
     type Output = Pending<T>;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, key: Key) -> &Pending<T> {
-        self.entries[key.index()].pending.as_ref().expect("the key is live")
+        let pending = &self.entries[key.index()].pending;
+        assert!(pending.tag.is_some(), "the key is live");
+        pending
     }
 }
 
 impl<T> IndexMut<Key> for Table<T> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, key: Key) -> &mut Pending<T> {
         self.with_commands(key).0
     }

@@ -142,7 +142,7 @@ impl Session {
     }
 
     /// Counts `operations` more as answered, by `at` in the session's world-line.
-    #[inline]
+    #[inline(always)]
     pub fn record(&mut self, at: Edge, operations: u64, now: Time) {
         let newest = self.spans.iter().rev().map(|span| span.edge());
         if !newest.take_while(|edge| edge.version == at.version).any(|edge| edge == at) {
@@ -155,7 +155,7 @@ impl Session {
     ///
     /// A session is judged by the cut that ended *its* world-line. The current cut has since
     /// covered the same numbers with other operations.
-    #[inline]
+    #[inline(always)]
     pub fn catch_up(&mut self, frontier: &Frontier) -> Standing {
         if self.worldline > frontier.worldline {
             return Standing::Undecided;
@@ -224,7 +224,7 @@ impl Session {
         session
     }
 
-    #[inline]
+    #[inline(always)]
     fn drop_committed(&mut self, cut: &Cut) {
         let edges = self.spans.iter().map(|span| span.edge());
         let committed = edges.take_while(|edge| cut.covers(edge.shard, edge.version)).count();

@@ -195,7 +195,7 @@ struct ClaimTail {
 impl<'a> Request<'a> {
     pub const MAX_VERSIONS_WAITED: u8 = 15;
 
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, out: &mut Vec<u8>) {
         let claim_bytes = self.token.map_or(0, |_| size_of::<ClaimTail>());
         let length = size_of::<RequestHead>() - LENGTH_BYTES + claim_bytes + self.commands.len();
@@ -284,7 +284,7 @@ impl<'a> Request<'a> {
 }
 
 impl<'a> Reply<'a> {
-    #[inline]
+    #[inline(always)]
     fn decode(frame: &'a [u8]) -> Option<Reply<'a>> {
         let (head, body) = Head::ref_from_prefix(frame).ok()?;
         let outcome = match head.code {
@@ -386,7 +386,16 @@ pub fn whole_frames(bytes: &[u8], limit: usize) -> Result<usize, FrameError> {
 /// Decodes a run of whole frames. It ends after the first error.
 pub struct Frames<'a>(pub &'a [u8]);
 
-impl Frames<'_> {
+impl<'a> Frames<'a> {
+    /// Takes the next frame only if it is a reply. This is cheaper than [`next`](Self::next).
+    #[inline(always)]
+    pub fn next_reply(&mut self) -> Option<Reply<'a>> {
+        let (frame, rest) = self.0.split_at_checked(frame_bytes(self.0)?)?;
+        let reply = Reply::decode(frame).filter(|_| frame[LENGTH_BYTES] == REPLY)?;
+        self.0 = rest;
+        Some(reply)
+    }
+
     /// Takes the next frame. `None` if there is none, or it is no message of this kind.
     pub fn next_message<M: Message>(&mut self) -> Option<M> {
         self.next()?.ok()?.message()
