@@ -39,7 +39,7 @@ use subscription::{News, Subscription};
 use suspensions::Suspensions;
 use table::{Goal, Key, Kind, Run, Table, Until};
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{ClientId, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
+use tidemark_dpr::{ClientId, Edge, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
 use tidemark_proto::{
     ClientToWorker, Encoded, Event, Frame, FrameError, Frames, Link, Links, MAX_REQUEST_BYTES,
     Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
@@ -423,6 +423,16 @@ impl<T> Core<T> {
     #[inline]
     pub fn peek_tag(&self, ahead: usize) -> Option<&T> {
         self.completions.get(ahead).map(|&(key, _)| self.table[key].tag())
+    }
+
+    /// The tag, session and commands of the completion at the front, and where they ran, if they
+    /// did.
+    #[inline]
+    pub fn peek_executed(&mut self) -> Option<(&T, &Session, &[u8], Edge)> {
+        let (key, result) = self.completions.front()?;
+        let at = result.as_ref().ok()?.at?;
+        let (pending, commands) = self.table.with_commands(*key);
+        Some((pending.tag(), &pending.session, commands, at))
     }
 
     pub fn has_completions(&self) -> bool {

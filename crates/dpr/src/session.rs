@@ -200,6 +200,17 @@ impl Session {
         }
     }
 
+    /// Moves the session out. What stays behind gives the same id, world-line and counts, and is
+    /// good for nothing else.
+    #[inline]
+    pub fn take(&mut self) -> Session {
+        let mut spans = SmallVec::new();
+        if let Some(&oldest) = self.spans.first() {
+            spans.push(oldest);
+        }
+        std::mem::replace(self, Session { spans, ..*self })
+    }
+
     /// The uncommitted spans as `(first operation, where, age of its reply)`, for a token.
     #[inline]
     pub fn spans(&self, now: Time) -> impl ExactSizeIterator<Item = (u64, Edge, Duration)> + '_ {

@@ -9,55 +9,42 @@
 //! Nothing depends on a leader being polled. The [pool](super::pool)'s thread turns any driver that
 //! no task has turned for a millisecond, and does all the waiting that takes longer than a spin.
 
+use std::ops::ControlFlow;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use slab::Slab;
-use tidemark_dpr::{Now, ShardId, Time};
-use tidemark_proto::Point;
+use tidemark_dpr::cache::prefetch;
+use tidemark_dpr::{Now, Time, WorldLine};
+use tidemark_proto::{Point, View};
+use tidemark_runtime::PollingPolicy;
 
+use super::job::{Awaits, Job, Outcome};
+use super::lock;
+use super::uncommitted::{Owner, Uncommitted};
 use crate::{Call, Completion, Core, Failure, Lent, Mode, Reactor, Replies};
 
 /// A driver that no task has turned for this long is left to the pool's thread.
 pub const UNLED_AFTER: Duration = Duration::from_millis(1);
 /// Asking to be polled again makes some executors wake another thread. So a leader with nothing to
-/// hand out turns again within its poll, for this share of a spin.
-const POLLS_PER_SPIN: u32 = 8;
+/// hand out turns again within its poll, for up to this long.
+const LONGEST_POLL: Duration = Duration::from_micros(20);
 /// The next leader is one of this many newest calls, which have the longest to wait.
 const CANDIDATES: usize = 16;
 /// Abandoned waits are ended once there may be this many, and they may be half of all the calls.
 const MIN_ABANDONED: usize = 64;
+/// Results are handed out this many at a time, so that no task waits long for the lock.
+const RESULTS_PER_LOCK: usize = 32;
+/// A leader usually wakes no more tasks than fit in its thread's own run queue, which in tokio holds 256.
+/// The rest would spill into a queue that all threads share, and leave their caches behind.
+const RESULTS_PER_POLL: usize = 192;
+const LOOKAHEAD: usize = 4;
 /// An empty buffer larger than this is given back.
 const MAX_IDLE_BYTES: usize = 1 << 20;
-
-#[derive(Clone, Copy)]
-pub struct Job {
-    /// Where its command runs. With none, it only waits.
-    pub shard: Option<ShardId>,
-    pub timeout: Option<Duration>,
-    pub awaits: Awaits,
-}
-
-/// What a job with no shard waits for.
-#[derive(Clone, Copy)]
-pub enum Awaits {
-    Commit,
-    Confirmation,
-}
-
-pub enum Outcome {
-    Done(Result<Replies, Failure>),
-    /// Its time is up, and it may have run. It goes on, and will be done later.
-    Overdue,
-    /// The driver stopped while it was under way, and it may have run.
-    Stopped,
-    /// The driver had stopped before it came.
-    NotSent,
-}
 
 /// Names a call from when it is submitted until it is done or abandoned.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,9 +55,10 @@ pub struct Tag {
     key: Key,
     is_command: bool,
     seen: Option<Point>,
+    owner: Owner,
 }
 
-/// A call works on a copy of its session's state, which replaces the original with the result.
+/// A call is given its session's state, and gives it back with the result.
 enum Slot {
     Waiting(Option<Waker>),
     Done(Lent, Result<Replies, Failure>),
@@ -108,6 +96,9 @@ struct Io {
     commands_running: usize,
     /// When it last had a job to start or a result to give.
     active_at: Time,
+    polling: PollingPolicy,
+    /// How far the view had got when the log of uncommitted commands last followed it.
+    followed: Option<(Point, WorldLine)>,
 }
 
 /// What the caller must do for the driver.
@@ -122,8 +113,8 @@ pub enum Help {
 pub struct Driver {
     calls: Mutex<Calls>,
     io: Mutex<Io>,
-    /// How long a leader goes on turning while nothing happens.
-    spin: Duration,
+    /// The client's logs, and the index of this driver's. Lock a log before `calls`.
+    uncommitted: (Arc<Uncommitted>, usize),
     /// When a task last turned it, or zero if that task then gave up the lead.
     led_at_ns: AtomicU64,
     jobs_started: AtomicU64,
@@ -131,32 +122,42 @@ pub struct Driver {
     pub readiness: OwnedFd,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl Driver {
-    pub fn new(mut reactor: Reactor<Tag>, spin: Duration) -> std::io::Result<Driver> {
+    pub fn new(
+        mut reactor: Reactor<Tag>,
+        uncommitted: (Arc<Uncommitted>, usize),
+    ) -> std::io::Result<Driver> {
         reactor.core().outlast_deadlines_when_in_doubt();
         let readiness = reactor.hub().registry().as_fd().try_clone_to_owned()?;
-        let (inbox, woken, commands_running, active_at) = Default::default();
-        let io = Mutex::new(Io { reactor, inbox, woken, commands_running, active_at });
+        let (inbox, woken, commands_running, active_at, polling, followed) = Default::default();
+        let io = Mutex::new(Io {
+            reactor,
+            inbox,
+            woken,
+            commands_running,
+            active_at,
+            polling,
+            followed,
+        });
         let (calls, led_at_ns, jobs_started) = Default::default();
-        Ok(Driver { calls, io, spin, led_at_ns, jobs_started, readiness })
+        Ok(Driver { calls, io, uncommitted, led_at_ns, jobs_started, readiness })
     }
 
     /// Returns `None` if the driver has stopped. The caller leads if nobody does, but its first turn
     /// comes only when it is next polled, so that other tasks' calls can join the batch.
     #[inline]
-    pub fn submit(&self, state: &Lent, job: Job, command: &[u8], waker: &Waker) -> Option<Key> {
-        let slot = Slot::Waiting(Some(waker.clone()));
+    pub fn submit(&self, state: &mut Lent, job: Job, command: &[u8], waker: &Waker) -> Option<Key> {
+        let kept_waker = waker.clone();
         let mut guard = lock(&self.calls);
         let calls = &mut *guard;
         if calls.is_stopped {
             return None;
         }
-        let key = Key(calls.slots.insert(slot));
-        calls.inbox.jobs.push((key, state.clone(), job, command.len()));
+        let key = Key(calls.slots.insert(Slot::Waiting(Some(kept_waker))));
+        // A wait may be abandoned, and its session must then be as it was.
+        let session =
+            if job.shard.is_some() { state.session.take() } else { state.session.clone() };
+        calls.inbox.jobs.push((key, Lent { session, seen: state.seen }, job, command.len()));
         calls.inbox.commands.extend_from_slice(command);
         calls.newest[calls.submitted % CANDIDATES] = key.0;
         calls.submitted = calls.submitted.wrapping_add(1);
@@ -205,36 +206,42 @@ impl Driver {
         waker: &Waker,
         uses_multiplexer: bool,
     ) -> (Poll<Outcome>, Help) {
-        let is_worth_spinning = match self.io.try_lock() {
+        let (is_worth_spinning, has_results_left) = match self.io.try_lock() {
             Ok(mut io) => {
                 let mut now = io.reactor.now();
-                let poll_ends_at = now.time + self.spin / POLLS_PER_SPIN;
+                let poll_ends_at = now.time + LONGEST_POLL;
                 self.led_at_ns.store(now.time.0, Relaxed);
                 self.turn(&mut io, now, Some(key), uses_multiplexer);
-                while io.commands_running > 0 && io.active_at < now.time && now.time < poll_ends_at
+                while io.should_poll(now.time) && io.active_at < now.time && now.time < poll_ends_at
                 {
                     now = io.reactor.now();
                     self.turn(&mut io, now, Some(key), uses_multiplexer);
                 }
-                let is_active = io.commands_running > 0 && now.time - io.active_at < self.spin;
+                let found = (io.should_poll(now.time), io.has_results());
                 unlock_and_wake(io);
-                is_active
+                found
             }
-            Err(error) => matches!(error, TryLockError::WouldBlock),
+            Err(error) => (matches!(error, TryLockError::WouldBlock), false),
         };
         let mut calls = lock(&self.calls);
         if let Some(outcome) = calls.take_outcome(key, state) {
-            hand_over(calls, key);
-            return (Poll::Ready(outcome), Help::None);
+            let has_successor = hand_over(calls, key);
+            let help =
+                if has_results_left && !has_successor { self.give_up_lead() } else { Help::None };
+            return (Poll::Ready(outcome), help);
         }
-        if is_worth_spinning || !calls.inbox.jobs.is_empty() {
+        if has_results_left || is_worth_spinning || !calls.inbox.jobs.is_empty() {
             drop(calls);
             waker.wake_by_ref();
             return (Poll::Pending, Help::None);
         }
         calls.leader.take_if(|leader| *leader == key);
+        (Poll::Pending, self.give_up_lead())
+    }
+
+    fn give_up_lead(&self) -> Help {
         self.led_at_ns.store(0, Relaxed);
-        (Poll::Pending, Help::WakeThread)
+        Help::WakeThread
     }
 
     /// The call's future has been dropped. Unless it is `abandoned`, it can be polled again.
@@ -300,7 +307,7 @@ impl Driver {
 
     /// Starts the jobs that have come, and hands out results. The `leader` looks for its own.
     fn turn(&self, io: &mut Io, now: Now, leader: Option<Key>, uses_multiplexer: bool) {
-        let Io { reactor, inbox, woken, commands_running, active_at } = io;
+        let Io { reactor, inbox, woken, commands_running, active_at, followed, .. } = io;
         let has_many_abandoned = {
             let mut calls = lock(&self.calls);
             if calls.is_stopped {
@@ -309,6 +316,8 @@ impl Driver {
             std::mem::swap(&mut calls.inbox, inbox);
             calls.abandoned >= MIN_ABANDONED.max(calls.slots.len() / 2)
         };
+        // Never fewer than it starts, or results would pile up in a program that has fallen behind.
+        let most_results = leader.map_or(usize::MAX, |_| RESULTS_PER_POLL.max(inbox.jobs.len()));
         if !inbox.jobs.is_empty() {
             *active_at = now.time;
             self.jobs_started.store(self.jobs_started() + inbox.jobs.len() as u64, Relaxed);
@@ -324,14 +333,36 @@ impl Driver {
             tracing::error!("the Tidemark client has stopped: {error}");
             return self.stop_calls(woken);
         }
-        let core = reactor.core();
-        if !core.has_completions() && !core.has_overdue() {
-            return;
+        let (core, (uncommitted, index)) = (reactor.core(), &self.uncommitted);
+        if let Some(View { frontier, .. }) = core.view() {
+            let known = (core.point(), frontier.worldline);
+            match followed.replace(known) {
+                Some(before) if before == known => {}
+                Some((_, worldline)) if worldline == known.1 => {
+                    uncommitted.log(*index).follow(frontier)
+                }
+                _ => uncommitted.follow_all(*index, frontier),
+            }
         }
-        *active_at = now.time;
-        let mut calls = lock(&self.calls);
+        for _ in 0..most_results.div_ceil(RESULTS_PER_LOCK) {
+            if !io.has_results() || self.hand_out(io, leader).is_break() {
+                break;
+            }
+            io.active_at = now.time;
+        }
+        if io.active_at == now.time {
+            io.polling.note_work(now.time, io.commands_running > 0);
+        }
+    }
+
+    /// Hands out a few results. It breaks if the driver has stopped.
+    #[inline]
+    fn hand_out(&self, io: &mut Io, leader: Option<Key>) -> ControlFlow<()> {
+        let Io { reactor, woken, commands_running, .. } = io;
+        let (core, (uncommitted, index)) = (reactor.core(), &self.uncommitted);
+        let (mut log, mut calls) = (uncommitted.log(*index), lock(&self.calls));
         if calls.is_stopped {
-            return;
+            return ControlFlow::Break(());
         }
         while let Some(&Tag { key, .. }) = core.poll_overdue() {
             if let slot @ Slot::Waiting(_) = &mut calls.slots[key.0] {
@@ -339,7 +370,18 @@ impl Driver {
             }
         }
         let mut own_waker = None;
-        while let Some(Completion { session, tag, result }) = core.poll_completion() {
+        for _ in 0..RESULTS_PER_LOCK {
+            if let Some(ahead) = core.peek_tag(LOOKAHEAD) {
+                prefetch(&calls.slots[ahead.key.0]);
+            }
+            if let Some((tag, session, command, at)) = core.peek_executed()
+                && !matches!(calls.slots[tag.key.0], Slot::Abandoned)
+            {
+                log.record((tag.owner, session.issued()), (session.worldline(), at), command);
+            }
+            let Some(Completion { session, tag, result }) = core.poll_completion() else {
+                break;
+            };
             *commands_running -= usize::from(tag.is_command);
             match &mut calls.slots[tag.key.0] {
                 Slot::Abandoned => drop(calls.slots.remove(tag.key.0)),
@@ -351,8 +393,9 @@ impl Driver {
                 }
             }
         }
-        drop(calls);
+        drop((calls, log));
         drop(own_waker);
+        ControlFlow::Continue(())
     }
 
     /// A session may begin and drop any number of waits while nothing commits.
@@ -364,6 +407,19 @@ impl Driver {
     }
 }
 
+impl Io {
+    /// With no command running, the leader has no reply to poll for.
+    #[inline]
+    fn should_poll(&self, now: Time) -> bool {
+        self.commands_running > 0 && self.polling.should_poll(now)
+    }
+
+    #[inline]
+    fn has_results(&mut self) -> bool {
+        self.reactor.core().has_completions() || self.reactor.core().has_overdue()
+    }
+}
+
 #[inline]
 fn unlock_and_wake(mut io: MutexGuard<Io>) {
     let woken = std::mem::take(&mut io.woken);
@@ -372,10 +428,11 @@ fn unlock_and_wake(mut io: MutexGuard<Io>) {
 }
 
 /// If `key` leads, it no longer does, and another waiting call is woken to take its place.
+/// Returns whether one was.
 #[inline]
-fn hand_over(mut calls: MutexGuard<Calls>, key: Key) {
+fn hand_over(mut calls: MutexGuard<Calls>, key: Key) -> bool {
     if calls.leader.take_if(|leader| *leader == key).is_none() || calls.slots.is_empty() {
-        return;
+        return false;
     }
     let by_age = (1..=CANDIDATES).map(|age| calls.submitted.wrapping_sub(age) % CANDIDATES);
     let next = by_age.map(|at| calls.newest[at]).find_map(|key| match calls.slots.get(key) {
@@ -384,11 +441,11 @@ fn hand_over(mut calls: MutexGuard<Calls>, key: Key) {
     });
     calls.leader = next.as_ref().map(|(key, _)| *key);
     drop(calls);
-    next.into_iter().for_each(|(_, waker)| waker.wake());
+    next.map(|(_, waker)| waker.wake()).is_some()
 }
 
 impl Calls {
-    #[inline]
+    #[inline(always)]
     fn take_outcome(&mut self, key: Key, state: &mut Lent) -> Option<Outcome> {
         match &mut self.slots[key.0] {
             Slot::Waiting(_) | Slot::Abandoned => None,
@@ -396,25 +453,27 @@ impl Calls {
                 *slot = Slot::Waiting(None);
                 Some(Outcome::Overdue)
             }
-            Slot::Done(..) | Slot::Stopped => match self.slots.remove(key.0) {
-                Slot::Done(after, result) => {
-                    *state = after;
-                    Some(Outcome::Done(result))
-                }
-                _ => Some(Outcome::Stopped),
-            },
+            Slot::Done(after, result) => {
+                std::mem::swap(state, after);
+                let result = std::mem::replace(result, Err(Failure::NotRun));
+                self.slots.remove(key.0);
+                Some(Outcome::Done(result))
+            }
+            Slot::Stopped => {
+                self.slots.remove(key.0);
+                Some(Outcome::Stopped)
+            }
         }
     }
 }
 
 impl Slot {
     /// Returns the waker of whoever waits.
-    #[inline]
+    #[inline(always)]
     fn fill(&mut self, outcome: Slot) -> Option<Waker> {
-        match std::mem::replace(self, outcome) {
-            Slot::Waiting(waker) => waker,
-            _ => None,
-        }
+        let waker = if let Slot::Waiting(waker) = self { waker.take() } else { None };
+        *self = outcome;
+        waker
     }
 }
 
@@ -423,12 +482,10 @@ impl Inbox {
     #[inline]
     fn start(&mut self, core: &mut Core<Tag>, now: Now) -> usize {
         let (mut unread, mut count) = (&self.commands[..], 0);
-        for (key, state, Job { shard, timeout, awaits }, length) in self.jobs.drain(..) {
+        for (key, state, Job { shard, timeout, owner, awaits }, length) in self.jobs.drain(..) {
             let commands = unread.split_off(..length).expect("a job comes with its command");
-            let deadline = timeout.and_then(|timeout| {
-                Some(Time(now.time.0.checked_add(timeout.as_nanos().try_into().ok()?)?))
-            });
-            let tag = Tag { key, is_command: shard.is_some(), seen: state.seen };
+            let deadline = timeout.deadline(now.time);
+            let tag = Tag { key, is_command: shard.is_some(), seen: state.seen, owner };
             count += usize::from(tag.is_command);
             match shard {
                 Some(shard) => {
@@ -454,17 +511,24 @@ mod tests {
 
     use super::*;
     use crate::Options;
+    use crate::api::job::Timeout;
 
     #[test]
     fn dropped_waits_do_not_pile_up_in_an_outage_and_the_others_go_on() {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let options = Options { seeds: vec![silent.local_addr().unwrap()], ..Options::default() };
-        let driver = Driver::new(Reactor::new(&options).unwrap(), Duration::ZERO).unwrap();
+        let driver =
+            Driver::new(Reactor::new(&options).unwrap(), (Uncommitted::new(1).into(), 0)).unwrap();
         let (mut session, waker) = (Session::new(SessionId(1)).into(), Waker::noop());
-        let wait = Job { shard: None, timeout: None, awaits: Awaits::Commit };
-        let wanted = driver.submit(&session, wait, &[], waker).unwrap();
+        let wait = Job {
+            shard: None,
+            timeout: Timeout::new(None),
+            owner: Owner(0),
+            awaits: Awaits::Commit,
+        };
+        let wanted = driver.submit(&mut session, wait, &[], waker).unwrap();
         for _ in 0..10 * MIN_ABANDONED {
-            driver.leave(driver.submit(&session, wait, &[], waker).unwrap(), true);
+            driver.leave(driver.submit(&mut session, wait, &[], waker).unwrap(), true);
             assert!(driver.poll(wanted, &mut session, waker, false).0.is_pending());
         }
         assert!(driver.with_core(|core, _| core.pending()) <= MIN_ABANDONED);
@@ -476,12 +540,14 @@ mod tests {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let options = Options { seeds: vec![silent.local_addr().unwrap()], ..Options::default() };
         for awaits in [Awaits::Confirmation, Awaits::Commit] {
-            let driver = Driver::new(Reactor::new(&options).unwrap(), Duration::ZERO).unwrap();
+            let driver =
+                Driver::new(Reactor::new(&options).unwrap(), (Uncommitted::new(1).into(), 0))
+                    .unwrap();
             let (mut session, waker) = (Session::new(SessionId(1)).into(), Waker::noop());
-            let job = Job { shard: None, timeout: None, awaits };
-            let wanted = driver.submit(&session, job, &[], waker).unwrap();
+            let job = Job { shard: None, timeout: Timeout::new(None), owner: Owner(0), awaits };
+            let wanted = driver.submit(&mut session, job, &[], waker).unwrap();
             for _ in 0..10 * MIN_ABANDONED {
-                driver.leave(driver.submit(&session, job, &[], waker).unwrap(), true);
+                driver.leave(driver.submit(&mut session, job, &[], waker).unwrap(), true);
                 assert!(driver.poll(wanted, &mut session, waker, false).0.is_pending());
             }
             assert!(driver.with_core(|core, _| core.pending()) <= MIN_ABANDONED);

@@ -8,6 +8,7 @@ mod commands;
 mod driver;
 mod error;
 mod fork;
+mod job;
 mod pool;
 mod replies;
 mod search;
@@ -16,7 +17,7 @@ mod uncommitted;
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 pub use args::{Arg, Args, End, Place, Scores};
@@ -140,7 +141,8 @@ impl Client {
     /// The token must not be used again, nor have a command in doubt.
     pub async fn resume(&self, token: &str) -> Result<Session, Error> {
         let mut session = self.resume_at_once(token)?;
-        session.judge_token(self.timeout).await?;
+        let timeout = session.take_timeout();
+        session.judge_token(timeout).await?;
         Ok(session)
     }
 
@@ -189,6 +191,10 @@ fn is_surely_good<T>(
         core.release(Release { worldline, shard, session, number });
     }
     Ok(true)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Runs blocking work on a thread of its own, so as to stall no executor.

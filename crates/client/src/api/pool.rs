@@ -3,13 +3,13 @@
 //! A call goes to the driver of the thread that makes it. A quiet client has one driver, so that it
 //! has few connections and one spinning task at most. More are brought in as the rate climbs.
 
-use std::future::poll_fn;
 use std::num::NonZero;
 use std::os::fd::OwnedFd;
+use std::pin::Pin;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
@@ -18,15 +18,13 @@ use tidemark_proto::Trust;
 use tidemark_runtime::Clock;
 
 use super::Error;
-use super::driver::{Driver, Help, Job, Key, Outcome, UNLED_AFTER};
+use super::driver::{Driver, Help, Key, UNLED_AFTER};
 use super::fork::Process;
+use super::job::{Job, Outcome};
 use super::search::{Finding, Origin, SEARCH_AFTER, Search};
+use super::uncommitted::{Owner, Uncommitted};
 use crate::{ConnectError, Core, Lent, Options, Reactor, Switchboard};
 
-/// About a round trip to a worker on the same machine or rack.
-const SPIN: Duration = Duration::from_micros(150);
-/// With fewer cores, spinning would take the one that the reply needs.
-const MIN_CORES_TO_SPIN: usize = 4;
 const CORES_PER_DRIVER: usize = 2;
 const MAX_DEFAULT_DRIVERS: usize = 16;
 /// A fraction of what one can carry, so that a client that is held back by its drivers gets more.
@@ -36,9 +34,11 @@ const RESIZE_EVERY: Duration = Duration::from_millis(20);
 const MIN_SHARING_DRIVERS: usize = 6;
 const DRIVERS_PER_IO_THREAD: usize = 8;
 
-/// Dropping it ends the thread.
+/// Dropping it ends the thread. Every call reads it, so it keeps clear of its reference count.
+#[repr(align(128))]
 pub struct Pool {
     pub shards: usize,
+    pub uncommitted: Arc<Uncommitted>,
     shared: Arc<Shared>,
     process: Process,
 }
@@ -52,7 +52,7 @@ struct Shared {
     options: Options,
     trust: Trust,
     multiplexer: Option<Switchboard>,
-    spin: Duration,
+    uncommitted: Arc<Uncommitted>,
     /// An eventfd that wakes the thread.
     alarm: OwnedFd,
     /// Whether the thread has stopped watching, because no calls were being made.
@@ -98,7 +98,7 @@ impl Pool {
                 .transpose()?,
             options,
             trust,
-            spin: if cores >= MIN_CORES_TO_SPIN { SPIN } else { Duration::ZERO },
+            uncommitted: Uncommitted::new(most).into(),
             alarm: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
                 .map_err(std::io::Error::from)?,
             is_asleep: AtomicBool::new(false),
@@ -113,7 +113,12 @@ impl Pool {
             let guard = guard;
             guard.0.watch(Search::new(origin));
         })?;
-        Ok(Pool { shards: shards.expect("it was waited for"), shared, process: Process::current() })
+        Ok(Pool {
+            shards: shards.expect("it was waited for"),
+            uncommitted: shared.uncommitted.clone(),
+            shared,
+            process: Process::current(),
+        })
     }
 
     /// In a forked child the thread is gone, and a lock may be held for ever.
@@ -127,6 +132,7 @@ impl Pool {
         if self.shared.is_replaced.load(Acquire) { Err(Error::Replaced) } else { Ok(()) }
     }
 
+    #[inline]
     pub fn driver(&self, index: usize) -> &Driver {
         self.shared.driver(index)
     }
@@ -136,48 +142,40 @@ impl Pool {
         self.shared.newest_driver().expect("there is always one")
     }
 
-    /// Submits a job when first polled, and keeps its ticket in `ticket` until it is done. If the
-    /// future is dropped, the job goes on, and a call with no job takes up the wait again.
+    pub fn new_owner(&self) -> Owner {
+        static OWNERS: AtomicU64 = AtomicU64::new(0);
+        Owner(OWNERS.fetch_add(1, Relaxed))
+    }
+
+    /// Returns `None` if the client has stopped. The caller has checked the process.
     #[inline]
-    pub async fn call(
+    pub fn submit(
         &self,
         state: &mut Lent,
-        mut job: Option<(Job, &[u8])>,
-        ticket: &mut Option<Ticket>,
-        driver_used: &mut usize,
-    ) -> Outcome {
-        let (shared, mut guard) = (&*self.shared, LeaveOnDrop(self, None));
-        poll_fn(|context| {
-            if !self.process.is_current() {
-                return Poll::Ready(ticket.map_or(Outcome::NotSent, |_| Outcome::Stopped));
-            }
-            let in_use = shared.in_use.load(Acquire);
-            if let Some((job, command)) = job.take() {
-                let driver = thread_number() % in_use;
-                let key = shared.driver(driver).submit(state, job, command, context.waker());
-                *ticket = key.map(|key| Ticket { driver, key });
-                (guard.1, *driver_used) = (*ticket, driver);
-                if shared.is_asleep.load(SeqCst) && shared.is_asleep.swap(false, SeqCst) {
-                    shared.wake();
-                }
-                return key.map_or(Poll::Ready(Outcome::NotSent), |_| Poll::Pending);
-            }
-            let Ticket { driver, key } = ticket.expect("a call is under way");
-            let (outcome, help) = shared.driver(driver).poll(
-                key,
-                state,
-                context.waker(),
-                in_use >= MIN_SHARING_DRIVERS,
-            );
-            if help == Help::WakeThread {
-                shared.wake();
-            }
-            ticket
-                .take_if(|_| matches!(outcome, Poll::Ready(Outcome::Done(..) | Outcome::Stopped)));
-            guard.1 = ticket.filter(|_| outcome.is_pending());
-            outcome
-        })
-        .await
+        job: Job,
+        command: &[u8],
+        waker: &Waker,
+    ) -> Option<Ticket> {
+        let shared = &*self.shared;
+        let (thread, in_use) = (thread_number(), shared.in_use.load(Acquire));
+        let driver = if thread < in_use { thread } else { thread % in_use };
+        let key = shared.driver(driver).submit(state, job, command, waker);
+        if shared.is_asleep.load(SeqCst) && shared.is_asleep.swap(false, SeqCst) {
+            shared.wake();
+        }
+        key.map(|key| Ticket { driver, key })
+    }
+
+    /// Waits for the call in `ticket`, which it takes once that is done. If the future is dropped,
+    /// the call goes on, and can be waited for again. `is_fresh` if this poll has just submitted it.
+    #[inline]
+    pub fn outcome<'a>(
+        &'a self,
+        state: &'a mut Lent,
+        ticket: &'a mut Option<Ticket>,
+        is_fresh: bool,
+    ) -> impl Future<Output = Outcome> {
+        Waiting { pool: self, state, ticket, is_fresh, is_over: false }
     }
 
     /// Nobody will ever want the call's outcome.
@@ -197,13 +195,46 @@ impl Drop for Pool {
     }
 }
 
-struct LeaveOnDrop<'a>(&'a Pool, Option<Ticket>);
+struct Waiting<'a> {
+    pool: &'a Pool,
+    state: &'a mut Lent,
+    ticket: &'a mut Option<Ticket>,
+    is_fresh: bool,
+    is_over: bool,
+}
 
-impl Drop for LeaveOnDrop<'_> {
+impl Future for Waiting<'_> {
+    type Output = Outcome;
+
+    #[inline]
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Outcome> {
+        let Waiting { pool, state, ticket, is_fresh, is_over } = self.get_mut();
+        let Some(Ticket { driver, key }) = ticket.filter(|_| pool.process.is_current()) else {
+            return Poll::Ready(ticket.map_or(Outcome::NotSent, |_| Outcome::Stopped));
+        };
+        if std::mem::take(is_fresh) {
+            return Poll::Pending;
+        }
+        let uses_multiplexer = pool.shared.in_use.load(Relaxed) >= MIN_SHARING_DRIVERS;
+        let (outcome, help) =
+            pool.driver(driver).poll(key, state, context.waker(), uses_multiplexer);
+        if help == Help::WakeThread {
+            pool.shared.wake();
+        }
+        ticket.take_if(|_| matches!(outcome, Poll::Ready(Outcome::Done(..) | Outcome::Stopped)));
+        *is_over = outcome.is_ready();
+        outcome
+    }
+}
+
+impl Drop for Waiting<'_> {
     #[inline]
     fn drop(&mut self) {
-        if let Some(Ticket { driver, key }) = self.1.filter(|_| self.0.process.is_current()) {
-            self.0.driver(driver).leave(key, false);
+        if let Some(Ticket { driver, key }) = *self.ticket
+            && !self.is_over
+            && self.pool.process.is_current()
+        {
+            self.pool.driver(driver).leave(key, false);
         }
     }
 }
@@ -258,7 +289,7 @@ impl Shared {
             let lineage = Lineage::of(reactor.core().view().expect("the first is waited for"));
             reactor.core().bind_to(lineage);
         }
-        let driver = Driver::new(reactor, self.spin)?;
+        let driver = Driver::new(reactor, (self.uncommitted.clone(), index))?;
         self.drivers[index].get_or_init(|| driver);
         Ok(())
     }

@@ -2,7 +2,9 @@
 
 use std::cell::Cell;
 use std::fmt;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use tidemark_command::CommandWriter;
@@ -10,10 +12,10 @@ use tidemark_command::{Command, Reply, Route, encode_command, shard_of};
 use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, Token};
 
-use super::driver::{Awaits, Job, Outcome};
+use super::job::{Awaits, Job, Outcome, Timeout};
 use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
-use super::uncommitted::Uncommitted;
+use super::uncommitted::{LogSet, Owner};
 use super::{Args, Error, Rollback, is_surely_good, read_token};
 use crate::{Failure, Lent, Replies};
 
@@ -37,16 +39,20 @@ thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 pub struct Session {
     pool: Arc<Pool>,
     state: Lent,
-    uncommitted: Uncommitted,
-    /// The command under way, or one whose outcome nobody has seen.
+    owner: Owner,
+    /// The logs that its uncommitted commands may be in.
+    logs: LogSet,
+    /// How many of its operations an earlier holder made. Their commands are in no log.
+    inherited: u64,
+    /// The command under way, or one whose outcome nobody has seen. That has the real `state`.
     unresolved: Option<Ticket>,
     /// The driver of its last call.
     driver: usize,
     /// The loss that it has been told of, and has not acknowledged. Its next call may go to a
     /// driver that has not heard of that rollback yet.
     loss: Option<Box<Rollback>>,
-    timeout: Option<Duration>,
-    next_timeout: Option<Duration>,
+    timeout: Timeout,
+    next_timeout: Timeout,
     ended: Option<Box<Error>>,
     /// Of the token that it was resumed from.
     basis: Option<Box<Basis>>,
@@ -67,6 +73,10 @@ impl Drop for Wait<'_> {
 impl Drop for Session {
     fn drop(&mut self) {
         drop(Wait(&self.pool, self.unresolved));
+        let may_have_lost = self.unresolved.is_some() || self.state.session.after().is_some();
+        if may_have_lost && self.pool.check_process().is_ok() {
+            self.pool.uncommitted.forget(self.owner, self.logs);
+        }
     }
 }
 
@@ -76,17 +86,19 @@ impl Session {
         state: tidemark_dpr::Session,
         timeout: Option<Duration>,
     ) -> Session {
-        let (uncommitted, unresolved, driver, loss, next_timeout, ended, basis) =
-            Default::default();
+        let (logs, inherited, unresolved, driver, loss, ended, basis) = Default::default();
+        let (owner, timeout) = (pool.new_owner(), Timeout::new(timeout));
         Session {
             pool,
             state: state.into(),
-            uncommitted,
+            owner,
+            logs,
+            inherited,
             unresolved,
             driver,
             loss,
             timeout,
-            next_timeout,
+            next_timeout: timeout,
             ended,
             basis,
             unjudged_token: None,
@@ -95,6 +107,7 @@ impl Session {
 
     /// Becomes the session that a token describes.
     pub(super) fn take_over(&mut self, Token { session, basis, .. }: Token) {
+        self.inherited = session.issued();
         self.state = Lent { session, seen: Some(basis.point) };
         self.basis = Some(Box::new(basis));
     }
@@ -111,7 +124,7 @@ impl Session {
     /// # Ok(()) }
     /// ```
     pub fn within(&mut self, timeout: Duration) -> &mut Session {
-        self.next_timeout = Some(timeout);
+        self.next_timeout = Timeout::new(Some(timeout));
         self
     }
 
@@ -154,18 +167,19 @@ impl Session {
 
     #[inline]
     pub(super) async fn send(&mut self, command: impl Args) -> Result<Replies, Error> {
-        let mut timeout = self.next_timeout.take().or(self.timeout);
+        let mut timeout = self.take_timeout();
         self.check_current()?;
         if self.unjudged_token.is_some() {
             timeout = Box::pin(self.judge_token(timeout)).await?;
         }
-        let shard = self.prepare(&command)?;
-        let job = Some((
-            Job { shard: Some(shard), timeout, awaits: Awaits::Commit },
-            self.uncommitted.unanswered(),
-        ));
-        let outcome =
-            self.pool.call(&mut self.state, job, &mut self.unresolved, &mut self.driver).await;
+        // This is ready at once. Nothing borrows the command across it, which would need `Sync`.
+        let (mut command, session) = (Some(command), &mut *self);
+        poll_fn(move |context| {
+            let command = command.take().expect("it is polled once");
+            Poll::Ready(session.submit(&command, timeout, context.waker()))
+        })
+        .await?;
+        let outcome = self.pool.outcome(&mut self.state, &mut self.unresolved, true).await;
         self.conclude(outcome)
     }
 
@@ -191,11 +205,7 @@ impl Session {
         }
         self.unresolved?;
         loop {
-            match self
-                .pool
-                .call(&mut self.state, None, &mut self.unresolved, &mut self.driver)
-                .await
-            {
+            match self.pool.outcome(&mut self.state, &mut self.unresolved, false).await {
                 Outcome::Overdue => {}
                 outcome => return Some(self.conclude(outcome)),
             }
@@ -204,23 +214,19 @@ impl Session {
 
     /// Waits until every operation so far is committed, and so will survive any failure.
     pub async fn wait_committed(&mut self) -> Result<(), Error> {
-        let timeout = self.next_timeout.take().or(self.timeout);
+        let timeout = self.take_timeout();
         self.check_current()?;
         let timeout = self.judge_token(timeout).await?;
-        self.wait(Job { shard: None, timeout, awaits: Awaits::Commit }).await
+        self.wait(Awaits::Commit, timeout).await
     }
 
     /// Judges any unjudged token by a view that has all that anyone has been told.
     /// A bad one ends the session. Returns what is left of the timeout.
-    pub(super) async fn judge_token(
-        &mut self,
-        timeout: Option<Duration>,
-    ) -> Result<Option<Duration>, Error> {
+    pub(super) async fn judge_token(&mut self, timeout: Timeout) -> Result<Timeout, Error> {
         let Some((token, resumed_at)) = self.unjudged_token.as_deref() else { return Ok(timeout) };
         let (began, blank) = (Instant::now(), tidemark_dpr::Session::new(self.state.session.id()));
         let mut asker = Session::new(self.pool.clone(), blank, None);
-        let time_left = || timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
-        asker.wait(Job { shard: None, timeout, awaits: Awaits::Confirmation }).await?;
+        asker.wait(Awaits::Confirmation, timeout).await?;
         let read = self.pool.driver(asker.driver).with_core(|core, now| {
             let read = read_token(core, now, token)?;
             // That view is newer than the resumption, so it leaves no doubt.
@@ -229,17 +235,20 @@ impl Session {
         let token = read.map_err(|bad| self.end(bad.into()))?;
         self.take_over(token);
         (self.driver, self.unjudged_token) = (asker.driver, None);
-        Ok(time_left())
+        Ok(timeout.less(began.elapsed()))
     }
 
-    async fn wait(&mut self, job: Job) -> Result<(), Error> {
+    async fn wait(&mut self, awaits: Awaits, timeout: Timeout) -> Result<(), Error> {
         self.check_current()?;
-        let mut wait = Wait(&self.pool, None);
-        let outcome =
-            self.pool.call(&mut self.state, Some((job, &[])), &mut wait.1, &mut self.driver).await;
+        let job = Job { shard: None, timeout, owner: self.owner, awaits };
+        let ticket = poll_fn(|context| {
+            Poll::Ready(self.pool.submit(&mut self.state, job, &[], context.waker()))
+        });
+        let mut wait = Wait(&self.pool, ticket.await);
+        self.driver = wait.1.map_or(self.driver, |ticket| ticket.driver);
+        let outcome = self.pool.outcome(&mut self.state, &mut wait.1, true).await;
         drop(wait);
         let Outcome::Done(result) = outcome else { return Err(self.end_stopped()) };
-        self.uncommitted.drop_through(self.state.session.committed());
         result.map(drop).map_err(|failure| self.explain(failure))
     }
 
@@ -247,14 +256,14 @@ impl Session {
     /// Repeating it does nothing, and never accepts a later loss. If it was an earlier holder of the
     /// session that was told, this may wait for the client to hear of that rollback.
     pub async fn acknowledge(&mut self, rollback: &Rollback) -> Result<(), Error> {
-        let timeout = self.next_timeout.take().or(self.timeout);
+        let timeout = self.take_timeout();
         self.check_usable()?;
         let timeout = self.judge_token(timeout).await?;
         if let Some(loss) = self.loss.take_if(|loss| loss.worldline == rollback.worldline) {
             let id = self.state.session.id();
             self.state.session =
                 tidemark_dpr::Session::restore(id, loss.worldline, loss.kept, [], Time(0));
-            self.uncommitted = Uncommitted::default();
+            self.forget_lost();
             return Ok(());
         }
         // It is a repeat or a mistake, or else an earlier holder of the session was told.
@@ -270,7 +279,7 @@ impl Session {
                 .acknowledge(rollback.worldline, &core.view().expect("it is in use").frontier))
         })?;
         if self.issued() < issued {
-            self.uncommitted = Uncommitted::default();
+            self.forget_lost();
         }
         outcome.map_err(|error| match error {
             AckError::Expired => Error::Expired,
@@ -280,17 +289,13 @@ impl Session {
     }
 
     /// Moves to a driver whose view has the rollback that began `worldline`, if anyone was told of it.
-    async fn hear_of(
-        &mut self,
-        worldline: WorldLine,
-        timeout: Option<Duration>,
-    ) -> Result<(), Error> {
+    async fn hear_of(&mut self, worldline: WorldLine, timeout: Timeout) -> Result<(), Error> {
         let driver = self.pool.driver(self.driver);
         let fenced = driver.with_core(|core, _| core.view().expect("it is in use").frontier.fenced);
         if worldline > fenced.max(self.worldline()) {
             let blank = tidemark_dpr::Session::new(self.state.session.id());
             let mut asker = Session::new(self.pool.clone(), blank, None);
-            asker.wait(Job { shard: None, timeout, awaits: Awaits::Confirmation }).await?;
+            asker.wait(Awaits::Confirmation, timeout).await?;
             self.driver = asker.driver;
         }
         Ok(())
@@ -329,30 +334,46 @@ impl Session {
         Ok(token)
     }
 
-    /// Encodes a command, finds its shard, and keeps it as the one that is unanswered.
+    /// Encodes a command, finds its shard, and makes it the one that is under way.
     #[inline]
-    fn prepare(&mut self, args: &impl Args) -> Result<ShardId, Error> {
+    fn submit(&mut self, args: &impl Args, timeout: Timeout, waker: &Waker) -> Result<(), Error> {
         // A thread that is ending, as `main` is when C's exit handlers run, has no buffer left.
         let mut command = SCRATCH.try_with(Cell::take).unwrap_or_default();
         let mut writer = CommandWriter::new(&mut command);
         args.for_each(&mut |arg| writer.push(arg));
         writer.finish();
-        let shard = self.shard_for(&command)?;
-        self.uncommitted.push(self.state.session.issued() + 1, &command);
+        self.submit_encoded(self.shard_for(&command)?, &command, timeout, waker);
         command.clear();
         command.shrink_to(MAX_SCRATCH_BYTES);
         let _ = SCRATCH.try_with(|scratch| scratch.set(command));
-        Ok(shard)
+        Ok(())
+    }
+
+    #[inline]
+    fn submit_encoded(&mut self, shard: ShardId, command: &[u8], timeout: Timeout, waker: &Waker) {
+        let job = Job { shard: Some(shard), timeout, owner: self.owner, awaits: Awaits::Commit };
+        self.unresolved = self.pool.submit(&mut self.state, job, command, waker);
+        if let Some(Ticket { driver, .. }) = self.unresolved {
+            self.driver = driver;
+            self.logs.insert(driver);
+        }
+    }
+
+    #[inline]
+    pub(super) fn take_timeout(&mut self) -> Timeout {
+        std::mem::replace(&mut self.next_timeout, self.timeout)
+    }
+
+    /// For a session that has just accepted a loss.
+    fn forget_lost(&mut self) {
+        self.inherited = self.inherited.min(self.issued());
+        self.pool.uncommitted.forget(self.owner, std::mem::take(&mut self.logs));
     }
 
     #[inline]
     fn conclude(&mut self, outcome: Outcome) -> Result<Replies, Error> {
         match outcome {
-            Outcome::Done(result) => {
-                self.uncommitted.settle(result.is_ok());
-                self.uncommitted.drop_through(self.state.session.committed());
-                result.map_err(|failure| self.explain(failure))
-            }
+            Outcome::Done(result) => result.map_err(|failure| self.explain(failure)),
             Outcome::Overdue => Err(Error::TimedOut),
             Outcome::Stopped => match self.end_stopped() {
                 Error::Replaced => Err(Error::InDoubt),
@@ -380,6 +401,7 @@ impl Session {
         self.loss.as_ref().map_or(Ok(()), |loss| Err(Error::Rollback(Rollback::clone(loss))))
     }
 
+    #[inline]
     fn shard_for(&self, encoded: &[u8]) -> Result<ShardId, Error> {
         let invalid = |why: &dyn fmt::Display| Error::Invalid(why.to_string());
         let (command, _) = Command::parse(encoded).map_err(|error| invalid(&error))?;
@@ -390,10 +412,15 @@ impl Session {
         }
     }
 
+    #[cold]
     fn explain(&mut self, failure: Failure) -> Error {
         match failure {
             Failure::Lost(tidemark_dpr::Rollback { worldline, kept, issued }) => {
-                let lost = self.uncommitted.operations();
+                let lost = self.pool.uncommitted.lost(self.owner, self.logs);
+                // A log drops only what some driver has seen committed.
+                if (lost.len() as u64) < issued - kept.max(self.inherited) {
+                    return self.end(BadToken::OtherHistory.into());
+                }
                 let loss = self.loss.insert(Box::new(Rollback { worldline, kept, issued, lost }));
                 Error::Rollback(Rollback::clone(loss))
             }
@@ -426,7 +453,7 @@ impl fmt::Debug for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Session")
             .field("issued", &self.issued())
-            .field("uncommitted", &self.uncommitted.operations())
+            .field("known_committed", &self.known_committed())
             .field("is_unresolved", &self.unresolved.is_some())
             .finish_non_exhaustive()
     }
