@@ -112,6 +112,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
 | 113 | [Testers](113-testers.md) |
 | 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |
+| 160 | [Numbered databases are keyspaces inside shards](160-numbered-databases.md) |
 | 162 | [`WATCH` is a write that the shard remembers](162-watch.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
 | 190 | [Redis and Valkey, as an expert would run them](190-redis-and-valkey-again.md) |

@@ -137,6 +137,11 @@ enum tidemark_status tidemark_client_free(struct tidemark_client client);
 enum tidemark_status tidemark_session_new(struct tidemark_client client,
                                           struct tidemark_session *session);
 
+// Starts a session in a numbered database, from 0 to 15. It stays there, also once it is resumed.
+enum tidemark_status tidemark_session_in(struct tidemark_client client,
+                                         uint32_t database,
+                                         struct tidemark_session *session);
+
 // Takes over a session by the token that its last holder gave. It does not wait. If only the
 // cluster can tell that the token is bad, the session's commands and waits get
 // `TIDEMARK_BAD_TOKEN` instead, and none of them runs.

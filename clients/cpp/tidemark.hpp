@@ -225,9 +225,9 @@ class Client {
         detail::check(tidemark_connect(gateway.c_str(), &options, &owned_.handle));
     }
 
-    Session session() const {
+    Session session(uint32_t database = 0) const {
         Session session;
-        detail::check(tidemark_session_new(owned_.handle, &session.state_->handle));
+        detail::check(tidemark_session_in(owned_.handle, database, &session.state_->handle));
         return session;
     }
 

@@ -104,7 +104,7 @@ namespace Tidemark
         ~Client() => Dispose();
         public void Dispose() => Native.tidemark_client_free(handle);
 
-        public Session Session() => Opened(Native.tidemark_session_new(handle, out var session), session);
+        public Session Session(uint database = 0) => Opened(Native.tidemark_session_in(handle, database, out var session), session);
         public Session Resume(string token) => Opened(Native.tidemark_resume(handle, token, out var session), session);
 
         Session Opened(Status status, ulong session)
@@ -342,7 +342,7 @@ namespace Tidemark
         [DllImport(Library)] static extern IntPtr tidemark_message();
         [DllImport(Library)] internal static extern Status tidemark_connect([MarshalAs(Text)] string gateway, Options options, out ulong client);
         [DllImport(Library)] internal static extern Status tidemark_client_free(ulong client);
-        [DllImport(Library)] internal static extern Status tidemark_session_new(ulong client, out ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_session_in(ulong client, uint database, out ulong session);
         [DllImport(Library)] internal static extern Status tidemark_resume(ulong client, [MarshalAs(Text)] string token, out ulong session);
         [DllImport(Library)] internal static extern Status tidemark_session_free(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_set_timeout(ulong session, uint timeoutMs);

@@ -227,6 +227,9 @@ class Python(unittest.TestCase):
             copy = pickle.loads(pickle.dumps(error))
             self.assertEqual((repr(copy), vars(copy)), (repr(error), vars(error)))
 
+    def test_gateways_with_different_databases_are_refused(self):
+        self.assertRaises(ValueError, tidemark.Client, "redis://a/1", "redis://b")
+
     def test_the_first_connection_takes_no_import_lock_for_a_forked_child_to_inherit(self):
         program = (
             "import sys, tidemark; known = set(sys.modules);"

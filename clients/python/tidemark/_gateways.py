@@ -17,6 +17,8 @@ from ._errors import Command
 MAX_REQUEST_BYTES = 64 << 20
 MAX_REQUEST_ARGUMENTS = 1 << 20
 
+DATABASES = range(16)
+
 # redis-py's settings that decide the shape of a typed command's reply.
 _REPLY_SETTINGS = ("protocol", "legacy_responses")
 
@@ -72,6 +74,9 @@ class Gateways:
         # The pools only read the URLs and options. redis-py's own would lend out a connection that
         # an interrupted call left with a reply unread, and its clients send commands again.
         self._pools = [pool_class.from_url(u, **{"socket_timeout": 10.0, **options}) for u in urls]
+        # A session stays in the database of the gateway that happened to start it.
+        if len({int(it.connection_kwargs.get("db", 0)) for it in self._pools} & {*DATABASES}) > 1:
+            raise ValueError("give every gateway's URL the same database")
         self._encoder = self._pools[0].get_encoder()
         settings = self._pools[0].connection_kwargs
         shape = {name: settings[name] for name in _REPLY_SETTINGS if name in settings}

@@ -4,6 +4,7 @@ import { Redis, type RedisOptions } from "ioredis";
 
 import { type Argument, TidemarkError } from "./errors.js";
 
+const DATABASES = 16;
 /** Replies come in order, so new requests avoid a connection whose oldest has waited this long. */
 const STALLED_AFTER_MS = 50;
 /** To each gateway, for quick requests and again for those that may wait. */
@@ -115,6 +116,10 @@ export class Gateways {
       if (replyMapping === "resp3") {
         throw new TidemarkError('replyMapping "resp3" would corrupt binary fields; leave it out');
       }
+    }
+    // A session stays in the database of the gateway that happened to start it.
+    if (new Set(all.map(({ db }) => db ?? 0).filter((db) => db < DATABASES)).size > 1) {
+      throw new TidemarkError("give every gateway's URL the same database");
     }
     this.stringNumbers = Boolean(all[0].stringNumbers);
     this.#gateways = all.map((it) => ({ options: { ...it, ...REQUIRED }, quick: [], waiting: [] }));

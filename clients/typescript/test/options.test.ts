@@ -12,6 +12,7 @@ test("an option that would be ignored or do harm is refused", () => {
   assert.throws(() => new Client(["redis://a"], { redis: { keyPrefix: "test:" } }), /keyPrefix/);
   assert.throws(() => new Client(["redis://a", "redis://b?keyPrefix=test:"]), /keyPrefix/);
   assert.throws(() => new Client(["redis://a"], { redis: { replyMapping: "resp3" } }), /binary/);
+  assert.throws(() => new Client(["redis://a/1", "redis://b"]), /same database/);
 });
 
 test("any bytes are sent as bytes, and other objects not at all", () => {

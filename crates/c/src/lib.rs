@@ -143,10 +143,21 @@ pub extern "C" fn tidemark_session_new(
     client: tidemark_client,
     session: Option<&mut MaybeUninit<tidemark_session>>,
 ) -> tidemark_status {
+    tidemark_session_in(client, 0, session)
+}
+
+/// Starts a session in a numbered database, from 0 to 15. It stays there, also once it is resumed.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidemark_session_in(
+    client: tidemark_client,
+    database: u32,
+    session: Option<&mut MaybeUninit<tidemark_session>>,
+) -> tidemark_status {
     status_of(|| {
         let handle = output(session, tidemark_session { id: 0 })?;
         let connection = handles::get::<Connection>(client.id)?;
-        handle.id = session::open(connection.client.session(), connection.timeout);
+        let opened = connection.client.session_in(database).map_err(explain)?;
+        handle.id = session::open(opened, connection.timeout);
         Ok(())
     })
 }

@@ -303,7 +303,11 @@ fn every_type_and_deadline_comes_back_exactly_and_survives_a_crash() {
         "GEOADD map 13.4 38.1 ann".to_owned(),
         "SETBIT bits 1 1".to_owned(),
     ];
-    commands.iter().for_each(|command| client.call::<()>(command).unwrap());
+    for database in ["SELECT 5", "SELECT 0"] {
+        client.call::<()>(database).unwrap();
+        commands.iter().for_each(|command| client.call::<()>(command).unwrap());
+    }
+    client.call::<()>("SET only-here 1").unwrap();
     let token: String = client.call("SESSION NEW").unwrap();
     let backup = back_up(&source, "backup", "1GiB");
 
@@ -312,8 +316,14 @@ fn every_type_and_deadline_comes_back_exactly_and_survives_a_crash() {
     succeed(&target, "restore", &backup);
     target.crash();
     target.start(flags);
-    let restored = dump(&mut target.connect());
-    assert!(restored.len() == 12 && restored == dump(&mut client));
+    let mut restored = target.connect();
+    for (database, keys) in [("SELECT 5", 12), ("SELECT 6", 0), ("SELECT 0", 13)] {
+        let dumps =
+            [&mut restored, &mut client].map(|it| (it.call::<()>(database).unwrap(), dump(it)).1);
+        assert!(dumps[0].len() == keys && dumps[0] == dumps[1], "{database}");
+    }
+    restored.call::<()>("FLUSHDB").unwrap();
+    assert!(!spawn(&target, "restore", &backup).wait_for_exit().success(), "database 5 has keys");
     let refusal = target.connect().call::<()>(&format!("SESSION INFO {token}")).unwrap_err();
     assert_eq!(refusal.code(), Some("BADTOKEN"));
 }

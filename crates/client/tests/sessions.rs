@@ -876,3 +876,16 @@ fn no_session_is_handed_over_with_a_stamp_that_is_older_than_any_receipt() {
     let current = cluster.worker.lock().unwrap().view.frontier.stamp();
     assert_eq!(token.unwrap().stamp, current, "shards may refuse this stamp");
 }
+
+#[test]
+fn a_session_stays_in_its_database_when_it_is_resumed() {
+    let (_cluster, client) = Cluster::with_client();
+    let mut session = client.session_in(3).unwrap();
+    block_on(async {
+        session.mset([("a", 1), ("b", 2)]).await.unwrap();
+        let mut resumed = client.resume(&session.token().await.unwrap()).await.unwrap();
+        assert_eq!(resumed.mget(["a", "b"]).to().await, Ok((1, 2)));
+        assert_eq!(client.session().get("a").await, Ok(None));
+    });
+    assert!(client.session_in(16).is_err());
+}

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use tidemark_command::reply::Item;
-use tidemark_command::{SPECS, Spec};
+use tidemark_command::{Database, SPECS, Spec};
 
 use super::conversation::{Keyword, Turn};
 use super::refusal::Refusal;
@@ -127,7 +127,7 @@ const OWN: &[(&str, i32, &str)] = &[
     ("time", 1, "Returns the gateway's clock"),
     ("hello", -1, "Chooses the protocol's version"),
     ("auth", -2, "Gives the password"),
-    ("select", 2, "Chooses database 0, the only one"),
+    ("select", 2, "Chooses a database: 0 is sharded, and each of 1 to 15 is on one shard"),
     ("quit", -1, "Closes the connection"),
     ("reset", 1, "Resets everything about the connection but its session"),
     ("client", -2, "Names or describes this connection"),
@@ -257,7 +257,7 @@ pub fn config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
     let mut settings = vec![
         ("save", String::new()),
         ("appendonly", "yes".to_owned()),
-        ("databases", "1".to_owned()),
+        ("databases", Database::COUNT.to_string()),
         ("maxmemory-policy", "noeviction".to_owned()),
         ("timeout", "0".to_owned()),
         ("port", turn.config.ports.session.to_string()),

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::{Answer, Call, Core, Failure, Lent, Mode, Returned};
+use tidemark_command::Database;
 use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::{Now, Session, ShardId, Time};
 use tidemark_proto::View;
@@ -158,6 +159,7 @@ pub struct Conversation {
     pub ports: Ports,
     pub output: Buffer,
     pub protocol: Protocol,
+    pub database: Database,
     /// The connection's own session, unless the client has it.
     pub session: Option<Session>,
     /// Set once one of that session's data commands has failed, until `SESSION RESET`.
@@ -222,6 +224,7 @@ impl Conversation {
             ports,
             output: Buffer::default(),
             protocol: Protocol::Resp2,
+            database: Database::SHARDED,
             session: Some(session),
             halt: None,
             may_resend: true,

@@ -1,7 +1,7 @@
 //! Data commands on a connection's own session, alone, pipelined, or in a transaction.
 
 use tidemark_client_core::{Answer, Failure, Mode};
-use tidemark_command::{Command, Route, encode_command, shard_of, words_of};
+use tidemark_command::{Command, Database, Route, encode_command, shard_of, words_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
@@ -26,8 +26,13 @@ const MAX_SOURCES_BYTES: usize = 4 << 20;
 
 /// Appends a command to `out`, and checks its name and its number of arguments.
 #[inline]
-pub fn encode<'a>(out: &'a mut Vec<u8>, args: &[&[u8]]) -> Result<Command<'a>, Refusal> {
+pub fn encode<'a>(
+    out: &'a mut Vec<u8>,
+    database: Database,
+    args: &[&[u8]],
+) -> Result<Command<'a>, Refusal> {
     let start = out.len();
+    database.write_prefix(out);
     encode_command(out, args);
     Ok(Command::parse(&out[start..])?.0)
 }
@@ -44,6 +49,7 @@ pub fn shard_for(route: Route, view: &View) -> Option<ShardId> {
 
 /// Consecutive commands for one shard, in the turn's scratch. They run together or not at all.
 pub struct Run {
+    database: Database,
     shard: ShardId,
     operations: u32,
     limit: u32,
@@ -63,7 +69,9 @@ impl Run {
         if self.operations == self.limit || bytes > MAX_RUN_BYTES || !is_data {
             return false;
         }
-        let found = encode(turn.scratch, args).ok().filter(|c| self.may_grow || !c.may_grow());
+        let found = encode(turn.scratch, self.database, args)
+            .ok()
+            .filter(|c| self.may_grow || !c.may_grow());
         let is_write = found.is_some_and(|command| command.is_write());
         let found = found.filter(|_| !(is_write && turn.may_be_given_up));
         let route = found.and_then(|command| command.route().ok());
@@ -134,11 +142,12 @@ impl Transaction {
         self.encoded.capacity() + self.ends.capacity() * size_of::<usize>() + watched
     }
 
-    fn queue(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
-        let command = encode(&mut self.encoded, args)?;
+    /// `database` is the connection's, which says what is refused at once.
+    fn queue(&mut self, database: Database, args: &[&[u8]]) -> Result<(), Refusal> {
+        let command = encode(&mut self.encoded, Database::SHARDED, args)?;
         self.has_write |= command.is_write();
         self.has_script |= is_about_scripts(args[0]);
-        if command.route()? == Route::EveryShard {
+        if command.route_in(database)? == Route::EveryShard {
             return Err(Refusal::other("a cluster-wide command is not allowed in a transaction"));
         }
         self.ends.push(self.encoded.len());
@@ -150,16 +159,20 @@ impl Transaction {
     }
 
     /// Appends the whole as the one command `EXEC`.
-    pub fn encode<'a>(&self, out: &'a mut Vec<u8>) -> Result<Command<'a>, Refusal> {
+    pub fn encode<'a>(
+        &self,
+        out: &'a mut Vec<u8>,
+        database: Database,
+    ) -> Result<Command<'a>, Refusal> {
         if self.is_unguarded {
             return Err(Refusal::Unguarded);
         }
         if self.is_spoiled {
             return Err(Refusal::ExecAbort);
         }
-        let condition = self.watched.as_ref().map(|it| it.condition());
+        let condition = self.watched.as_ref().map(|it| it.condition(database)).transpose()?;
         let head = [&b"exec"[..]].into_iter().chain(condition.as_deref());
-        encode(out, &head.chain(self.commands()).collect::<Vec<_>>())
+        encode(out, database, &head.chain(self.commands()).collect::<Vec<_>>())
     }
 
     fn commands(&self) -> impl Iterator<Item = &[u8]> {
@@ -192,7 +205,7 @@ impl Conversation {
     #[inline]
     pub fn start_data(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         turn.scratch.clear();
-        let command = encode(turn.scratch, args)?;
+        let command = encode(turn.scratch, self.database, args)?;
         let (route, may_grow, has_write) =
             (command.route()?, command.may_grow(), command.is_write());
         if let Some(outcome) = self.hold_data(turn, has_write) {
@@ -200,6 +213,7 @@ impl Conversation {
         }
         match shard_for(route, turn.view()) {
             Some(shard) => Ok(Step::Run(Run {
+                database: self.database,
                 shard,
                 operations: 1,
                 limit: self.run_limit,
@@ -379,7 +393,8 @@ impl Conversation {
                 return Err(Refusal::other("WATCH inside MULTI is not allowed"));
             }
             (None | Some(Verb::Ping | Verb::Echo), _) | (Some(Verb::Unwatch), [_]) => {
-                self.transaction.as_mut().expect("the caller checked").queue(args)?;
+                let transaction = self.transaction.as_mut().expect("the caller checked");
+                transaction.queue(self.database, args)?;
                 self.reply().status("QUEUED");
             }
             _ => return Err(Refusal::other("Command not allowed inside a transaction")),
@@ -394,11 +409,18 @@ impl Conversation {
         }
         turn.scratch.clear();
         let transaction = self.transaction.take().expect("the caller checked").with_sources(turn);
-        let command = transaction.encode(turn.scratch)?;
+        let command = transaction.encode(turn.scratch, self.database)?;
         let (route, may_grow, has_write) =
             (command.route()?, command.may_grow(), command.is_write());
         let shard = shard_for(route, turn.view()).expect("checked as each was queued");
         let operations = if planted("count a transaction twice") { 2 } else { 1 };
-        Ok(Step::Run(Run { shard, operations, limit: 1, may_grow, has_write }))
+        Ok(Step::Run(Run {
+            database: self.database,
+            shard,
+            operations,
+            limit: 1,
+            may_grow,
+            has_write,
+        }))
     }
 }

@@ -2,7 +2,7 @@
 //! none of it is an operation.
 
 use tidemark_command::reply::Item;
-use tidemark_command::slot_of;
+use tidemark_command::{Database, slot_of};
 use tidemark_proto::seeds_ticket;
 
 use super::catalog::{self, Feature, REDIS_VERSION, Verb};
@@ -30,15 +30,7 @@ impl Conversation {
             (Verb::Hello, options) => self.hello(turn, options)?,
             (Verb::Auth, [password]) => self.auth(turn, None, password)?,
             (Verb::Auth, [user, password]) => self.auth(turn, Some(user), password)?,
-            (Verb::Select, [index]) => match i32::try_from(integer::<i64>(index)?) {
-                Ok(0) => self.withdraw(Setup::Database),
-                Ok(_) => return Err(Refusal::other("DB index is out of range")),
-                Err(_) => {
-                    return Err(Refusal::other(
-                        "value is out of range, value must between -2147483648 and 2147483647",
-                    ));
-                }
-            },
+            (Verb::Select, [index]) => self.select(index)?,
             (Verb::Quit, _) => {
                 self.reply().ok();
                 self.is_over = true;
@@ -105,6 +97,16 @@ impl Conversation {
             _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
         }
         Ok(Step::Taken)
+    }
+
+    fn select(&mut self, index: &[u8]) -> Result<(), Refusal> {
+        let index = i32::try_from(integer::<i64>(index)?).map_err(|_| {
+            Refusal::other("value is out of range, value must between -2147483648 and 2147483647")
+        })?;
+        let database = u8::try_from(index).ok().and_then(Database::new);
+        self.database = database.ok_or_else(|| Refusal::other("DB index is out of range"))?;
+        self.withdraw(Setup::Database);
+        Ok(())
     }
 
     fn withdraw(&mut self, setup: Setup) {
@@ -188,7 +190,7 @@ impl Conversation {
     fn reset(&mut self, turn: &Turn) {
         (self.transaction, self.refused_setups, self.client_name, self.protocol) =
             Default::default();
-        self.watched = None;
+        (self.watched, self.database) = Default::default();
         if !self.is_stranger() {
             self.require_password(turn.config, turn.now.time);
         }
@@ -197,7 +199,7 @@ impl Conversation {
 
     fn client(&mut self, subcommand: &[u8], args: &[&[u8]]) -> Result<(), Refusal> {
         let (id, peer, resp) = (self.client_id, self.peer, self.protocol as u8);
-        let name = self.client_name.clone();
+        let (name, database) = (self.client_name.clone(), self.database);
         let (name, mut reply) = (name.as_deref(), self.reply());
         match (Keyword::of(subcommand).bytes(), args) {
             (b"ID", []) => reply.int(id),
@@ -212,8 +214,8 @@ impl Conversation {
             (b"INFO", []) | (b"LIST", _) => {
                 let name = name.unwrap_or_default();
                 reply.text(&format!(
-                    "id={id} addr={peer} name={name} age=0 idle=0 flags=N db=0 sub=0 psub=0 \
-                     multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 tot-mem=0 \
+                    "id={id} addr={peer} name={name} age=0 idle=0 flags=N db={database} \
+                     sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 tot-mem=0 \
                      user=default resp={resp}\n"
                 ))
             }

@@ -277,7 +277,7 @@ impl Conversation {
         let mut session = turn.core.new_session();
         // The default point is of the first era, which a cluster that has been rewound lacks.
         let mut basis = Basis::default();
-        basis.point = turn.core.point();
+        (basis.point, basis.database) = (turn.core.point(), self.database);
         write_token(turn, &mut session, None, basis, &mut self.reply());
         Ok(Step::Taken)
     }
@@ -311,13 +311,14 @@ impl Conversation {
         }
         let transaction = self.transaction.take();
         let token = token?;
+        let database = token.basis.database;
         turn.scratch.clear();
         let command = match (transaction, Verb::named(args[0])) {
             (Some(transaction), _) if transaction.watched.is_some() => {
                 return Err(Refusal::WatchedWithToken);
             }
-            (Some(transaction), _) => transaction.encode(turn.scratch)?,
-            (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, args)?,
+            (Some(transaction), _) => transaction.encode(turn.scratch, database)?,
+            (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, database, args)?,
             (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
             // A stock client repeats only what was unanswered, so the whole may have run before.
             (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),

@@ -20,6 +20,8 @@ pub enum Setup {
     Watch,
     Multi,
     Database,
+    /// `SELECT 0`, which changes nothing unless another database has been selected.
+    FirstDatabase,
     /// The client would cache what it reads, and never hear that it had changed.
     Tracking,
     /// The client would pair each later reply with the wrong command, even after `CLIENT REPLY ON`.
@@ -37,6 +39,7 @@ impl Setup {
             (Verb::Watch, ..) => Setup::Watch,
             (Verb::Multi, ..) => Setup::Multi,
             (Verb::Select, ..) if !args.get(1).is_none_or(is_zero) => Setup::Database,
+            (Verb::Select, ..) => Setup::FirstDatabase,
             (Verb::Client, b"TRACKING", b"ON") => Setup::Tracking,
             (Verb::Client, b"REPLY", b"OFF" | b"SKIP") => Setup::NoReplies,
             (Verb::Session, b"BEGIN", _) => Setup::BeginSession,
@@ -50,7 +53,7 @@ impl Setup {
         let (command, withdrawal) = match self {
             Setup::Watch => return None,
             Setup::Multi => ("MULTI", "DISCARD"),
-            Setup::Database => ("SELECT", "SELECT 0"),
+            Setup::Database | Setup::FirstDatabase => ("SELECT", "SELECT with 0 to 15"),
             Setup::Tracking => ("CLIENT TRACKING", "CLIENT TRACKING OFF"),
             Setup::NoReplies => ("CLIENT REPLY", "RESET"),
             Setup::BeginSession => ("SESSION BEGIN", "RESET"),
@@ -87,6 +90,8 @@ impl Conversation {
             Setup::Watch => self.transaction.is_some(),
             // The rest of its transaction gets `NOAUTH` too.
             Setup::Multi => self.is_stranger(),
+            Setup::FirstDatabase if self.database.is_sharded() => true,
+            Setup::FirstDatabase => return self.note_refused(Setup::Database),
             Setup::BeginSession => self.port == Port::Session,
             _ => false,
         };

@@ -1,6 +1,6 @@
 //! `WATCH`. The shard keeps the watches, and the connection only what it must name in its `EXEC`.
 
-use tidemark_command::{WATCH_ID_MARK, encode_command};
+use tidemark_command::{Database, WATCH_ID_MARK, encode_command};
 
 use super::conversation::{Conversation, Step, Turn};
 use super::refusal::Refusal;
@@ -12,17 +12,22 @@ pub struct Watched {
     /// Each key, and then the id of its watch.
     words: Vec<Vec<u8>>,
     bytes: usize,
+    /// `None` if they are not all in one.
+    database: Option<Database>,
     /// How many of the connection's plain writes had been left in doubt before the first.
     doubts: u64,
 }
 
 impl Watched {
     /// The command that makes a transaction depend on them.
-    pub fn condition(&self) -> Vec<u8> {
+    pub fn condition(&self, database: Database) -> Result<Vec<u8>, Refusal> {
+        if self.database != Some(database) {
+            return Err(Refusal::other("a transaction cannot watch keys of another database"));
+        }
         let words = [&b"unwatch"[..]].into_iter().chain(self.words.iter().map(Vec::as_slice));
         let mut command = Vec::new();
         encode_command(&mut command, &words.collect::<Vec<_>>());
-        command
+        Ok(command)
     }
 
     /// Fails the transaction as a change would, by naming a watch that no shard has.
@@ -47,9 +52,11 @@ impl Conversation {
         let args: Vec<_> = [&b"watch"[..]].into_iter().chain(pairs.clone()).collect();
         let step = self.data_command(turn, &args)?;
         if let Step::Taken | Step::Run(_) = step {
-            let none = Watched { words: Vec::new(), bytes: 0, doubts: self.plain.doubts };
+            let (database, doubts) = (Some(self.database), self.plain.doubts);
+            let none = Watched { words: Vec::new(), bytes: 0, database, doubts };
             let watched = self.watched.get_or_insert_with(|| Box::new(none));
             watched.words.extend(pairs.map(<[u8]>::to_vec));
+            watched.database.take_if(|first| *first != self.database);
             watched.bytes += bytes;
         }
         Ok(step)

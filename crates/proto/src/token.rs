@@ -8,13 +8,14 @@ use std::time::Duration;
 use base64_simd::{AsOut, URL_SAFE_NO_PAD as BASE64};
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
+use tidemark_command::Database;
 use tidemark_dpr::{
     Edge, Incarnation, Now, Session, SessionId, ShardId, Stamp, Time, Version, WallTime, WorldLine,
 };
 
 use crate::{Date, Made, Point};
 
-/// A [`Head`], its spans, a stamp, a point, a date, and a SipHash of them all.
+/// A [`Head`], its spans, a stamp, a point, a date, its database unless that is 0, and a SipHash of them all.
 const FORMAT: u8 = 5;
 /// It has a [`ClockReading`] in place of the date.
 const CLOCKED_FORMAT: u8 = 4;
@@ -27,7 +28,7 @@ const UNSTAMPED_FORMAT: u8 = 1;
 const MAC_BYTES: usize = 16;
 /// The most that a span takes, and that everything else does, with every number at its largest.
 const MAX_SPAN_BYTES: usize = 33;
-const MAX_OTHER_BYTES: usize = 116;
+const MAX_OTHER_BYTES: usize = 117;
 const STACK_BUFFER_BYTES: usize = 304;
 /// Two clocks that tick at different instants may count an interval differently by this much.
 const CLOCK_SLACK_MS: u64 = 2;
@@ -97,6 +98,7 @@ pub enum BadToken {
 pub struct Basis {
     /// The furthest that any of the session's holders has seen.
     pub point: Point,
+    pub database: Database,
     /// The next is no older, or a holder whose view is old would end the session.
     stamp: Stamp,
     /// The wall clock less the monotonic one, when the last token was read.
@@ -190,6 +192,9 @@ impl Token {
                 length += put(&span, &mut bytes[length..]);
             }
             length += put(&(stamp.max(basis.stamp), basis.point, date), &mut bytes[length..]);
+            if !basis.database.is_sharded() {
+                length += put(&basis.database.number(), &mut bytes[length..]);
+            }
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
             let signed = &bytes[..length + MAC_BYTES];
@@ -247,7 +252,9 @@ impl Token {
         };
         let is_possible = missing == 0 && head.issued < u64::MAX / 2;
         let (stamp, point, made) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
-        let basis = Basis { point, stamp, clock_offset_ms: wall.0.wrapping_sub(monotonic_ms(now)) };
+        let database = Database::new(take(&mut body).unwrap_or(0)).ok_or(BadToken::Invalid)?;
+        let clock_offset_ms = wall.0.wrapping_sub(monotonic_ms(now));
+        let basis = Basis { point, database, stamp, clock_offset_ms };
         Ok(Token { session, stamp, made, receipt: head.receipt, basis })
     }
 }
@@ -378,7 +385,10 @@ mod tests {
         let (span, bytes): (Span, _) = ((most, shard, most, most), &mut [0; 256]);
         let point = Point { progress: most, ..Point::default() };
         let date = Date(i64::MAX);
-        assert_eq!(put(&(head, Stamp(most), point, date), bytes) + MAC_BYTES, MAX_OTHER_BYTES);
+        assert_eq!(
+            put(&(head, Stamp(most), point, date, 15u8), bytes) + MAC_BYTES,
+            MAX_OTHER_BYTES
+        );
         assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);
     }
 }

@@ -44,7 +44,6 @@ described below:
 
 - Blocking commands, and the option `BLOCK`.
 - Messages.
-- Databases 1 to 15.
 
 ## Too much work
 

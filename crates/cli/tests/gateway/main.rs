@@ -4,6 +4,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod databases;
 mod faults;
 mod limits;
 mod ports;

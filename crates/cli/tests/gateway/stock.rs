@@ -16,7 +16,7 @@ fn the_commands_that_clients_send_unasked_are_understood() {
     let mut raw = Raw::to(&cluster, 0);
     for (command, reply) in [
         ("ping hi; ECHO there; SELECT 0", "hi; there; +OK"),
-        ("SELECT 1", "-ERR DB index is out of range"),
+        ("SELECT 16", "-ERR DB index is out of range"),
         ("SELECT 4294967296", "-ERR value is out of range"),
         ("SET k v", "-ERR not executed, because this connection's SELECT was refused"),
         ("SELECT 0; GET k", "+OK; $-1"),

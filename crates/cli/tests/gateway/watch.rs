@@ -17,19 +17,20 @@ fn a_transaction_fails_exactly_if_a_watched_key_has_changed() {
     for port in Port::ALL {
         let mut raw = Raw::on(&cluster, 0, port);
         for (change, reply) in [
-            ("GET k; SET other 1; SETNX k 2; DEL {k}none", "[+PONG]"),
+            ("GET k; SET other 1; SETNX k 2; DEL none", "[+PONG]"),
+            ("SELECT 0; SET k 2; FLUSHDB; SELECT 1", "[+PONG]"),
             ("SET k 1", "*-1"),
-            ("SET {k}none 1; DEL {k}none", "*-1"),
+            ("SET none 1; DEL none", "*-1"),
             ("EXPIRE k 1000", "*-1"),
-            ("RENAME k {k}other", "*-1"),
+            ("RENAME k other", "*-1"),
             ("FLUSHALL", "*-1"),
         ] {
-            other.call("SET k 1");
-            assert_eq!(raw.call("WATCH k; WATCH {k}none"), "+OK; +OK");
+            other.call("SELECT 1; SET k 1");
+            assert_eq!(raw.call("SELECT 1; WATCH k; WATCH none"), "+OK; +OK; +OK");
             other.call(change);
             assert_eq!([exec(&mut raw), exec(&mut raw)], [reply, "[+PONG]"], "{change}");
         }
-        raw.call("WATCH {k}none; FLUSHDB");
+        raw.call("WATCH none; FLUSHDB");
         assert_eq!(exec(&mut raw), "[+PONG]");
         raw.call("WATCH k; SET k 1; WATCH k");
         assert_eq!(exec(&mut raw), "*-1");
@@ -41,6 +42,8 @@ fn a_transaction_fails_exactly_if_a_watched_key_has_changed() {
         eventually("the key to expire", || other.call("DBSIZE") == ":0");
         assert_eq!(exec(&mut raw), "*-1");
 
+        raw.call("WATCH k; SELECT 0");
+        assert_starts(exec(&mut raw), "-ERR a transaction cannot watch");
         assert_starts(
             raw.call("WATCH {a}; MULTI; INCR {b}; EXEC"),
             "+OK; +OK; +QUEUED; -CROSSSLOT",

@@ -28,6 +28,7 @@ use rand::Rng;
 pub use replies::{FromReply, Pending, Typed};
 pub use session::Session;
 use tidemark_client_core::TokenAge;
+use tidemark_command::Database;
 use tidemark_dpr::{Now, SessionId};
 use tidemark_proto::{BadToken, Release, Token};
 use tidemark_runtime::{Security, os_rng};
@@ -134,6 +135,15 @@ impl Client {
     pub fn session(&self) -> Session {
         let state = tidemark_dpr::Session::new(SessionId(os_rng().random()));
         Session::new(self.pool.clone(), state, self.timeout)
+    }
+
+    /// A new session in a numbered database, from 0 to 15. It stays there, also once it is resumed.
+    pub fn session_in(&self, database: u32) -> Result<Session, Error> {
+        let database = u8::try_from(database).ok().and_then(Database::new);
+        let out_of_range = || Error::Invalid("ERR DB index is out of range; use 0 to 15".into());
+        let mut session = self.session();
+        session.database = database.ok_or_else(out_of_range)?;
+        Ok(session)
     }
 
     /// Takes over a session from its newest token, which [`Session::token`] made. A gateway's token

@@ -8,7 +8,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use tidemark_command::CommandWriter;
-use tidemark_command::{Command, Reply, Route, encode_command, shard_of};
+use tidemark_command::{Command, Database, Reply, Route, encode_command, shard_of};
 use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, Token};
 
@@ -39,6 +39,7 @@ thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 pub struct Session {
     pool: Arc<Pool>,
     state: Lent,
+    pub(super) database: Database,
     owner: Owner,
     /// The logs that its uncommitted commands may be in.
     logs: LogSet,
@@ -91,6 +92,7 @@ impl Session {
         Session {
             pool,
             state: state.into(),
+            database: Database::SHARDED,
             owner,
             logs,
             inherited,
@@ -109,7 +111,7 @@ impl Session {
     pub(super) fn take_over(&mut self, Token { session, basis, .. }: Token) {
         self.inherited = session.issued();
         self.state = Lent { session, seen: Some(basis.point) };
-        self.basis = Some(Box::new(basis));
+        (self.database, self.basis) = (basis.database, Some(Box::new(basis)));
     }
 
     // This is `Config::timeout` for one call. See there for why it is off and when to set it
@@ -316,6 +318,7 @@ impl Session {
         }
         let Lent { session: mut state, seen } = self.state.clone();
         let mut basis = self.basis.as_deref().copied().unwrap_or_default();
+        basis.database = self.database;
         // The session may have been with any driver, so only the newest view has all that it saw.
         let token = self.pool.newest_driver().with_core(|core, now| {
             let view = core.view().expect("it is in use");
@@ -339,6 +342,7 @@ impl Session {
     fn submit(&mut self, args: &impl Args, timeout: Timeout, waker: &Waker) -> Result<(), Error> {
         // A thread that is ending, as `main` is when C's exit handlers run, has no buffer left.
         let mut command = SCRATCH.try_with(Cell::take).unwrap_or_default();
+        self.database.write_prefix(&mut command);
         let mut writer = CommandWriter::new(&mut command);
         args.for_each(&mut |arg| writer.push(arg));
         writer.finish();

@@ -35,14 +35,14 @@ impl Conversation {
         turn.scratch.clear();
         if let Some(outcome) = self.hold_plain(turn, false, Refusal::NotRun) {
             return outcome.map_err(|refusal| {
-                let command = encode(turn.scratch, args);
+                let command = encode(turn.scratch, self.database, args);
                 self.has_sent_data |= command.is_ok();
                 self.of_attempt(refusal, command.is_ok_and(Command::is_write))
             });
         }
         let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
         let (overdue_at, must_write_wait) = (turn.overdue_at(), self.must_first_write_wait(turn));
-        let command = encode(turn.scratch, args)?;
+        let command = encode(turn.scratch, self.database, args)?;
         self.has_sent_data = true;
         let is_write = command.is_write();
         if is_write && turn.may_be_given_up {
@@ -82,7 +82,7 @@ impl Conversation {
         }
         turn.scratch.clear();
         let transaction = self.transaction.take().expect("the caller checked").with_sources(turn);
-        let command: Command = transaction.encode(turn.scratch)?;
+        let command: Command = transaction.encode(turn.scratch, self.database)?;
         let view = turn.core.view().expect("it was not held");
         let shard = shard_for(command.route()?, view).expect("checked as each was queued");
         self.note_write_if(command.is_write());

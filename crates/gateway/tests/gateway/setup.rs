@@ -103,7 +103,8 @@ fn a_watch_of_too_many_keys_aborts_its_transaction() {
 #[test]
 fn no_data_command_runs_behind_a_refused_setting_until_it_is_withdrawn() {
     for (setting, withdrawal, reply) in [
-        ("SELECT 1", "SELECT 0", "+OK"),
+        ("SELECT 16", "SELECT 0", "+OK"),
+        ("SELECT -1", "SELECT 1", "+OK"),
         ("SELECT one", "RESET", "+RESET"),
         ("CLIENT TRACKING on OPTIN", "CLIENT TRACKING OFF", "+OK"),
         ("CLIENT REPLY OFF", "RESET", "+RESET"),
@@ -128,6 +129,8 @@ fn each_refused_setting_is_withdrawn_by_itself_and_stops_transactions_too() {
         assert_eq!(run(rig, id, "CLIENT TRACKING ON; CLIENT TRACKING OFF"), "-ERR +OK");
         assert_eq!(run(rig, id, PURCHASE), "+OK -ERR -EXECABORT");
         assert_eq!(run(rig, id, "SELECT 0; GET k"), "+OK :1");
+        let back = "SELECT 1; MULTI; SELECT 0; EXEC; GET k";
+        assert_eq!(run(rig, id, back), "+OK +OK -ERR -EXECABORT -ERR");
     });
 }
 

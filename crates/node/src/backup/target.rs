@@ -112,6 +112,12 @@ impl Target {
     pub fn is_empty(&mut self) -> Result<bool, Stop> {
         let mut answers = self.on_every_shard(&[b"DBSIZE"])?;
         answers.extend(self.on_every_shard(&[b"FUNCTION", b"LIST"])?);
+        for (database, slot) in Database::all().filter_map(|it| Some((it, it.slot()?))) {
+            let mut command = Vec::new();
+            database.write_prefix(&mut command);
+            encode_command(&mut command, &[b"DBSIZE"]);
+            answers.push(self.run(shard_of(slot, self.shards), &command)?);
+        }
         let mut sizes = answers.iter().map(|answer| Reader::new(&answer.replies).next());
         Ok(sizes.all(|size| matches!(size, Ok(Item::Int(0) | Item::Array(0)))))
     }
