@@ -382,7 +382,7 @@ impl Coordinator {
         tracing::info!(revision = record.view.revision.0, "leading");
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
-        leader.store_problem = self.fallback.problem();
+        leader.set_store_problem(self.fallback.problem());
         // Of two machines with one id, the one on record must come first, so that the other is held back.
         let visitors = self.visitors.iter();
         let mut joins: Vec<_> =
@@ -491,7 +491,7 @@ impl Coordinator {
             _ if self.exit_at.is_some() => self.exit_at,
             Role::Standby(_) if self.must_await_store() || self.refusal.is_some() => review_at,
             Role::Standby(standby) => review_at.into_iter().chain([standby.next_deadline()]).min(),
-            Role::Leader(leader) => Some(leader.next_deadline(self.must_await_store())),
+            Role::Leader(leader) => leader.next_deadline(self.must_await_store()),
         }
     }
 

@@ -3,8 +3,8 @@
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
-    Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link,
-    NodeToCoordinator, OperatorToCoordinator, Risk,
+    Bundle, CoordinatorToCoordinator, CoordinatorToNode, Encoded, Link, NodeToCoordinator,
+    OperatorToCoordinator, Risk,
 };
 
 use crate::{Coordinator, Role};
@@ -162,52 +162,12 @@ impl Coordinator {
     }
 
     fn handle_operator(&mut self, now: Time, link: Link, message: OperatorToCoordinator) {
-        match (message, &mut self.role) {
-            (OperatorToCoordinator::GetHealth(node), Role::Leader(leader)) => {
-                leader.handle_get_health(now, link, node);
-            }
-            (
-                OperatorToCoordinator::GetStatus | OperatorToCoordinator::Accept(Risk::NoEtcd),
-                Role::Leader(leader),
-            ) => {
-                leader.handle_get_status(now, link, &mut self.links);
-            }
-            (OperatorToCoordinator::Accept(Risk::OneWitness), Role::Leader(leader)) => {
-                leader.accept_one_witness(now, &mut self.links);
-                leader.handle_get_status(now, link, &mut self.links);
-            }
-            (OperatorToCoordinator::Accept(Risk::OldDisk(node)), Role::Leader(leader)) => {
-                leader.accept_disk(node);
-                leader.handle_get_status(now, link, &mut self.links);
-            }
-            (OperatorToCoordinator::SetDraining(node, is_draining), Role::Leader(leader)) => {
-                match leader.set_draining(node, is_draining) {
-                    Ok(()) => leader.handle_get_status(now, link, &mut self.links),
-                    Err(error) => {
-                        self.links.send(link, &CoordinatorToOperator::Refused(error.to_string()))
-                    }
-                }
-            }
-            (OperatorToCoordinator::Restore(id, step), Role::Leader(leader)) => {
-                match leader.restore(id, step) {
-                    Ok(()) => leader.handle_get_status(now, link, &mut self.links),
-                    Err(error) => {
-                        self.links.send(link, &CoordinatorToOperator::Refused(error.to_string()))
-                    }
-                }
-            }
-            (
-                OperatorToCoordinator::GetStatus
-                | OperatorToCoordinator::GetHealth(_)
-                | OperatorToCoordinator::SetDraining(..)
-                | OperatorToCoordinator::Accept(Risk::OneWitness | Risk::OldDisk(_))
-                | OperatorToCoordinator::Restore(..),
-                Role::Standby(_),
-            ) => self.send_excuse(now, link),
-            (OperatorToCoordinator::Accept(Risk::NoEtcd), Role::Standby(_)) => {
-                self.fallback.accept_risk(now);
-                self.send_excuse(now, link);
-            }
+        if let Role::Leader(leader) = &mut self.role {
+            return leader.handle_operator(now, link, message, &mut self.links);
         }
+        if matches!(message, OperatorToCoordinator::Accept(Risk::NoEtcd)) {
+            self.fallback.accept_risk(now);
+        }
+        self.send_excuse(now, link);
     }
 }

@@ -5,39 +5,46 @@
 //! cut their logs back to this record, so each is judged before it is admitted.
 
 use tidemark_dpr::NodeId;
-use tidemark_proto::{Answer, Ask, Join, Show, Term, Verdict};
+use tidemark_proto::{Answer, Ask, Edition, Join, Show, Term, Verdict};
 
-use super::Leader;
-use crate::record::Record;
+use super::context::Context;
+use super::marks::Marks;
+use crate::record::{Lineage, Record};
+use crate::rewind::{GivenUp, Rewound};
 
-impl Leader {
+/// Where this leader's record comes from. The fields are those of [`Record`].
+pub(super) struct History {
+    pub lineage: Lineage,
+    pub rewound: Option<Rewound>,
+    pub given_up: Option<GivenUp>,
+    pub alone_since: Option<Edition>,
+}
+
+impl History {
     /// Whether the joining node's mark shows that it went on after the last rewind, and without it.
     pub fn is_contested_by_mark(&self, join: &Join) -> bool {
         self.rewound.zip(join.mark).is_some_and(|(rewound, it)| rewound.is_outlived_at(&it.mark))
     }
 
-    /// What a joining worker must answer before it is admitted, if its mark leaves room for doubt.
-    pub fn question_for(&self, join: &Join) -> Option<Show> {
-        let known = self.marks.stored().edition();
-        let is_in_doubt = self.has_only_witness_besides(join.worker.node)
-            && join.mark.is_some_and(|mark| mark.term != known.term);
-        let (cluster, ask) = (Some(self.view.cluster), Ask::Report { known: Some(known) });
-        is_in_doubt.then_some(Show { cluster, term: Term::default(), round: 0, ask })
-    }
-
     /// Whether `node` reports a record that this leader's must not replace.
-    pub fn is_contested_by_record(&self, node: NodeId, verdict: &Verdict) -> bool {
+    pub fn is_contested_by_record(
+        &self,
+        cx: &Context,
+        marks: &Marks,
+        node: NodeId,
+        verdict: &Verdict,
+    ) -> bool {
         let Answer::Report { record: Some(kept), .. } = &verdict.answer else { return false };
         let Ok(theirs) = Record::decode_kept(kept) else { return false };
         // As in a claim, one that has parted has only an old disk if two nodes back this record.
-        let has_parted = self.has_only_witness_besides(node)
-            && self.marks.stored().edition().refutes(&kept.edition)
-            && (theirs.has_parted_from(&self.lineage, &self.view.eras)
+        let has_parted = has_only_witness_besides(marks, node)
+            && marks.stored().edition().refutes(&kept.edition)
+            && (theirs.has_parted_from(&self.lineage, &cx.view.eras)
                 || self
                     .given_up
                     .as_ref()
                     .is_some_and(|it| it.lacks_from(self.rewound, node, &theirs))
-                || self.has_gone_back_from(&theirs));
+                || self.has_gone_back_from(cx, &theirs));
         has_parted || self.rewound.is_some_and(|it| it.is_outlived_by(&theirs))
     }
 
@@ -45,17 +52,26 @@ impl Leader {
     ///
     /// A node may hold one change that was never announced, and that the store has lost. But that
     /// change would follow a record with a single witness.
-    fn has_gone_back_from(&self, theirs: &Record) -> bool {
+    fn has_gone_back_from(&self, cx: &Context, theirs: &Record) -> bool {
         let Record { view, marking, lineage, .. } = theirs;
         let before = if marking.former.is_empty() { &marking.witnesses } else { &marking.former };
         self.alone_since.is_some_and(|since| marking.edition().refutes(&since))
             && before.len() > 1
             && *lineage == self.lineage
-            && !self.view.eras.include(view.eras.last_progress(&view.frontier))
+            && !cx.view.eras.include(view.eras.last_progress(&view.frontier))
     }
+}
 
-    fn has_only_witness_besides(&self, node: NodeId) -> bool {
-        let witnesses = &self.marks.stored().witnesses;
-        witnesses.len() == 1 && !witnesses.contains(&node)
-    }
+/// What a joining worker must answer before it is admitted, if its mark leaves room for doubt.
+pub fn question_for(cx: &Context, marks: &Marks, join: &Join) -> Option<Show> {
+    let known = marks.stored().edition();
+    let is_in_doubt = has_only_witness_besides(marks, join.worker.node)
+        && join.mark.is_some_and(|mark| mark.term != known.term);
+    let (cluster, ask) = (Some(cx.view.cluster), Ask::Report { known: Some(known) });
+    is_in_doubt.then_some(Show { cluster, term: Term::default(), round: 0, ask })
+}
+
+fn has_only_witness_besides(marks: &Marks, node: NodeId) -> bool {
+    let witnesses = &marks.stored().witnesses;
+    witnesses.len() == 1 && !witnesses.contains(&node)
 }

@@ -7,7 +7,7 @@
 //! A ragged cut grows with the cluster too, so a large cluster gets level ones unless a shard is stalling.
 //! Relays take most of the packets and the copying, but nothing here depends on there being any.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -110,36 +110,6 @@ impl Allowance {
 
     pub fn is_spent(&self) -> bool {
         self.spent_bytes >= BYTES_PER_WINDOW
-    }
-}
-
-/// The workers that must be told of a new highest version. Busy ones reach it by themselves within
-/// moments, by their timers or their requests, so the leader waits to see who has not.
-#[derive(Default)]
-pub(super) struct Stragglers {
-    pub due: Option<Time>,
-    excused: BTreeSet<Link>,
-}
-
-impl Stragglers {
-    pub fn begin(&mut self, due: Time) {
-        self.excused.clear();
-        self.due.get_or_insert(due);
-    }
-
-    pub fn excuse(&mut self, link: Link) {
-        if self.due.is_some() {
-            self.excused.insert(link);
-        }
-    }
-
-    pub fn take_due(
-        &mut self,
-        now: Time,
-        all: impl Iterator<Item = Link>,
-    ) -> Option<impl Iterator<Item = Link>> {
-        self.due.take_if(|due| *due <= now)?;
-        Some(all.filter(|link| !self.excused.contains(link)))
     }
 }
 

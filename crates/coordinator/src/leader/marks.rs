@@ -8,12 +8,13 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, ShardId, Time, Version, WallTime};
 use tidemark_proto::problems::{no_only_witness, still_a_witness};
 use tidemark_proto::{
-    CoordinatorToOperator, Edition, Link, Links, Mark, Phase, Placement, Risk, Stage, Step, Term,
-    Verdict,
+    CoordinatorToOperator, Edition, Link, Links, Mark, Phase, Placement, Risk, Stage, Step, Verdict,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Leader, Requests};
+use super::context::Context;
+use super::publisher::Requests;
+use super::stops::may_count_on;
 use crate::Swap;
 use crate::alone::{barred_node, is_drained};
 use crate::witnesses::{DiskNames, MAX_WITNESSES, Marking, Nodes, Stamps, Witnesses, in_turn};
@@ -28,9 +29,6 @@ const ENOUGH_WITNESSES: usize = 3;
 pub(super) struct Marks {
     /// As in the store. Only this is ever shown.
     stored: Marking,
-    /// The stored change, and since when it has waited for the witnesses. No other is written
-    /// meanwhile, so that a change of witnesses is never passed over.
-    held: Option<(Time, Step)>,
     /// The requests that the store has allowed, and since when each has waited for its round.
     requests: VecDeque<(Time, Requests)>,
     /// Since when some have waited, and no round has been confirmed.
@@ -53,12 +51,11 @@ impl Marks {
     /// `seed` must be random.
     pub fn new(stored: Marking, witnesses: Witnesses, seed: u64, now: Now) -> Marks {
         let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
-        let (held, requests, unconfirmed_since) = Default::default();
+        let (requests, unconfirmed_since) = Default::default();
         Marks {
             wanted_stamps: stored.disks.stamps.clone(),
             announced_disks: stored.disks.clone(),
             stored,
-            held,
             requests,
             unconfirmed_since,
             witnesses,
@@ -78,10 +75,6 @@ impl Marks {
     pub fn is_refilling(&self, node: NodeId) -> bool {
         (self.candidates.contains(&node) || self.stored.audience().any(|it| it == node))
             && !self.witnesses.has_a_record(node)
-    }
-
-    pub fn is_holding(&self) -> bool {
-        self.held.is_some()
     }
 
     /// The sets of witnesses, of which a change now or the next one needs enough each.
@@ -108,8 +101,8 @@ impl Marks {
         })
     }
 
-    fn is_held_up(&self, now: Time) -> bool {
-        self.held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT)
+    fn is_held_up(&self, cx: &Context, now: Time) -> bool {
+        cx.held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT)
             || self.round_wait(now) > NOTABLE_ROUND
     }
 
@@ -129,7 +122,13 @@ impl Marks {
     }
 
     /// The store now has `step`, by `swap`, under `marking`.
-    pub fn hold(&mut self, now: Time, (marking, swap): (Marking, Swap), step: Step) {
+    pub fn hold(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        (marking, swap): (Marking, Swap),
+        step: Step,
+    ) {
         self.witnesses.offer(&marking, swap);
         if !self.stored.disks.new.is_empty() {
             reached("coordinator: gives a new disk its vote");
@@ -139,15 +138,15 @@ impl Marks {
             let ids: Vec<u16> = marking.witnesses.iter().map(|node| node.0).collect();
             tracing::info!("the witnesses of the store are now nodes {ids:?}");
         }
-        (self.stored, self.held) = (marking, Some((now, step)));
+        (self.stored, cx.held) = (marking, Some((now, step)));
     }
 
     /// The held change, if it may now be announced.
-    pub fn release(&mut self) -> Option<Step> {
+    pub fn release(&mut self, cx: &mut Context) -> Option<Step> {
         let is_synced = self.witnesses.have_synced(&self.stored)
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
-        let (_, step) = self.held.take_if(|_| is_synced)?;
+        let (_, step) = cx.held.take_if(|_| is_synced)?;
         self.announced_disks = self.stored.disks.clone();
         Some(step)
     }
@@ -170,66 +169,20 @@ impl Marks {
     pub fn round_wait(&self, now: Time) -> Duration {
         now - self.unconfirmed_since.unwrap_or(now)
     }
-}
 
-impl Leader {
-    /// While no round is confirmed, operators are told why, and requests too old to be of use are dropped.
-    pub(super) fn refuse_unconfirmed(&mut self, now: Time, links: &mut Links) {
-        if self.marks.round_wait(now) <= NOTABLE_ROUND {
-            return;
-        }
-        let mut askers = Vec::new();
-        for (_, requests) in &mut self.marks.requests {
-            askers.extend(std::mem::take(&mut requests.askers));
-            askers.extend(std::mem::take(&mut requests.health_askers).into_keys());
-        }
-        if !askers.is_empty() {
-            links.broadcast(askers, &CoordinatorToOperator::Refused(self.witness_excuse(now)));
-        }
-        // The last stays, so that the wait ends when its round is confirmed.
-        let (requests, lease) = (&mut self.marks.requests, self.view.settings.lease);
-        while requests.len() > 1 && now - requests[0].0 > 2 * lease {
-            requests.pop_front();
-        }
-    }
-
-    fn witness_excuse(&self, now: Time) -> String {
-        let Marks { stored, witnesses, .. } = &self.marks;
-        let excuses = if witnesses.barred.is_some_and(|own| stored.audience().eq([own])) {
-            "with one copy, the machine with the store may not be the only one. Start another node, \
-             with an empty directory if its disk is gone for good"
-                .to_owned()
-        } else {
-            witnesses.excuses(now, stored)
-        };
-        let excuse = format!("nothing commits until the store's witnesses answer: {excuses}");
-        match self.marks.lacks_second_witness() {
-            true => format!("{excuse}. {}", Risk::OneWitness.advice()),
-            false => excuse,
-        }
-    }
-
-    /// Lets the store's machine confirm changes alone, until another witness accepts one.
-    pub fn accept_one_witness(&mut self, now: Time, links: &mut Links) {
-        if self.marks.is_held_up(now) && self.marks.lacks_second_witness() {
+    /// Lets the store's machine confirm changes alone, until another witness accepts one. Says whether
+    /// anything was waiting for that.
+    pub fn accept_one_witness(&mut self, cx: &Context, now: Time) -> bool {
+        let is_awaited = self.is_held_up(cx, now) && self.lacks_second_witness();
+        if is_awaited {
             tracing::warn!("an operator has let this machine confirm writes with no other witness");
-            self.marks.waived = self.marks.witnesses.barred.take();
-            self.answer_confirmed(now, links);
-            self.announce_witnessed(now, links);
+            self.waived = self.witnesses.barred.take();
         }
+        is_awaited
     }
 
-    pub fn handle_verdict(
-        &mut self,
-        now: Time,
-        from: (NodeId, Link),
-        verdict: &Verdict,
-        links: &mut Links,
-    ) {
-        if self.disks.handle_verdict(from.0, verdict, &mut self.marks.wanted_stamps) {
-            self.review_soon();
-        }
-        let Marks { stored, witnesses, waived, .. } = &mut self.marks;
+    pub fn handle_verdict(&mut self, now: Time, from: (NodeId, Link), verdict: &Verdict) {
+        let Marks { stored, witnesses, waived, .. } = self;
         witnesses.handle_verdict(now, from, verdict);
         let has_second = |own: &mut NodeId| {
             from.0 != *own
@@ -239,32 +192,61 @@ impl Leader {
         };
         witnesses.barred = waived.take_if(has_second).or(witnesses.barred);
         witnesses.clear_suspects(stored);
-        self.answer_confirmed(now, links);
-        self.announce_witnessed(now, links);
-        self.ask_witnesses(now, links);
+    }
+
+    /// While no round is confirmed, operators are told why, and requests too old to be of use are dropped.
+    pub fn refuse_unconfirmed(&mut self, cx: &Context, now: Time, links: &mut Links) {
+        if self.round_wait(now) <= NOTABLE_ROUND {
+            return;
+        }
+        let mut askers = Vec::new();
+        for (_, requests) in &mut self.requests {
+            askers.extend(std::mem::take(&mut requests.askers));
+            askers.extend(std::mem::take(&mut requests.health_askers).into_keys());
+        }
+        if !askers.is_empty() {
+            links.broadcast(askers, &CoordinatorToOperator::Refused(self.witness_excuse(now)));
+        }
+        // The last stays, so that the wait ends when its round is confirmed.
+        let (requests, lease) = (&mut self.requests, cx.view.settings.lease);
+        while requests.len() > 1 && now - requests[0].0 > 2 * lease {
+            requests.pop_front();
+        }
+    }
+
+    fn witness_excuse(&self, now: Time) -> String {
+        let Marks { stored, witnesses, .. } = self;
+        let excuses = if witnesses.barred.is_some_and(|own| stored.audience().eq([own])) {
+            "with one copy, the machine with the store may not be the only one. Start another node, \
+             with an empty directory if its disk is gone for good"
+                .to_owned()
+        } else {
+            witnesses.excuses(now, stored)
+        };
+        let excuse = format!("nothing commits until the store's witnesses answer: {excuses}");
+        match self.lacks_second_witness() {
+            true => format!("{excuse}. {}", Risk::OneWitness.advice()),
+            false => excuse,
+        }
     }
 
     /// Once the store's machine may confirm nothing [alone](crate::alone), that holds for as
     /// long as this leader leads. Its config may be older than a node that has since been drained.
-    pub(super) fn review_barred_node(&mut self) {
-        if self.marks.witnesses.barred.or(self.marks.waived).is_none() {
-            self.marks.witnesses.barred = barred_node(&self.config, &self.view.layout);
+    pub fn review_barred_node(&mut self, cx: &Context) {
+        if self.witnesses.barred.or(self.waived).is_none() {
+            self.witnesses.barred = barred_node(&cx.config, &cx.view.layout);
         }
-    }
-
-    pub fn witnessed_term(&self) -> Term {
-        self.marks.stored.term
     }
 
     /// Whether a node's record has a change that this leader never wrote.
     pub fn is_refuted_by(&self, edition: &Edition) -> bool {
-        edition.refutes(&self.marks.stored.edition())
+        edition.refutes(&self.stored.edition())
     }
 
-    pub fn ask_witnesses(&mut self, now: Time, links: &mut Links) {
-        let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
+    pub fn ask(&mut self, cx: &Context, now: Time, links: &mut Links) {
+        let Marks { stored, witnesses, candidates, .. } = self;
         let audience = stored.audience().chain(candidates.iter().copied());
-        let links_to = |node| self.roster.links_to(node);
+        let links_to = |node| cx.roster.links_to(node);
         witnesses.ask(now, Some(stored.edition()), audience, links_to, links);
     }
 
@@ -273,36 +255,39 @@ impl Leader {
     /// Failing that, the witnesses become fewer, so that the cluster can outlast one failure after
     /// another. But with two copies they stay two, so that the record outlives any one disk. So
     /// they do if the one that is left [may not go on alone](crate::alone).
-    pub(super) fn review_witnesses(&mut self, now: Now) {
-        self.marks.wall = now.wall;
-        self.review_proven_disks(now.time);
-        let (layout, marks, now) = (&self.view.layout, &self.marks, now.time);
+    pub fn review(&mut self, cx: &mut Context, now: Now) {
+        self.wall = now.wall;
+        self.review_proven_disks(cx, now.time);
+        let (layout, marks, now) = (&cx.view.layout, &*self, now.time);
         let has_any = |is_so: &dyn Fn(&Placement) -> bool| layout.shards.iter().any(is_so);
         let is_draining = |node: NodeId| layout.nodes.get(&node).is_none_or(|it| it.is_draining);
         // A node that is stopping lingers after its last shard, for long enough to be replaced.
         // If they all stop, they all stay witnesses, so that the next start can do without any one.
         let is_going =
-            |&it: &NodeId| self.roster.is_stopping(it) || self.roster.links_to(it).is_empty();
+            |&it: &NodeId| cx.roster.is_stopping(it) || cx.roster.links_to(it).is_empty();
         let are_all_stopping = layout.nodes.keys().all(is_going);
         let is_leaving = |node| {
-            self.roster.is_stopping(node)
+            cx.roster.is_stopping(node)
                 && !are_all_stopping
                 && !has_any(&|at| at.owner == node && !matches!(at.phase, Phase::Loading(_)))
         };
         let is_overdue = |node| marks.witnesses.is_overdue(now, node);
         // Two witnesses need each other, so a drained node that still runs is better than no third.
         // One that is overdue is not counted, but is still asked.
-        let needs_the_drained = self.view.settings.copies > 1
+        let needs_the_drained = cx.view.settings.copies > 1
             && layout.nodes.values().filter(|it| !it.is_draining).count() < ENOUGH_WITNESSES;
-        let stopgaps =
-            if needs_the_drained { self.stopgap_witnesses(now, is_leaving) } else { Nodes::new() };
+        let stopgaps = if needs_the_drained {
+            self.stopgap_witnesses(cx, now, is_leaving)
+        } else {
+            Nodes::new()
+        };
         let is_stopgap = |node| stopgaps.contains(&node) || (needs_the_drained && is_overdue(node));
         // The store's machine may need a second witness while every other node that answers is draining.
         let can_stay = |node| {
             !is_draining(node)
                 && !is_leaving(node)
                 && !is_overdue(node)
-                && !self.roster.links_to(node).is_empty()
+                && !cx.roster.links_to(node).is_empty()
         };
         let barred = marks.witnesses.barred;
         let needs_the_draining = barred
@@ -325,7 +310,7 @@ impl Leader {
             if vacancies == 0 {
                 break;
             }
-            if is_fit(node) && !self.roster.links_to(node).is_empty() {
+            if is_fit(node) && !cx.roster.links_to(node).is_empty() {
                 candidates.insert(node);
                 if !is_overdue(node) {
                     vacancies -= 1;
@@ -335,7 +320,7 @@ impl Leader {
         }
         let fewest = match barred {
             Some(own) if wanted.iter().all(|&node| node == own) => 2,
-            _ => self.view.settings.copies,
+            _ => cx.view.settings.copies,
         };
         let mut spare: Vec<_> =
             current.difference(&wanted).filter(|&&it| !is_drained(layout, it)).collect();
@@ -347,28 +332,33 @@ impl Leader {
         // A leader that is cut off must not leave its successor with only the witnesses on its side.
         let may_change = (wanted.len() > 1
             || wanted.first().is_some_and(|&only| marks.witnesses.may_accept_alone(only)))
-            && self.may_count_on(now, &wanted)
+            && may_count_on(cx, marks, now, &wanted)
             && [current, &wanted].iter().all(|nodes| marks.witnesses.are_prompt(now, nodes));
         let wanted = if may_change { wanted } else { current.clone() };
 
         let shown: Nodes = marks.stored.audience().chain(candidates.clone()).collect();
-        self.marks.witnesses.retain(|node| shown.contains(&node));
-        self.marks.candidates = candidates;
-        self.marks.wanted = wanted;
-        if self.marks.needs_change() && !self.marks.is_holding() {
-            self.write_within(now, Duration::ZERO);
+        self.witnesses.retain(|node| shown.contains(&node));
+        self.candidates = candidates;
+        self.wanted = wanted;
+        if self.needs_change() && !cx.is_holding() {
+            cx.write_within(now, Duration::ZERO);
         }
     }
 
     /// The draining nodes that bring the witnesses up to three. More would be a danger, since each has
     /// been told that it can be switched off.
-    fn stopgap_witnesses(&self, now: Time, is_leaving: impl Fn(NodeId) -> bool) -> Nodes {
-        let Marks { stored, witnesses, candidates, .. } = &self.marks;
-        let nodes = &self.view.layout.nodes;
+    fn stopgap_witnesses(
+        &self,
+        cx: &Context,
+        now: Time,
+        is_leaving: impl Fn(NodeId) -> bool,
+    ) -> Nodes {
+        let Marks { stored, witnesses, candidates, .. } = self;
+        let nodes = &cx.view.layout.nodes;
         let is_usable = |&node: &NodeId| {
             !is_leaving(node)
                 && !witnesses.is_overdue(now, node)
-                && (stored.witnesses.contains(&node) || !self.roster.links_to(node).is_empty())
+                && (stored.witnesses.contains(&node) || !cx.roster.links_to(node).is_empty())
         };
         let (mut draining, others): (Vec<_>, Vec<_>) =
             nodes.keys().copied().filter(is_usable).partition(|node| nodes[node].is_draining);
@@ -377,14 +367,14 @@ impl Leader {
     }
 
     /// A node's disk has proved to be its own once every shard that it owns has loaded from it.
-    fn review_proven_disks(&mut self, now: Time) {
-        if self.view.settings.copies > 1 {
+    fn review_proven_disks(&mut self, cx: &Context, now: Time) {
+        if cx.view.settings.copies > 1 {
             return;
         }
-        let (layout, roster) = (&self.view.layout, &self.roster);
-        let Marks { stored, witnesses, candidates, .. } = &mut self.marks;
+        let (layout, roster) = (&cx.view.layout, &cx.roster);
+        let Marks { stored, witnesses, candidates, .. } = self;
         let has_loaded = |shard: ShardId| {
-            let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+            let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
             matches!(stage, Some(Stage::Loaded | Stage::Serving))
                 && roster.is_up(now, layout, layout.owner(shard))
         };
@@ -401,65 +391,63 @@ impl Leader {
 
     /// The drained witnesses that no node is left to replace, beside a store's machine that may
     /// confirm nothing alone. Only an operator can release them.
-    pub(super) fn last_witnesses(&self) -> Vec<NodeId> {
-        let (layout, barred) = (&self.announced.layout, self.marks.witnesses.barred);
+    pub fn last_witnesses(&self, cx: &Context) -> Vec<NodeId> {
+        let (layout, barred) = (&cx.announced.layout, self.witnesses.barred);
         let is_other = |node: &NodeId| Some(*node) != barred;
         let mut others = layout.nodes.keys().copied().filter(is_other);
         if barred.is_none() || !others.all(|node| is_drained(layout, node)) {
             return Vec::new();
         }
-        self.marks.stored.audience().filter(is_other).collect()
+        self.stored.audience().filter(is_other).collect()
     }
 
     /// Names the other nodes that have been drained, and are still witnesses. With one copy, the others may be
     /// unable to commit without them, whatever the store is.
-    pub(super) fn needed_witnesses(&self) -> Option<String> {
-        let is_kept = |&node: &NodeId| {
-            self.view.settings.copies == 1 && is_drained(&self.announced.layout, node)
-        };
-        let kept: Vec<_> =
-            self.marks.stored.audience().filter(is_kept).map(still_a_witness).collect();
-        if kept.is_empty() || !self.last_witnesses().is_empty() {
+    pub fn needed_witnesses(&self, cx: &Context) -> Option<String> {
+        let is_kept =
+            |&node: &NodeId| cx.view.settings.copies == 1 && is_drained(&cx.announced.layout, node);
+        let kept: Vec<_> = self.stored.audience().filter(is_kept).map(still_a_witness).collect();
+        if kept.is_empty() || !self.last_witnesses(cx).is_empty() {
             return None;
         }
-        let cause = self.last_node_in_doubt().map(|(node, shard)| no_only_witness(node, shard));
+        let cause = self.last_node_in_doubt(cx).map(|(node, shard)| no_only_witness(node, shard));
         Some(kept.into_iter().chain(cause).collect::<Vec<_>>().join("; "))
     }
 
     /// The only node that is not drained, and a shard of its own that keeps its disk from being proven.
-    fn last_node_in_doubt(&self) -> Option<(NodeId, ShardId)> {
-        let layout = &self.announced.layout;
+    fn last_node_in_doubt(&self, cx: &Context) -> Option<(NodeId, ShardId)> {
+        let layout = &cx.announced.layout;
         let mut left = layout.nodes.keys().copied().filter(|&node| !is_drained(layout, node));
         let (Some(node), None) = (left.next(), left.next()) else { return None };
         let is_unloadable = |shard: &ShardId| {
-            let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+            let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
             matches!(stage, Some(Stage::Unloadable(_)))
         };
         let shard = ShardId::all(layout.shards.len()).find(is_unloadable)?;
-        (!self.marks.witnesses.proven.contains(&node)).then_some((node, shard))
+        (!self.witnesses.proven.contains(&node)).then_some((node, shard))
     }
 
     /// What an operator should know about the witnesses, and whether it holds everything else up.
-    pub(super) fn witness_problem(&self, now: Time) -> Option<(String, bool)> {
-        let Marks { stored, witnesses, candidates, .. } = &self.marks;
-        if self.marks.is_held_up(now) {
+    pub fn problem(&self, cx: &Context, now: Time) -> Option<(String, bool)> {
+        let Marks { stored, witnesses, candidates, .. } = self;
+        if self.is_held_up(cx, now) {
             return Some((self.witness_excuse(now), true));
         }
         // An operator who sees no problem may take the next disk away.
         let is_blank = |node: &&NodeId| {
-            !witnesses.has_a_record(**node) && !self.roster.links_to(**node).is_empty()
+            !witnesses.has_a_record(**node) && !cx.roster.links_to(**node).is_empty()
         };
         // The same goes while there are too few to do without any one of them.
         let fewest = stored.former.len().min(stored.witnesses.len());
         let size = if stored.former.is_empty() { stored.witnesses.len() } else { fewest };
         let is_short = size < ENOUGH_WITNESSES;
         let added = stored.witnesses.difference(&stored.former).filter(|_| fewest > 0);
-        let has_copies = self.view.settings.copies > 1;
+        let has_copies = cx.view.settings.copies > 1;
         let candidates =
             candidates.iter().filter(|&&it| has_copies || !witnesses.is_overdue(now, it));
         let is_unrecorded = |&&node: &&NodeId| {
-            self.disks.is_being_recorded(node, &self.marks.announced_disks)
-                && !self.roster.links_to(node).is_empty()
+            cx.disks.is_being_recorded(node, &self.announced_disks)
+                && !cx.roster.links_to(node).is_empty()
         };
         let own = || stored.witnesses.iter();
         let problem = match (own().find(is_blank), own().find(is_unrecorded)) {

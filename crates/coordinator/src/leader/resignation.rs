@@ -9,9 +9,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine};
-use tidemark_proto::{CoordinatorToNode, Links, Phase, Revision, WorkerId};
+use tidemark_proto::{CoordinatorToNode, Links, Phase, WorkerId};
 
-use super::Leader;
+use super::context::Context;
+use super::marks::Marks;
+use super::stops::has_successor;
 
 /// A disk or a worker that makes no progress for this long has failed, which the next leader will deal with.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,6 +33,17 @@ pub(super) struct Resignation {
 }
 
 impl Resignation {
+    pub fn new(now: Time) -> Resignation {
+        Resignation {
+            give_up_at: now + FLUSH_TIMEOUT,
+            asked_in: None,
+            flushed: BTreeSet::new(),
+            began: now,
+            ask_at: now,
+            successors: BTreeSet::new(),
+        }
+    }
+
     pub fn note_flushed(&mut self, worker: WorkerId) {
         self.flushed.insert(worker);
     }
@@ -39,64 +52,46 @@ impl Resignation {
     pub fn may_be_followed_by(&self, now: Time, node: NodeId) -> bool {
         self.successors.contains(&node) || now - self.began < ANSWER_TIMEOUT
     }
-}
 
-impl Leader {
-    pub fn resign(&mut self, now: Time) {
-        let begun = Resignation {
-            give_up_at: now + FLUSH_TIMEOUT,
-            asked_in: None,
-            flushed: BTreeSet::new(),
-            began: now,
-            ask_at: now,
-            successors: BTreeSet::new(),
-        };
-        self.resignation.get_or_insert(begun);
-        self.review_soon();
-    }
-
-    /// Whether it is time to ask the other coordinators who could follow it.
-    pub fn poll_ask_for_successor(&mut self, now: Time) -> bool {
-        let due = self.resignation.as_mut().filter(|it| now >= it.ask_at);
-        due.map(|it| it.ask_at = now + ASK_EVERY).is_some()
+    /// Whether it is time to ask the other coordinators who could follow.
+    pub fn poll_ask(&mut self, now: Time) -> bool {
+        let is_due = now >= self.ask_at;
+        if is_due {
+            self.ask_at = now + ASK_EVERY;
+        }
+        is_due
     }
 
     pub fn handle_may_follow(&mut self, node: NodeId) {
-        if let Some(resignation) = &mut self.resignation {
-            resignation.successors.insert(node);
+        self.successors.insert(node);
+    }
+
+    pub fn review(&mut self, cx: &Context, now: Time, is_worth_waiting: bool, links: &mut Links) {
+        if is_worth_waiting {
+            self.give_up_at = now + FLUSH_TIMEOUT;
+        }
+        let worldline = cx.announced.frontier.worldline;
+        if self.asked_in.replace(worldline) != Some(worldline) {
+            self.flushed.clear();
+            links.broadcast(cx.roster.links(), &CoordinatorToNode::Flush(worldline));
         }
     }
 
-    pub(super) fn review_resignation(&mut self, now: Time, links: &mut Links) {
-        // If another leader can follow, that one waits for the successor.
-        let awaits_successor = self.is_last_leader(now) && self.roster.is_any_being_freed(now);
-        if self.resignation.is_some() && (self.are_disks_at_work() || awaits_successor) {
-            self.resignation.iter_mut().for_each(|it| it.give_up_at = now + FLUSH_TIMEOUT);
-        }
-        let worldline = self.announced.frontier.worldline;
-        if let Some(resignation) = &mut self.resignation
-            && resignation.asked_in.replace(worldline) != Some(worldline)
-        {
-            resignation.flushed.clear();
-            links.broadcast(self.roster.links(), &CoordinatorToNode::Flush(worldline));
-        }
-    }
-
-    /// The last revision that it wrote, once it may go.
-    pub fn has_resigned(&self, now: Time) -> Option<Revision> {
-        let Resignation { give_up_at, flushed, successors, .. } = self.resignation.as_ref()?;
-        let is_committed = self.in_service().all(|shard| {
-            flushed.contains(&self.view.layout.owner(shard))
-                && self.announced.frontier.cut[shard] >= self.finder.persisted(shard)
+    /// Whether the leader may go. `is_writing` is whether a swap is out.
+    pub fn is_over(&self, cx: &Context, marks: &Marks, now: Time, is_writing: bool) -> bool {
+        let Resignation { give_up_at, flushed, successors, .. } = self;
+        let is_committed = cx.in_service().all(|shard| {
+            flushed.contains(&cx.view.layout.owner(shard))
+                && cx.announced.frontier.cut[shard] >= cx.finder.persisted(shard)
         });
-        let mut announced = self.announced.layout.shards.iter();
-        let is_all_released = self.in_service().next().is_none()
+        let mut announced = cx.announced.layout.shards.iter();
+        let is_all_released = cx.in_service().next().is_none()
             && announced.all(|placement| matches!(placement.phase, Phase::Loading(_)));
         // With no shard in service, it need not wait for witnesses that have stopped.
-        let is_idle = self.writing.is_none()
-            && (self.next.changes.is_empty() || (is_all_released && self.marks.is_holding()));
-        let is_followed = self.has_successor(now, |node| successors.contains(&node));
+        let is_idle =
+            !is_writing && (cx.changes.is_empty() || (is_all_released && cx.is_holding()));
+        let is_followed = has_successor(cx, marks, now, |node| successors.contains(&node));
         let is_done = is_all_released || (is_committed && is_followed);
-        ((is_done && is_idle) || now >= *give_up_at).then_some(self.stored)
+        (is_done && is_idle) || now >= *give_up_at
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
-use tidemark_proto::{Join, Layout, Link, Revision, View, WorkerId};
+use tidemark_proto::{Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId};
 
 /// A leader that goes this long between two looks at its workers was itself held up.
 const OWN_PAUSE: Duration = Duration::from_millis(150);
@@ -204,6 +204,33 @@ impl Roster {
         presence.link.replace(link).filter(|&replaced| replaced != link)
     }
 
+    pub fn handle_closed(&mut self, link: Link, worker: WorkerId) {
+        if let Some(presence) = self.workers.get_mut(&worker) {
+            presence.link.take_if(|open| *open == link);
+        }
+    }
+
+    /// Returns the process and whether this is its first report, unless the link has been replaced.
+    pub fn note_progress_report(
+        &mut self,
+        now: Time,
+        link: Link,
+        worker: WorkerId,
+        report: &ProgressReport,
+    ) -> Option<(Member, bool)> {
+        let presence = self.workers.get_mut(&worker).filter(|it| it.link == Some(link))?;
+        (presence.heard, presence.is_stopping) = (now, report.is_stopping);
+        presence.note_link(now, report.is_link_slow);
+        presence.is_rerouting = report.is_rerouting;
+        if let Some(count) = report.work_done.filter(|&count| count != presence.work_done.0) {
+            presence.work_done = (count, now);
+        }
+        let member = presence.join.as_ref().expect("a link comes with a join").member;
+        let is_first = !std::mem::replace(&mut presence.has_answered, true);
+        self.note_worldline(member.incarnation, report.worldline);
+        Some((member, is_first))
+    }
+
     /// The grant follows the view on the worker's link, so it is good only from `worldline` on.
     pub fn grant(&mut self, holder: Incarnation, asked_at: Time, worldline: WorldLine) {
         let until = asked_at + self.lease;
@@ -211,7 +238,7 @@ impl Roster {
         lease.until = lease.until.max(until);
     }
 
-    pub fn note_worldline(&mut self, holder: Incarnation, worldline: WorldLine) {
+    fn note_worldline(&mut self, holder: Incarnation, worldline: WorldLine) {
         if let Some(lease) = self.leases.get_mut(&Some(holder)) {
             lease.worldline = lease.worldline.max(worldline);
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{CoordinatorToNode, Links, WorkerId};
 
-use super::Leader;
+use super::context::Context;
 
 const TELL_EVERY: Duration = Duration::from_secs(1);
 /// A worker's own reserve has this much to spare, and an eighth of its largest shard.
@@ -19,14 +19,19 @@ const SLACK_BYTES: u64 = 256 << 10;
 /// Any reserve is larger than this.
 const FEW_BYTES: u64 = 1 << 20;
 
-impl Leader {
-    pub(super) fn review_space(&mut self, now: Time, links: &mut Links) {
-        if now < self.review_space_at {
+#[derive(Default)]
+pub(super) struct Space {
+    tell_at: Time,
+}
+
+impl Space {
+    pub fn review(&mut self, cx: &Context, now: Time, links: &mut Links) {
+        if now < self.tell_at {
             return;
         }
-        self.review_space_at = now + TELL_EVERY;
-        let layout = &self.view.layout;
-        let shards = ShardId::all(layout.shards.len()).zip(&self.heard).map(|(shard, heard)| {
+        self.tell_at = now + TELL_EVERY;
+        let layout = &cx.view.layout;
+        let shards = ShardId::all(layout.shards.len()).zip(&cx.heard).map(|(shard, heard)| {
             let bytes = heard.state.as_ref().map_or(0, |it| it.disk_bytes.min(it.memory_bytes));
             (shard, &layout.shards[shard.index()].copies, bytes)
         });
@@ -58,7 +63,7 @@ impl Leader {
             *any = nodes.iter().map(|node| on_node[node]).fold(*any, u64::max);
         }
         for (worker, (own, any)) in of_worker {
-            let link = self.roster.workers.get(&worker).and_then(|presence| presence.link);
+            let link = cx.roster.workers.get(&worker).and_then(|presence| presence.link);
             if let Some(link) = link.filter(|_| any - own > own / 8 + SLACK_BYTES) {
                 links.send(link, &CoordinatorToNode::KeepRoomFor(any));
             }

@@ -23,12 +23,14 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time, Version};
 use tidemark_proto::{
-    Change, CoordinatorToNode, CopyState, CopyStatus, LastReports, Links, Phase, Placement,
-    ShardState, Stage, View, WorkerId,
+    CoordinatorToNode, CopyState, CopyStatus, Links, Phase, Placement, ShardState, Stage,
 };
 
-use super::Leader;
-use super::status::NOTABLE_LAG_BYTES;
+use super::context::Context;
+use super::marks::Marks;
+use super::placement::Placer;
+use super::placement::problems::NOTABLE_LAG_BYTES;
+use super::resignation::Resignation;
 use crate::witnesses::Nodes;
 
 /// A shard that has persisted nothing for this long has a failed disk, and nobody stays for it.
@@ -36,46 +38,50 @@ const STALLED_AFTER: Duration = Duration::from_secs(3);
 /// A worker that exits may take a relay with it. Those that used it have found another way by then.
 const REROUTED_WITHIN: Duration = Duration::from_secs(3);
 
-fn is_in_service(placement: &Placement) -> bool {
+pub(super) fn is_in_service(placement: &Placement) -> bool {
     !matches!(placement.phase, Phase::Loading(_))
 }
 
 /// How long a stopped worker's successor waits for its last versions to commit.
 const SUCCESSOR_WAIT: Duration = Duration::from_secs(5);
 
-impl Leader {
-    /// A copy of a record with no shard in service would use the same versions again, with no rollback.
-    /// So the swap that ends that state also begins an era, and has it last, so that it has no progress.
-    pub(super) fn begin_era_of_service(&mut self, now: Time) -> Option<Change> {
-        let serves = |view: &View| view.layout.shards.iter().any(is_in_service);
-        if serves(&self.announced) || !serves(&self.view) {
-            return None;
-        }
-        let end = self.view.point();
-        let change = Change::Era(end, self.config.era_after(end.era, now));
-        self.view.apply(&change);
-        Some(change)
+#[derive(Default)]
+pub(super) struct Stops {
+    /// The leader's own stop.
+    pub resignation: Option<Resignation>,
+    /// When a worker was last seen stopping, or this leader last led the few nodes that stops have left.
+    stop_seen_at: Option<Time>,
+}
+
+impl Stops {
+    pub fn is_resigning(&self) -> bool {
+        self.resignation.is_some()
     }
 
-    pub(super) fn review_stops(&mut self, now: Time, links: &mut Links) {
-        let stopping: BTreeMap<_, _> = self.roster.stopping().collect();
+    /// Whether the witnesses and a leader stay, so that shards may enter service.
+    pub fn allow_service(&self, cx: &Context, marks: &Marks, now: Time) -> bool {
+        do_witnesses_stay(cx, marks, now) && !self.is_last_leader(cx, marks, now)
+    }
+
+    pub fn review(&mut self, cx: &Context, marks: &Marks, now: Time, links: &mut Links) {
+        let stopping: BTreeMap<_, _> = cx.roster.stopping().collect();
         // After a lease, those that a partition has cut off no longer seem to be up.
-        let leads_few = self.roster.isolated_for(now) > self.view.settings.lease;
-        if !stopping.is_empty() || (leads_few && self.can_commit(now)) {
+        let leads_few = cx.roster.isolated_for(now) > cx.view.settings.lease;
+        if !stopping.is_empty() || (leads_few && can_commit(cx, marks, now)) {
             self.stop_seen_at = Some(now);
         }
-        let is_last = self.is_last_leader(now);
+        let is_last = self.is_last_leader(cx, marks, now);
         if stopping.is_empty() && !is_last {
             return;
         }
-        let layout = &self.view.layout;
-        let lacks_witnesses = !stopping.is_empty() && !self.do_witnesses_stay(now);
+        let layout = &cx.view.layout;
+        let lacks_witnesses = !stopping.is_empty() && !do_witnesses_stay(cx, marks, now);
         let (mut needed, mut releases) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let mut is_any_in_service = false;
         for (shard, placement) in ShardId::all(layout.shards.len()).zip(&layout.shards) {
             // A release is not final until it has been announced.
             if !is_in_service(placement)
-                && !is_in_service(&self.announced.layout.shards[shard.index()])
+                && !is_in_service(&cx.announced.layout.shards[shard.index()])
             {
                 continue;
             }
@@ -84,10 +90,10 @@ impl Leader {
             let replica_hosts = placement.copies.iter().map(|&node| layout.worker_on(node, shard));
             let leaving = replica_hosts.filter(|replica_host| stopping.contains_key(replica_host));
             let is_left = leaving.clone().next().is_some();
-            let state = self.heard[shard.index()].state.as_ref();
+            let state = cx.heard[shard.index()].state.as_ref();
             let state = state.filter(|it| it.stage == Stage::Serving && is_in_service(placement));
-            let lacks_copies = is_left && state.is_some_and(|it| !self.do_copies_stay(now, it));
-            if is_left && (lacks_copies || state.is_none() || !self.stays(now, owner)) {
+            let lacks_copies = is_left && state.is_some_and(|it| !do_copies_stay(cx, now, it));
+            if is_left && (lacks_copies || state.is_none() || !cx.stays(now, owner)) {
                 needed.extend(leaving);
             }
             if is_in_service(placement) && (lacks_copies || lacks_witnesses || is_last) {
@@ -95,14 +101,14 @@ impl Leader {
             }
         }
         for (owner, shards) in releases {
-            if let Some(link) = self.roster.admitted(layout, owner).and_then(|it| it.link) {
+            if let Some(link) = cx.roster.admitted(layout, owner).and_then(|it| it.link) {
                 reached("coordinator: asks for a release before a stop");
                 links.send(link, &CoordinatorToNode::ReleaseShards(shards));
             }
         }
-        let is_worth_staying = self.are_disks_at_work() || self.roster.is_any_being_freed(now);
+        let is_worth_staying = are_disks_at_work(cx) || cx.roster.is_any_being_freed(now);
         let are_all_needed =
-            lacks_witnesses && (is_any_in_service || self.is_dropping_a_lost_witness(now));
+            lacks_witnesses && (is_any_in_service || is_dropping_a_lost_witness(cx, marks, now));
         for (worker, link) in stopping {
             if !(needed.contains(&worker) || are_all_needed) {
                 links.send(link, &CoordinatorToNode::MayExit);
@@ -112,208 +118,173 @@ impl Leader {
         }
     }
 
-    /// Whether shards are in service, and no process on record for one has joined. If this record is a
-    /// copy, the rollback must come before any other shard uses its next versions again.
-    pub(super) fn may_be_a_copy(&self) -> bool {
-        reached("coordinator: looks through every shard for a recorded owner");
-        let layout = &self.view.layout;
-        let mut owners = self.in_service().map(|shard| layout.owner(shard)).peekable();
-        owners.peek().is_some()
-            && owners.all(|owner| self.roster.admitted(layout, owner).is_none())
-            && !planted("serve before a copy's rollback")
-    }
-
-    pub fn handle_last_reports(&mut self, now: Time, LastReports { detour, ends }: &LastReports) {
-        let (member, worldline) = (self.view.layout.member(detour.worker), detour.worldline);
-        if member.is_none_or(|it| it.incarnation != detour.incarnation)
-            || worldline != self.view.frontier.worldline
-        {
-            return;
+    pub fn review_resignation(
+        &mut self,
+        cx: &Context,
+        marks: &Marks,
+        now: Time,
+        links: &mut Links,
+    ) {
+        // If another leader can follow, that one waits for the successor.
+        let awaits_successor =
+            self.is_last_leader(cx, marks, now) && cx.roster.is_any_being_freed(now);
+        if let Some(resignation) = &mut self.resignation {
+            resignation.review(cx, now, are_disks_at_work(cx) || awaits_successor, links);
         }
-        self.handle_reports(now, detour.worker, detour.highest, detour.reports.clone());
-        for &(shard, epoch, last) in ends {
-            let is_current = |at: &Placement| at.epoch == epoch && is_in_service(at);
-            if self.view.layout.shards.get(shard.index()).is_some_and(is_current)
-                && self.finder.persisted(shard) >= last
-            {
-                let heard = &mut self.heard[shard.index()];
-                (heard.end, heard.end_awaited_since) = (Some((epoch, worldline, last)), None);
-            }
-        }
-    }
-
-    /// The last version that holds an operation, if the shard's owner has stopped and reported them all.
-    pub(super) fn last_version(&self, shard: ShardId) -> Option<Version> {
-        let (epoch, worldline, last) = self.heard[shard.index()].end?;
-        let is_current = epoch == self.placement(shard).epoch;
-        (is_current && worldline == self.view.frontier.worldline).then_some(last)
-    }
-
-    /// Does for such a shard what its owner would have: keeps up with the versions, and releases it.
-    pub(super) fn finish_for_stopped_owners(&mut self, now: Time) {
-        let ended = self.in_service().filter_map(|it| Some((it, self.last_version(it)?)));
-        for (shard, last) in ended.collect::<Vec<_>>() {
-            if self.failure.is_none() && self.announced.frontier.cut[shard] >= last {
-                reached("coordinator: releases a shard for an owner that has stopped");
-                self.assign(now, shard, self.placement(shard).owner);
-            } else if self.has_kept_successor_out(now, shard) {
-                self.heard[shard.index()].end = None;
-            } else {
-                self.finder.close(shard, Version(self.highest.0 - 1));
-                self.unsearched_since.get_or_insert(now);
-            }
-        }
-    }
-
-    /// The last version may depend on one that needs the successor's disk, and the successor takes no
-    /// blocks until the shard has been released. Only a rollback ends that. If the node has come back
-    /// with another number of workers, all of them wait for the shard.
-    fn has_kept_successor_out(&mut self, now: Time, shard: ShardId) -> bool {
-        let owner = self.view.layout.owner(shard);
-        let size = self.view.layout.nodes.get(&owner.node).map_or(0, |node| node.workers.len());
-        let successor = self.roster.workers.get(&owner).and_then(|it| it.join.as_ref());
-        let is_waiting = successor.is_some_and(|it| !self.is_on_record(it))
-            || (self.unadmitted())
-                .any(|it| it.worker.node == owner.node && usize::from(it.node_workers) != size);
-        is_waiting
-            && now - *self.heard[shard.index()].end_awaited_since.get_or_insert(now)
-                > SUCCESSOR_WAIT
-    }
-
-    /// Whether a shard that is loaded could commit with only the processes that stay.
-    pub(super) fn may_enter_service(&self, now: Time, shard: ShardId) -> bool {
-        let (layout, state) = (&self.view.layout, self.heard[shard.index()].state.as_ref());
-        let stays = |node: &&NodeId| self.stays(now, layout.worker_on(**node, shard));
-        let holders = state.map_or(0, |state| state.holders.iter().filter(stays).count());
-        let has_copies = holders >= self.view.settings.copies
-            || self.placement(shard).copies.iter().all(|node| stays(&node));
-        (has_copies && self.do_witnesses_stay(now) && !self.is_last_leader(now))
-            || planted("serve on copies that are stopping")
-    }
-
-    /// Whether versions are being persisted, and none has stalled. Any shard may depend on any other,
-    /// so all count.
-    pub(super) fn are_disks_at_work(&self) -> bool {
-        let layout = &self.view.layout;
-        let is_connected = |shard: &ShardId| {
-            self.roster.admitted(layout, layout.owner(*shard)).is_some_and(|it| it.link.is_some())
-        };
-        let shards = || self.in_service().filter(is_connected);
-        let states = || shards().filter_map(|shard| self.heard[shard.index()].state.as_ref());
-        let is_reading = |copy: &CopyStatus| copy.state == CopyState::Reading;
-        let is_at_work = |state: &ShardState| {
-            state.is_persisting
-                || (state.stage == Stage::Adopted && state.copies.iter().any(is_reading))
-        };
-        states().any(is_at_work) && states().all(|state| state.stalled_for < STALLED_AFTER)
     }
 
     /// Whether it has been told to stop, and no other coordinator could follow it.
-    pub(super) fn is_last_leader(&self, now: Time) -> bool {
+    fn is_last_leader(&self, cx: &Context, marks: &Marks, now: Time) -> bool {
         let resignation = self.resignation.as_ref();
-        resignation
-            .is_some_and(|it| !self.has_successor(now, |node| it.may_be_followed_by(now, node)))
-    }
-
-    /// Whether another coordinator `runs` on a node that stays, and enough witnesses stay for its claim.
-    /// A node stops its workers first, so they give warning.
-    pub(super) fn has_successor(&self, now: Time, runs: impl Fn(NodeId) -> bool) -> bool {
-        let mut others = self.config.site.coordinators.iter().filter(|&&it| it != self.config.node);
-        let may_claim = |group: &Nodes| 2 * self.staying(now, group) > group.len();
-        others.any(|&node| runs(node) && self.does_node_stay(now, node))
-            && self.marks.groups().all(may_claim)
-    }
-
-    /// A join does not say whether the worker is stopping, so it counts only from its first progress report.
-    pub(super) fn stays(&self, now: Time, worker: WorkerId) -> bool {
-        self.roster.is_up(now, &self.view.layout, worker)
-            && self.roster.workers[&worker].has_answered
-    }
-
-    pub(super) fn does_node_stay(&self, now: Time, node: NodeId) -> bool {
-        let workers = self.view.layout.nodes.get(&node).map_or(0, |it| it.workers.len() as u16);
-        (0..workers).any(|index| self.stays(now, WorkerId { node, index }))
-    }
-
-    /// A copy counts if it follows the log closely. One that is empty could commit nothing.
-    fn do_copies_stay(&self, now: Time, state: &ShardState) -> bool {
-        let (layout, shard) = (&self.view.layout, state.shard);
-        let counts = |copy: &&CopyStatus| {
-            let is_close = copy.lag_bytes < NOTABLE_LAG_BYTES || state.holders.contains(&copy.node);
-            copy.state == CopyState::Current
-                && is_close
-                && Some(copy.node) != self.placement(shard).retiring
-                && self.stays(now, layout.worker_on(copy.node, shard))
-                && self.vouched_state(shard, copy.node).is_some()
-        };
-        state.copies.iter().filter(counts).count() >= self.view.settings.copies
-    }
-
-    /// False if some witness has been stopped, and too few stay for a change to be announced.
-    fn do_witnesses_stay(&self, now: Time) -> bool {
-        self.marks.groups().all(|group| self.outlasts_stops(now, group))
-    }
-
-    /// Whether a witness is lost, and those that are left can drop it. One of them that restarted
-    /// before they had would be suspect, with too few others to vouch for it.
-    fn is_dropping_a_lost_witness(&self, now: Time) -> bool {
-        let is_stopping = |node| self.roster.is_any_stopping(node);
-        let is_lost = |&node: &NodeId| !is_stopping(node) && !self.does_node_stay(now, node);
-        let answers = |node: &&NodeId| !is_lost(node) && !self.roster.links_to(**node).is_empty();
-        let can_change = |group: &Nodes| {
-            self.staying(now, group) > 0 && 2 * group.iter().filter(answers).count() > group.len()
-        };
-        self.marks.groups().flatten().any(is_lost)
-            && self.marks.groups().all(can_change)
-            && !planted("stop before a lost witness is dropped")
-    }
-
-    fn outlasts_stops(&self, now: Time, witnesses: &Nodes) -> bool {
-        !witnesses.iter().any(|&node| self.roster.is_any_stopping(node))
-            || self.do_enough_stay(now, witnesses)
-    }
-
-    /// Whether the witnesses may be changed to these. One that is stopping may have been let go already.
-    pub(super) fn may_count_on(&self, now: Time, witnesses: &Nodes) -> bool {
-        let layouts = [&self.view.layout, &self.announced.layout];
-        self.outlasts_stops(now, witnesses)
-            || !layouts.iter().flat_map(|layout| &layout.shards).any(is_in_service)
-            || planted("count on witnesses that are stopping")
-    }
-
-    fn do_enough_stay(&self, now: Time, witnesses: &Nodes) -> bool {
-        let is_pair = witnesses.len() == 2 && self.view.settings.copies == 1;
-        let goes_on_alone = |&node: &NodeId| {
-            self.does_node_stay(now, node)
-                && (self.marks.witnesses.may_accept_alone(node)
-                    || planted("count on a node that may not accept alone"))
-        };
-        2 * self.staying(now, witnesses) > witnesses.len()
-            || (is_pair && witnesses.iter().any(goes_on_alone))
-    }
-
-    fn staying(&self, now: Time, nodes: &Nodes) -> usize {
-        nodes.iter().filter(|&&node| self.does_node_stay(now, node)).count()
+        resignation.is_some_and(|it| {
+            !has_successor(cx, marks, now, |node| it.may_be_followed_by(now, node))
+        })
     }
 
     /// Clean stops may leave under half of the nodes, and perhaps no standby. So that is no reason to
     /// give up the lead while a stop is under way, or while the nodes that are left can commit.
-    pub(super) fn must_lead_through_stops(&self, now: Time) -> bool {
+    pub fn must_lead(&self, cx: &Context, marks: &Marks, now: Time) -> bool {
         // A large cluster's last leader may have stopped together with its relays.
-        let seen_at = self.stop_seen_at.or(self.is_large().then_some(self.since));
+        let seen_at = self.stop_seen_at.or(cx.is_large().then_some(cx.since));
         self.resignation.is_some()
             || seen_at.is_some_and(|at| now - at < REROUTED_WITHIN)
-            || self.can_commit(now)
+            || can_commit(cx, marks, now)
     }
+}
 
-    /// Whether some shard is in service, and it hears all their owners and enough of the witnesses.
-    pub(super) fn can_commit(&self, now: Time) -> bool {
-        let layout = &self.announced.layout;
-        let placements = ShardId::all(layout.shards.len()).zip(&layout.shards);
-        let in_service = placements.filter(|(_, placement)| is_in_service(placement));
-        let mut owners = in_service.map(|(shard, _)| layout.owner(shard)).peekable();
-        owners.peek().is_some()
-            && owners.all(|owner| self.stays(now, owner))
-            && self.marks.groups().all(|group| self.do_enough_stay(now, group))
+/// Does for such a shard what its owner would have: keeps up with the versions, and releases it.
+pub fn finish_for_stopped_owners(
+    cx: &mut Context,
+    placer: &mut Placer,
+    now: Time,
+    is_rolling_back: bool,
+) {
+    let ended = cx.in_service().filter_map(|it| Some((it, cx.last_version(it)?)));
+    for (shard, last) in ended.collect::<Vec<_>>() {
+        if !is_rolling_back && cx.announced.frontier.cut[shard] >= last {
+            reached("coordinator: releases a shard for an owner that has stopped");
+            placer.assign(cx, now, shard, cx.placement(shard).owner);
+        } else if has_kept_successor_out(cx, now, shard) {
+            cx.heard[shard.index()].end = None;
+        } else {
+            cx.finder.close(shard, Version(cx.highest.0 - 1));
+            cx.unsearched_since.get_or_insert(now);
+        }
     }
+}
+
+/// The last version may depend on one that needs the successor's disk, and the successor takes no
+/// blocks until the shard has been released. Only a rollback ends that. If the node has come back
+/// with another number of workers, all of them wait for the shard.
+fn has_kept_successor_out(cx: &mut Context, now: Time, shard: ShardId) -> bool {
+    let owner = cx.view.layout.owner(shard);
+    let size = cx.view.layout.nodes.get(&owner.node).map_or(0, |node| node.workers.len());
+    let successor = cx.roster.workers.get(&owner).and_then(|it| it.join.as_ref());
+    let is_waiting = successor.is_some_and(|it| !cx.is_on_record(it))
+        || (cx.unadmitted())
+            .any(|it| it.worker.node == owner.node && usize::from(it.node_workers) != size);
+    is_waiting
+        && now - *cx.heard[shard.index()].end_awaited_since.get_or_insert(now) > SUCCESSOR_WAIT
+}
+
+/// Whether versions are being persisted, and none has stalled. Any shard may depend on any other,
+/// so all count.
+fn are_disks_at_work(cx: &Context) -> bool {
+    let layout = &cx.view.layout;
+    let is_connected = |shard: &ShardId| {
+        cx.roster.admitted(layout, layout.owner(*shard)).is_some_and(|it| it.link.is_some())
+    };
+    let shards = || cx.in_service().filter(is_connected);
+    let states = || shards().filter_map(|shard| cx.heard[shard.index()].state.as_ref());
+    let is_reading = |copy: &CopyStatus| copy.state == CopyState::Reading;
+    let is_at_work = |state: &ShardState| {
+        state.is_persisting
+            || (state.stage == Stage::Adopted && state.copies.iter().any(is_reading))
+    };
+    states().any(is_at_work) && states().all(|state| state.stalled_for < STALLED_AFTER)
+}
+
+/// Whether another coordinator `runs` on a node that stays, and enough witnesses stay for its claim.
+/// A node stops its workers first, so they give warning.
+pub fn has_successor(
+    cx: &Context,
+    marks: &Marks,
+    now: Time,
+    runs: impl Fn(NodeId) -> bool,
+) -> bool {
+    let mut others = cx.config.site.coordinators.iter().filter(|&&it| it != cx.config.node);
+    let may_claim = |group: &Nodes| 2 * staying(cx, now, group) > group.len();
+    others.any(|&node| runs(node) && cx.does_node_stay(now, node)) && marks.groups().all(may_claim)
+}
+
+/// A copy counts if it follows the log closely. One that is empty could commit nothing.
+fn do_copies_stay(cx: &Context, now: Time, state: &ShardState) -> bool {
+    let (layout, shard) = (&cx.view.layout, state.shard);
+    let counts = |copy: &&CopyStatus| {
+        let is_close = copy.lag_bytes < NOTABLE_LAG_BYTES || state.holders.contains(&copy.node);
+        copy.state == CopyState::Current
+            && is_close
+            && Some(copy.node) != cx.placement(shard).retiring
+            && cx.stays(now, layout.worker_on(copy.node, shard))
+            && cx.vouched_state(shard, copy.node).is_some()
+    };
+    state.copies.iter().filter(counts).count() >= cx.view.settings.copies
+}
+
+/// False if some witness has been stopped, and too few stay for a change to be announced.
+fn do_witnesses_stay(cx: &Context, marks: &Marks, now: Time) -> bool {
+    marks.groups().all(|group| outlasts_stops(cx, marks, now, group))
+}
+
+/// Whether a witness is lost, and those that are left can drop it. One of them that restarted
+/// before they had would be suspect, with too few others to vouch for it.
+fn is_dropping_a_lost_witness(cx: &Context, marks: &Marks, now: Time) -> bool {
+    let is_stopping = |node| cx.roster.is_any_stopping(node);
+    let is_lost = |&node: &NodeId| !is_stopping(node) && !cx.does_node_stay(now, node);
+    let answers = |node: &&NodeId| !is_lost(node) && !cx.roster.links_to(**node).is_empty();
+    let can_change = |group: &Nodes| {
+        staying(cx, now, group) > 0 && 2 * group.iter().filter(answers).count() > group.len()
+    };
+    marks.groups().flatten().any(is_lost)
+        && marks.groups().all(can_change)
+        && !planted("stop before a lost witness is dropped")
+}
+
+fn outlasts_stops(cx: &Context, marks: &Marks, now: Time, witnesses: &Nodes) -> bool {
+    !witnesses.iter().any(|&node| cx.roster.is_any_stopping(node))
+        || do_enough_stay(cx, marks, now, witnesses)
+}
+
+/// Whether the witnesses may be changed to these. One that is stopping may have been let go already.
+pub fn may_count_on(cx: &Context, marks: &Marks, now: Time, witnesses: &Nodes) -> bool {
+    let layouts = [&cx.view.layout, &cx.announced.layout];
+    outlasts_stops(cx, marks, now, witnesses)
+        || !layouts.iter().flat_map(|layout| &layout.shards).any(is_in_service)
+        || planted("count on witnesses that are stopping")
+}
+
+fn do_enough_stay(cx: &Context, marks: &Marks, now: Time, witnesses: &Nodes) -> bool {
+    let is_pair = witnesses.len() == 2 && cx.view.settings.copies == 1;
+    let goes_on_alone = |&node: &NodeId| {
+        cx.does_node_stay(now, node)
+            && (marks.witnesses.may_accept_alone(node)
+                || planted("count on a node that may not accept alone"))
+    };
+    2 * staying(cx, now, witnesses) > witnesses.len()
+        || (is_pair && witnesses.iter().any(goes_on_alone))
+}
+
+fn staying(cx: &Context, now: Time, nodes: &Nodes) -> usize {
+    nodes.iter().filter(|&&node| cx.does_node_stay(now, node)).count()
+}
+
+/// Whether some shard is in service, and it hears all their owners and enough of the witnesses.
+pub fn can_commit(cx: &Context, marks: &Marks, now: Time) -> bool {
+    let layout = &cx.announced.layout;
+    let placements = ShardId::all(layout.shards.len()).zip(&layout.shards);
+    let in_service = placements.filter(|(_, placement)| is_in_service(placement));
+    let mut owners = in_service.map(|(shard, _)| layout.owner(shard)).peekable();
+    owners.peek().is_some()
+        && owners.all(|owner| cx.stays(now, owner))
+        && marks.groups().all(|group| do_enough_stay(cx, marks, now, group))
 }

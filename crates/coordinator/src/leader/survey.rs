@@ -11,7 +11,10 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{CoordinatorToNode, Links, Survey};
 
-use super::{Leader, SignsOfLife, nodes_heard};
+use super::context::Context;
+use super::marks::Marks;
+use super::roster::{SignsOfLife, nodes_heard};
+use super::stops::can_commit;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// A standby that hears none of this many nodes is unlikely to do better.
@@ -29,35 +32,41 @@ pub(super) struct Surveys {
     answers: BTreeMap<NodeId, (Time, Time)>,
 }
 
-impl Leader {
-    pub(super) fn review_survey(&mut self, now: Time, signs: &SignsOfLife, links: &mut Links) {
-        if !self.config.is_store_shared || now < self.surveys.ask_at {
+impl Surveys {
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        marks: &Marks,
+        now: Time,
+        signs: &SignsOfLife,
+        links: &mut Links,
+    ) {
+        if !cx.config.is_store_shared || now < self.ask_at {
             return;
         }
-        self.surveys.ask_at = now + ASK_EVERY;
-        self.surveys.answers.retain(|_, (_, last)| now - *last < ANSWER_LASTS);
-        let (layout, settings) = (&self.view.layout, &self.view.settings);
+        self.ask_at = now + ASK_EVERY;
+        self.answers.retain(|_, (_, last)| now - *last < ANSWER_LASTS);
+        let (layout, settings) = (&cx.view.layout, &cx.view.settings);
         let nodes: Vec<NodeId> = layout.nodes.keys().copied().collect();
         let mut heard = nodes_heard(signs, now, settings.lease);
         heard.retain(|node| layout.nodes.contains_key(node));
         // The loss of fewer nodes than there are copies is mended by a failover.
         if nodes.len() - heard.len() < settings.copies
-            || (self.in_service().count() == settings.shards && self.can_commit(now))
+            || (cx.in_service().count() == settings.shards && can_commit(cx, marks, now))
         {
-            return self.surveys.answers.clear();
+            return self.answers.clear();
         }
-        let survey = Survey { cluster: self.view.cluster, nodes, heard: heard.len() };
-        let through = heard.iter().filter_map(|&node| self.roster.links_to(node).pop());
+        let survey = Survey { cluster: cx.view.cluster, nodes, heard: heard.len() };
+        let through = heard.iter().filter_map(|&node| cx.roster.links_to(node).pop());
         links.broadcast(through.take(MAX_NODES_ASKED_THROUGH), &CoordinatorToNode::Survey(survey));
     }
 
     pub fn handle_hears_more(&mut self, now: Time, standby: NodeId) {
-        self.surveys.answers.entry(standby).or_insert((now, now)).1 = now;
+        self.answers.entry(standby).or_insert((now, now)).1 = now;
     }
 
     /// Whether one standby has heard more for long enough that it should lead.
     pub fn is_outdone(&self) -> bool {
-        self.resignation.is_none()
-            && self.surveys.answers.values().any(|&(first, last)| last - first >= GIVE_WAY_AFTER)
+        self.answers.values().any(|&(first, last)| last - first >= GIVE_WAY_AFTER)
     }
 }

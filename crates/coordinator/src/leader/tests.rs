@@ -6,10 +6,13 @@ use std::time::Duration;
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
 use tidemark_proto::{
     Bundle, CoordinatorToNode, CoordinatorToOperator, Event, Feed, Frame, Frames, Join, Link,
-    Links, Member, Phase, ProgressReport, RelayChannel, RelayChannels, Settings, ShardReport,
-    ShardState, Stage, Term, Verdict, View, WorkerId,
+    Links, Member, OperatorToCoordinator, Phase, ProgressReport, RelayChannel, RelayChannels,
+    Settings, ShardReport, ShardState, Stage, Term, Verdict, View, WorkerId,
 };
 
+use super::admission::refusal;
+use super::operator::set_draining;
+use super::stops::finish_for_stopped_owners;
 use super::{Admission, Leader, Vigil};
 use crate::record::Record;
 use crate::witnesses::{MAX_WITNESSES, Witnesses};
@@ -114,7 +117,7 @@ impl Rig {
             bundle.opened.push(RelayChannel(nth as u64));
             let events = self.strands.receive(relays[nth % 32], &bundle, &mut self.links);
             let [Event::Accepted(strand, _)] = events[..] else { panic!("it did not open") };
-            let join = self.leader.roster.workers[worker].join.clone().unwrap();
+            let join = self.leader.cx.roster.workers[worker].join.clone().unwrap();
             self.leader.handle_join(self.now.time, strand, join, &mut self.links);
             *link = strand;
         }
@@ -124,7 +127,7 @@ impl Rig {
     fn turn(&mut self) -> BTreeMap<Link, Vec<u8>> {
         self.now.time = self.now.time + TURN;
         let mut progress_reports = vec![ProgressReport::default(); self.workers.len()];
-        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.cx.announced.layout.shards) {
             let stage = if at.phase == Phase::Serving { Stage::Serving } else { Stage::Loaded };
             let stage = self.stuck.clone().filter(|it| it.0 == shard).map_or(stage, |it| it.1);
             let state = ShardState { shard, epoch: at.epoch, stage, ..ShardState::default() };
@@ -149,23 +152,23 @@ impl Rig {
     /// Returns the cuts that were announced, and the bytes that were sent apart from the witnesses' record.
     fn report_for(&mut self, ms: u64, lag: impl Fn(WorkerId) -> u64) -> (Vec<Cut>, usize) {
         let mut owned = vec![Vec::new(); self.workers.len()];
-        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.announced.layout.shards) {
+        for (shard, at) in ShardId::all(SHARDS).zip(&self.leader.cx.announced.layout.shards) {
             owned[usize::from(at.owner.0)].push((shard, at.epoch));
         }
-        let (mut cuts, mut bytes) = (vec![self.leader.announced.frontier.cut.clone()], 0);
+        let (mut cuts, mut bytes) = (vec![self.leader.cx.announced.frontier.cut.clone()], 0);
         self.witness_bytes = 0;
         for at in (0..ms).step_by(5) {
             self.now.time = self.now.time + Duration::from_millis(5);
             for (&(link, worker), shards) in self.workers.iter().zip(&owned) {
                 let through = Version(at.saturating_sub(lag(worker)) / 50);
-                let after = self.leader.finder.persisted(shards[0].0);
+                let after = self.leader.cx.finder.persisted(shards[0].0);
                 if through > after {
                     let (deps, position) =
                         (Deps::default(), Position { offset: through.0, checksum: 0 });
                     let report = Report { after, through, needs: through, deps, position };
                     let of = |&(shard, epoch)| ShardReport { shard, epoch, report: report.clone() };
                     let (worldline, highest) =
-                        (self.leader.view.frontier.worldline, through.next());
+                        (self.leader.cx.view.frontier.worldline, through.next());
                     let reports = shards.iter().map(of).collect();
                     let progress_report =
                         ProgressReport { worldline, highest, reports, ..ProgressReport::default() };
@@ -180,7 +183,7 @@ impl Rig {
             }
             self.swap();
             bytes += self.sent().values().map(Vec::len).sum::<usize>();
-            cuts.push(self.leader.announced.frontier.cut.clone());
+            cuts.push(self.leader.cx.announced.frontier.cut.clone());
         }
         cuts.dedup();
         // The record's positions and a ragged cut, and never its layout.
@@ -247,7 +250,7 @@ impl Rig {
     }
 
     fn serving(&self) -> usize {
-        let shards = &self.leader.announced.layout.shards;
+        let shards = &self.leader.cx.announced.layout.shards;
         shards.iter().filter(|at| at.phase == Phase::Serving).count()
     }
 }
@@ -288,16 +291,16 @@ fn start_cold() -> usize {
 #[test]
 fn a_copy_from_before_any_shard_served_lacks_the_point_of_every_answer() {
     let mut rig = Rig::founded();
-    let mut copy = rig.leader.announced.clone();
+    let mut copy = rig.leader.cx.announced.clone();
     while rig.serving() == 0 {
-        copy = rig.leader.announced.clone();
+        copy = rig.leader.cx.announced.clone();
         rig.turn();
     }
-    let (earlier, answered) = (copy.point(), rig.leader.announced.point());
+    let (earlier, answered) = (copy.point(), rig.leader.cx.announced.point());
     assert_eq!(answered.progress, earlier.progress);
     copy.eras.begin(tidemark_proto::EraId(1), &copy.frontier);
     assert!(!copy.eras.include(answered));
-    assert!(copy.eras.include(earlier) && rig.leader.announced.eras.include(earlier));
+    assert!(copy.eras.include(earlier) && rig.leader.cx.announced.eras.include(earlier));
 }
 
 #[test]
@@ -331,12 +334,12 @@ fn the_last_leader_stays_for_as_long_as_a_dead_worker_is_being_freed() {
 fn the_status_shows_a_drain_only_once_the_witnesses_have_it() {
     let (mut rig, node) = (Rig::founded(), NodeId(500));
     rig.turn();
-    rig.leader.set_draining(node, true).unwrap();
+    set_draining(&mut rig.leader.cx, node, true).unwrap();
     assert_eq!(rig.leader.status(rig.now.time).draining, []);
-    assert!(rig.leader.set_draining(node, false).is_err());
+    assert!(set_draining(&mut rig.leader.cx, node, false).is_err());
     (0..3).for_each(|_| drop(rig.turn()));
     assert_eq!(rig.leader.status(rig.now.time).draining, [node]);
-    rig.leader.set_draining(node, false).unwrap();
+    set_draining(&mut rig.leader.cx, node, false).unwrap();
     assert_eq!(rig.leader.status(rig.now.time).draining, [node]);
 }
 
@@ -344,14 +347,15 @@ fn the_status_shows_a_drain_only_once_the_witnesses_have_it() {
 fn a_new_leader_needs_under_a_hundred_bytes_for_a_worker_that_has_the_layout() {
     let mut old = Rig::founded();
     old.turn();
-    let (known, mut record) = (old.leader.announced.clone(), Record::found(&old.leader.config));
+    let (known, mut record) =
+        (old.leader.cx.announced.clone(), Record::found(&old.leader.cx.config));
     record.view = known.clone();
     record.view.revision.0 += 7;
     record.view.frontier.cut = std::iter::repeat_n(Version(9), SHARDS).collect();
-    record.begin_era(&old.leader.config, Default::default());
+    record.begin_era(&old.leader.cx.config, Default::default());
     let stored = record.view.clone();
 
-    let sent = Rig::leading(old.leader.config.clone(), record).sent();
+    let sent = Rig::leading(old.leader.cx.config.clone(), record).sent();
     assert_eq!(sent.len(), usize::from(WORKERS));
     assert!(sent.values().all(|bytes| bytes.len() < 100));
     let fill_in = |view: &View| {
@@ -415,7 +419,12 @@ fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
     (0..20).for_each(|_| drop(rig.turn()));
     loop {
         let asker = rig.links.accept();
-        rig.leader.handle_get_health(rig.now.time, asker, NodeId(3));
+        rig.leader.handle_operator(
+            rig.now.time,
+            asker,
+            OperatorToCoordinator::GetHealth(NodeId(3)),
+            &mut rig.links,
+        );
         let bytes = (0..3).find_map(|_| rig.turn().remove(&asker)).expect("it has had its turn");
         assert!(bytes.len() < 4000, "{} bytes", bytes.len());
         let Some(CoordinatorToOperator::Status(status)) = Frames(&bytes).next_message() else {
@@ -432,7 +441,8 @@ fn a_supervisor_hears_of_the_last_shard_to_serve_in_a_few_kilobytes() {
 fn only_workers_that_have_not_reached_the_highest_version_are_told_of_it() {
     let mut rig = Rig::founded();
     (0..150).for_each(|_| drop(rig.turn()));
-    let (worldline, highest) = (rig.leader.view.frontier.worldline, rig.leader.highest.next());
+    let (worldline, highest) =
+        (rig.leader.cx.view.frontier.worldline, rig.leader.cx.highest.next());
     for &(link, worker) in &rig.workers[2..] {
         let progress_report = ProgressReport { worldline, highest, ..ProgressReport::default() };
         rig.leader.handle_progress_report(
@@ -470,7 +480,7 @@ fn a_large_cluster_commits_around_a_stalled_worker_within_twenty_megabytes_a_sec
     let lag = |it: WorkerId| if it.node == NodeId(7) { u64::MAX } else { spread_over_120_ms(it) };
     let (cuts, bytes) = rig.report_for(4000, lag);
     let committed = cuts.last().unwrap().versions().iter().filter(|&&it| it >= Version(60));
-    let stalled = rig.leader.view.layout.shards.iter().filter(|at| at.owner == NodeId(7));
+    let stalled = rig.leader.cx.view.layout.shards.iter().filter(|at| at.owner == NodeId(7));
     assert_eq!(committed.count(), SHARDS - stalled.count());
     assert!(bytes < 90_000_000, "{bytes} bytes");
 }
@@ -492,28 +502,28 @@ fn a_version_commits_once_the_shard_that_it_waits_for_leaves_service() {
     while rig.serving() < SHARDS {
         rig.turn();
     }
-    rig.leader.config.large_above = usize::MAX;
+    rig.leader.cx.config.large_above = usize::MAX;
     let (waiting, idle) = (ShardId(0), ShardId(1));
-    let (after, epoch) = (Version(0), rig.leader.placement(waiting).epoch);
+    let (after, epoch) = (Version(0), rig.leader.cx.placement(waiting).epoch);
     let (through, position) = (after.next(), Position { offset: 1, checksum: 0 });
     let report =
         Report { after, through, needs: through, deps: [idle].into_iter().collect(), position };
     let reports = vec![ShardReport { shard: waiting, epoch, report }];
     let progress_report = ProgressReport {
-        worldline: rig.leader.view.frontier.worldline,
+        worldline: rig.leader.cx.view.frontier.worldline,
         reports,
         ..ProgressReport::default()
     };
     let (link, worker) = rig.workers[0];
     rig.leader.handle_progress_report(rig.now.time, link, worker, progress_report, &mut rig.links);
     rig.turn();
-    assert_eq!(rig.leader.announced.frontier.cut[waiting], after);
+    assert_eq!(rig.leader.cx.announced.frontier.cut[waiting], after);
 
     // As when every worker is stopping, so that no other report will ever come.
-    rig.leader.assign(rig.now.time, idle, NodeId(0));
+    rig.leader.placer.assign(&mut rig.leader.cx, rig.now.time, idle, NodeId(0));
     rig.now.time = rig.now.time + TURN;
     rig.leader.poll_swap(rig.now.time);
-    assert_eq!(rig.leader.view.frontier.cut[waiting], through);
+    assert_eq!(rig.leader.cx.view.frontier.cut[waiting], through);
 }
 
 #[test]
@@ -523,7 +533,7 @@ fn a_worker_that_is_stopping_is_still_so_when_it_joins_by_another_relay() {
         (rig.workers[5], ProgressReport { is_stopping: true, ..ProgressReport::default() });
     rig.leader.handle_progress_report(rig.now.time, link, worker, progress_report, &mut rig.links);
     rig.take_relays();
-    assert!(rig.leader.roster.is_stopping(worker.node));
+    assert!(rig.leader.cx.roster.is_stopping(worker.node));
 }
 
 #[test]
@@ -542,15 +552,15 @@ fn a_large_cluster_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_on
 
     rig.frozen = witnesses[..4].to_vec();
     shown_for(&mut rig, 30);
-    let now_witnesses = rig.leader.marks.next(rig.now.time, Version(0)).witnesses;
+    let now_witnesses = rig.leader.publisher.marks.next(rig.now.time, Version(0)).witnesses;
     assert!(now_witnesses.len() == 9 && rig.frozen.iter().all(|it| !now_witnesses.contains(it)));
-    assert!(!rig.leader.marks.needs_change() && !rig.leader.marks.is_holding());
+    assert!(!rig.leader.publisher.marks.needs_change() && !rig.leader.cx.is_holding());
 }
 
 #[test]
 fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_for_it() {
     let mut rig = Rig::founded();
-    for (shard, heard) in ShardId::all(SHARDS).zip(&mut rig.leader.heard) {
+    for (shard, heard) in ShardId::all(SHARDS).zip(&mut rig.leader.cx.heard) {
         let bytes = if shard == ShardId(0) { 1 << 30 } else { 100 << 20 };
         let (memory_bytes, disk_bytes) = (bytes, 2 * bytes);
         heard.state = Some(ShardState { shard, memory_bytes, disk_bytes, ..ShardState::default() });
@@ -564,7 +574,7 @@ fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_
     };
     let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
 
-    let [large, others @ ..] = &rig.leader.view.layout.shards[..] else { unreachable!() };
+    let [large, others @ ..] = &rig.leader.cx.view.layout.shards[..] else { unreachable!() };
     let beside =
         others.iter().filter(|it| it.copies.iter().any(|node| large.copies.contains(node)));
     let owners = beside.map(|it| it.owner).filter(|&owner| owner != large.owner);
@@ -575,7 +585,7 @@ fn only_the_workers_that_share_a_disk_with_a_larger_shard_are_told_to_keep_room_
 fn a_worker_is_told_what_only_the_others_could_log_to_its_disks() {
     let mut rig = Rig::founded();
     let (shard, memory_bytes, disk_bytes) = (ShardId(0), 1 << 30, 1 << 31);
-    rig.leader.heard[0].state =
+    rig.leader.cx.heard[0].state =
         Some(ShardState { shard, memory_bytes, disk_bytes, ..ShardState::default() });
     let signs = rig.workers.iter().map(|&(_, worker)| (worker, rig.now.time)).collect();
     rig.leader.tick(rig.now, &signs, &mut rig.links);
@@ -586,7 +596,7 @@ fn a_worker_is_told_what_only_the_others_could_log_to_its_disks() {
     };
     let told = rig.workers.iter().filter(|(link, _)| is_told(link)).map(|(_, it)| it.node);
 
-    let [large, others @ ..] = &rig.leader.view.layout.shards[..] else { unreachable!() };
+    let [large, others @ ..] = &rig.leader.cx.view.layout.shards[..] else { unreachable!() };
     let beside =
         others.iter().filter(|it| it.copies.iter().any(|node| large.copies.contains(node)));
     let owners = beside.map(|it| it.owner).filter(|&owner| owner != large.owner);
@@ -597,14 +607,14 @@ fn a_worker_is_told_what_only_the_others_could_log_to_its_disks() {
 fn a_node_takes_its_id_to_a_new_address_after_five_seconds_though_few_others_are_heard() {
     let mut rig = Rig::founded();
     (0..20).for_each(|_| drop(rig.turn()));
-    let mut moved = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    let mut moved = rig.leader.cx.roster.workers[&rig.workers[0].1].join.clone().unwrap();
     moved.member = Member { address: ([10, 0, 0, 2], 1).into(), incarnation: Incarnation(1) };
     let mut is_refused_after = |turns| {
         for _ in 0..turns {
             rig.now.time = rig.now.time + TURN;
             rig.leader.tick(rig.now, &BTreeMap::new(), &mut rig.links);
         }
-        rig.leader.refusal(rig.now.time, &moved).is_some()
+        refusal(&rig.leader.cx, rig.now.time, &moved).is_some()
     };
     assert_eq!([45, 10].map(&mut is_refused_after), [true, false]);
 }
@@ -613,7 +623,7 @@ fn a_node_takes_its_id_to_a_new_address_after_five_seconds_though_few_others_are
 fn with_a_second_run() -> (Rig, Join) {
     let mut rig = Rig::founded();
     (0..20).for_each(|_| drop(rig.turn()));
-    let mut join = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    let mut join = rig.leader.cx.roster.workers[&rig.workers[0].1].join.clone().unwrap();
     (join.member.incarnation, join.supervisor) = (Incarnation(1), Incarnation(1));
     (rig, join)
 }
@@ -642,7 +652,7 @@ fn a_second_machine_at_the_same_address_is_turned_away_while_the_first_is_heard(
 fn a_machine_that_was_turned_away_does_not_take_the_id_by_reaching_a_new_leader_first() {
     let mut rig = Rig::leading_workers(Rig::config(), Record::found(&Rig::config()), WORKERS - 1);
     let (now, worker) = (rig.now.time, WorkerId { node: NodeId(WORKERS - 1), index: 0 });
-    let other = rig.leader.roster.workers[&rig.workers[0].1].join.clone().unwrap();
+    let other = rig.leader.cx.roster.workers[&rig.workers[0].1].join.clone().unwrap();
     let first = Join { worker, ..other };
     let mut second = Join { supervisor: Incarnation(1), ..first.clone() };
     second.disk.was_turned_away = true;
@@ -654,40 +664,50 @@ fn a_machine_that_was_turned_away_does_not_take_the_id_by_reaching_a_new_leader_
 #[test]
 fn a_stopped_owners_last_version_that_cannot_commit_does_not_keep_its_successor_out_for_ever() {
     let (mut rig, successor) = with_a_second_run();
-    let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == successor.worker;
+    let is_its = |shard: &ShardId| rig.leader.cx.view.layout.owner(*shard) == successor.worker;
     let shards: Vec<_> = ShardId::all(SHARDS).filter(is_its).collect();
-    let (shard, worldline) = (shards[0], rig.leader.view.frontier.worldline);
+    let (shard, worldline) = (shards[0], rig.leader.cx.view.frontier.worldline);
     for shard in shards {
-        let epoch = rig.leader.placement(shard).epoch;
-        rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
-        rig.leader.heard[shard.index()].end = Some((epoch, worldline, Version(1000)));
+        let epoch = rig.leader.cx.placement(shard).epoch;
+        rig.leader.cx.view.layout.shards[shard.index()].phase = Phase::Serving;
+        rig.leader.cx.heard[shard.index()].end = Some((epoch, worldline, Version(1000)));
     }
     let start = rig.now.time;
     let is_kept_after = |leader: &mut Leader, seconds| {
-        leader.finish_for_stopped_owners(start + Duration::from_secs(seconds));
-        leader.last_version(shard).is_some()
+        finish_for_stopped_owners(
+            &mut leader.cx,
+            &mut leader.placer,
+            start + Duration::from_secs(seconds),
+            false,
+        );
+        leader.cx.last_version(shard).is_some()
     };
     assert_eq!([0, 10].map(|it| is_kept_after(&mut rig.leader, it)), [true; 2]);
-    rig.leader.roster.join(start, rig.workers[0].0, successor);
+    rig.leader.cx.roster.join(start, rig.workers[0].0, successor);
     assert_eq!([10, 14, 16].map(|it| is_kept_after(&mut rig.leader, it)), [true, true, false]);
 }
 
 #[test]
 fn nor_does_it_keep_out_another_worker_of_a_node_that_comes_back_with_a_new_size() {
     let (mut rig, mut other) = with_a_second_run();
-    let is_its = |shard: &ShardId| rig.leader.view.layout.owner(*shard) == other.worker;
+    let is_its = |shard: &ShardId| rig.leader.cx.view.layout.owner(*shard) == other.worker;
     let shard = ShardId::all(SHARDS).find(is_its).unwrap();
     let (epoch, worldline) =
-        (rig.leader.placement(shard).epoch, rig.leader.view.frontier.worldline);
-    rig.leader.view.layout.shards[shard.index()].phase = Phase::Serving;
-    rig.leader.heard[shard.index()].end = Some((epoch, worldline, Version(1000)));
+        (rig.leader.cx.placement(shard).epoch, rig.leader.cx.view.frontier.worldline);
+    rig.leader.cx.view.layout.shards[shard.index()].phase = Phase::Serving;
+    rig.leader.cx.heard[shard.index()].end = Some((epoch, worldline, Version(1000)));
     (other.worker.index, other.node_workers) = (other.node_workers, other.node_workers + 1);
     let start = rig.now.time;
-    rig.leader.roster.join(start, rig.workers[0].0, other.clone());
-    rig.leader.roster.workers.get_mut(&other.worker).unwrap().has_answered = true;
+    rig.leader.cx.roster.join(start, rig.workers[0].0, other.clone());
+    rig.leader.cx.roster.workers.get_mut(&other.worker).unwrap().has_answered = true;
     let is_kept = [0, 4, 6].map(|seconds| {
-        rig.leader.finish_for_stopped_owners(start + Duration::from_secs(seconds));
-        rig.leader.last_version(shard).is_some()
+        finish_for_stopped_owners(
+            &mut rig.leader.cx,
+            &mut rig.leader.placer,
+            start + Duration::from_secs(seconds),
+            false,
+        );
+        rig.leader.cx.last_version(shard).is_some()
     });
     assert_eq!(is_kept, [true, true, false]);
 }
@@ -697,7 +717,7 @@ fn a_join_that_a_dead_run_left_behind_does_not_turn_a_restarted_node_away() {
     let (mut rig, restarted) = with_a_second_run();
     let (asked_at, link) = (rig.now.time, rig.workers[0].0);
     let now = asked_at + 11 * TURN;
-    rig.leader.roster.join(now, link, Join { supervisor: Incarnation(2), ..restarted.clone() });
+    rig.leader.cx.roster.join(now, link, Join { supervisor: Incarnation(2), ..restarted.clone() });
     assert_eq!(rig.leader.admission(now, &restarted, asked_at), Admission::Hold);
     assert_eq!(rig.leader.admission(now + 5 * TURN, &restarted, asked_at), Admission::Admit);
 }
@@ -733,15 +753,17 @@ fn with_one_copy_no_shard_moves_to_a_node_until_its_own_have_loaded() {
         let mut rig = Rig::leading_workers(config.clone(), Record::found(&config), 3);
         let moves_after_a_while = |rig: &mut Rig, stage: Option<Stage>| {
             if stage.is_some() {
-                rig.leader.assign(rig.now.time, own, target);
+                rig.leader.placer.assign(&mut rig.leader.cx, rig.now.time, own, target);
             }
             rig.stuck = stage.map(|stage| (own, stage));
             (0..20).for_each(|_| drop(rig.turn()));
-            ShardId::all(6).filter(|&it| rig.leader.plans.move_of(it) == Some(target)).count()
+            ShardId::all(6)
+                .filter(|&it| rig.leader.placer.moves.target_of(it) == Some(target))
+                .count()
         };
         moves_after_a_while(&mut rig, None);
         assert_eq!(rig.serving(), 6);
-        (0..2).for_each(|node| rig.leader.set_draining(NodeId(node), true).unwrap());
+        (0..2).for_each(|node| set_draining(&mut rig.leader.cx, NodeId(node), true).unwrap());
         assert_eq!(moves_after_a_while(&mut rig, None), 4);
 
         // Those are called off, and no others begin.

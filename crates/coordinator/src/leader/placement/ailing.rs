@@ -11,8 +11,8 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{CopyState, CopyStatus};
 
-use super::Leader;
-use crate::leader::status::NOTABLE_LAG_BYTES;
+use super::problems::NOTABLE_LAG_BYTES;
+use crate::leader::context::Context;
 
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// How long a copy may fail before it is condemned.
@@ -42,6 +42,24 @@ struct Shunning {
 }
 
 impl Ailments {
+    /// With one copy there is nothing to carry on from if the owner's fails, and a stalled shard is
+    /// evicted instead. So only the copies to which shards are moving are judged.
+    pub fn review(&mut self, cx: &Context, now: Time) {
+        let (layout, lease) = (&cx.view.layout, cx.view.settings.lease);
+        self.forgive(now, lease);
+        for (shard, heard) in ShardId::all(layout.shards.len()).zip(&cx.heard) {
+            let is_up = |node| cx.roster.is_up(now, layout, layout.worker_on(node, shard));
+            let owner = layout.shards[shard.index()].owner;
+            let is_judged = |node| cx.view.settings.copies > 1 || node != owner;
+            for copy in heard.state.iter().flat_map(|state| &state.copies).filter(is_failing) {
+                if is_judged(copy.node) && is_up(copy.node) && is_up(owner) {
+                    self.note(now, lease, shard, copy.node);
+                }
+            }
+        }
+        self.reviewed_at = now;
+    }
+
     pub fn is_condemned(&self, shard: ShardId, node: NodeId) -> bool {
         self.copies.get(&(shard, node)).is_some_and(|ailment| ailment.is_condemned)
     }
@@ -83,26 +101,6 @@ fn is_failing(copy: &&CopyStatus) -> bool {
         CopyState::Failed(_) | CopyState::Opening => true,
         CopyState::Current => copy.lag_bytes >= NOTABLE_LAG_BYTES,
         CopyState::Refilling | CopyState::Reading => false,
-    }
-}
-
-impl Leader {
-    /// With one copy there is nothing to carry on from if the owner's fails, and a stalled shard is
-    /// evicted instead. So only the copies to which shards are moving are judged.
-    pub(super) fn review_ailments(&mut self, now: Time) {
-        let (layout, lease) = (&self.view.layout, self.view.settings.lease);
-        self.ailments.forgive(now, lease);
-        for (shard, heard) in ShardId::all(layout.shards.len()).zip(&self.heard) {
-            let is_up = |node| self.roster.is_up(now, layout, layout.worker_on(node, shard));
-            let owner = layout.shards[shard.index()].owner;
-            let is_judged = |node| self.view.settings.copies > 1 || node != owner;
-            for copy in heard.state.iter().flat_map(|state| &state.copies).filter(is_failing) {
-                if is_judged(copy.node) && is_up(copy.node) && is_up(owner) {
-                    self.ailments.note(now, lease, shard, copy.node);
-                }
-            }
-        }
-        self.ailments.reviewed_at = now;
     }
 }
 

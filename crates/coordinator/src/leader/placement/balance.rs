@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{NodeId, Position, ShardId, Time};
+use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{MigrationTarget, Phase, Revision, ShardState, WorkerId};
 
-use super::Leader;
+use super::moves::Moves;
+use crate::leader::context::Context;
 
 const PLAN_EVERY: Duration = Duration::from_millis(200);
 /// A worker is relieved if it is this much busier than its node's average,
@@ -48,8 +49,6 @@ pub struct Balance {
     preloading_since: BTreeMap<ShardId, Time>,
     /// The last load heard of, which outlasts a change of owner.
     loads: BTreeMap<ShardId, u64>,
-    /// What each worker last said that it had preloaded.
-    preloaded: BTreeMap<WorkerId, Vec<(ShardId, Option<Position>)>>,
     /// Each shard's latest local migration, if nothing was wrong with it then.
     sound_migrations: BTreeMap<ShardId, MigrationStart>,
 }
@@ -59,20 +58,131 @@ impl Balance {
         self.sound_migrations.get(&shard).filter(|start| now - start.at < ROUTINE_MIGRATION)
     }
 
-    pub fn note_preloaded(&mut self, worker: WorkerId, shards: Vec<(ShardId, Option<Position>)>) {
-        self.preloaded.insert(worker, shards);
+    /// `is_sound` says whether nothing is wrong with a shard.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        moves: &Moves,
+        now: Time,
+        is_sound: impl Fn(&Context, ShardId) -> bool,
+    ) {
+        // Migrations can wait, and a backup that one interrupted might never end.
+        if cx.heard.iter().flat_map(|it| &it.state).any(|it| it.is_tapped) {
+            self.backing_up_until = now + BACKUP_RETRY_WINDOW;
+        }
+        let is_backing_up = now < self.backing_up_until;
+        for shard in ShardId::all(cx.view.settings.shards) {
+            self.review_migration(cx, moves, now, shard, is_backing_up, &is_sound);
+        }
+        let Some(threshold) = cx.config.balance_above.filter(|_| !is_backing_up) else { return };
+        if now >= self.plan_at {
+            self.plan_at = now + PLAN_EVERY;
+            let mut owned: BTreeMap<NodeId, Vec<ShardId>> = BTreeMap::new();
+            for shard in ShardId::all(cx.view.settings.shards) {
+                let state = cx.heard[shard.index()].state.as_ref();
+                self.loads.extend(state.and_then(|it| Some((shard, it.load_per_s?))));
+                owned.entry(cx.placement(shard).owner).or_default().push(shard);
+            }
+            for (node, shards) in owned {
+                self.plan_migrations(cx, moves, now, node, &shards, threshold);
+            }
+        }
     }
 
-    /// Once `worker` has ended a preload of `shard`, the position that it loaded unless it failed.
-    pub fn outcome(&self, worker: WorkerId, shard: ShardId) -> Option<Option<Position>> {
-        let mut preloaded = self.preloaded.get(&worker)?.iter();
-        preloaded.find(|(id, _)| *id == shard).map(|(_, position)| *position)
+    /// Asks the owner to leave once the migration target has preloaded, or gives the migration up.
+    fn review_migration(
+        &mut self,
+        cx: &mut Context,
+        moves: &Moves,
+        now: Time,
+        shard: ShardId,
+        is_backing_up: bool,
+        is_sound: impl Fn(&Context, ShardId) -> bool,
+    ) {
+        let placement = cx.placement(shard);
+        let (Some(migration_target), Phase::Serving, node) =
+            (placement.migration_target, placement.phase, placement.owner)
+        else {
+            self.preloading_since.remove(&shard);
+            return;
+        };
+        let worker = WorkerId { node, index: migration_target.index };
+        let since = *self.preloading_since.entry(shard).or_insert(now);
+        let outcome = cx.preloads.outcome(worker, shard);
+        if outcome == Some(None)
+            || is_backing_up
+            || now - since.max(cx.roster.worked_at(worker)) > PRELOAD_TIMEOUT
+            || !cx.is_fit(now, worker)
+            || moves.target_of(shard).is_some()
+        {
+            reached("coordinator: gives up a migration");
+            cx.update(shard, |placement| placement.migration_target = None);
+        } else if outcome == Some(Some(migration_target.position)) {
+            self.sound_migrations.remove(&shard);
+            if let (Some(state), true) = (&cx.heard[shard.index()].state, is_sound(cx, shard)) {
+                let (revision, state) = (cx.next_revision, state.clone());
+                self.sound_migrations.insert(shard, MigrationStart { at: now, revision, state });
+            }
+            cx.update(shard, |placement| placement.phase = Phase::Leaving { to: node });
+        }
     }
 
-    /// The workers that last said that they have `shard` in memory at `position`.
-    pub fn holding(&self, shard: ShardId, position: Position) -> impl Iterator<Item = WorkerId> {
-        let all = self.preloaded.iter();
-        all.filter(move |(_, it)| it.contains(&(shard, Some(position)))).map(|(&worker, _)| worker)
+    fn plan_migrations(
+        &mut self,
+        cx: &mut Context,
+        moves: &Moves,
+        now: Time,
+        node: NodeId,
+        shards: &[ShardId],
+        threshold: u64,
+    ) {
+        let Some(mut burdens) = self.burdens(cx, moves, now, node, shards) else { return };
+        let under_way =
+            shards.iter().filter(|&&shard| cx.placement(shard).migration_target.is_some());
+        for _ in under_way.count()..MAX_PRELOADS {
+            let rested_at = self.rested_at.entry(node).or_default();
+            if *rested_at - now > MIGRATE_EVERY * MIGRATION_BURST {
+                return;
+            }
+            let Some((shard, index)) = take_best_migration(&mut burdens, threshold) else { return };
+            *rested_at = now.max(*rested_at) + MIGRATE_EVERY;
+            let position = cx.finder.positions()[shard.index()];
+            cx.update(shard, |placement| {
+                placement.migration_target = Some(MigrationTarget { index, position })
+            });
+        }
+    }
+
+    /// By worker, unless the node has other things to do or its shards' loads are not yet known.
+    fn burdens(
+        &self,
+        cx: &Context,
+        moves: &Moves,
+        now: Time,
+        node: NodeId,
+        shards: &[ShardId],
+    ) -> Option<Vec<Burden>> {
+        let (layout, record) = (&cx.view.layout, &cx.view.layout.nodes[&node]);
+        let mut workers = (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
+        if record.is_draining || !workers.all(|worker| cx.is_fit(now, worker)) {
+            return None;
+        }
+        let mut burdens = vec![Burden::default(); record.workers.len()];
+        for &shard in shards {
+            let (placement, load) = (cx.placement(shard), *self.loads.get(&shard)?);
+            let index = placement
+                .migration_target
+                .map_or(layout.owner(shard).index, |migration_target| migration_target.index);
+            let burden = burdens.get_mut(usize::from(index))?;
+            burden.load += load;
+            if placement.phase == Phase::Serving
+                && placement.migration_target.is_none()
+                && moves.target_of(shard).is_none()
+            {
+                burden.shards.push((shard, load));
+            }
+        }
+        Some(burdens)
     }
 }
 
@@ -82,113 +192,6 @@ struct Burden {
     load: u64,
     /// The shards that are free to go.
     shards: Vec<(ShardId, u64)>,
-}
-
-impl Leader {
-    pub fn review_balance(&mut self, now: Time) {
-        // Migrations can wait, and a backup that one interrupted might never end.
-        if self.heard.iter().flat_map(|it| &it.state).any(|it| it.is_tapped) {
-            self.balance.backing_up_until = now + BACKUP_RETRY_WINDOW;
-        }
-        let is_backing_up = now < self.balance.backing_up_until;
-        for shard in ShardId::all(self.view.settings.shards) {
-            self.review_migration(now, shard, is_backing_up);
-        }
-        let Some(threshold) = self.config.balance_above.filter(|_| !is_backing_up) else { return };
-        if now >= self.balance.plan_at {
-            self.balance.plan_at = now + PLAN_EVERY;
-            let mut owned: BTreeMap<NodeId, Vec<ShardId>> = BTreeMap::new();
-            for shard in ShardId::all(self.view.settings.shards) {
-                let state = self.heard[shard.index()].state.as_ref();
-                self.balance.loads.extend(state.and_then(|it| Some((shard, it.load_per_s?))));
-                owned.entry(self.placement(shard).owner).or_default().push(shard);
-            }
-            for (node, shards) in owned {
-                self.plan_migrations(now, node, &shards, threshold);
-            }
-        }
-    }
-
-    /// Asks the owner to leave once the migration target has preloaded, or gives the migration up.
-    fn review_migration(&mut self, now: Time, shard: ShardId, is_backing_up: bool) {
-        let placement = self.placement(shard);
-        let (Some(migration_target), Phase::Serving, node) =
-            (placement.migration_target, placement.phase, placement.owner)
-        else {
-            self.balance.preloading_since.remove(&shard);
-            return;
-        };
-        let worker = WorkerId { node, index: migration_target.index };
-        let since = *self.balance.preloading_since.entry(shard).or_insert(now);
-        let outcome = self.balance.outcome(worker, shard);
-        if outcome == Some(None)
-            || is_backing_up
-            || now - since.max(self.roster.worked_at(worker)) > PRELOAD_TIMEOUT
-            || !self.is_fit(now, worker)
-            || self.plans.move_of(shard).is_some()
-        {
-            reached("coordinator: gives up a migration");
-            self.update(shard, |placement| placement.migration_target = None);
-        } else if outcome == Some(Some(migration_target.position)) {
-            self.balance.sound_migrations.remove(&shard);
-            if let (Some(state), None) =
-                (&self.heard[shard.index()].state, self.problem(now, shard))
-            {
-                let (revision, state) = (self.next_revision(), state.clone());
-                self.balance
-                    .sound_migrations
-                    .insert(shard, MigrationStart { at: now, revision, state });
-            }
-            self.update(shard, |placement| placement.phase = Phase::Leaving { to: node });
-        }
-    }
-
-    fn plan_migrations(&mut self, now: Time, node: NodeId, shards: &[ShardId], threshold: u64) {
-        let Some(mut burdens) = self.burdens(now, node, shards) else { return };
-        let under_way =
-            shards.iter().filter(|&&shard| self.placement(shard).migration_target.is_some());
-        for _ in under_way.count()..MAX_PRELOADS {
-            let rested_at = self.balance.rested_at.entry(node).or_default();
-            if *rested_at - now > MIGRATE_EVERY * MIGRATION_BURST {
-                return;
-            }
-            let Some((shard, index)) = take_best_migration(&mut burdens, threshold) else { return };
-            *rested_at = now.max(*rested_at) + MIGRATE_EVERY;
-            let position = self.finder.positions()[shard.index()];
-            self.update(shard, |placement| {
-                placement.migration_target = Some(MigrationTarget { index, position })
-            });
-        }
-    }
-
-    /// By worker, unless the node has other things to do or its shards' loads are not yet known.
-    fn burdens(&self, now: Time, node: NodeId, shards: &[ShardId]) -> Option<Vec<Burden>> {
-        let (layout, record) = (&self.view.layout, &self.view.layout.nodes[&node]);
-        let mut workers = (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
-        if record.is_draining || !workers.all(|worker| self.is_fit(now, worker)) {
-            return None;
-        }
-        let mut burdens = vec![Burden::default(); record.workers.len()];
-        for &shard in shards {
-            let (placement, load) = (self.placement(shard), *self.balance.loads.get(&shard)?);
-            let index = placement
-                .migration_target
-                .map_or(layout.owner(shard).index, |migration_target| migration_target.index);
-            let burden = burdens.get_mut(usize::from(index))?;
-            burden.load += load;
-            if placement.phase == Phase::Serving
-                && placement.migration_target.is_none()
-                && self.plans.move_of(shard).is_none()
-            {
-                burden.shards.push((shard, load));
-            }
-        }
-        Some(burdens)
-    }
-
-    fn is_fit(&self, now: Time, worker: WorkerId) -> bool {
-        self.roster.is_up(now, &self.view.layout, worker) && self.roster.has_sat_out(now, worker, 1)
-    }
 }
 
 /// The migration that most relieves the busiest worker that can be relieved: the shard and its migration target.

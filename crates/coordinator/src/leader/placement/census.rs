@@ -5,7 +5,10 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Phase, Stage, WorkerId};
 
-use super::Leader;
+use super::ailing::Ailments;
+use super::moves::Moves;
+use super::reach::Complaints;
+use crate::leader::context::Context;
 
 /// How long a node may be away before its copies are rebuilt elsewhere.
 pub(super) const REBUILD_AFTER: Duration = Duration::from_secs(5);
@@ -37,6 +40,77 @@ pub(super) struct Tally {
 pub(super) struct Census(Vec<Tally>);
 
 impl Census {
+    pub fn take(
+        cx: &Context,
+        ailments: &Ailments,
+        complaints: &Complaints,
+        moves: &Moves,
+        now: Time,
+    ) -> Census {
+        let layout = &cx.view.layout;
+        let ids = layout.nodes.last_key_value().map_or(0, |(last, _)| usize::from(last.0) + 1);
+        let mut census = Census(vec![Tally::default(); ids]);
+        for placement in &layout.shards {
+            census.of(placement.owner).owned += 1;
+            placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
+        }
+        if cx.view.settings.copies == 1 {
+            for (placement, heard) in layout.shards.iter().zip(&cx.heard) {
+                let is_missing = match heard.state.as_ref().map(|state| &state.stage) {
+                    Some(Stage::Unloadable(_)) => true,
+                    Some(Stage::Loaded) => false,
+                    // One that has just moved here still has its old copy, and says nothing of the disk.
+                    _ => {
+                        matches!(placement.phase, Phase::Loading(_)) && placement.copies.len() == 1
+                    }
+                };
+                census.of(placement.owner).may_have_wrong_disk |=
+                    is_missing || cx.disks.awaits_operator(placement.owner);
+            }
+        }
+        // Evening out can wait for a node to prove itself. An operator should not have to.
+        let is_draining = (layout.nodes.iter())
+            .any(|(&node, record)| record.is_draining && census.get(node).copies > 0);
+        let penalty_times = if is_draining { 1 } else { MOVE_PENALTY_TIMES };
+        for (&node, record) in &layout.nodes {
+            let mut workers =
+                (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
+            let tally = census.of(node);
+            tally.is_going = record.is_draining
+                || workers.clone().any(|worker| cx.roster.silent_for(now, worker) > REBUILD_AFTER);
+            tally.is_unreachable =
+                workers.clone().any(|worker| complaints.is_unreachable(cx, worker));
+            tally.is_willing = !record.is_draining
+                && !tally.is_unreachable
+                && workers.all(|worker| {
+                    cx.roster.is_up(now, layout, worker)
+                        && cx.roster.has_sat_out(now, worker, penalty_times)
+                });
+        }
+        if !is_draining || census.takers().any(|(node, _)| !ailments.is_shunned(now, node)) {
+            for &node in layout.nodes.keys() {
+                census.of(node).is_shunned = ailments.is_shunned(now, node);
+            }
+        }
+        if census.takers().any(|(node, _)| !cx.roster.is_doubted(now, node)) {
+            for &node in layout.nodes.keys() {
+                census.of(node).is_doubted = cx.roster.is_doubted(now, node);
+            }
+        }
+        for (&shard, &to) in &moves.planned {
+            census.transfer(cx.placement(shard).owner, to);
+            census.of(to).incoming += 1;
+        }
+        census
+    }
+
+    /// How many of these nodes shards may move to. One that is only briefly away counts.
+    pub fn count_takers(&self, nodes: impl Iterator<Item = NodeId>) -> usize {
+        let is_taker =
+            |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned && !it.is_doubted;
+        nodes.filter(|&node| is_taker(self.get(node))).count()
+    }
+
     pub fn get(&self, node: NodeId) -> Tally {
         self.0[usize::from(node.0)]
     }
@@ -63,75 +137,5 @@ impl Census {
     /// Those of them that are given shards which need not go to any node in particular.
     pub fn trusted_takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
         self.takers().filter(|(_, tally)| !tally.is_doubted)
-    }
-}
-
-impl Leader {
-    /// How many of these nodes shards may move to. One that is only briefly away counts.
-    pub fn count_takers(&self, now: Time, is_wanted: impl Fn(NodeId) -> bool) -> usize {
-        let census = self.census(now);
-        let is_taker =
-            |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned && !it.is_doubted;
-        let nodes = self.view.layout.nodes.keys();
-        nodes.filter(|&&node| is_wanted(node) && is_taker(census.get(node))).count()
-    }
-
-    pub(super) fn census(&self, now: Time) -> Census {
-        let layout = &self.view.layout;
-        let ids = layout.nodes.last_key_value().map_or(0, |(last, _)| usize::from(last.0) + 1);
-        let mut census = Census(vec![Tally::default(); ids]);
-        for placement in &layout.shards {
-            census.of(placement.owner).owned += 1;
-            placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
-        }
-        if self.view.settings.copies == 1 {
-            for (placement, heard) in layout.shards.iter().zip(&self.heard) {
-                let is_missing = match heard.state.as_ref().map(|state| &state.stage) {
-                    Some(Stage::Unloadable(_)) => true,
-                    Some(Stage::Loaded) => false,
-                    // One that has just moved here still has its old copy, and says nothing of the disk.
-                    _ => {
-                        matches!(placement.phase, Phase::Loading(_)) && placement.copies.len() == 1
-                    }
-                };
-                census.of(placement.owner).may_have_wrong_disk |=
-                    is_missing || self.disks.awaits_operator(placement.owner);
-            }
-        }
-        // Evening out can wait for a node to prove itself. An operator should not have to.
-        let is_draining = (layout.nodes.iter())
-            .any(|(&node, record)| record.is_draining && census.get(node).copies > 0);
-        let penalty_times = if is_draining { 1 } else { MOVE_PENALTY_TIMES };
-        for (&node, record) in &layout.nodes {
-            let mut workers =
-                (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
-            let tally = census.of(node);
-            tally.is_going = record.is_draining
-                || workers
-                    .clone()
-                    .any(|worker| self.roster.silent_for(now, worker) > REBUILD_AFTER);
-            tally.is_unreachable = workers.clone().any(|worker| self.is_unreachable(worker));
-            tally.is_willing = !record.is_draining
-                && !tally.is_unreachable
-                && workers.all(|worker| {
-                    self.roster.is_up(now, layout, worker)
-                        && self.roster.has_sat_out(now, worker, penalty_times)
-                });
-        }
-        if !is_draining || census.takers().any(|(node, _)| !self.ailments.is_shunned(now, node)) {
-            for &node in layout.nodes.keys() {
-                census.of(node).is_shunned = self.ailments.is_shunned(now, node);
-            }
-        }
-        if census.takers().any(|(node, _)| !self.roster.is_doubted(now, node)) {
-            for &node in layout.nodes.keys() {
-                census.of(node).is_doubted = self.roster.is_doubted(now, node);
-            }
-        }
-        for (&shard, &to) in &self.plans.moves {
-            census.transfer(self.placement(shard).owner, to);
-            census.of(to).incoming += 1;
-        }
-        census
     }
 }

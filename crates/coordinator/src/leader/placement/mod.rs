@@ -6,26 +6,32 @@
 //! This file admits and dismisses workers, and finds an owner for each shard that is out of service.
 //! Shards that serve are sent to other nodes by `moves`, and to other workers of their node by
 //! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned.
+//! `reach` finds the nodes that gateways cannot reach, and `problems` says what is wrong with a shard.
 
 mod ailing;
 mod balance;
 mod census;
 mod copies;
 mod moves;
+pub(super) mod problems;
+mod reach;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Position, ShardId, Time};
-use tidemark_proto::{
-    Change, Copies, Join, MigrationTarget, Phase, Placement, Revision, ShardState, Stage, WorkerId,
-};
+use tidemark_proto::{Change, Copies, Links, MigrationTarget, Phase, Placement, Stage, WorkerId};
 
-pub(super) use self::ailing::Ailments;
+use self::ailing::Ailments;
 pub(super) use self::balance::Balance;
 use self::census::{Census, REBUILD_AFTER};
-use super::Leader;
+use self::copies::CopyPlacer;
+use self::moves::Moves;
+use self::problems::Problems;
+use self::reach::Complaints;
+use super::context::Context;
+use super::stops::is_in_service;
 
 /// How long a load may make no progress before another copy is tried. It doubles with each attempt,
 /// since some steps show none, such as sorting a large set.
@@ -62,60 +68,74 @@ impl Attempt {
 }
 
 #[derive(Default)]
-pub(super) struct Plans {
+pub(super) struct Placer {
     attempts: BTreeMap<ShardId, Attempt>,
-    moves: BTreeMap<ShardId, NodeId>,
-    /// When the next owner of each of those was first asked to preload it, and the offset in its log
-    /// past which that is not waited for.
-    remote_preloads: BTreeMap<ShardId, (Time, u64)>,
-    leaving_since: BTreeMap<ShardId, Time>,
-    /// The revision that began each retirement. An owner's word from before it is about another.
-    retiring_since: BTreeMap<ShardId, Revision>,
+    ailments: Ailments,
+    pub complaints: Complaints,
+    pub moves: Moves,
+    pub balance: Balance,
+    copies: CopyPlacer,
 }
 
-impl Plans {
-    pub fn move_of(&self, shard: ShardId) -> Option<NodeId> {
-        self.moves.get(&shard).copied()
+impl Placer {
+    pub fn review_complaints(&mut self, cx: &Context, now: Time) {
+        self.complaints.review(cx, &self.ailments, &self.moves, now);
     }
-}
 
-impl Leader {
-    pub(super) fn review_placement(&mut self, now: Time) {
-        self.admit(now);
-        self.review_ailments(now);
-        let mut census = self.census(now);
-        self.dismiss_drained(now, &census);
-        self.plan_moves(&mut census);
-        let may_be_a_copy = self.may_be_a_copy();
-        for shard in ShardId::all(self.view.settings.shards) {
-            if self.allowance.is_spent() {
+    /// `stops_allow` is whether the witnesses and a leader stay, without which no shard enters service.
+    pub fn review(&mut self, cx: &mut Context, now: Time, stops_allow: bool, links: &mut Links) {
+        self.review_shards(cx, now, stops_allow);
+        self.moves.ask_for_remote_preloads(cx, links);
+        let Placer { ailments, complaints, moves, balance, .. } = self;
+        let is_sound = |cx: &Context, shard| {
+            Problems { cx, ailments, complaints, moves, stops_allow }.of(now, shard).is_none()
+        };
+        balance.review(cx, moves, now, is_sound);
+    }
+
+    pub fn problems<'a>(&'a self, cx: &'a Context, stops_allow: bool) -> Problems<'a> {
+        let Placer { ailments, complaints, moves, .. } = self;
+        Problems { cx, ailments, complaints, moves, stops_allow }
+    }
+
+    fn review_shards(&mut self, cx: &mut Context, now: Time, stops_allow: bool) {
+        self.ailments.review(cx, now);
+        let mut census = Census::take(cx, &self.ailments, &self.complaints, &self.moves, now);
+        dismiss_drained(cx, now, &census);
+        self.moves.plan(cx, &self.complaints, &mut census);
+        let may_be_a_copy = may_be_a_copy(cx);
+        for shard in ShardId::all(cx.view.settings.shards) {
+            if cx.allowance.is_spent() {
                 return;
             }
-            let phase = self.placement(shard).phase;
+            let phase = cx.placement(shard).phase;
             match phase {
-                Phase::Loading(position) if self.shift_back(now, shard, position) => {}
-                Phase::Loading(_) => self.review_loading(now, shard, may_be_a_copy, &mut census),
-                Phase::Serving | Phase::Leaving { .. } => self.review_move(now, shard, &mut census),
+                Phase::Loading(position) if self.shift_back(cx, now, shard, position) => {}
+                Phase::Loading(_) => {
+                    self.review_loading(cx, now, shard, may_be_a_copy, stops_allow, &mut census)
+                }
+                Phase::Serving | Phase::Leaving { .. } => {
+                    self.moves.review(cx, &self.ailments, now, shard, &mut census)
+                }
             }
-            self.review_copies(now, shard, &mut census);
+            self.copies.review(cx, &self.ailments, &self.moves, now, shard, &mut census);
         }
     }
 
     /// Takes a shard out of service, if it is in, and gives it to `owner` under a new epoch.
-    pub(super) fn assign(&mut self, now: Time, shard: ShardId, owner: NodeId) {
-        self.finder.set_in_service(shard, false);
+    pub fn assign(&mut self, cx: &mut Context, now: Time, shard: ShardId, owner: NodeId) {
+        cx.finder.set_in_service(shard, false);
         // Whatever waited for it can now commit, and no other report may come to prompt a search.
-        self.unsearched_since.get_or_insert(now);
-        let state = self.heard[shard.index()].state.take();
-        let attempt = self.plans.attempts.entry(shard).or_default();
+        cx.unsearched_since.get_or_insert(now);
+        let state = cx.heard[shard.index()].state.take();
+        let attempt = self.attempts.entry(shard).or_default();
         attempt.since = now;
         if let Some(state) = state.filter(|state| !state.holders.is_empty()) {
             attempt.holders = state.holders;
         }
-        self.plans.moves.remove(&shard);
-        self.plans.leaving_since.remove(&shard);
-        let phase = Phase::Loading(self.finder.positions()[shard.index()]);
-        self.update(shard, |placement| {
+        self.moves.forget(shard);
+        let phase = Phase::Loading(cx.finder.positions()[shard.index()]);
+        cx.update(shard, |placement| {
             (placement.owner, placement.epoch, placement.phase) =
                 (owner, placement.epoch.next(), phase);
             placement.retiring.take_if(|retiring| *retiring == owner);
@@ -123,56 +143,23 @@ impl Leader {
         });
     }
 
-    /// Makes the migration target the worker that has the shard on its owner's node. The files must have been
-    /// closed, or two processes might write to one directory.
-    pub(super) fn shift(&mut self, shard: ShardId, migration_target: MigrationTarget) {
-        self.update(shard, |placement| {
-            let node = placement.owner;
-            placement.shifted.retain(|worker| worker.node != node);
-            placement.shifted.push(WorkerId { node, index: migration_target.index });
-        });
-    }
-
-    /// The processes that have joined and are not the ones on record.
-    pub(super) fn unadmitted(&self) -> impl Iterator<Item = &Join> {
-        let connected = self.roster.workers.values().filter(|presence| presence.link.is_some());
-        let joins = connected
-            .filter(|presence| presence.has_answered)
-            .filter_map(|presence| presence.join.as_ref());
-        joins.filter(|join| self.view.layout.member(join.worker) != Some(join.member))
-    }
-
-    /// Whether a new process can carry on every shard that is in service in its worker's name.
-    pub(super) fn has_every_tail(&self, join: &Join) -> bool {
-        let layout = &self.view.layout;
-        let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
-        let has_tail = |shard: ShardId| {
-            join.tails.contains(&(self.view.cluster, shard, self.placement(shard).epoch))
-        };
-        let has_tail = |shard| has_tail(shard) || planted("take no tail for an empty one");
-        !join.tails.is_empty()
-            && workers == usize::from(join.node_workers)
-            && self.in_service().filter(|&shard| layout.owner(shard) == join.worker).all(has_tail)
-    }
-
     /// Records new processes. One that replaces the owner of a shard in service needs that shard's
     /// tail. Otherwise it waits for the rollback, however fast it came back.
-    fn admit(&mut self, now: Time) {
-        for join in self.unadmitted().cloned().collect::<Vec<_>>() {
-            if self.allowance.is_spent() {
+    pub fn admit(&mut self, cx: &mut Context, now: Time) {
+        for join in cx.unadmitted().cloned().collect::<Vec<_>>() {
+            if cx.allowance.is_spent() {
                 return;
             }
-            let layout = &self.view.layout;
+            let layout = &cx.view.layout;
             let mut node = layout.nodes.get(&join.worker.node).cloned().unwrap_or_default();
             let is_resized = node.workers.len() != usize::from(join.node_workers);
             let is_affected = |shard: &ShardId| {
-                self.placement(*shard).owner == join.worker.node
+                cx.placement(*shard).owner == join.worker.node
                     && (is_resized || layout.owner(*shard) == join.worker)
             };
             let affected: Vec<_> = ShardId::all(layout.shards.len()).filter(is_affected).collect();
-            let has_tails = self.has_every_tail(&join);
-            let is_in_service = |at: &Placement| !matches!(at.phase, Phase::Loading(_));
-            if affected.iter().any(|&shard| is_in_service(self.placement(shard)))
+            let has_tails = cx.has_every_tail(&join);
+            if affected.iter().any(|&shard| is_in_service(cx.placement(shard)))
                 && !has_tails
                 && !planted("rejoin with no rollback")
             {
@@ -182,77 +169,77 @@ impl Leader {
                 node.workers = vec![None; join.node_workers.into()];
             }
             node.workers[usize::from(join.worker.index)] = Some(join.member);
-            self.decide(Change::Node(join.worker.node, node));
-            let admitted = self.next_revision();
-            self.roster.workers.entry(join.worker).or_default().admitted = admitted;
+            cx.decide(Change::Node(join.worker.node, node));
+            let admitted = cx.next_revision;
+            cx.roster.workers.entry(join.worker).or_default().admitted = admitted;
             for shard in affected {
-                if let Some(attempt) = self.plans.attempts.get_mut(&shard) {
+                if let Some(attempt) = self.attempts.get_mut(&shard) {
                     attempt.restarts += 1;
                 }
-                match has_tails && is_in_service(self.placement(shard)) {
-                    true => self.await_adoption(shard),
-                    false => self.assign(now, shard, join.worker.node),
+                match has_tails && is_in_service(cx.placement(shard)) {
+                    true => self.await_adoption(cx, shard),
+                    false => self.assign(cx, now, shard, join.worker.node),
                 }
             }
         }
     }
 
     /// The shard stays in service until its adopter releases it, and is then loaded where it is.
-    fn await_adoption(&mut self, shard: ShardId) {
+    fn await_adoption(&mut self, cx: &mut Context, shard: ShardId) {
         reached("coordinator: admits a worker with its predecessor's tail");
-        self.heard[shard.index()].state = None;
-        self.plans.moves.remove(&shard);
-        self.plans.leaving_since.remove(&shard);
-        let &Placement { phase, migration_target, .. } = self.placement(shard);
+        cx.heard[shard.index()].state = None;
+        self.moves.forget(shard);
+        let &Placement { phase, migration_target, .. } = cx.placement(shard);
         if phase != Phase::Serving || migration_target.is_some() {
-            self.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
+            cx.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
         }
     }
 
-    /// Takes the workers of a node that was drained and switched off out of the view, so that
-    /// clients stop trying them. The node stays on record as draining, in case it comes back.
-    fn dismiss_drained(&mut self, now: Time, census: &Census) {
-        let layout = &self.view.layout;
-        // The next leader waits only for members' leases, so none of these may be left.
-        let timeout = REBUILD_AFTER.max(self.view.settings.lease * 2);
-        let is_gone = |&(worker, _): &(WorkerId, _)| {
-            layout.nodes[&worker.node].is_draining
-                && census.get(worker.node).copies == 0
-                && self.roster.silent_for(now, worker) > timeout
+    /// A released shard has had everything committed, so it leaves service with no rollback.
+    pub fn hand_over_released(&mut self, cx: &mut Context, now: Time) {
+        let released = |shard: ShardId| {
+            let stage = &cx.heard[shard.index()].state.as_ref()?.stage;
+            matches!(stage, Stage::Released | Stage::Vacated).then(|| (shard, stage.clone()))
         };
-        for (worker, _) in layout.members().filter(is_gone).collect::<Vec<_>>() {
-            reached("coordinator: dismisses a drained worker");
-            let mut node = self.view.layout.nodes[&worker.node].clone();
-            node.workers[usize::from(worker.index)] = None;
-            self.decide(Change::Node(worker.node, node));
-            // Its link may still be open, and that alone must not admit it again.
-            self.roster.workers.entry(worker).or_default().has_answered = false;
+        for (shard, stage) in cx.in_service().filter_map(released).collect::<Vec<_>>() {
+            let &Placement { owner, phase, migration_target, .. } = cx.placement(shard);
+            if let Some(migration_target) = migration_target.filter(|_| stage == Stage::Vacated) {
+                reached("coordinator: migrates a shard to another worker");
+                tracing::info!(%shard, node = %owner, worker = migration_target.index, "migrating to a quieter worker");
+                shift(cx, shard, migration_target);
+            }
+            self.assign(cx, now, shard, if let Phase::Leaving { to } = phase { to } else { owner });
         }
     }
 
     /// Returns a shard that cannot be loaded to another worker of the node that still has it in
     /// memory. Says whether it took a step.
-    fn shift_back(&mut self, now: Time, shard: ShardId, position: Position) -> bool {
+    fn shift_back(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        shard: ShardId,
+        position: Position,
+    ) -> bool {
         let (layout, &Placement { owner, migration_target, .. }) =
-            (&self.view.layout, self.placement(shard));
-        match (self.heard[shard.index()].state.as_ref().map(|state| &state.stage), migration_target)
-        {
+            (&cx.view.layout, cx.placement(shard));
+        match (cx.heard[shard.index()].state.as_ref().map(|state| &state.stage), migration_target) {
             (Some(Stage::Unloadable(_)), None) => {
                 let is_fit = |it: &WorkerId| {
                     it.node == owner
                         && *it != layout.owner(shard)
-                        && self.roster.is_up(now, layout, *it)
+                        && cx.roster.is_up(now, layout, *it)
                 };
-                let holder = self.balance.holding(shard, position).find(is_fit);
+                let holder = cx.preloads.holding(shard, position).find(is_fit);
                 let Some(WorkerId { index, .. }) = holder else { return false };
-                self.update(shard, |placement| {
+                cx.update(shard, |placement| {
                     placement.migration_target = Some(MigrationTarget { index, position })
                 });
             }
             (Some(Stage::Vacated), Some(migration_target)) => {
                 reached("coordinator: migrates a shard back");
-                self.shift(shard, migration_target);
-                self.assign(now, shard, owner);
+                shift(cx, shard, migration_target);
+                self.assign(cx, now, shard, owner);
             }
             _ => return false,
         }
@@ -262,39 +249,37 @@ impl Leader {
     /// Puts a loaded shard in service, or tries another copy.
     fn review_loading(
         &mut self,
+        cx: &mut Context,
         now: Time,
         shard: ShardId,
         may_be_a_copy: bool,
+        stops_allow: bool,
         census: &mut Census,
     ) {
-        let (layout, roster) = (&self.view.layout, &self.roster);
+        let (layout, roster) = (&cx.view.layout, &cx.roster);
         let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
-        let stage = self.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+        let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
         let is_up = roster.is_up(now, layout, worker);
         let has_sat_out = roster.has_sat_out(now, worker, 1);
         if stage == Some(&Stage::Loaded) && is_up && has_sat_out {
             // Until the fence, an owner that was given up on may still answer reads under its lease.
-            let frontier = &self.view.frontier;
+            let frontier = &cx.view.frontier;
             if frontier.fenced < frontier.worldline && !planted("serve before the fence") {
                 return;
             }
             if may_be_a_copy
-                || !self.disks.may_serve(worker.node)
-                || !self.may_enter_service(now, shard)
+                || !cx.disks.may_serve(worker.node)
+                || !may_enter_service(cx, now, shard, stops_allow)
             {
                 return;
             }
-            self.plans.attempts.remove(&shard);
-            self.finder.set_in_service(shard, true);
-            return self
-                .update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
+            self.attempts.remove(&shard);
+            cx.finder.set_in_service(shard, true);
+            return cx.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
         }
-        let timeout = LOAD_TIMEOUT.max(self.gathering_time() * LOAD_TIMEOUT_GATHERINGS);
-        let attempt = self
-            .plans
-            .attempts
-            .entry(shard)
-            .or_insert(Attempt { since: now, ..Attempt::default() });
+        let timeout = LOAD_TIMEOUT.max(cx.gathering_time() * LOAD_TIMEOUT_GATHERINGS);
+        let attempt =
+            self.attempts.entry(shard).or_insert(Attempt { since: now, ..Attempt::default() });
         let is_stopping =
             roster.admitted(layout, worker).is_some_and(|presence| presence.is_stopping);
         let worked_at =
@@ -326,24 +311,58 @@ impl Leader {
         attempt.count += u32::from(is_slow);
         attempt.restarts = 0;
         census.transfer(placement.owner, next);
-        self.assign(now, shard, next);
+        self.assign(cx, now, shard, next);
     }
+}
 
-    /// The owner's last word, unless it was given before the owner knew of the process that now
-    /// keeps the copy on `node`. That process may have another disk.
-    pub(super) fn vouched_state(&self, shard: ShardId, node: NodeId) -> Option<&ShardState> {
-        let (layout, heard) = (&self.view.layout, &self.heard[shard.index()]);
-        let replica_host = self.roster.admitted(layout, layout.worker_on(node, shard))?;
-        heard.state.as_ref().filter(|_| heard.revision >= replica_host.admitted)
-    }
+/// Makes the migration target the worker that has the shard on its owner's node. The files must have been
+/// closed, or two processes might write to one directory.
+fn shift(cx: &mut Context, shard: ShardId, migration_target: MigrationTarget) {
+    cx.update(shard, |placement| {
+        let node = placement.owner;
+        placement.shifted.retain(|worker| worker.node != node);
+        placement.shifted.push(WorkerId { node, index: migration_target.index });
+    });
+}
 
-    pub(super) fn placement(&self, shard: ShardId) -> &Placement {
-        &self.view.layout.shards[shard.index()]
+/// Takes the workers of a node that was drained and switched off out of the view, so that
+/// clients stop trying them. The node stays on record as draining, in case it comes back.
+fn dismiss_drained(cx: &mut Context, now: Time, census: &Census) {
+    let layout = &cx.view.layout;
+    // The next leader waits only for members' leases, so none of these may be left.
+    let timeout = REBUILD_AFTER.max(cx.view.settings.lease * 2);
+    let is_gone = |&(worker, _): &(WorkerId, _)| {
+        layout.nodes[&worker.node].is_draining
+            && census.get(worker.node).copies == 0
+            && cx.roster.silent_for(now, worker) > timeout
+    };
+    for (worker, _) in layout.members().filter(is_gone).collect::<Vec<_>>() {
+        reached("coordinator: dismisses a drained worker");
+        let mut node = cx.view.layout.nodes[&worker.node].clone();
+        node.workers[usize::from(worker.index)] = None;
+        cx.decide(Change::Node(worker.node, node));
+        // Its link may still be open, and that alone must not admit it again.
+        cx.roster.workers.entry(worker).or_default().has_answered = false;
     }
+}
 
-    pub(super) fn update(&mut self, shard: ShardId, change: impl FnOnce(&mut Placement)) {
-        let mut placement = self.placement(shard).clone();
-        change(&mut placement);
-        self.decide(Change::Shard(shard, placement));
-    }
+/// Whether shards are in service, and no process on record for one has joined. If this record is a
+/// copy, the rollback must come before any other shard uses its next versions again.
+fn may_be_a_copy(cx: &Context) -> bool {
+    reached("coordinator: looks through every shard for a recorded owner");
+    let layout = &cx.view.layout;
+    let mut owners = cx.in_service().map(|shard| layout.owner(shard)).peekable();
+    owners.peek().is_some()
+        && owners.all(|owner| cx.roster.admitted(layout, owner).is_none())
+        && !planted("serve before a copy's rollback")
+}
+
+/// Whether a shard that is loaded could commit with only the processes that stay.
+fn may_enter_service(cx: &Context, now: Time, shard: ShardId, stops_allow: bool) -> bool {
+    let (layout, state) = (&cx.view.layout, cx.heard[shard.index()].state.as_ref());
+    let stays = |node: &&NodeId| cx.stays(now, layout.worker_on(**node, shard));
+    let holders = state.map_or(0, |state| state.holders.iter().filter(stays).count());
+    let has_copies = holders >= cx.view.settings.copies
+        || cx.placement(shard).copies.iter().all(|node| stays(&node));
+    (has_copies && stops_allow) || planted("serve on copies that are stopping")
 }

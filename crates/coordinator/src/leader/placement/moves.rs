@@ -1,27 +1,49 @@
 //! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
 //! even the nodes out, or to get away from a bad disk.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{CoordinatorToNode, Links, Phase};
 
-use super::Leader;
+use super::ailing::Ailments;
 use super::balance::PRELOAD_TIMEOUT;
 use super::census::Census;
+use super::reach::Complaints;
+use crate::leader::context::Context;
 
 /// How long a shard may refuse requests while it waits to be handed over.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_MOVES_TO_A_NODE: usize = 4;
 
-impl Leader {
+#[derive(Default)]
+pub struct Moves {
+    /// Where each shard is going.
+    pub(super) planned: BTreeMap<ShardId, NodeId>,
+    /// When the next owner of each of those was first asked to preload it, and the offset in its log
+    /// past which that is not waited for.
+    remote_preloads: BTreeMap<ShardId, (Time, u64)>,
+    leaving_since: BTreeMap<ShardId, Time>,
+}
+
+impl Moves {
+    pub fn target_of(&self, shard: ShardId) -> Option<NodeId> {
+        self.planned.get(&shard).copied()
+    }
+
+    pub(super) fn forget(&mut self, shard: ShardId) {
+        self.planned.remove(&shard);
+        self.leaving_since.remove(&shard);
+    }
+
     /// Empties draining nodes, and evens out the rest.
-    pub(super) fn plan_moves(&mut self, census: &mut Census) {
-        let layout = &self.view.layout;
-        let may_avoid = census.trusted_takers().any(|(node, _)| !self.is_avoided(node));
+    pub(super) fn plan(&mut self, cx: &Context, complaints: &Complaints, census: &mut Census) {
+        let layout = &cx.view.layout;
+        let may_avoid = census.trusted_takers().any(|(node, _)| !complaints.is_avoided(node));
         let avoided: Vec<_> =
-            layout.nodes.keys().filter(|&&it| may_avoid && self.is_avoided(it)).collect();
+            layout.nodes.keys().filter(|&&it| may_avoid && complaints.is_avoided(it)).collect();
         loop {
             let takers = || census.trusted_takers().filter(|(node, _)| !avoided.contains(&node));
             let free = takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
@@ -39,19 +61,19 @@ impl Leader {
             if !layout.nodes.keys().any(|&node| has_surplus(node)) {
                 return;
             }
-            let fits = self.fits_on(to);
+            let fits = complaints.fits_on(cx, self, to);
             let is_movable = |shard: &ShardId| {
-                let placement = self.placement(*shard);
+                let placement = cx.placement(*shard);
                 placement.phase == Phase::Serving
                     && placement.retiring.is_none()
                     && placement.migration_target.is_none()
                     && has_surplus(placement.owner)
-                    && !self.plans.moves.contains_key(shard)
+                    && !self.planned.contains_key(shard)
                     && (avoided.is_empty() || must_empty(placement.owner) || fits(*shard))
             };
             // Best of all is a shard going back to the node that it was founded on.
             let merit = |shard: &ShardId| {
-                let placement = self.placement(*shard);
+                let placement = cx.placement(*shard);
                 let is_home =
                     shard.index() * layout.founders / layout.shards.len() == usize::from(to.0);
                 let owned = census.get(placement.owner).owned;
@@ -62,64 +84,68 @@ impl Leader {
             else {
                 return;
             };
-            drop(fits);
-            self.plans.moves.insert(shard, to);
+            self.planned.insert(shard, to);
             census.transfer(layout.shards[shard.index()].owner, to);
             census.of(to).incoming += 1;
         }
     }
 
     /// A move: make the next owner a copy, wait for it to catch up and to preload, and ask the owner to leave.
-    pub(super) fn review_move(&mut self, now: Time, shard: ShardId, census: &mut Census) {
-        let placement = self.placement(shard);
+    pub(super) fn review(
+        &mut self,
+        cx: &mut Context,
+        ailments: &Ailments,
+        now: Time,
+        shard: ShardId,
+        census: &mut Census,
+    ) {
+        let placement = cx.placement(shard);
         if let Phase::Leaving { to } = placement.phase {
             let is_unsafe = census.get(to).may_have_wrong_disk && to != placement.owner;
-            let since = *self.plans.leaving_since.entry(shard).or_insert(now);
+            let since = *self.leaving_since.entry(shard).or_insert(now);
             if !census.of(to).is_willing || is_unsafe || now - since > LEAVE_TIMEOUT {
                 reached("coordinator: calls off a move");
-                self.plans.moves.remove(&shard);
-                self.plans.leaving_since.remove(&shard);
-                self.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
+                self.forget(shard);
+                cx.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
             }
             return;
         }
-        let Some(to) = self.plans.move_of(shard) else { return self.plan_escape(shard, census) };
+        let Some(to) = self.target_of(shard) else {
+            return self.plan_escape(cx, ailments, shard, census);
+        };
         let target = census.get(to);
         if !target.is_willing || target.is_shunned || target.may_have_wrong_disk {
-            self.plans.moves.remove(&shard);
+            self.planned.remove(&shard);
         } else if !placement.copies.contains(&to) {
-            self.update(shard, |placement| placement.copies.push(to));
+            cx.update(shard, |placement| placement.copies.push(to));
         } else if let Some(state) =
-            self.vouched_state(shard, to).filter(|it| it.holders.contains(&to))
+            cx.vouched_state(shard, to).filter(|it| it.holders.contains(&to))
         {
-            let worker = self.view.layout.worker_on(to, shard);
+            let worker = cx.view.layout.worker_on(to, shard);
             // If writes outrun the preload, waiting for it only leaves more to replay afterwards.
-            let offset = self.finder.positions()[shard.index()].offset;
+            let offset = cx.finder.positions()[shard.index()].offset;
             let begun = (now, offset + state.memory_bytes / 2);
-            let (since, outrun_at) = *self.plans.remote_preloads.entry(shard).or_insert(begun);
-            if self.balance.outcome(worker, shard).is_some()
+            let (since, outrun_at) = *self.remote_preloads.entry(shard).or_insert(begun);
+            if cx.preloads.outcome(worker, shard).is_some()
                 || offset > outrun_at
-                || now - since.max(self.roster.worked_at(worker)) > PRELOAD_TIMEOUT
+                || now - since.max(cx.roster.worked_at(worker)) > PRELOAD_TIMEOUT
                 || planted("move with no preload")
             {
-                self.update(shard, |placement| placement.phase = Phase::Leaving { to });
+                cx.update(shard, |placement| placement.phase = Phase::Leaving { to });
             }
         }
     }
 
     /// A worker keeps what it has preloaded for as long as it is asked to.
-    pub fn ask_for_remote_preloads(&mut self, links: &mut Links) {
-        let (layout, plans) = (&self.view.layout, &mut self.plans);
-        plans.remote_preloads.retain(|shard, _| plans.moves.contains_key(shard));
-        for &shard in plans.remote_preloads.keys() {
-            let worker = layout.worker_on(plans.moves[&shard], shard);
-            if let Some(link) = self.roster.admitted(layout, worker).and_then(|it| it.link) {
+    pub(super) fn ask_for_remote_preloads(&mut self, cx: &Context, links: &mut Links) {
+        let layout = &cx.view.layout;
+        self.remote_preloads.retain(|shard, _| self.planned.contains_key(shard));
+        for &shard in self.remote_preloads.keys() {
+            let worker = layout.worker_on(self.planned[&shard], shard);
+            if let Some(link) = cx.roster.admitted(layout, worker).and_then(|it| it.link) {
                 links.send(
                     link,
-                    &CoordinatorToNode::RemotePreload(
-                        shard,
-                        self.finder.positions()[shard.index()],
-                    ),
+                    &CoordinatorToNode::RemotePreload(shard, cx.finder.positions()[shard.index()]),
                 );
             }
         }
@@ -127,20 +153,26 @@ impl Leader {
 
     /// An owner's own copy cannot be removed. So once a condemned one has its replacement, the
     /// shard moves to one of the others.
-    fn plan_escape(&mut self, shard: ShardId, census: &mut Census) {
-        let placement = self.placement(shard);
-        if !self.ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
+    fn plan_escape(
+        &mut self,
+        cx: &Context,
+        ailments: &Ailments,
+        shard: ShardId,
+        census: &mut Census,
+    ) {
+        let placement = cx.placement(shard);
+        if !ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
             return;
         }
         let is_sound =
-            |node| placement.copies.contains(&node) && !self.ailments.is_condemned(shard, node);
+            |node| placement.copies.contains(&node) && !ailments.is_condemned(shard, node);
         let sound = || census.takers().filter(|&(node, _)| is_sound(node));
-        if sound().count() >= self.view.settings.full_copies()
+        if sound().count() >= cx.view.settings.full_copies()
             && let Some((to, _)) = sound().min_by_key(|(_, tally)| tally.owned)
         {
             reached("coordinator: moves a shard off a bad disk");
             census.transfer(placement.owner, to);
-            self.plans.moves.insert(shard, to);
+            self.planned.insert(shard, to);
         }
     }
 }

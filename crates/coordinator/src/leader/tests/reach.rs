@@ -32,7 +32,7 @@ impl Cluster {
             now.time = now.time + TURN;
             let live = workers.iter().filter(|(_, worker)| Some(worker.node) != self.dead);
             for &(link, worker) in live.clone() {
-                let View { layout, frontier, .. } = &leader.announced;
+                let View { layout, frontier, .. } = &leader.cx.announced;
                 let mut progress_report =
                     ProgressReport { worldline: frontier.worldline, ..ProgressReport::default() };
                 for shard in ShardId::all(self.sizes.len()).filter(|&it| layout.owner(it) == worker)
@@ -72,14 +72,18 @@ impl Cluster {
     }
 
     fn avoided(&self) -> usize {
-        [1, 2].into_iter().filter(|&node| self.rig.leader.is_avoided(NodeId(node))).count()
+        [1, 2]
+            .into_iter()
+            .filter(|&node| self.rig.leader.placer.complaints.is_avoided(NodeId(node)))
+            .count()
     }
 
     /// What the fullest node will hold once the planned moves are done.
     fn fullest(&self) -> u64 {
         let (leader, mut held) = (&self.rig.leader, BTreeMap::<NodeId, u64>::new());
         for (shard, size) in ShardId::all(self.sizes.len()).zip(&self.sizes) {
-            let node = leader.plans.move_of(shard).unwrap_or(leader.placement(shard).owner);
+            let node =
+                leader.placer.moves.target_of(shard).unwrap_or(leader.cx.placement(shard).owner);
             *held.entry(node).or_default() += size;
         }
         held.into_values().max().unwrap()
@@ -145,10 +149,10 @@ fn the_word_of_a_node_that_lost_its_shards_for_a_slow_link_moves_none_for_a_whil
     let mut cluster = Cluster::new(4, 2, None, &[1024; 4]);
     cluster.slow = Some(NodeId(1));
     cluster.play(20);
-    assert_eq!(cluster.rig.leader.announced.frontier.worldline.0, 2);
+    assert_eq!(cluster.rig.leader.cx.announced.frontier.worldline.0, 2);
     cluster.slow = None;
     cluster.cut();
-    assert!(!cluster.rig.leader.is_avoided(NodeId(2)), "a sound node is emptied");
+    assert!(!cluster.rig.leader.placer.complaints.is_avoided(NodeId(2)), "a sound node is emptied");
     cluster.play(45);
     assert_eq!(cluster.avoided(), 2);
 }
@@ -158,7 +162,7 @@ fn a_rollback_names_the_shards_that_failed_and_no_others() {
     let mut cluster = Cluster::new(4, 2, None, &[1; 12]);
     cluster.dead = Some(NodeId(2));
     cluster.play(10);
-    let recovery = cluster.rig.leader.announced.frontier.recoveries.values().next().unwrap();
+    let recovery = cluster.rig.leader.cx.announced.frontier.recoveries.values().next().unwrap();
     let failed: Vec<_> = (0..12).filter(|&it| recovery.has_failed(ShardId(it))).collect();
     assert_eq!(failed, [6, 7, 8]);
 }

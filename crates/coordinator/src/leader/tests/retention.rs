@@ -91,10 +91,10 @@ fn expiries(fault: impl Fn(&mut Rig)) -> [bool; 2] {
     rig.now.wall = WallTime(50 * YEAR_MS);
     go_on(&mut rig, &mut store, 2000, &ProgressReport::default());
     fault(&mut rig);
-    let date = rig.leader.announced.uptime.now;
+    let date = rig.leader.cx.announced.uptime.now;
     [1000, 500].map(|ms| {
         go_on(&mut rig, &mut store, ms, &ProgressReport::default());
-        date < rig.leader.announced.uptime.horizon
+        date < rig.leader.cx.announced.uptime.horizon
     })
 }
 

@@ -14,7 +14,10 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, NodeId, ShardId, Time};
 use tidemark_proto::{Stage, WorkerId};
 
-use super::Leader;
+use super::ailing::Ailments;
+use super::census::Census;
+use super::moves::Moves;
+use crate::leader::context::Context;
 
 /// A gateway that has requests for an unreachable worker says so at least twice in this time.
 const COMPLAINT_LASTS: Duration = Duration::from_secs(5);
@@ -52,78 +55,88 @@ impl Margin {
 }
 
 #[derive(Default)]
-pub(super) struct Complaints {
+pub struct Complaints {
     /// By process, when each node's gateway first and last said that it could not reach it.
     runs: BTreeMap<Incarnation, BTreeMap<NodeId, (Time, Time)>>,
     /// With when each was last complained of.
     avoided: BTreeMap<NodeId, Time>,
 }
 
-impl Leader {
-    pub(super) fn review_complaints(&mut self, now: Time) {
-        self.complaints.avoided.retain(|_, at| now - *at < AVOID_FOR);
-        self.review_room(now);
-        self.complaints.runs.retain(|_, nodes| {
+impl Complaints {
+    pub fn review(&mut self, cx: &Context, ailments: &Ailments, moves: &Moves, now: Time) {
+        self.avoided.retain(|_, at| now - *at < AVOID_FOR);
+        self.review_room(cx, ailments, moves, now);
+        self.runs.retain(|_, nodes| {
             nodes.retain(|_, (_, last)| now - *last < COMPLAINT_LASTS);
             !nodes.is_empty()
         });
-        if self.complaints.runs.is_empty() {
+        if self.runs.is_empty() {
             return;
         }
         let (mut named, mut lasting) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
-        for (worker, member) in self.view.layout.members() {
+        for (worker, member) in cx.view.layout.members() {
             // The word of two nodes moves its shards in any case.
-            let (node, is_lone) = (worker.node, !self.is_unreachable(worker));
-            let runs = self.complaints.runs.get(&member.incarnation).into_iter().flatten();
+            let (node, is_lone) = (worker.node, !self.is_unreachable(cx, worker));
+            let runs = self.runs.get(&member.incarnation).into_iter().flatten();
             for (&from, &(first, last)) in runs.filter(|&(&from, _)| from != node) {
                 named.entry(from).or_default().insert(node);
                 lasting.extend((is_lone && last - first >= AVOID_AFTER).then_some((from, node)));
-                self.complaints.avoided.entry(node).and_modify(|at| *at = last.max(*at));
+                self.avoided.entry(node).and_modify(|at| *at = last.max(*at));
             }
         }
         for (from, node) in lasting {
             if named[&from].len() == 1
-                && !self.roster.is_doubted(now, from)
+                && !cx.roster.is_doubted(now, from)
                 && !self.is_avoided(node)
-                && self.complaints.avoided.len() < MAX_AVOIDED
-                && self.have_room(now, Some(node), Margin::Wide) == Some(true)
+                && self.avoided.len() < MAX_AVOIDED
+                && self.have_room(cx, ailments, moves, now, Some(node), Margin::Wide) == Some(true)
             {
                 reached("coordinator: avoids a node that one other cannot reach");
                 tracing::warn!(
                     "a gateway cannot reach node {node}, as node {from} reports; moving its shards away"
                 );
-                self.complaints.avoided.insert(node, now);
+                self.avoided.insert(node, now);
             }
         }
     }
 
     /// Stops avoiding a node once the rest have no room left, as when the data grows or one of them fails.
-    fn review_room(&mut self, now: Time) {
-        if let Some(&node) = self.complaints.avoided.keys().next_back()
-            && self.have_room(now, None, Margin::Narrow) == Some(false)
+    fn review_room(&mut self, cx: &Context, ailments: &Ailments, moves: &Moves, now: Time) {
+        if let Some(&node) = self.avoided.keys().next_back()
+            && self.have_room(cx, ailments, moves, now, None, Margin::Narrow) == Some(false)
         {
             reached("coordinator: has no room to avoid a node");
             tracing::warn!(
                 "the other nodes are short of memory; giving node {node} its shards back"
             );
-            self.complaints.avoided.remove(&node);
+            self.avoided.remove(&node);
         }
     }
 
     /// Whether the nodes that take shards could hold them all, were this one avoided `too`. One that ran
     /// out of memory would fail every gateway, and the cut fails only two. `None` while a size is unknown.
-    fn have_room(&self, now: Time, too: Option<NodeId>, margin: Margin) -> Option<bool> {
-        let layout = &self.view.layout;
+    fn have_room(
+        &self,
+        cx: &Context,
+        ailments: &Ailments,
+        moves: &Moves,
+        now: Time,
+        too: Option<NodeId>,
+        margin: Margin,
+    ) -> Option<bool> {
+        let layout = &cx.view.layout;
         let is_left = |node: NodeId| !self.is_avoided(node) && Some(node) != too;
-        let takers = self.count_takers(now, is_left) as u64;
-        let held = self.memory_by_worker()?;
+        let takers = Census::take(cx, ailments, self, moves, now)
+            .count_takers(layout.nodes.keys().copied().filter(|&node| is_left(node)))
+            as u64;
+        let held = memory_by_worker(cx, moves)?;
         let bytes: u64 = held.values().sum();
-        let room = match self.config.max_memory_bytes {
+        let room = match cx.config.max_memory_bytes {
             Some(limit) => margin.of(limit),
             None => {
                 // With one copy no failover adds to a node's memory, so nobody has left room for that.
                 let nodes = layout.nodes.values().filter(|node| !node.is_draining).count();
-                let survivors = nodes.saturating_sub(self.view.settings.copies.min(2) - 1).max(1);
+                let survivors = nodes.saturating_sub(cx.view.settings.copies.min(2) - 1).max(1);
                 bytes / survivors as u64 + margin.spare_bytes()
             }
         };
@@ -131,70 +144,81 @@ impl Leader {
         Some(
             takers > 0
                 && bytes / takers <= room
-                && workers.all(|(&worker, &bytes)| self.can_hold(worker, bytes, margin)),
+                && workers.all(|(&worker, &bytes)| can_hold(cx, worker, bytes, margin)),
         )
-    }
-
-    /// Whether this is within its share of the limit, if there is one.
-    fn can_hold(&self, worker: WorkerId, bytes: u64, margin: Margin) -> bool {
-        let workers = self.view.layout.nodes[&worker.node].workers.len() as u64;
-        self.config.max_memory_bytes.is_none_or(|limit| bytes <= margin.of(limit) / workers)
-    }
-
-    fn memory_of(&self, shard: ShardId) -> Option<u64> {
-        let state = self.heard[shard.index()].state.as_ref();
-        Some(state.filter(|it| it.stage == Stage::Serving)?.memory_bytes)
-    }
-
-    /// Counting moves under way as done.
-    fn memory_by_worker(&self) -> Option<BTreeMap<WorkerId, u64>> {
-        let (layout, mut held) = (&self.view.layout, BTreeMap::new());
-        for shard in ShardId::all(layout.shards.len()) {
-            let node = self.plans.move_of(shard).unwrap_or(self.placement(shard).owner);
-            *held.entry(layout.worker_on(node, shard)).or_default() += self.memory_of(shard)?;
-        }
-        Some(held)
     }
 
     /// Tells whether a shard may leave an avoided node for `to`. Shards differ in size, so that they fit
     /// on average does not show it.
-    pub(super) fn fits_on(&self, to: NodeId) -> impl Fn(ShardId) -> bool + '_ {
-        let held = (!self.complaints.avoided.is_empty()).then(|| self.memory_by_worker()).flatten();
+    pub fn fits_on<'a>(
+        &self,
+        cx: &'a Context,
+        moves: &Moves,
+        to: NodeId,
+    ) -> impl Fn(ShardId) -> bool + use<'a> {
+        let held = (!self.avoided.is_empty()).then(|| memory_by_worker(cx, moves)).flatten();
         move |shard| {
-            let worker = self.view.layout.worker_on(to, shard);
-            held.as_ref().zip(self.memory_of(shard)).is_some_and(|(held, bytes)| {
-                self.can_hold(worker, held.get(&worker).unwrap_or(&0) + bytes, Margin::Wide)
+            let worker = cx.view.layout.worker_on(to, shard);
+            held.as_ref().zip(memory_of(cx, shard)).is_some_and(|(held, bytes)| {
+                can_hold(cx, worker, held.get(&worker).unwrap_or(&0) + bytes, Margin::Wide)
             })
         }
     }
 
-    pub(super) fn is_avoided(&self, node: NodeId) -> bool {
-        self.complaints.avoided.contains_key(&node)
+    pub fn is_avoided(&self, node: NodeId) -> bool {
+        self.avoided.contains_key(&node)
     }
 
     /// That a worker which is down cannot be reached is no news, and would outlast its return.
-    pub(super) fn handle_unreachable(&mut self, now: Time, from: NodeId, process: Incarnation) {
-        let layout = &self.view.layout;
+    pub fn handle_unreachable(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        from: NodeId,
+        process: Incarnation,
+    ) {
+        let layout = &cx.view.layout;
         let named = layout.members().find(|(_, member)| member.incarnation == process);
-        if named.is_some_and(|(worker, _)| self.roster.is_up(now, layout, worker)) {
-            let runs = self.complaints.runs.entry(process).or_default();
+        if named.is_some_and(|(worker, _)| cx.roster.is_up(now, layout, worker)) {
+            let runs = self.runs.entry(process).or_default();
             runs.entry(from).or_insert((now, now)).1 = now;
         }
     }
 
-    fn complainers(&self, worker: WorkerId) -> impl Iterator<Item = NodeId> + '_ {
-        let member = self.view.layout.member(worker);
-        let nodes = member.and_then(|member| self.complaints.runs.get(&member.incarnation));
+    fn complainers(&self, cx: &Context, worker: WorkerId) -> impl Iterator<Item = NodeId> + '_ {
+        let member = cx.view.layout.member(worker);
+        let nodes = member.and_then(|member| self.runs.get(&member.incarnation));
         nodes.into_iter().flat_map(|nodes| nodes.keys().copied())
     }
 
-    pub(super) fn is_unreachable(&self, worker: WorkerId) -> bool {
-        self.complainers(worker).filter(|&node| node != worker.node).count()
+    pub fn is_unreachable(&self, cx: &Context, worker: WorkerId) -> bool {
+        self.complainers(cx, worker).filter(|&node| node != worker.node).count()
             >= COMPLAINTS_FOR_A_MOVE
     }
 
-    pub(super) fn reach_problem(&self, worker: WorkerId) -> Option<String> {
-        let node = self.complainers(worker).next()?;
+    pub fn problem(&self, cx: &Context, worker: WorkerId) -> Option<String> {
+        let node = self.complainers(cx, worker).next()?;
         Some(format!("a gateway cannot reach {worker}, as node {node} reports; check the network"))
     }
+}
+
+/// Whether this is within its share of the limit, if there is one.
+fn can_hold(cx: &Context, worker: WorkerId, bytes: u64, margin: Margin) -> bool {
+    let workers = cx.view.layout.nodes[&worker.node].workers.len() as u64;
+    cx.config.max_memory_bytes.is_none_or(|limit| bytes <= margin.of(limit) / workers)
+}
+
+fn memory_of(cx: &Context, shard: ShardId) -> Option<u64> {
+    let state = cx.heard[shard.index()].state.as_ref();
+    Some(state.filter(|it| it.stage == Stage::Serving)?.memory_bytes)
+}
+
+/// Counting moves under way as done.
+fn memory_by_worker(cx: &Context, moves: &Moves) -> Option<BTreeMap<WorkerId, u64>> {
+    let (layout, mut held) = (&cx.view.layout, BTreeMap::new());
+    for shard in ShardId::all(layout.shards.len()) {
+        let node = moves.target_of(shard).unwrap_or(cx.placement(shard).owner);
+        *held.entry(layout.worker_on(node, shard)).or_default() += memory_of(cx, shard)?;
+    }
+    Some(held)
 }

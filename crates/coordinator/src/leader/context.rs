@@ -1,0 +1,266 @@
+//! What the leader's components share: the two views, and what the workers have said.
+//!
+//! A component owns its own state and is lent the [`Context`] for each call.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{
+    CutFinder, Deps, Epoch, NodeId, Position, ShardId, Time, Timers, Version, WorldLine,
+};
+use tidemark_proto::{Change, Join, Phase, Placement, Revision, ShardState, Step, View, WorkerId};
+
+use super::disks::Disks;
+use super::large_cluster::Allowance;
+use super::roster::{Roster, Vigil};
+use crate::CoordinatorConfig;
+
+/// However much is happening, decisions are batched this long.
+const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
+/// About twice what it costs to send one worker one message. Whatever all must hear is gathered
+/// for this long a worker, so that broadcasts leave time for reports and leases at any size.
+const GATHER_PER_WORKER: Duration = Duration::from_micros(20);
+const MAX_GATHER: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Timer {
+    /// Look for failures, and take the next steps of placement.
+    Review,
+    /// Write to the store. It waits for the store to be free.
+    Write,
+    /// Send the leases that have been waiting to share a packet with a change.
+    Grants,
+    /// Tell the highest version to the workers that have not reached it.
+    Stragglers,
+}
+
+/// What a shard's owner has said lately.
+#[derive(Clone, Default)]
+pub(super) struct Heard {
+    pub state: Option<ShardState>,
+    /// The revision of the owner's view when it gave that state.
+    pub revision: Revision,
+    /// The dependencies of its newest version that held operations.
+    pub deps: Deps,
+    /// The end of its log as last reported, and when that last moved.
+    pub persisted: (Position, Time),
+    /// If the owner has stopped with all its versions persisted: its epoch, the world-line, and the
+    /// last version that holds an operation.
+    pub end: Option<(Epoch, WorldLine, Version)>,
+    /// Since when that owner's successor has been kept out, because the end is not committed.
+    pub end_awaited_since: Option<Time>,
+}
+
+/// What each worker last said that it had preloaded.
+#[derive(Default)]
+pub(super) struct Preloads(BTreeMap<WorkerId, Vec<(ShardId, Option<Position>)>>);
+
+impl Preloads {
+    pub fn note(&mut self, worker: WorkerId, shards: Vec<(ShardId, Option<Position>)>) {
+        self.0.insert(worker, shards);
+    }
+
+    /// Once `worker` has ended a preload of `shard`, the position that it loaded unless it failed.
+    pub fn outcome(&self, worker: WorkerId, shard: ShardId) -> Option<Option<Position>> {
+        let mut preloaded = self.0.get(&worker)?.iter();
+        preloaded.find(|(id, _)| *id == shard).map(|(_, position)| *position)
+    }
+
+    /// The workers that last said that they have `shard` in memory at `position`.
+    pub fn holding(&self, shard: ShardId, position: Position) -> impl Iterator<Item = WorkerId> {
+        let all = self.0.iter();
+        all.filter(move |(_, it)| it.contains(&(shard, Some(position)))).map(|(&worker, _)| worker)
+    }
+}
+
+pub(super) struct Context {
+    pub config: CoordinatorConfig,
+    /// When this leader began to lead.
+    pub since: Time,
+    pub timers: Timers<Timer>,
+    pub reviewed_at: Time,
+    /// The view with every decision so far, announced or not.
+    pub view: View,
+    /// The view with only the decisions that the store and the witnesses hold.
+    pub announced: View,
+    /// The decisions that no swap has carried yet.
+    pub changes: Vec<Change>,
+    /// The revision that they will have, at the earliest. No view has it without them.
+    pub next_revision: Revision,
+    /// The stored change, and since when it has waited for the witnesses. No other is written
+    /// meanwhile, so that a change of witnesses is never passed over.
+    pub held: Option<(Time, Step)>,
+    pub allowance: Allowance,
+    pub roster: Roster,
+    pub disks: Disks,
+    /// By shard.
+    pub heard: Vec<Heard>,
+    pub preloads: Preloads,
+    pub finder: CutFinder,
+    /// When the oldest report that no search has seen arrived.
+    pub unsearched_since: Option<Time>,
+    /// The highest version open in `view`'s world-line.
+    pub highest: Version,
+}
+
+impl Context {
+    pub fn new(
+        config: CoordinatorConfig,
+        view: View,
+        positions: Vec<Position>,
+        vigil: Vigil,
+        now: Time,
+    ) -> Context {
+        let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
+        for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
+            finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
+        }
+        Context {
+            since: now,
+            timers: Timers::default(),
+            reviewed_at: Time::default(),
+            announced: view.clone(),
+            changes: Vec::new(),
+            next_revision: Revision(view.revision.0 + 1),
+            held: None,
+            allowance: Allowance::default(),
+            roster: Roster::new(&view, vigil, now),
+            disks: Disks::new(config.mark_seed()),
+            heard: vec![Heard::default(); view.settings.shards],
+            preloads: Preloads::default(),
+            finder,
+            unsearched_since: None,
+            highest: view.frontier.cut.highest().next(),
+            view,
+            config,
+        }
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.held.is_some()
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.roster.workers.len() > self.config.large_above
+    }
+
+    /// Makes a change, to be announced once it is durable.
+    pub fn decide(&mut self, change: Change) {
+        self.allowance.spend_on(&change, self.roster.workers.len());
+        self.view.apply(&change);
+        self.changes.push(change);
+        if !self.is_holding() {
+            self.timers.set(Timer::Write, Time::default());
+        }
+    }
+
+    pub fn update(&mut self, shard: ShardId, change: impl FnOnce(&mut Placement)) {
+        let mut placement = self.placement(shard).clone();
+        change(&mut placement);
+        self.decide(Change::Shard(shard, placement));
+    }
+
+    /// Moves the cut as far as the reports allow.
+    pub fn find_cut(&mut self) {
+        self.unsearched_since = None;
+        if self.finder.advance() {
+            self.decide_cut();
+        }
+    }
+
+    pub fn decide_cut(&mut self) {
+        self.changes.retain(|change| !matches!(change, Change::Cut(_)));
+        self.decide(Change::Cut(self.finder.cut().clone()));
+    }
+
+    pub fn review_soon(&mut self) {
+        let gap = MIN_REVIEW_GAP.max(self.gathering_time());
+        self.timers.set_by(Timer::Review, self.reviewed_at + gap);
+    }
+
+    pub fn gathering_time(&self) -> Duration {
+        (GATHER_PER_WORKER * self.roster.workers.len() as u32).min(MAX_GATHER)
+    }
+
+    pub fn write_within(&mut self, now: Time, timeout: Duration) {
+        self.timers.set_by(Timer::Write, now + timeout);
+    }
+
+    pub fn placement(&self, shard: ShardId) -> &Placement {
+        &self.view.layout.shards[shard.index()]
+    }
+
+    pub fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {
+        let placements = ShardId::all(self.view.settings.shards).zip(&self.view.layout.shards);
+        placements.filter(|(_, at)| !matches!(at.phase, Phase::Loading(_))).map(|(shard, _)| shard)
+    }
+
+    /// The owner's last word, unless it was given before the owner knew of the process that now
+    /// keeps the copy on `node`. That process may have another disk.
+    pub fn vouched_state(&self, shard: ShardId, node: NodeId) -> Option<&ShardState> {
+        let (layout, heard) = (&self.view.layout, &self.heard[shard.index()]);
+        let replica_host = self.roster.admitted(layout, layout.worker_on(node, shard))?;
+        heard.state.as_ref().filter(|_| heard.revision >= replica_host.admitted)
+    }
+
+    /// The last version that holds an operation, if the shard's owner has stopped and reported them all.
+    pub fn last_version(&self, shard: ShardId) -> Option<Version> {
+        let (epoch, worldline, last) = self.heard[shard.index()].end?;
+        let is_current = epoch == self.placement(shard).epoch;
+        (is_current && worldline == self.view.frontier.worldline).then_some(last)
+    }
+
+    pub fn is_on_record(&self, join: &Join) -> bool {
+        self.view.layout.member(join.worker) == Some(join.member)
+    }
+
+    /// The processes that have joined and are not the ones on record.
+    pub fn unadmitted(&self) -> impl Iterator<Item = &Join> {
+        let connected = self.roster.workers.values().filter(|presence| presence.link.is_some());
+        let joins = connected
+            .filter(|presence| presence.has_answered)
+            .filter_map(|presence| presence.join.as_ref());
+        joins.filter(|join| self.view.layout.member(join.worker) != Some(join.member))
+    }
+
+    /// Whether a new process can carry on every shard that is in service in its worker's name.
+    pub fn has_every_tail(&self, join: &Join) -> bool {
+        let layout = &self.view.layout;
+        let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
+        let has_tail = |shard: ShardId| {
+            join.tails.contains(&(self.view.cluster, shard, self.placement(shard).epoch))
+        };
+        let has_tail = |shard| has_tail(shard) || planted("take no tail for an empty one");
+        !join.tails.is_empty()
+            && workers == usize::from(join.node_workers)
+            && self.in_service().filter(|&shard| layout.owner(shard) == join.worker).all(has_tail)
+    }
+
+    pub fn is_fit(&self, now: Time, worker: WorkerId) -> bool {
+        self.roster.is_up(now, &self.view.layout, worker) && self.roster.has_sat_out(now, worker, 1)
+    }
+
+    /// A join does not say whether the worker is stopping, so it counts only from its first progress report.
+    pub fn stays(&self, now: Time, worker: WorkerId) -> bool {
+        self.roster.is_up(now, &self.view.layout, worker)
+            && self.roster.workers[&worker].has_answered
+    }
+
+    pub fn does_node_stay(&self, now: Time, node: NodeId) -> bool {
+        let workers = self.view.layout.nodes.get(&node).map_or(0, |it| it.workers.len() as u16);
+        (0..workers).any(|index| self.stays(now, WorkerId { node, index }))
+    }
+
+    pub fn note_state(&mut self, revision: Revision, state: ShardState) {
+        let index = state.shard.index();
+        if self.view.layout.shards.get(index).is_some_and(|at| at.epoch == state.epoch) {
+            let heard = &mut self.heard[index];
+            let is_news = heard.state.as_ref().is_none_or(|old| old.stage != state.stage);
+            (heard.state, heard.revision) = (Some(state), revision);
+            if is_news {
+                self.review_soon();
+            }
+        }
+    }
+}

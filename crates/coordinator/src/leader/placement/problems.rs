@@ -1,0 +1,160 @@
+//! What is wrong with a shard, in words for an operator.
+
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_proto::{CopyState, CopyStatus, Phase, ShardState, Stage};
+
+use super::ailing::Ailments;
+use super::may_enter_service;
+use super::moves::Moves;
+use super::reach::Complaints;
+use crate::leader::context::Context;
+
+/// A disk slower than this is worth an operator's attention.
+pub const NOTABLE_STALL: Duration = Duration::from_secs(1);
+/// A copy further behind than this is not counted as a full one.
+pub const NOTABLE_LAG_BYTES: u64 = 16 << 20;
+
+const UNFINISHED_RESTORE: &str =
+    "closed to clients until a restore finishes; if none is running, run `tidemark restore` again";
+
+pub struct Problems<'a> {
+    pub(super) cx: &'a Context,
+    pub(super) ailments: &'a Ailments,
+    pub(super) complaints: &'a Complaints,
+    pub(super) moves: &'a Moves,
+    pub(super) stops_allow: bool,
+}
+
+impl Problems<'_> {
+    pub fn of(&self, now: Time, shard: ShardId) -> Option<String> {
+        let layout = &self.cx.view.layout;
+        let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
+        if self.cx.roster.is_link_slow(worker) {
+            return Some(format!(
+                "waiting for {worker}, whose link to the coordinator is too slow for a lease"
+            ));
+        }
+        if !self.cx.roster.is_up(now, layout, worker) {
+            return Some(format!("waiting for {worker}, which is down"));
+        }
+        let state = self.cx.heard[shard.index()].state.as_ref();
+        let state = match (state.map(|state| (state, &state.stage)), placement.phase) {
+            (Some((_, Stage::Unloadable(reason))), _) => {
+                let of_disk = self
+                    .cx
+                    .disks
+                    .problem(worker.node)
+                    .filter(|_| self.cx.disks.awaits_operator(worker.node));
+                return Some(of_disk.map_or(reason.clone(), |it| format!("{reason}; {it}")));
+            }
+            (Some((_, Stage::Loaded)), Phase::Loading(_))
+                if !self.cx.disks.may_serve(worker.node) =>
+            {
+                return self.cx.disks.problem(worker.node);
+            }
+            (Some((state, Stage::Loading)), _) if !state.copies.is_empty() => {
+                let reasons = state.copies.iter().filter_map(copy_problem).collect::<Vec<_>>();
+                return Some(format!("loaded, and waiting for its copies: {}", reasons.join("; ")));
+            }
+            (Some((_, Stage::Loaded)), Phase::Loading(_))
+                if !may_enter_service(self.cx, now, shard, self.stops_allow) =>
+            {
+                return Some("loaded, and waiting for nodes that are stopped or down".to_owned());
+            }
+            (Some((_, Stage::Adopted | Stage::Abandoned)), _) => {
+                return Some(format!("{worker} has restarted, and is saving what it had answered"));
+            }
+            (_, Phase::Leaving { to }) if to == placement.owner => {
+                return Some("migrating to a quieter worker".to_owned());
+            }
+            (_, Phase::Leaving { to }) => return Some(format!("moving to node {to}")),
+            (Some((state, Stage::Serving)), Phase::Serving) => state,
+            (None, Phase::Serving) => return Some(format!("{worker} has not reported yet")),
+            _ => return Some(format!("loading on node {}", placement.owner)),
+        };
+        if self.cx.announced.restore.is_some() {
+            // Such a problem may be what stopped the restore, and would stop the next.
+            let also = self.durability_problem(now, shard, state).map(|it| format!("; {it}"));
+            return Some(format!("{UNFINISHED_RESTORE}{}", also.unwrap_or_default()));
+        }
+        if let Some(to) = self.moves.target_of(shard) {
+            let why = state.copies.iter().filter(|copy| copy.node == to).find_map(copy_problem);
+            let why = why.map(|why| format!(": {why}")).unwrap_or_default();
+            return Some(format!("about to move to node {to}{why}"));
+        }
+        let both =
+            [self.durability_problem(now, shard, state), self.complaints.problem(self.cx, worker)];
+        both.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+    }
+
+    /// What is wrong with the copies of a shard that serves.
+    fn durability_problem(&self, now: Time, shard: ShardId, state: &ShardState) -> Option<String> {
+        let (layout, placement) = (&self.cx.view.layout, self.cx.placement(shard));
+        let trouble = || self.copy_problems(shard, &state.copies);
+        if state.stalled_for > NOTABLE_STALL {
+            let why = trouble()
+                .unwrap_or_else(|| format!("the disk of node {} is slow", placement.owner));
+            return Some(format!(
+                "nothing persisted for {} ms: {why}",
+                state.stalled_for.as_millis()
+            ));
+        }
+        if state.is_read_only {
+            let why = trouble().unwrap_or_else(|| "its disks are being checked".to_owned());
+            return Some(format!("serving only reads, until a disk takes writes: {why}"));
+        }
+        if state.is_disk_full {
+            return Some(
+                "serving only reads and deletions: its disks have just the room that a snapshot \
+                 needs; delete some keys or free some space"
+                    .to_owned(),
+            );
+        }
+        // A copy that follows the log may still lag, and an operator who sees no problem may take
+        // the next disk away.
+        if state.holders.len() < self.cx.view.settings.copies {
+            let why = trouble().unwrap_or_else(|| "the others are catching up".to_owned());
+            return Some(format!(
+                "only {} copies hold all that is committed: {why}",
+                state.holders.len()
+            ));
+        }
+        let is_up = |node: NodeId| self.cx.roster.is_up(now, layout, layout.worker_on(node, shard));
+        let is_good = |copy: &&CopyStatus| {
+            copy_problem(copy).is_none()
+                && is_up(copy.node)
+                && self.cx.vouched_state(shard, copy.node).is_some()
+        };
+        let (good, full) =
+            (state.copies.iter().filter(is_good).count(), self.cx.view.settings.full_copies());
+        (good < full).then(|| {
+            let down = placement.copies.iter().find(|&&node| !is_up(node));
+            let why = down.map(|node| format!("node {node} is down")).or_else(trouble);
+            format!("{good} of {full} copies: {}", why.unwrap_or("one is being added".to_owned()))
+        })
+    }
+
+    /// What is wrong with each copy, and whether the operator has to do something about it.
+    fn copy_problems(&self, shard: ShardId, copies: &[CopyStatus]) -> Option<String> {
+        let mut problems: Vec<_> = copies.iter().filter_map(copy_problem).collect();
+        let placed = &self.cx.view.layout.shards[shard.index()].copies;
+        let sound = placed.iter().filter(|&&node| !self.ailments.is_condemned(shard, node)).count();
+        if !problems.is_empty() && sound < placed.len().min(self.cx.view.settings.full_copies()) {
+            problems.push("no other node can take the copy, so mend the disk or add a node".into());
+        }
+        (!problems.is_empty()).then(|| problems.join("; "))
+    }
+}
+
+fn copy_problem(CopyStatus { node, state, lag_bytes }: &CopyStatus) -> Option<String> {
+    Some(match state {
+        CopyState::Current if *lag_bytes < NOTABLE_LAG_BYTES => return None,
+        CopyState::Current => format!("node {node} is {lag_bytes} bytes behind"),
+        CopyState::Opening => format!("node {node} has not answered"),
+        CopyState::Reading => format!("node {node} is reading its files"),
+        CopyState::Refilling => format!("node {node} is being refilled"),
+        CopyState::Failed(reason) => format!("node {node} failed: {reason}"),
+    })
+}

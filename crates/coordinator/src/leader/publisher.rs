@@ -1,0 +1,331 @@
+//! Makes decisions durable, and then announces them and grants leases.
+//!
+//! One swap at a time carries what `view` has and `announced` lacks, along with the lease requests that
+//! came before it began. A round of the witnesses begins with it, and proves that this coordinator still
+//! led after they were made. While a change waits for them ([`Marks`]), swaps carry only such requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{Incarnation, NodeId, Time};
+use tidemark_proto::{
+    Change, CoordinatorToNode, Feed, Link, Links, RenewalRequest, Revision, Step, View, WorkerId,
+};
+
+use super::context::{Context, Timer};
+use super::large_cluster::HealthAskers;
+use super::marks::Marks;
+use super::retention::Retention;
+use super::stops::is_in_service;
+use crate::lost::LostOperations;
+use crate::record::Watched;
+use crate::witnesses::Marking;
+use crate::{Swap, record};
+
+/// A lease request that nobody is waiting for can wait this long to share a write with others.
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(20);
+/// How often a leader writes to a shared store just to show the standbys that it lives.
+const WRITE_EVERY: Duration = Duration::from_millis(100);
+/// Every worker tells of lost operations after a rollback, each at its own moment.
+const SAVE_LOST_EVERY: Duration = Duration::from_secs(1);
+/// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
+const SLOW_WRITE: Duration = Duration::from_millis(20);
+
+pub(super) struct LeaseRequest {
+    pub link: Link,
+    pub holder: Incarnation,
+    pub renewal: RenewalRequest,
+    pub arrived: Time,
+}
+
+/// What one swap will allow to be announced.
+#[derive(Default)]
+struct Batch {
+    changes: Vec<Change>,
+    /// If it changes the record.
+    marking: Option<(Marking, Swap)>,
+    requests: Requests,
+}
+
+/// What only the current leader may answer.
+#[derive(Default)]
+pub(super) struct Requests {
+    pub leases: BTreeMap<WorkerId, LeaseRequest>,
+    /// Operators who have asked for the status.
+    pub askers: BTreeSet<Link>,
+    pub health_askers: BTreeMap<Link, NodeId>,
+    /// The round of the witnesses that began after they were made.
+    pub round: u64,
+}
+
+impl Requests {
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty() && self.askers.is_empty() && self.health_askers.is_empty()
+    }
+}
+
+pub(super) struct Publisher {
+    pub marks: Marks,
+    /// The revision at which this leader began.
+    pub term: Revision,
+    /// The store's revision, which moves on without `announced` while nothing changes.
+    pub stored: Revision,
+    /// For the next swap.
+    requests: Requests,
+    health_askers: HealthAskers,
+    writing: Option<(Revision, Batch)>,
+    /// When the latest swap began.
+    pub wrote_at: Time,
+    /// Leases that have been confirmed, and wait to share a packet with a change.
+    grants: Vec<LeaseRequest>,
+    pub retention: Retention,
+    pub lost: LostOperations,
+    /// When they may next be stored.
+    save_lost_at: Time,
+}
+
+impl Publisher {
+    pub fn new(
+        cx: &mut Context,
+        marks: Marks,
+        watched: Watched,
+        lost: LostOperations,
+    ) -> Publisher {
+        let now = cx.since;
+        cx.timers.set(Timer::Write, cx.config.is_store_shared.then_some(now + WRITE_EVERY));
+        Publisher {
+            marks,
+            term: cx.view.revision,
+            stored: cx.view.revision,
+            requests: Requests::default(),
+            health_askers: HealthAskers::default(),
+            writing: None,
+            wrote_at: now,
+            grants: Vec::new(),
+            retention: Retention::new(watched, now),
+            lost,
+            save_lost_at: now,
+        }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    /// Counts the uptime, forgets old cuts by it, and has what was counted saved.
+    pub fn review(&mut self, cx: &mut Context, now: Time, is_resigning: bool) {
+        self.retention.count(now, &cx.view, cx.announced.uptime.now);
+        if let Some(ended) = self.retention.next_to_forget(&cx.view) {
+            cx.decide(Change::Forget(ended));
+        }
+        if self.must_save(cx, now, is_resigning) && !cx.is_holding() {
+            cx.write_within(now, Duration::ZERO);
+        }
+    }
+
+    /// Returns the supervisors that may be told the health at once.
+    pub fn handle_swapped(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        links: &mut Links,
+    ) -> BTreeMap<Link, NodeId> {
+        let (revision, Batch { changes, marking, mut requests }) =
+            self.writing.take().expect("a swap was out");
+        self.stored = revision;
+        // The only coordinator cannot have been deposed, so its status is never out of date.
+        let health_askers = match cx.config.is_store_shared {
+            true => BTreeMap::new(),
+            false => std::mem::take(&mut requests.health_askers),
+        };
+        if !requests.is_empty() {
+            self.marks.hold_requests(now, requests);
+        }
+        if let Some(marking) = marking {
+            let fenced = cx.announced.frontier.fenced;
+            self.marks.review_barred_node(cx);
+            self.marks.hold(cx, now, marking, Step { revision, changes, fenced });
+            self.marks.ask(cx, now, links);
+        }
+        health_askers
+    }
+
+    /// Grants leases that the witnesses have confirmed.
+    pub fn grant(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        requests: Vec<LeaseRequest>,
+        links: &mut Links,
+    ) {
+        if requests.is_empty() {
+            return;
+        }
+        reached("coordinator: grants a lease");
+        // A leader's cost is in packets, so grants wait a moment for a change, but never for a disk.
+        let may_wait = cx.is_holding() && requests.iter().all(|it| !it.renewal.is_urgent);
+        let by = cx.timers.get(Timer::Grants).unwrap_or(now + cx.gathering_time());
+        cx.timers.set(Timer::Grants, by);
+        self.grants.extend(requests);
+        if !may_wait {
+            self.send_grants(cx, links);
+        }
+    }
+
+    pub fn ask_for_status(&mut self, cx: &mut Context, now: Time, link: Link) {
+        self.requests.askers.insert(link);
+        cx.write_within(now, RENEWAL_TIMEOUT);
+    }
+
+    /// The grant follows the next swap, and a round of the witnesses. `seen` is the revision of the worker's view.
+    pub fn ask_for_lease(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        worker: WorkerId,
+        request: LeaseRequest,
+        seen: Revision,
+        links: &mut Links,
+    ) {
+        let is_store_slow = self.writing.is_some() && now - self.wrote_at > SLOW_WRITE;
+        if is_store_slow || self.marks.round_wait(now) > SLOW_WRITE {
+            // The worker must not conclude that its link is dead.
+            links.send(request.link, &CoordinatorToNode::Noted);
+        }
+        let is_urgent = request.renewal.is_urgent || seen <= self.term;
+        self.requests.leases.insert(worker, request);
+        cx.write_within(now, if is_urgent { Duration::ZERO } else { renewal_timeout(cx) });
+    }
+
+    pub fn handle_get_health(&mut self, cx: &mut Context, now: Time, link: Link, node: NodeId) {
+        self.health_askers.add(link, node);
+        self.write_for_health_askers(cx, now);
+    }
+
+    fn write_for_health_askers(&mut self, cx: &mut Context, now: Time) {
+        if let Some(turn) = self.health_askers.next_turn() {
+            cx.write_within(now, turn - now);
+        }
+    }
+
+    /// The next swap, if one is due. The previous one must have succeeded.
+    pub fn poll_swap(&mut self, cx: &mut Context, now: Time, is_resigning: bool) -> Option<Swap> {
+        if !cx.timers.take(Timer::Write, now) {
+            return None;
+        }
+        self.requests.health_askers = self.health_askers.take_due(now, cx.gathering_time());
+        self.write_for_health_askers(cx, now);
+        let mut batch = Batch { requests: std::mem::take(&mut self.requests), ..Batch::default() };
+        let expected = self.stored;
+        let mut swap = Swap { expected, next: expected, puts: Vec::new(), deletes: Vec::new() };
+        if !cx.is_holding()
+            && (!cx.changes.is_empty()
+                || self.marks.needs_change()
+                || self.must_save(cx, now, is_resigning))
+        {
+            batch.changes = std::mem::take(&mut cx.changes);
+            batch.changes.extend(begin_era_of_service(cx, now));
+            let uptime = self.retention.poll_uptime(&cx.view).map(Change::Uptime);
+            batch.changes.extend(uptime.inspect(|change| cx.view.apply(change)));
+            let marking = self.marks.next(now, cx.view.frontier.cut.highest());
+            let (positions, leader) = (cx.finder.positions(), cx.config.process_id());
+            record::write(&mut swap, &cx.view, positions, leader, &marking, &batch.changes);
+            self.save(now, is_resigning, &mut swap);
+            if marking.disks != self.marks.stored().disks {
+                record::write_disks(&mut swap, &marking.disks);
+            }
+            swap.next = Revision(expected.0 + 1);
+            batch.marking = Some((marking, swap.clone()));
+        }
+        if !batch.requests.is_empty() {
+            batch.requests.round = self.marks.witnesses.begin_lease_round();
+        }
+        if cx.config.is_store_shared {
+            cx.write_within(now, WRITE_EVERY);
+            swap.next = Revision(expected.0 + 1);
+        }
+        cx.next_revision = Revision(swap.next.0 + 1);
+        (self.writing, self.wrote_at) = (Some((swap.next, batch)), now);
+        Some(swap)
+    }
+
+    pub fn announce_witnessed(&mut self, cx: &mut Context, now: Time, links: &mut Links) {
+        let Some(step) = self.marks.release(cx) else { return };
+        if !step.changes.is_empty() {
+            cx.view.revision = step.revision;
+            announce(cx, step, links);
+        }
+        self.send_grants(cx, links);
+        announce_fence(cx, now, links);
+        if !cx.changes.is_empty() {
+            cx.write_within(now, Duration::ZERO);
+        }
+    }
+
+    pub fn send_grants(&mut self, cx: &mut Context, links: &mut Links) {
+        cx.timers.set(Timer::Grants, None);
+        for LeaseRequest { link, holder, renewal, arrived } in self.grants.drain(..) {
+            cx.roster.grant(holder, arrived, cx.announced.frontier.worldline);
+            links.send(link, &CoordinatorToNode::Grant(renewal));
+        }
+    }
+
+    /// Whether what this leader has counted is worth a swap of its own.
+    fn must_save(&self, cx: &Context, now: Time, is_resigning: bool) -> bool {
+        !is_resigning && (self.is_lost_due(now) || self.retention.is_due(&cx.view))
+    }
+
+    fn is_lost_due(&self, now: Time) -> bool {
+        self.lost.is_unsaved && now >= self.save_lost_at
+    }
+
+    /// Adds to a swap what the next leader should go on counting from.
+    fn save(&mut self, now: Time, is_resigning: bool, swap: &mut Swap) {
+        if let Some(watched) = self.retention.poll_save() {
+            record::write_watched(swap, watched);
+        }
+        if self.is_lost_due(now) || (is_resigning && self.lost.is_unsaved) {
+            (self.lost.is_unsaved, self.save_lost_at) = (false, now + SAVE_LOST_EVERY);
+            record::write_lost(swap, &self.lost);
+        }
+    }
+}
+
+pub fn announce_fence(cx: &mut Context, now: Time, links: &mut Links) {
+    let (revision, frontier) = (cx.announced.revision, &cx.announced.frontier);
+    if frontier.fenced < frontier.worldline {
+        let fenced = cx.roster.fenced(now, frontier.worldline);
+        if fenced > frontier.fenced {
+            reached("coordinator: fences a world-line");
+            cx.view.frontier.fenced = fenced;
+            announce(cx, Step { revision, changes: Vec::new(), fenced }, links);
+            cx.review_soon();
+        }
+    }
+}
+
+fn announce(cx: &mut Context, step: Step, links: &mut Links) {
+    let feed = Feed::Step(step);
+    cx.announced.follow(&feed);
+    links.broadcast(cx.roster.links(), &CoordinatorToNode::Feed(feed));
+}
+
+/// A copy of a record with no shard in service would use the same versions again, with no rollback.
+/// So the swap that ends that state also begins an era, and has it last, so that it has no progress.
+fn begin_era_of_service(cx: &mut Context, now: Time) -> Option<Change> {
+    let serves = |view: &View| view.layout.shards.iter().any(is_in_service);
+    if serves(&cx.announced) || !serves(&cx.view) {
+        return None;
+    }
+    let end = cx.view.point();
+    let change = Change::Era(end, cx.config.era_after(end.era, now));
+    cx.view.apply(&change);
+    Some(change)
+}
+
+/// Renewals come with reports. A grant that waits for their cut leaves in the same packet.
+fn renewal_timeout(cx: &Context) -> Duration {
+    let for_store = if cx.config.is_store_shared { RENEWAL_TIMEOUT } else { Duration::ZERO };
+    for_store + cx.gathering_time() * 2
+}
