@@ -4,22 +4,29 @@
 //! [`Message`], encoded with postcard. State machines write to [`Links`] and are handed [`Event`]s,
 //! so the same code runs over real sockets and in the simulator.
 
+mod backup;
 mod bundle;
 pub mod copy;
 mod eras;
 mod frame;
+mod join;
 mod links;
 mod mark;
 mod message;
 pub mod problems;
+mod progress;
+mod questions;
 mod readings;
+mod risk;
 mod stamp;
+mod status;
 mod ticket;
 mod token;
 pub mod trunk;
 mod uptime;
 mod view;
 
+pub use backup::{BackupAsk, BackupPart, RestoreStep};
 pub use bundle::{Bundle, RelayChannel, RelayChannels};
 pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use eras::{EraId, Eras, Point};
@@ -27,17 +34,22 @@ pub use frame::{
     Encoded, Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Message, Outcome,
     Reply, ReplyLimit, Request, TokenClaim, whole_frames,
 };
+pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
-    BackupAsk, BackupPart, ClientToWorker, ClusterStatus, CoordinatorToCoordinator,
-    CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskOrigin, Join, LastReports,
-    LogCheck, NodeToCoordinator, OperatorToCoordinator, ProgressReport, Release, RenewalRequest,
-    RestoreStep, Risk, ShardReport, ShardState, ShardStatus, Stage, Survey, TrustedToWorker,
-    WorkerStatus, WorkerToClient, WorkerToWorker,
+    ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator,
+    NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker, WorkerToClient,
+    WorkerToWorker,
 };
+pub use progress::{
+    Detour, LastReports, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
+};
+pub use questions::{Deletions, LogCheck, Survey};
 pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};
+pub use risk::Risk;
 pub use stamp::{DiskState, Stamp};
+pub use status::{ClusterStatus, ShardStatus, WorkerStatus};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
 pub use uptime::{Date, Made, Uptime};

@@ -1,0 +1,140 @@
+//! What a worker tells the leader as it works.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{
+    Epoch, Incarnation, NodeId, Position, Report, ShardId, Time, Version, WorldLine,
+};
+
+use crate::{CopyStatus, LostCounts, Readings, Revision, WorkerId};
+
+/// A request for a lease, which the grant repeats. The lease runs from `sent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewalRequest {
+    pub number: u64,
+    pub sent: Time,
+    /// A client is waiting for the grant, to have its view confirmed.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgressReport {
+    /// The worker has left every earlier world-line. The versions below belong to this one.
+    pub worldline: WorldLine,
+    /// The revision of its view.
+    pub revision: Revision,
+    pub renewal: Option<RenewalRequest>,
+    /// The highest version that any of its shards has open.
+    pub highest: Version,
+    pub reports: Vec<ShardReport>,
+    /// After a `Flush`: everything that it will ever run in this world-line has been reported.
+    pub is_flushed: bool,
+    /// It is shutting down, and wants no more shards.
+    pub is_stopping: bool,
+    /// Sent now and then, and whenever a shard's stage changes.
+    pub states: Vec<ShardState>,
+    /// Sent with `states`: the preloads that are over, with what each loaded unless it failed.
+    /// A shard that is out of service and still in this worker's memory counts as preloaded.
+    pub preloaded: Option<Vec<(ShardId, Option<Position>)>>,
+    /// Sent with `states`: a number that changes while its loads and preloads make progress.
+    pub work_done: Option<u64>,
+    /// The sum of what its clients have sent since it last gave one.
+    pub readings: Option<Box<Readings>>,
+    /// Sent with `states`: all that this process has counted for each recent world-line.
+    pub lost: Vec<(WorldLine, LostCounts)>,
+    /// The highest version that one of its clients has waited for.
+    pub awaited: Version,
+    /// How busy it was during the last version, in small requests a second.
+    pub load_per_s: u64,
+    /// A copy that commits do not wait for is falling behind the others.
+    pub is_copy_behind: bool,
+    /// For some time it has had no lease, and its round trips to the leader have been too long for one.
+    pub is_link_slow: bool,
+    /// The processes that the gateways which it feeds have failed to reach since it last said, each
+    /// with that gateway's node.
+    pub unreachable: Vec<(NodeId, Incarnation)>,
+    /// Its link is slow, but that may be a relay's fault, and it has others left to try.
+    pub is_rerouting: bool,
+}
+
+/// The part of a [`ProgressReport`] that commits wait for. It may come late, twice or out of order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detour {
+    pub worker: WorkerId,
+    pub incarnation: Incarnation,
+    pub worldline: WorldLine,
+    pub highest: Version,
+    pub reports: Vec<ShardReport>,
+}
+
+/// What a leader needs to commit all that a worker ran, once that worker has gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastReports {
+    /// With every report above the cut.
+    pub detour: Detour,
+    /// The epochs that will run nothing more, each with its last version that holds an operation.
+    pub ends: Vec<(ShardId, Epoch, Version)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub report: Report,
+}
+
+/// A shard as its owner sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardState {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub stage: Stage,
+    pub version: Version,
+    pub uncommitted_bytes: u64,
+    /// How long a sealed version has waited for the disks, with nothing else persisted meanwhile.
+    pub stalled_for: Duration,
+    /// It refuses writes, since too few of its disks take any.
+    pub is_read_only: bool,
+    /// Its disks have only their reserve left, so it takes no write that may add data.
+    pub is_disk_full: bool,
+    pub copies: Vec<CopyStatus>,
+    /// The copies that can recover the committed position.
+    pub holders: Vec<NodeId>,
+    /// This retiring copy holds nothing that the others lack.
+    pub retired: Option<NodeId>,
+    pub keys: u64,
+    pub memory_bytes: u64,
+    /// The part of `memory_bytes` that receipts take.
+    pub receipt_bytes: u64,
+    pub disk_bytes: u64,
+    /// Since this owner loaded it.
+    pub operations: u64,
+    /// How many of those a rollback has undone.
+    pub undone_operations: u64,
+    /// How much work it is, in units of about a cache miss, once it has served long enough to say.
+    pub load_per_s: Option<u64>,
+    /// A backup is reading it, and would have to start again if any shard changed hands.
+    pub is_tapped: bool,
+    /// A sealed version is waiting for the disks.
+    pub is_persisting: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Loading,
+    /// Why this node cannot recover the committed position.
+    Unloadable(String),
+    /// Ready to serve, once the coordinator has recorded that it does.
+    Loaded,
+    Serving,
+    /// It has stopped for good, and everything that it ran is committed.
+    Released,
+    /// Released, and its files are closed, so another worker of the node may have them.
+    Vacated,
+    /// Its owner has died. The successor is persisting what it had run, and will then release it.
+    Adopted,
+    /// That cannot be done in time, so there must be a rollback.
+    Abandoned,
+}

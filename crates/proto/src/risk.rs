@@ -1,0 +1,33 @@
+//! The waits that `tidemark accept` can end.
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::NodeId;
+
+/// Something that the cluster waits for rather than guess, and that an operator may do without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Risk {
+    /// Every witness has restarted, and etcd, which may have a later record, does not answer.
+    NoEtcd,
+    /// With one copy, the machine with the store is the only witness that takes changes.
+    OneWitness,
+    /// With one copy, this node's disk is older than the one that it last ran on, or may be.
+    OldDisk(NodeId),
+}
+
+impl Risk {
+    /// What a coordinator says while it waits. `tidemark accept` acts only if it finds these words.
+    pub fn advice(self) -> String {
+        match self {
+            Risk::NoEtcd => {
+                "Every witness has restarted, so the cluster waits for etcd, which alone can show \
+                 that their disks have not gone back to a snapshot. Start or reconnect etcd. If it is \
+                 gone for good, or you know that the disks are the newest, run `tidemark accept no-etcd`".to_owned()
+            }
+            Risk::OneWitness => {
+                "To go on meanwhile with only the machine that has the store, run `tidemark accept \
+                 one-witness`".to_owned()
+            }
+            Risk::OldDisk(node) => format!("run `tidemark accept disk {node}`"),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The cluster's status, as the leader gives it to operators and supervisors.
+
+use serde::{Deserialize, Serialize};
+use tidemark_dpr::{NodeId, ShardId, Version, WorldLine};
+
+use crate::{Member, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Every shard serves and has its full number of copies.
+    pub healthy: bool,
+    pub worldline: WorldLine,
+    pub settings: Settings,
+    /// The node of the coordinator that leads.
+    pub leader: NodeId,
+    pub draining: Vec<NodeId>,
+    /// Drained nodes that must keep running, since only the store's machine is left beside them.
+    pub last_witnesses: Vec<NodeId>,
+    pub workers: Vec<WorkerStatus>,
+    pub shards: Vec<ShardStatus>,
+    /// Since this coordinator began to lead.
+    pub readings: Readings,
+    /// Answered, and then lost in a rollback, under any leader.
+    pub lost_operations: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub worker: WorkerId,
+    pub member: Member,
+    pub is_up: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub worker: WorkerId,
+    pub placement: Placement,
+    pub version: Version,
+    pub persisted: Version,
+    pub committed: Version,
+    /// The owner's last word, if it has spoken in this epoch.
+    pub state: Option<ShardState>,
+    /// What is wrong, in words, if anything is.
+    pub problem: Option<String>,
+    /// Whether a sound shard is passing to another worker of its node, which only delays requests.
+    pub is_migrating: bool,
+}
+
+impl ShardStatus {
+    /// Whether the coordinator and the shard's owner agree that it is in service.
+    pub fn serves(&self) -> bool {
+        let is_serving = self.placement.phase == Phase::Serving
+            && self.state.as_ref().is_some_and(|state| state.stage == Stage::Serving);
+        is_serving || self.is_migrating
+    }
+}
