@@ -84,11 +84,11 @@ impl Run {
     }
 
     /// Turns the host's answer into Lua's.
-    pub fn go_on(&mut self, answer: std::result::Result<(), Refused>) -> Result<()> {
+    pub fn go_on<T>(&mut self, answer: std::result::Result<T, Refused>) -> Result<T> {
         if let Err(refused) = answer {
             self.stop.get_or_insert(refused.into());
         }
-        if self.stop.is_some() { Err(Error::runtime("stopped")) } else { Ok(()) }
+        answer.ok().filter(|_| self.stop.is_none()).ok_or_else(|| Error::runtime("stopped"))
     }
 }
 

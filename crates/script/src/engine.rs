@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use mlua::chunk::ChunkMode;
-use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table, Value};
+use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Value};
 use tidemark_command::Args;
 
 use crate::context::{self, Context, Raised, Run, charge, cost};
 use crate::libraries::{self, Registration};
-use crate::{Failure, Flags, Host, Sha, convert, header, hook};
+use crate::{Failure, Flags, Host, Sha, convert, header, hook, stack};
 
 /// What a script may add to Lua's heap, beyond its arguments. Garbage counts until it is collected.
 pub const MAX_MEMORY_BYTES: usize = 128 << 20;
@@ -28,10 +28,10 @@ pub const LOADED: &str = "=(load)";
 
 pub struct Engine {
     lua: Lua,
-    /// The table behind the read-only one that scripts see.
-    globals: Table,
-    /// From `sandbox.lua`: calls a function, and returns whether it succeeded, and its result.
-    protected_call: mlua::Function,
+    /// From `sandbox.lua`: these call some code with keys and arguments, and return whether it
+    /// succeeded, and its result.
+    script_runner: mlua::Function,
+    function_runner: mlua::Function,
     scripts: BTreeMap<Sha, Script>,
     libraries: BTreeMap<Sha, Vec<Registration>>,
 }
@@ -63,10 +63,10 @@ impl Engine {
         let lua = Lua::new_with(StdLib::TABLE | StdLib::STRING | StdLib::MATH, LuaOptions::new())?;
         lua.set_named_registry_value("chunk names", [SCRIPT, LIBRARY, LOADED])?;
         let sandbox = lua.load(include_str!("sandbox.lua")).set_name("=sandbox");
-        let (globals, protected_call) = sandbox.call(libraries::open(&lua)?)?;
+        let (script_runner, function_runner) = sandbox.call(libraries::open(&lua)?)?;
         hook::install(&lua)?;
         let (scripts, libraries) = Default::default();
-        Ok(Engine { lua, globals, protected_call, scripts, libraries })
+        Ok(Engine { lua, script_runner, function_runner, scripts, libraries })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -117,13 +117,9 @@ impl Engine {
         out: &mut Vec<u8>,
     ) -> Result<(), Failure> {
         self.metered(host, &mut Run::default(), bytes_of(&args), || {
-            let (keys, args) = self.tables_of(keys, args)?;
-            self.globals.raw_set("KEYS", keys)?;
-            self.globals.raw_set("ARGV", args)?;
-            let outcome = self.protected_call.call(&self.scripts[&sha].code);
-            self.globals.raw_set("KEYS", Value::Nil)?;
-            self.globals.raw_set("ARGV", Value::Nil)?;
-            self.reply(outcome?, &sha, SCRIPT, out)
+            charge(args.len() * cost::VALUE)?;
+            let code = (&self.script_runner, &self.scripts[&sha].code);
+            self.reply(stack::run(&self.lua, code, (keys, args))?, &sha, SCRIPT, out)
         })
     }
 
@@ -152,7 +148,7 @@ impl Engine {
             let error = |text| context::fail_with_reply(format!("ERR Error {text}"));
             let code = compile(&self.lua, LIBRARY, code)?;
             let code = code.map_err(|text| error(format!("compiling function: {text}")))?;
-            match self.protected_call.call(code)? {
+            match self.function_runner.call(code)? {
                 (true, _) => Ok(()),
                 (false, raised) => {
                     Err(error(format!("registering functions: {}", reply_for(&raised))))
@@ -180,8 +176,9 @@ impl Engine {
     ) -> Result<(), Failure> {
         let Registration { function, code } = &self.libraries[&library][index];
         self.metered(host, &mut Run::default(), bytes_of(&args), || {
-            let (keys, args) = self.tables_of(keys, args)?;
-            self.reply(self.protected_call.call((code, keys, args))?, &function.name, LIBRARY, out)
+            charge(args.len() * cost::VALUE)?;
+            let outcome = stack::run(&self.lua, (&self.function_runner, code), (keys, args))?;
+            self.reply(outcome, &function.name, LIBRARY, out)
         })
     }
 
@@ -205,19 +202,6 @@ impl Engine {
         });
         _ = run.go_on(host.charge_for_time());
         run.stop.take().map_or(outcome.map_err(Failure::Error), Err)
-    }
-
-    fn tables_of(&self, keys: usize, mut args: Args) -> mlua::Result<(Table, Table)> {
-        charge(args.len() * cost::VALUE)?;
-        let others = args.len() - keys;
-        let mut table = |len| {
-            let table = self.lua.create_table_with_capacity(len, 0)?;
-            for (arg, index) in args.by_ref().take(len).zip(1..) {
-                table.raw_seti(index, self.lua.create_string(arg)?)?;
-            }
-            mlua::Result::Ok(table)
-        };
-        Ok((table(keys)?, table(others)?))
     }
 
     fn reply(

@@ -3,7 +3,7 @@
 //! One instruction can take as long as a pass over the whole heap: it may compare or join the longest
 //! strings there. So the larger the heap is, the more often a script is looked at, down to every
 //! instruction. The binding's own hook costs too much to be called that often, and cannot change
-//! its interval for a coroutine (journal/206-scripts-and-streams.md).
+//! its interval for a coroutine (journal/216-scripts-and-streams.md).
 
 #![expect(unsafe_code, reason = "the hook is a C function")]
 

@@ -18,6 +18,7 @@ mod engine;
 mod header;
 mod hook;
 mod libraries;
+mod stack;
 
 use tidemark_command::{Command, Sha};
 

@@ -192,6 +192,19 @@ setmetatable(globals, {
 -- Code that is compiled from now on has these globals.
 setfenv(0, globals._G)
 
-return globals, function(body, keys, args)
-  return xpcall(keys and function() return (body(keys, args)) end or body, native.note_line)
+local note_line = native.note_line
+
+local function run_script(body, keys, args)
+  globals.KEYS, globals.ARGV = keys, args
+  local succeeded, result = xpcall(body, note_line)
+  globals.KEYS, globals.ARGV = nil, nil
+  return succeeded, result
 end
+
+local function run_function(body, keys, args)
+  -- A script that was stopped has left these behind.
+  globals.KEYS, globals.ARGV = nil, nil
+  return xpcall(keys and function() return (body(keys, args)) end or body, note_line)
+end
+
+return run_script, run_function

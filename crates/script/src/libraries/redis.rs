@@ -1,14 +1,14 @@
 //! The table `redis`.
 
-use mlua::{Lua, MultiValue, RegistryKey, Result, Table, Value};
+use mlua::{BorrowedBytes, Lua, MultiValue, RegistryKey, Result, Table, Value, Variadic};
+use tidemark_command::Command;
 use tidemark_command::reply::{Item, Reader};
-use tidemark_command::{Command, CommandWriter, format_double};
 
 use super::Library;
-use crate::arguments::{Callee, number};
+use crate::arguments::Callee;
 use crate::context::{self, Context, charge, cost, fail_with_reply, text_of};
 use crate::convert::{tagged, to_lua};
-use crate::{Flags, Function, Sha, header};
+use crate::{Flags, Function, Sha, header, stack};
 
 /// The most that one library may register.
 const MAX_FUNCTIONS: usize = 1024;
@@ -34,8 +34,10 @@ pub struct Registration {
 pub fn fill(redis: &Library) -> Result<()> {
     CONSTANTS.iter().try_for_each(|&(name, value)| redis.table.raw_set(name, value))?;
     redis.table.raw_set("REDIS_VERSION", "7.0.0")?;
-    redis.add("call", |Callee(lua, _), args| call(lua, args, true))?;
-    redis.add("pcall", |Callee(lua, _), args| call(lua, args, false))?;
+    for (name, raises) in [("call", true), ("pcall", false)] {
+        let finish = redis.lua.create_function(move |lua, ()| finish_call(lua, raises))?;
+        redis.table.raw_set(name, stack::command_caller(redis.lua, finish)?)?;
+    }
     redis.add("error_reply", |Callee(lua, _), text: Value| reply_table(lua, "err", &text))?;
     redis.add("status_reply", |Callee(lua, _), text: Value| reply_table(lua, "ok", &text))?;
     redis.add("sha1hex", |Callee(lua, _), mut args: MultiValue| {
@@ -54,9 +56,11 @@ pub fn fill(redis: &Library) -> Result<()> {
         Value::Nil => Err(fail_with_reply("ERR redis.setresp() requires one argument.")),
         _ => Err(fail_with_reply("ERR RESP version must be 2 or 3.")),
     })?;
-    redis.add("acl_check_cmd", |_, args| {
+    redis.add("acl_check_cmd", |_, words: Variadic<BorrowedBytes>| {
         let mut encoded = Vec::new();
-        encode(args, &mut encoded)?.map_err(fail_with_reply)?;
+        let args = words.iter().map(|word| stack::Argument::Text(word));
+        context::with(|Context { host, run }| run.go_on(stack::encode(host, args, &mut encoded)))?
+            .map_err(fail_with_reply)?;
         let invalid = |_| fail_with_reply("ERR Invalid command passed to redis.acl_check_cmd()");
         let (command, _) = Command::parse(&encoded).map_err(invalid)?;
         Ok(context::with(|context| context.host.allows(command)))
@@ -82,47 +86,15 @@ fn reply_table(lua: &Lua, tag: &str, text: &Value) -> Result<Value> {
     tagged(lua, tag, format!("{}{text}", if text.contains(' ') { "" } else { "ERR " }))
 }
 
-fn call(lua: &Lua, args: MultiValue, raises: bool) -> Result<Value> {
-    let (mut command, mut reply) = context::with(|it| std::mem::take(&mut it.run.buffers));
-    match encode(args, &mut command)? {
-        Err(error) => Item::Error(error).encode(&mut reply),
-        Ok(()) => context::with(|Context { host, run }| match run.registered {
-            Some(_) => Err(fail_with_reply("ERR a library cannot call commands while it loads")),
-            None => run.go_on(host.call(&command, &mut reply)),
-        })?,
-    }
+/// Gives the reply of the command that has just been called.
+fn finish_call(lua: &Lua, raises: bool) -> Result<Value> {
+    charge(cost::CALL)?;
+    let (reply, is_resp3) =
+        context::with(|it| (std::mem::take(&mut it.run.buffers.1), it.run.is_resp3));
     if let (true, Ok(Item::Error(error))) = (raises, Reader::new(&reply).next()) {
         return Err(fail_with_reply(error));
     }
-    let value = to_lua(lua, &mut Reader::new(&reply), context::with(|it| it.run.is_resp3));
-    command.clear();
-    reply.clear();
-    context::with(|context| context.run.buffers = (command, reply));
-    value
-}
-
-/// The inner error is the command's reply.
-fn encode(args: MultiValue, out: &mut Vec<u8>) -> Result<std::result::Result<(), &'static str>> {
-    if args.is_empty() {
-        return Ok(Err("ERR Please specify at least one argument for this redis lib call"));
-    }
-    // One long string may be passed thousands of times.
-    let bytes = args.iter().filter_map(Value::as_string).map(|text| text.as_bytes().len());
-    charge(args.len() * cost::VALUE + bytes.sum::<usize>() * cost::BYTE)?;
-    let (mut writer, mut digits) = (CommandWriter::new(out), Vec::new());
-    for arg in args {
-        match (&arg, number(&arg)) {
-            (Value::String(text), _) => writer.push(&text.as_bytes()),
-            (_, Some(x)) => {
-                digits.clear();
-                format_double(&mut digits, x);
-                writer.push(&digits);
-            }
-            _ => return Ok(Err("ERR Lua redis lib command arguments must be strings or integers")),
-        }
-    }
-    writer.finish();
-    Ok(Ok(()))
+    to_lua(lua, &mut Reader::new(&reply), is_resp3)
 }
 
 /// Takes a name and a function, or one table of named arguments.

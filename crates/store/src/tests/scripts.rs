@@ -239,6 +239,15 @@ fn load_price(price: u32) -> Vec<u8> {
 }
 
 #[test]
+fn a_function_cannot_see_the_arguments_of_a_script_that_was_stopped() {
+    let mut shard = Shard::new(0);
+    let code = "#!lua name=spy\nredis.register_function('spy', function() return KEYS end)";
+    shard.execute(&encode(&["function", "load", code]));
+    shard.execute_within(&eval("while true do end"), TIGHT);
+    assert!(error_of(shard.say("fcall spy 0")).contains("nonexistent"));
+}
+
+#[test]
 fn a_shard_ends_with_the_newest_functions_in_whatever_order_they_come() {
     let mut first = Shard::new(0);
     let catalogs = [1, 2].map(|price| {

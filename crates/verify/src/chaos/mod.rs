@@ -87,7 +87,7 @@ pub struct Args {
     /// The stock clients to run, at their default options [default: those that are installed]
     #[arg(long, value_name = "LIBRARIES", value_delimiter = ',', conflicts_with = "flood")]
     stock: Vec<LibraryName>,
-    // This checks scripts and streams (journal/206-scripts-and-streams.md). It is off because it takes a
+    // This checks scripts and streams (journal/216-scripts-and-streams.md). It is off because it takes a
     // third of the keys from the plain commands. Use it after changing either feature.
     /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
     #[arg(long)]

@@ -59,7 +59,7 @@ pub struct Args {
     /// As for `up`. A seed tells a different story in each mode
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     on_crash: OnCrash,
-    // This checks scripts and streams (journal/206-scripts-and-streams.md). It is off because it takes a
+    // This checks scripts and streams (journal/216-scripts-and-streams.md). It is off because it takes a
     // third of the keys from the plain commands. Use it after changing either feature.
     /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
     #[arg(long)]

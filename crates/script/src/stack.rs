@@ -1,0 +1,147 @@
+//! What every script does, on Lua's own stack: taking its arguments, and calling commands.
+//!
+//! The binding guards each allocation in Lua's heap with a protected call of its own, which doubles
+//! the time of a short script (journal/216-scripts-and-streams.md). Here an error jumps straight out
+//! of the function, so nothing that needs dropping may be alive while Lua allocates.
+
+#![expect(unsafe_code, reason = "it uses Lua's C interface")]
+
+use std::ffi::c_int;
+
+use mlua::ffi::{self, lua_State};
+use mlua::{Function, Lua, RegistryKey, Result, Value};
+use tidemark_command::reply::{Item, Reader};
+use tidemark_command::{Args, CommandWriter, format_double};
+
+use crate::context::{self, Context, cost};
+use crate::{Host, Refused};
+
+/// Calls `runner` with the code, a table of the first `keys` arguments, and a table of the others.
+pub fn run(
+    lua: &Lua,
+    (runner, code): (&Function, &RegistryKey),
+    (keys, mut args): (usize, Args),
+) -> Result<(bool, Value)> {
+    let lengths = [keys, args.len() - keys];
+    // SAFETY: `exec_raw` protects the closure, which owns nothing and needs three slots of the stack.
+    unsafe {
+        lua.exec_raw((runner, code), |state| {
+            for len in lengths {
+                ffi::lua_createtable(state, len as c_int, 0);
+                for (arg, index) in args.by_ref().take(len).zip(1..) {
+                    push_string(state, arg);
+                    ffi::lua_rawseti(state, -2, index);
+                }
+            }
+            ffi::lua_call(state, 3, 2);
+        })
+    }
+}
+
+/// Makes `redis.call` or `redis.pcall`. For any but the simplest replies, and for a script that has
+/// been stopped, it returns what `finish` does.
+pub fn command_caller(lua: &Lua, finish: Function) -> Result<Function> {
+    // SAFETY: `exec_raw` protects the closure, and `finish` is on the stack to become the upvalue.
+    unsafe { lua.exec_raw(finish, |state| ffi::lua_pushcclosure(state, call_command, 1)) }
+}
+
+unsafe extern "C-unwind" fn call_command(state: *mut lua_State) -> c_int {
+    let simple_reply = context::with(|Context { host, run }| {
+        let (command, reply) = &mut run.buffers;
+        command.clear();
+        reply.clear();
+        // SAFETY: Lua passes a live state, and nothing changes its stack until they are encoded.
+        let args = unsafe { (1..=ffi::lua_gettop(state)).map(|index| argument(state, index)) };
+        let answer = encode(host, args, command).and_then(|encoded| match encoded {
+            Ok(()) if run.registered.is_none() => host.call(command, reply),
+            other => {
+                Item::Error(
+                    other.err().unwrap_or("ERR a library cannot call commands while it loads"),
+                )
+                .encode(reply);
+                Ok(())
+            }
+        });
+        let reply = std::ptr::from_ref(&reply[..]);
+        (run.go_on(answer).is_ok() && !run.is_resp3).then_some(reply)
+    });
+    // SAFETY: the reply's buffer lasts for the run, and no code of the script's runs while it is read.
+    // Lua gives a C function twenty free slots, and nothing here needs dropping.
+    unsafe {
+        match simple_reply.and_then(|reply| Reader::new(&*reply).next().ok()) {
+            Some(Item::Int(n)) => ffi::lua_pushnumber(state, n as f64),
+            Some(Item::Bulk(bytes)) => push_string(state, bytes),
+            Some(Item::Nil) => ffi::lua_pushboolean(state, 0),
+            Some(Item::Status(text)) => {
+                ffi::lua_createtable(state, 0, 1);
+                push_string(state, text.as_bytes());
+                ffi::lua_setfield(state, -2, c"ok".as_ptr());
+            }
+            _ => {
+                ffi::lua_pushvalue(state, ffi::lua_upvalueindex(1));
+                ffi::lua_call(state, 0, 1);
+            }
+        }
+    }
+    1
+}
+
+pub enum Argument<'a> {
+    Text(&'a [u8]),
+    Number(f64),
+    Other,
+}
+
+/// # Safety
+/// `index` must be on the stack, and stay there while the result is used. It raises no error.
+unsafe fn argument<'a>(state: *mut lua_State, index: c_int) -> Argument<'a> {
+    let mut len = 0;
+    // SAFETY: reading a string as a string allocates nothing.
+    unsafe {
+        match ffi::lua_type(state, index) {
+            ffi::LUA_TSTRING => {
+                let start = ffi::lua_tolstring(state, index, &mut len);
+                Argument::Text(std::slice::from_raw_parts(start.cast(), len))
+            }
+            ffi::LUA_TNUMBER => Argument::Number(ffi::lua_tonumber(state, index)),
+            _ => Argument::Other,
+        }
+    }
+}
+
+/// # Safety
+/// The stack must have a free slot. It raises an error if there is no memory.
+unsafe fn push_string(state: *mut lua_State, bytes: &[u8]) {
+    // SAFETY: Lua copies the bytes.
+    unsafe { ffi::lua_pushlstring(state, bytes.as_ptr().cast(), bytes.len()) };
+}
+
+/// The inner error is the command's reply.
+pub fn encode<'a>(
+    host: &mut dyn Host,
+    args: impl Iterator<Item = Argument<'a>>,
+    out: &mut Vec<u8>,
+) -> std::result::Result<std::result::Result<(), &'static str>, Refused> {
+    let (mut writer, mut digits, mut args) = (CommandWriter::new(out), Vec::new(), args.peekable());
+    if args.peek().is_none() {
+        return Ok(Err("ERR Please specify at least one argument for this redis lib call"));
+    }
+    for arg in args {
+        let bytes = match arg {
+            Argument::Text(text) => text,
+            Argument::Number(x) => {
+                digits.clear();
+                format_double(&mut digits, x);
+                &digits
+            }
+            Argument::Other => {
+                return Ok(Err("ERR Lua redis lib command arguments must be strings or integers"));
+            }
+        };
+        // One long string may be passed thousands of times.
+        host.charge(cost::VALUE + bytes.len() * cost::BYTE)?;
+        writer.push(bytes);
+    }
+    writer.finish();
+    host.charge(cost::CALL).map(Ok)
+}
