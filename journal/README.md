@@ -111,6 +111,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |
 | 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
 | 113 | [Testers](113-testers.md) |
+| 155 | [Lua: the stock interpreter, in a sandbox that can always stop it](155-lua.md) |
+| 156 | [Scripts are keys of a hidden database on every shard](156-where-scripts-are-kept.md) |
 | 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |
 | 160 | [Numbered databases are keyspaces inside shards](160-numbered-databases.md) |
 | 162 | [`WATCH` is a write that the shard remembers](162-watch.md) |
@@ -126,6 +128,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 203 | [The client says when it may be answered from memory](203-the-client-says.md) |
 | 204 | [Tokens age by how long the cluster has served](204-tokens-age-by-uptime.md) |
 | 205 | [Merging the store](205-merging-the-store.md) |
+| 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 
 ## Bugs
 
