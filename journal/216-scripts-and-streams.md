@@ -38,6 +38,7 @@ The cost is that each change logs every library on every shard.
   compares the command's bytes.
 - **`SCRIPT LOAD`** had the same flaw times the number of shards, and now has a limit whose error names the cure.
 - **A script was let in as a removal,** so it could fill the reserve that a full disk keeps for deletions. A request now learns whether growth would have been let in, and is refused at its first command that grows.
+  Our first form told a native client's pipeline that it was too large, where plain commands wait for the disk. The simulator found that in one seed of 259.
   `XGROUP` uses the same, so `DESTROY` works at the memory limit.
 
 A script's `OOM` no longer reaches the command before it, and a test holds that.

@@ -151,8 +151,10 @@ impl Shard {
             execution
         };
         let Execution { work, reply_bytes, padded_bytes, may_grow, refusal } = execution;
+        // It waits, as it would have if it had said that it adds.
+        let awaits_disk = may_grow && !run.may_grow && room_left.is_none();
+        lacks_disk |= awaits_disk;
         if may_grow && !run.may_grow {
-            lacks_disk |= room_left.is_none();
             self.files.room_bytes = room_left.unwrap_or(self.files.room_bytes);
         }
         budget.spend(work);
@@ -173,7 +175,7 @@ impl Shard {
                 return Some(Outcome::Deferred);
             }
             // One at a time they may fit, and a deletion need not wait for its neighbour.
-            Some(_) if lacks_disk && run.count > 1 && request.token.is_none() => {
+            Some(_) if lacks_disk && !awaits_disk && run.count > 1 && request.token.is_none() => {
                 return Some(self.refuse_run(now.time, claim, RunRefusal::TooLarge, out));
             }
             Some(_) if lacks_disk => return Some(self.not_run(now.time, claim, Outcome::Deferred)),

@@ -9,5 +9,7 @@ fn a_script_that_adds_waits_for_room_on_disk_and_one_that_deletes_does_not() {
     rig.ask(1, "set k 1");
     rig.worker.cx.shards.get_mut(SHARD).unwrap().files.room_bytes = 0;
     assert_eq!(rig.ask(2, "eval redis.call('incr',KEYS[1]) 1 k"), None);
-    assert_eq!(rig.ask(3, "eval return(redis.call('del',KEYS[1])) 1 k"), Some(Reply::Int(1)));
+    let run = rig.request(3, "get k;eval redis.call('incr',KEYS[1]) 1 k");
+    assert_eq!(rig.turn(Time(0), &[run])[0].0, Outcome::Deferred);
+    assert_eq!(rig.ask(4, "eval return(redis.call('del',KEYS[1])) 1 k"), Some(Reply::Int(1)));
 }
