@@ -49,20 +49,36 @@ pub struct Uptime {
     pub horizon: Date,
     /// When the count began, by the wall clock of the first coordinator to claim the store for it.
     pub began: Option<WallTime>,
+    /// When a lower TTL last shortened the lead. Tokens from before may be dated a longer one early.
+    lead_shortened: Option<Date>,
 }
 
 impl Uptime {
     /// Begins the count, unless it has begun.
     pub fn begin(&mut self, wall: WallTime, settings: &Settings) {
         if *self == Uptime::default() {
-            (self.horizon, self.began) = (horizon_at(self.now, settings), Some(wall));
+            (self.horizon, self.began) = (self.horizon_at(self.now, settings), Some(wall));
+        }
+    }
+
+    pub fn note_new_settings(&mut self, old: &Settings, new: &Settings) {
+        if self.began.is_some() && new.uptime_lead() < old.uptime_lead() {
+            self.lead_shortened = Some(self.now);
         }
     }
 
     /// The horizon does not go back if the TTL has been raised, so a refusal is final.
     pub fn advanced_by(self, span: Duration, settings: &Settings) -> Uptime {
         let now = self.now + span;
-        Uptime { now, horizon: self.horizon.max(horizon_at(now, settings)), ..self }
+        Uptime { now, horizon: self.horizon.max(self.horizon_at(now, settings)), ..self }
+    }
+
+    fn horizon_at(self, now: Date, settings: &Settings) -> Date {
+        let lead = match self.lead_shortened {
+            Some(then) if now <= then + settings.session_ttl => Settings::MAX_UPTIME_LEAD,
+            _ => settings.uptime_lead(),
+        };
+        Date(now.0.saturating_sub(millis(settings.session_ttl + lead)))
     }
 
     /// As a reading of a monotonic clock.
@@ -82,8 +98,4 @@ impl Uptime {
             }
         }
     }
-}
-
-fn horizon_at(now: Date, settings: &Settings) -> Date {
-    Date(now.0.saturating_sub(millis(settings.session_ttl + settings.uptime_lead())))
 }

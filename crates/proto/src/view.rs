@@ -18,6 +18,8 @@ use tidemark_dpr::{
 use crate::{EraId, Eras, Point, TokenKey, Uptime};
 
 const MAX_MARGIN: Duration = Duration::from_secs(600);
+const MAX_UPTIME_STEP: Duration = Duration::from_secs(60);
+const TIME_TO_STORE: Duration = Duration::from_millis(300);
 
 /// Counts the coordinators' writes to their store. Of two views, the higher revision is the newer.
 #[derive(
@@ -57,6 +59,8 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub const MAX_UPTIME_LEAD: Duration = MAX_UPTIME_STEP.saturating_add(TIME_TO_STORE);
+
     /// How many nodes keep each log. The spare third means that one slow disk delays nothing.
     pub fn full_copies(&self) -> usize {
         if self.copies == 1 { 1 } else { self.copies + 1 }
@@ -77,12 +81,12 @@ impl Settings {
 
     /// How often the leader of an idle cluster stores and announces the uptime.
     pub fn uptime_step(&self) -> Duration {
-        (self.session_ttl / 16).min(Duration::from_secs(60))
+        (self.session_ttl / 16).min(MAX_UPTIME_STEP)
     }
 
     /// How far the leader may count past the announced uptime: a step, and time to store it.
     pub fn uptime_lead(&self) -> Duration {
-        self.uptime_step() + Duration::from_millis(300)
+        self.uptime_step() + TIME_TO_STORE
     }
 }
 

@@ -711,6 +711,7 @@ impl Standby {
         record.view.revision = record.view.revision.max(contents.revision);
         // A shorter lease would not cover those that are out, so it can only grow.
         let lease = record.view.settings.lease.max(config.settings.lease);
+        record.view.uptime.note_new_settings(&record.view.settings, &config.settings);
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());

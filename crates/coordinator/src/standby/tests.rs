@@ -163,17 +163,40 @@ fn a_rewind_that_most_witnesses_never_saw_is_refused_whatever_the_clocks_said() 
 /// Has a new coordinator claim the store at that time, with no witnesses to ask, and gives its view.
 /// The cluster has served ever since time zero.
 fn claim_at(store: &mut Contents, wall: WallTime) -> tidemark_proto::View {
+    claim_with(&config(), store, wall)
+}
+
+fn claim_with(
+    config: &CoordinatorConfig,
+    store: &mut Contents,
+    wall: WallTime,
+) -> tidemark_proto::View {
     let mut served = Record::decode(store).unwrap();
     served.view.uptime.now = tidemark_proto::Date(wall.0 as i64);
     store.entries.extend(served.replace(store).puts);
-    let (config, now) = (config(), Now { time: Time(store.revision.0), wall });
+    let now = Now { time: Time(store.revision.0), wall };
     let mut standby = Standby::new(now.time, None);
-    let reply = store.call(standby.poll_store(now.time, &config, [].into_iter()).unwrap());
-    standby.handle_store(now, &config, Setbacks::default(), reply).unwrap();
+    let reply = store.call(standby.poll_store(now.time, config, [].into_iter()).unwrap());
+    standby.handle_store(now, config, Setbacks::default(), reply).unwrap();
     let mut record = standby.claim.unwrap().draft.unwrap().record;
     record.view.revision.0 += 1;
     store.call(StoreRequest::Swap(record.replace(store)));
     record.view
+}
+
+/// An idle cluster's view is a minute old as it dates the token, whose write then has that minute stored.
+#[test]
+fn a_fresh_token_has_the_whole_of_a_ttl_that_has_just_been_lowered() {
+    let mut store = gone_on(&config(), Contents::default(), 1);
+    let [dating, _, view] = [(86_400, 0), (30, 60_000), (15, 60_000)].map(|(ttl_s, uptime_ms)| {
+        let mut config = config();
+        config.settings.session_ttl = Duration::from_secs(ttl_s);
+        claim_with(&config, &mut store, WallTime(uptime_ms))
+    });
+    let date = dating.uptime.now;
+    let horizon = |ms| view.uptime.advanced_by(Duration::from_millis(ms), &view.settings).horizon;
+    assert_eq!([1000, 15_000, 15_001].map(|ms| date < horizon(ms)), [false, false, true]);
+    assert!(view.uptime.now < horizon(16_500), "later tokens get no extra time");
 }
 
 #[test]
