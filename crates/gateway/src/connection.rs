@@ -18,7 +18,7 @@ use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
 use super::setup::Setup;
-use super::stopping::{Input, Stopping};
+use super::stopping::{HELD_BYTES, Input, Stopping};
 
 /// How many commands a connection may start before the others have had a turn. It is about what one
 /// read brings, so that a pipeline leaves for its workers together.
@@ -541,13 +541,13 @@ impl Connection {
     pub fn unsent(&self) -> &[u8] {
         match self.conversation.output.bytes() {
             _ if self.corked_until.is_some() => &[],
-            [rest @ .., _] if self.holds_last_byte() => rest,
+            all if self.holds_last_bytes() => &all[..all.len().saturating_sub(HELD_BYTES)],
             all => all,
         }
     }
 
     #[inline]
-    fn holds_last_byte(&self) -> bool {
+    fn holds_last_bytes(&self) -> bool {
         let Conversation { stopping, transaction, .. } = &self.conversation;
         stopping.is_some() && transaction.is_none() && self.conversation.is_idle()
     }

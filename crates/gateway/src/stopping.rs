@@ -5,7 +5,7 @@
 //! without a token, the pipeline that it is sending runs to its end first. So does any transaction.
 //!
 //! Nothing marks where a pipeline ends. But a client that waits for its replies cannot begin another
-//! until it has the last byte of them. So that byte is held back until the client pauses.
+//! until it has the end of them. So their last bytes are held back until the client pauses.
 //! A client that goes on sending without it has no pipelines, and repeats only unanswered commands.
 
 use std::time::Duration;
@@ -16,12 +16,17 @@ use super::silence::MIN_PIECE_BYTES;
 
 /// A stopping gateway exits after this long, whatever it still owes.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Some clients act on a reply before its line ends have come, and an empty string has two of those.
+pub const HELD_BYTES: usize = 4;
 /// What is left of a pipeline after this long is refused, so that all of it is answered in time.
 const RUN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A pause this long ends a pipeline. It outlasts the resending of a lost packet.
 const PAUSE: Duration = Duration::from_millis(250);
 /// The same within a command or a transaction, which then never runs.
 const PAUSE_MIDWAY: Duration = Duration::from_secs(5);
+/// A pause may have been the gateway's own. So it counts only this much later, when the sockets have
+/// been read again.
+const RECHECK: Duration = Duration::from_millis(1);
 /// This many short pieces of input in a row were sent singly, and are no pipeline.
 const SEPARATE_PIECES: u32 = 8;
 
@@ -30,6 +35,8 @@ pub struct Stopping {
     /// The last turn that began with input, so that more may have been on its way.
     last_input_at: Time,
     short_pieces: u32,
+    /// When the present pause was first seen to be long enough.
+    paused_at: Option<Time>,
     /// When the connection ends unless more comes. It is `None` while commands wait to start.
     ends_at: Option<Time>,
 }
@@ -45,7 +52,13 @@ pub enum Input {
 
 impl Stopping {
     pub fn new(now: Time) -> Stopping {
-        Stopping { began_at: now, last_input_at: now, short_pieces: 0, ends_at: None }
+        Stopping {
+            began_at: now,
+            last_input_at: now,
+            short_pieces: 0,
+            paused_at: None,
+            ends_at: None,
+        }
     }
 
     pub fn note_input(&mut self, bytes: usize) {
@@ -54,7 +67,7 @@ impl Stopping {
 
     pub fn begin_turn(&mut self, now: Time, input: Input) {
         if input == Input::Waiting {
-            self.last_input_at = now;
+            (self.last_input_at, self.paused_at) = (now, None);
         }
     }
 
@@ -66,11 +79,16 @@ impl Stopping {
     pub fn end_turn(&mut self, now: Time, input: Input) -> bool {
         self.ends_at = match input {
             Input::Waiting => None,
-            Input::Midway => Some(self.last_input_at + PAUSE_MIDWAY),
+            Input::Midway => Some(self.end_of_pause(now, PAUSE_MIDWAY)),
             Input::AllStarted if self.short_pieces >= SEPARATE_PIECES => Some(now),
-            Input::AllStarted => Some(self.last_input_at + PAUSE),
+            Input::AllStarted => Some(self.end_of_pause(now, PAUSE)),
         };
         self.ends_at.is_some_and(|at| at <= now)
+    }
+
+    fn end_of_pause(&mut self, now: Time, pause: Duration) -> Time {
+        let end = self.last_input_at + pause;
+        if now < end { end } else { *self.paused_at.get_or_insert(now) + RECHECK }
     }
 
     pub fn alarm(&self) -> Option<Time> {

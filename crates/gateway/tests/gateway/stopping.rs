@@ -22,10 +22,16 @@ fn work(rig: &mut Rig) {
     rig.publish();
 }
 
+/// The gateway reads its sockets once more before it believes a pause.
+fn pause(rig: &mut Rig, ms: u64) {
+    rig.pass_ms(ms);
+    rig.pass_ms(1);
+}
+
 /// Lets the client pause, and returns the codes of its last replies.
 fn finish(rig: &mut Rig, id: ConnectionId) -> String {
     work(rig);
-    rig.pass_ms(PAUSE_MS);
+    pause(rig, PAUSE_MS);
     let codes = rig.hear_codes(id);
     assert!(rig.gateway.is_finished(id), "after {codes}");
     codes
@@ -39,7 +45,7 @@ fn a_connection_ends_only_once_it_has_read_the_replies_to_all_that_ran() {
         rig.pass_ms(1000);
         assert!(!rig.gateway.is_finished(id));
         work(rig);
-        rig.pass_ms(8000);
+        pause(rig, 8000);
         assert!(!rig.gateway.is_finished(id));
         rig.send(id, "INCR {a}");
         assert_eq!(finish(rig, id), ":1 :1 :1");
@@ -68,11 +74,11 @@ fn a_pipeline_that_comes_in_pieces_runs_to_its_end_and_no_other_can_begin() {
         work(rig);
         assert_eq!(rig.hear(id), ":1");
         rig.stop_gateway();
-        for _ in 0..20 {
+        for earlier in 0..20 {
             rig.pass_ms(200);
             rig.send(id, &piece);
             work(rig);
-            assert!(rig.gateway.unsent(id).ends_with(b":1\r"));
+            assert_eq!(rig.gateway.unsent(id), b":1\r\n".repeat(earlier));
         }
         assert_eq!(finish(rig, id), [":1"; 20].join(" "));
     });
@@ -134,5 +140,39 @@ fn the_rest_of_a_pipeline_that_takes_too_long_is_refused_and_not_left_unanswered
         }
         assert_eq!(finish(rig, id), [&[":1"; 25][..], &["-INDOUBT"; 15]].concat().join(" "));
         assert_eq!(rig.ran, 25);
+    });
+}
+
+/// ioredis and node-redis take a reply to be whole without its last line's end, and then send their
+/// next pipeline.
+#[test]
+fn a_client_that_skips_line_ends_cannot_complete_the_last_reply_either() {
+    let replies = [
+        (Reply::Int(1), ":1"),
+        (Reply::Bulk(b"gold".to_vec()), "$4\r\ngol"),
+        (Reply::Bulk(Vec::new()), "$0"),
+    ];
+    for (reply, incomplete) in &replies {
+        on_each_port(|rig, id| {
+            rig.send(id, "GETDEL k");
+            rig.stop_gateway();
+            rig.serve_all(|_| Some(reply));
+            work(rig);
+            assert!(incomplete.as_bytes().starts_with(rig.gateway.unsent(id)), "{reply:?}");
+            assert!(finish(rig, id).starts_with(&incomplete[..2]));
+        });
+    }
+}
+
+/// The second piece came at once, and waited in the socket.
+#[test]
+fn a_stall_of_the_gateway_is_not_taken_for_the_end_of_a_pipeline() {
+    on_each_port(|rig, id| {
+        rig.send(id, "INCR k");
+        rig.stop_gateway();
+        work(rig);
+        rig.pass_ms(2 * PAUSE_MS);
+        rig.send(id, "INCR k");
+        assert_eq!(finish(rig, id), ":1 :1");
     });
 }
