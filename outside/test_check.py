@@ -366,6 +366,11 @@ class DoctoredPools(unittest.TestCase):
         self.lists["a"].append("dur4")
         self.breaks(check.PLAIN)
 
+    def test_a_plain_write_whose_attempt_failed_and_that_ran(self):
+        self.durable[3] = plain(("RPUSH", "a", "dur4"), "dur4", 2.6, Error("INDOUBT this attempt failed"), took=3)
+        self.lists["a"].append("dur4")
+        self.breaks(check.PLAIN)
+
     def test_a_plain_command_given_up_on_early(self):
         self.durable[3] = push("a", "dur4", 2.6, Error("TRYAGAIN"))
         self.breaks(check.PLAIN)

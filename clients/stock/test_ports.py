@@ -74,7 +74,7 @@ class ThroughRollbacks(unittest.TestCase):
                 results.setdefault(key, []).append(reply)
             else:
                 self.assertRegex(reply, "^(TRYAGAIN|INDOUBT)")
-                in_doubt[key] += reply.startswith("INDOUBT")
+                in_doubt[key] += reply.startswith("INDOUBT") and "this attempt failed" not in reply
         return results, in_doubt, {key: int(watcher.get(key)) for key in results}
 
     def test_on_the_durable_port_every_answer_is_final_and_every_command_runs_once(self):

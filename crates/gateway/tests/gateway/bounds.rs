@@ -76,6 +76,7 @@ fn a_slow_shard_gets_no_connection_dropped_however_deep_the_pipelines() {
     let value = "x".repeat(60_000);
     for has_tokens in [false, true] {
         let mut rig = Rig::new();
+        rig.shows_refused = true;
         let ids = [(); 60].map(|()| rig.connect_to(Port::Durable));
         let tokens = [(); 128].map(|()| format!("SESSION DO {} ", rig.new_token(ids[0])));
         for prefix in &tokens {

@@ -191,6 +191,7 @@ fn a_dead_shard_fails_all_of_its_commands_at_the_timeout_and_stops_nothing_else(
 #[test]
 fn no_command_times_out_early_for_sharing_a_request() {
     let (mut rig, id) = connected(Port::Fast);
+    rig.shows_refused = true;
     rig.send(id, "INCR {a}");
     rig.send(id, "INCR {a}");
     rig.pass_ms(1000);
@@ -205,6 +206,7 @@ fn no_command_times_out_early_for_sharing_a_request() {
 #[test]
 fn a_write_that_does_not_commit_in_time_is_in_doubt_and_a_read_has_no_effect() {
     let (mut rig, id) = connected(Port::Durable);
+    rig.shows_refused = true;
     rig.send(id, "INCR {a}; GET {a}; SESSION WAIT 0");
     rig.serve();
     rig.pass_ms(OP_TIMEOUT_MS);
@@ -241,6 +243,7 @@ fn a_cluster_wide_command_waits_for_those_before_it_and_holds_up_those_behind() 
 #[test]
 fn a_write_that_ran_in_part_is_in_doubt() {
     let (mut rig, id) = connected(Port::Fast);
+    rig.shows_refused = true;
     rig.send(id, "MSET {a} 1 {b} 2");
     rig.serve();
     rig.respond(Outcome::OutOfMemory, &Reply::Nil);
