@@ -63,3 +63,16 @@ The tests of B20 and B51 were expected to fail, and pass. The rigs send `SESSION
 | `a_wait_covers_earlier_writes…` | Its wait of 30 s is sent by itself |
 
 The proofs of [B44](bug-B44-repeated-write-gets-oom.md) and [B45](bug-B45-pipeline-too-long-to-read-ahead.md) had an independent check, which their entries record.
+
+## An independent check
+
+It found no wrong answer from this mechanism. On real processes it tried `SESSION BEGIN` within a pipeline, a transaction and a halt, `RESET`, half-closed connections on each port,
+100,000 writes through `redis-cli --pipe`, and replies of 20 MB behind withheld ones. Twelve clients then sent random pipelines through 28 kills and pauses.
+All 28,605 writes that were answered before `SESSION BEGIN` survived, no refused write ran, and each connection kept a prefix.
+
+The changed tests are as strict as the new contract allows. Two more were replaced, since B44 and B45 became limits: `oom_speaks_only_of_the_attempt_that_it_answers` and
+`a_pipeline_that_is_too_long_to_read_ahead_is_slowed…` demand what their expected failures showed.
+But five tests that were *not* changed had grown weaker, because the `INDOUBT` that replaced `TRYAGAIN` passed for one whose fate is unknown. They are three in `plain.rs`, one in `bounds.rs`,
+and the trades in `test_ports.py`, and they tell the two apart again. The outside check has a doctored history for that too.
+
+It also found two faults in [the clean stop](bug-B61-clean-restart-runs-writes-twice.md), and added five upgrade steps to the changelog. Refused setups and B62 held on every port.

@@ -72,3 +72,15 @@ These tests are gone. *The gateway's faults* is `no_fault_of_a_gateways_clocks_e
 | `nor_do_the_confirmations_and_pauses_of_dropped_resumes` | `nor_do_the_confirmations_of_dropped_resumes`. A resume no longer pauses |
 | `a_leader_that_was_suspended_takes_the_clusters_time_from_a_worker_that_was_not`, `a_leader_that_was_suspended_briefly_catches_up_and_keeps_its_clock`, `a_worker_is_told_the_time_with_its_next_grant_if_either_clock_may_have_jumped`, `a_leader_whose_clock_has_stood_still_is_told_the_time`, `a_clock_that_a_deposed_leader_has_only_just_started_is_given_up`, `one_that_subscribes_again_is_told_the_time_once_at_the_next_grant`, `a_worker_that_is_a_little_behind_and_out_of_touch_sets_no_gateway_back`, `a_gateway_that_alone_is_ahead_goes_back_to_the_clusters_clock`, `a_gateway_that_was_paused_is_not_set_back_by_the_times_that_waited_for_it`, `a_message_that_waited_for_long_hardly_sets_a_copy_back` | Nothing: they tested the copies of the cluster's clock, which are deleted |
 | `a_leader_goes_by_the_middle_wall_clock_and_hears_the_nodes_anew_for_a_new_clock`, `a_leader_waits_only_a_lease_for_the_wall_clock_of_a_node_that_has_fallen_silent`, `a_new_leader_keeps_what_an_old_clock_knows_of_wall_clocks_unless_its_own_disagrees`, `a_token_waits_while_too_few_wall_clocks_are_heard_to_judge_it`, `a_time_that_comes_late_still_tells_of_the_wall_clocks` | Nothing: they tested the votes on wall clocks, which are deleted |
+
+## An independent check
+
+On real processes it retried one write through steps of the wall clock, a blackout that ended 400 days ahead, an old store, a paused and a cut-off gateway, a raised TTL, and an upgrade from 496776a.
+The write never ran twice, its token was never refused early, and no refusal was taken back.
+
+**Lowering the TTL refused a fresh token.** An idle cluster dates a token up to one lead early, which is a minute by default, and the horizon allowed only for the new TTL's lead.
+After a restart with a TTL of 15 s, a token got `BADTOKEN` at 1.6 s. Now a claim notes that the lead has shortened, and for one TTL the horizon allows for the longest. That token is refused at 15.9 s.
+
+A leader that dies loses what it has not stored, which is up to one step. With the coordinator killed every 2 s, a token with a TTL of 16 s was still good after 24 s, as was its receipt.
+
+The changed tests are as strict as before, but for the reversed rule and the one lead by which a refusal may now be late. The deleted ones either have the guards in the table, or tested code that is gone.

@@ -35,3 +35,13 @@ Its `a_signal_to_the_process_group_leaves_no_write…` failed before the fix. Th
 A client that reads nothing holds a stop for 10 s. So does one that never pauses and always sends over 1 KiB at a time, and that one gets errors for the last 5 s.
 
 **What is left.** A client that pauses for 250 ms exactly between two commands of a pipeline is taken to have ended it. One that has not read its replies in 10 s loses them.
+
+**An independent check** stopped gateways under redis-py (sync and asyncio), ioredis and slow readers, on all ports. None of those ran a write twice. It found and fixed two faults:
+
+- ioredis 6 acts on a reply without its last line's end, so one held byte did not make it wait. With automatic pipelines, each stop took 10 s, and gave each connection some 20,000 `INDOUBT`s.
+  Four bytes are now held. Such a stop takes 0.3 s, and gives no error.
+- A gateway that was itself paused for 250 ms took that for its client's pause, and cut the pipeline although its next piece was in the socket. A pause now counts a millisecond later, after another read.
+  So the tests' pauses are a millisecond longer.
+
+The guess by size remains, and errs both ways. A pipeline that is written in eight pieces of under 1 KiB is cut, as a raw socket showed, though no library did. And ioredis with a stream of
+1,500-byte commands still gets 5 s of errors. The manual says both.
