@@ -22,7 +22,7 @@ use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::allocator::REACHED;
-use self::slabs::{HUGE_PAGE_BYTES, ReplicaHost};
+use self::slabs::{HUGE_PAGE_BYTES, Restocker};
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -62,12 +62,12 @@ fn start_in_small_pages() -> Range<usize> {
 
 fn tend(small: Range<usize>) {
     let (mut pause, mut idle_for, mut steady_for) = (LOOK_EVERY, Duration::ZERO, Duration::ZERO);
-    let (mut seen, mut replica_host) = (vec![0; REACHED.len()], ReplicaHost::default());
+    let (mut seen, mut restocker) = (vec![0; REACHED.len()], Restocker::default());
     let (mut has_huge_pages, mut turnover, mut trimmed_at) = (false, 0, 0);
     loop {
         let before = cpu_time();
         thread::sleep(pause);
-        replica_host.look();
+        restocker.look();
         let has_changed = std::mem::replace(&mut turnover, slabs::turnover()) != turnover;
         steady_for = if has_changed { Duration::ZERO } else { steady_for + pause };
         if cpu_time() - before > pause / BUSY_SHARE {

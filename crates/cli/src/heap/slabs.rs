@@ -59,12 +59,12 @@ unsafe fn stock(slab: *mut u8) {
 
 /// Keeps the stock in step with demand. There is one, on the heap's thread.
 #[derive(Default)]
-pub struct ReplicaHost {
+pub struct Restocker {
     taken: usize,
     wanted: usize,
 }
 
-impl ReplicaHost {
+impl Restocker {
     /// Stocks as many more than the least as have lately been taken between two looks.
     pub fn look(&mut self) {
         let taken = TAKEN.load(Relaxed);
@@ -123,8 +123,8 @@ mod tests {
     #[test]
     fn a_slab_is_an_ordinary_block_whether_it_is_new_or_from_the_stock() {
         let layout = |bytes| Layout::from_size_align(bytes, HUGE_PAGE_BYTES).unwrap();
-        let (slab, half, mut replica_host) =
-            (HUGE_PAGE_BYTES, HUGE_PAGE_BYTES / 2, ReplicaHost::default());
+        let (slab, half, mut restocker) =
+            (HUGE_PAGE_BYTES, HUGE_PAGE_BYTES / 2, Restocker::default());
         // SAFETY: each block is used within its size, and freed once with its layout.
         unsafe {
             let slabs = [(); MAX_STOCK + 2].map(|()| alloc(layout(slab)));
@@ -138,7 +138,7 @@ mod tests {
             assert_eq!(*zeroed.add(slab - 1), 0);
             dealloc(zeroed, layout(slab));
         }
-        (0..=MAX_STOCK).for_each(|_| replica_host.look());
+        (0..=MAX_STOCK).for_each(|_| restocker.look());
         assert_eq!(STOCK.iter().filter(|place| !place.load(Relaxed).is_null()).count(), MIN_STOCK);
     }
 }

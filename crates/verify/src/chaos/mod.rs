@@ -96,7 +96,7 @@ pub struct Args {
     // (journal/28-bugs-found-on-real-processes.md). No gain was measured, and no reason is recorded
     // for leaving it off. Use it after changing I/O threads or trunks.
     /// Have the native clients share their connections, through this many I/O threads
-    #[arg(long, value_name = "N")]
+    #[arg(long = "couriers", value_name = "N")]
     io_threads: Option<std::num::NonZero<usize>>,
     #[command(flatten)]
     shape: Shape,
