@@ -20,6 +20,7 @@ mod replies;
 mod sessions;
 mod slots;
 mod stamps;
+mod table;
 mod tombstones;
 
 use std::collections::BTreeMap;
@@ -110,7 +111,7 @@ impl ReceiptsUndo {
     }
 }
 
-/// How far a snapshot has got. It takes in nothing that is added behind its back, so it ends.
+/// How far a snapshot has got. It skips receipts that are added after it began, so it always ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ReceiptsCursor {
     sessions: Walk,
@@ -121,7 +122,7 @@ pub struct ReceiptsCursor {
     generations: Option<(usize, usize)>,
 }
 
-/// What a step of expiry goes by.
+/// The inputs to one step of the search for expired receipts.
 #[derive(Clone, Copy, Debug)]
 pub struct Sweep {
     /// The least life of tombstones goes by this.
@@ -151,7 +152,7 @@ impl Walk {
     }
 }
 
-/// What logs and snapshots hold. Files name these by their place, so new ones go last.
+/// What logs and snapshots hold. Variants are stored by index, so add new ones last.
 #[derive(Serialize, Deserialize)]
 enum Entry<S = Slot, R = Receipt, A = Ages> {
     Horizon(Stamp),
@@ -174,8 +175,15 @@ enum Entry<S = Slot, R = Receipt, A = Ages> {
 struct Journal<'a>(&'a mut Vec<u8>);
 
 impl Journal<'_> {
+    #[inline(always)]
     fn write(&mut self, entry: Entry<&Slot, &Receipt, &Ages>) {
-        self.put(&entry);
+        match entry {
+            Entry::Session(id, Some(receipt)) => sessions::write_receipt(id, receipt, self.0),
+            Entry::Released(id, number, stamp) => {
+                sessions::write_release(id, number, stamp, self.0)
+            }
+            _ => self.put(&entry),
+        }
     }
 
     fn put(&mut self, value: &impl Serialize) {
@@ -276,21 +284,22 @@ impl Receipts {
         self.slots.prefetch(client, slot);
     }
 
-    /// Brings a session's receipt, or its absence, into the cache. These tables cannot be
-    /// prefetched, but a short loop of such calls waits for all of its cache misses together.
+    /// Starts to fetch what will say whether a session has a receipt.
     #[inline]
     pub fn touch(&self, session: SessionId) {
-        std::hint::black_box(self.sessions.receipts.get_index_of(&session));
+        self.sessions.receipts.prefetch_place(session);
     }
 
-    /// The same for the newest tombstones, which are what a busy session's requests look in.
+    /// Follows [`touch`](Self::touch), and fetches the receipt itself and the newest tombstones. Those
+    /// cannot be prefetched, but a short loop of these calls waits for all its cache misses together.
     #[inline]
     pub fn touch_tombstones(&self, session: SessionId) {
         self.sessions.tombstones.touch(Tombstone::new(session, 0));
+        self.sessions.receipts.prefetch_entry(session);
     }
 
     /// Says whether a write request may run. It may change a receipt, by pinning it.
-    #[inline]
+    #[inline(always)]
     pub fn check(&mut self, claim: &Claim, open: Version) -> Verdict<'_> {
         let known = match claim.caller {
             Caller::Slot(client, slot) => self.slots.check(client, slot, claim.number),
@@ -304,7 +313,7 @@ impl Receipts {
     #[inline]
     pub fn may_have_forgotten(&self, session: SessionId, stamp: Stamp) -> bool {
         stamp <= self.forgotten
-            && !self.sessions.receipts.contains_key(&session)
+            && self.sessions.receipts.position(session).is_none()
             && !planted("trust a token from before a dropped tombstone")
     }
 
@@ -323,7 +332,7 @@ impl Receipts {
 
     /// Remembers that a request ran in the open version. Failed commands count too: a retried
     /// debit must not succeed because money has arrived since.
-    #[inline]
+    #[inline(always)]
     pub fn record(&mut self, claim: &Claim, open: Version, replies: &[u8]) {
         match claim.caller {
             Caller::Slot(client, slot) => self.slots.record(client, slot, claim, open, replies),
@@ -340,8 +349,9 @@ impl Receipts {
         }
     }
 
-    /// A new request was not run, but it still shows that the session's earlier replies arrived.
-    /// Otherwise its own receipt could keep a session out of memory until it expired.
+    /// Releases the session's earlier receipt when a new request was not run. That request still
+    /// shows that the earlier replies arrived. Without this, a session at the memory limit could be
+    /// refused because of its own receipt, until that expired.
     pub fn release_before(&mut self, claim: &Claim) {
         if let Caller::Session(id) = claim.caller {
             self.sessions.release(id, |number| number < claim.number, self.ages.uptime);
@@ -371,7 +381,7 @@ impl Receipts {
         let (sessions, slots) = (&mut self.sessions, &mut self.slots);
         for _ in 0..count {
             let Some(index) = self.sweep.0.next(sessions.receipts.len()) else { break };
-            if expires(sessions.receipts[index].stamp) {
+            if expires(sessions.receipts.entries()[index].1.stamp) {
                 sessions.expire(index);
             }
         }
@@ -437,7 +447,7 @@ impl Receipts {
                 tombstones.write(*generation, &mut journal);
                 *generation += 1;
             } else if let Some(index) = cursor.sessions.next(receipts.len()) {
-                let (id, receipt) = receipts.get_index(index).expect("in the table");
+                let (id, receipt) = &receipts.entries()[index];
                 journal.write(Entry::Session(*id, Some(receipt)));
             } else if let Some((id, first)) = cursor
                 .unfinished
@@ -490,7 +500,7 @@ impl Receipts {
                 }
             }
         }
-        shrink(&mut self.sessions.receipts);
+        self.sessions.receipts.shrink();
         shrink(&mut self.slots.clients);
         Ok(())
     }
@@ -499,7 +509,8 @@ impl Receipts {
 /// For the model checker. Like equality, it ignores the tables' order.
 impl Hash for Receipts {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.sessions.receipts.iter().collect::<BTreeMap<_, _>>().hash(state);
+        let sessions = self.sessions.receipts.entries().iter().map(|(id, receipt)| (id, receipt));
+        sessions.collect::<BTreeMap<_, _>>().hash(state);
         self.slots.clients.iter().collect::<BTreeMap<_, _>>().hash(state);
         (&self.sessions.tombstones, &self.sessions.changes, &self.slots.changed).hash(state);
         (self.horizon, &self.ages, self.sweep).hash(state);

@@ -14,6 +14,7 @@ use super::slots::Slot;
 use super::stamps::Ages;
 use super::{Caller, Claim, CorruptReceipts, Entry, Journal, Receipts, Stamp};
 use crate::Version;
+use crate::append::{append_array, append_first, read_fresh};
 
 const SLOT: u8 = 0;
 const SESSION: u8 = 1;
@@ -22,17 +23,23 @@ const SLOT_FIELDS_BYTES: usize = 34;
 
 impl Receipts {
     /// Notes the receipt that has just been recorded for this claim.
-    #[inline]
+    #[inline(always)]
     pub fn note_record(&self, claim: &Claim, replies: &[u8], notes: &mut Vec<u8>) {
-        let Caller::Slot(client, slot) = claim.caller else { return self.note_pin(claim, notes) };
-        let mut head = [SLOT; HEAD_BYTES + SLOT_FIELDS_BYTES];
+        let Caller::Slot(client, slot) = claim.caller else {
+            return self.note_pin(&{ *claim }, notes);
+        };
+        let start = notes.len();
+        append_array(notes, [SLOT; HEAD_BYTES + SLOT_FIELDS_BYTES]);
+        let head = &mut notes[start..][..HEAD_BYTES + SLOT_FIELDS_BYTES];
         head[1..5].copy_from_slice(&((SLOT_FIELDS_BYTES + replies.len()) as u32).to_le_bytes());
         head[5..21].copy_from_slice(&client.0.to_le_bytes());
         head[21..23].copy_from_slice(&slot.to_le_bytes());
         head[23..31].copy_from_slice(&claim.number.to_le_bytes());
         head[31..].copy_from_slice(&claim.stamp.0.to_le_bytes());
-        notes.extend_from_slice(&head);
-        notes.extend_from_slice(replies);
+        match read_fresh(replies) {
+            Some(short) => append_first(notes, short, replies.len()),
+            None => notes.extend_from_slice(replies),
+        }
     }
 
     /// Notes a session's receipt as it now is. A repeat changes nothing in a slot.

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::append::read_fresh;
+
 /// A native client says when it has received this much, so that its slot need not keep it.
 pub const LARGE_REPLIES_BYTES: usize = 4 << 10;
 /// This much takes no memory outside its receipt. A slot keeps more only while it is in use.
@@ -10,7 +12,8 @@ pub const INLINE_REPLIES_BYTES: usize = 16;
 /// About what the allocator adds to each block.
 const BLOCK_OVERHEAD_BYTES: usize = 16;
 
-/// Every request has a reply, so empty ones are those that have been dropped since they arrived.
+/// A request's encoded replies. Every request has some, so an empty value means that they were
+/// dropped after the client received them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Replies(SmallVec<[u8; INLINE_REPLIES_BYTES]>);
 
@@ -18,6 +21,18 @@ impl Replies {
     #[inline]
     pub fn new(bytes: &[u8]) -> Replies {
         Replies(SmallVec::from_slice(bytes))
+    }
+
+    /// Replaces them. Short ones go straight to their place, and not by way of the stack.
+    #[inline(always)]
+    pub fn set(&mut self, bytes: &[u8]) {
+        match read_fresh(bytes) {
+            Some(short) if !self.0.spilled() => {
+                let padded = u128::from(u64::from_le_bytes(short)).to_le_bytes();
+                self.0 = SmallVec::from_buf_and_len(padded, bytes.len());
+            }
+            _ => *self = Replies::new(bytes),
+        }
     }
 
     #[inline]

@@ -8,14 +8,14 @@
 //! A version changes thousands of receipts, and no request is answered while it is sealed. So each
 //! change is written out as it is made, while the receipt is in the cache.
 
-use indexmap::map::Entry as Place;
 use serde::{Deserialize, Serialize};
 
 use super::replies::Replies;
 use super::slots::Slot;
 use super::stamps::{Ages, Uptime};
+use super::table::SessionTable;
 use super::tombstones::{Added, Tombstone, Tombstones};
-use super::{Attempt, Claim, Entry, Journal, Stamp, Table, Verdict, shrink, table_bytes};
+use super::{Attempt, Claim, Entry, Journal, Stamp, Verdict};
 use crate::probe::{planted, reached};
 use crate::{SessionId, Version};
 
@@ -23,6 +23,9 @@ use crate::{SessionId, Version};
 const MAX_RESERVED_CHANGES: usize = 4096;
 /// About what a change takes in the log.
 const ENTRY_BYTES: usize = 32;
+/// The variant indexes of these entries in [`Entry`].
+const SESSION_ENTRY: u8 = 1;
+const RELEASED_ENTRY: u8 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Receipt {
@@ -39,6 +42,41 @@ pub(super) struct Receipt {
     /// Whether it is among the open version's `unlogged`, which has saved it as it was before.
     #[serde(skip)]
     is_dirty: bool,
+}
+
+/// Appends `Entry::Session(id, Some(receipt))`. Every write of a token makes two of these and a
+/// release, and postcard took longer over them than the write itself did.
+pub(super) fn write_receipt(id: SessionId, receipt: &Receipt, out: &mut Vec<u8>) {
+    let Receipt { number, fingerprint, stamp, version, is_pinned, .. } = *receipt;
+    let (replies, is_some) = (receipt.replies.get().unwrap_or_default(), 1);
+    let (fingerprint, length) = (fingerprint.into(), replies.len() as u64);
+    let numbers = [is_some, number, fingerprint, stamp.0, version.0, is_pinned.into(), length];
+    write_entry(SESSION_ENTRY, id, numbers, out);
+    out.extend_from_slice(replies);
+}
+
+/// The same for `Entry::Released`.
+#[inline]
+pub(super) fn write_release(id: SessionId, number: u64, stamp: Stamp, out: &mut Vec<u8>) {
+    write_entry(RELEASED_ENTRY, id, [number, stamp.0], out);
+}
+
+#[inline(always)]
+fn write_entry<const N: usize>(kind: u8, id: SessionId, numbers: [u64; N], out: &mut Vec<u8>) {
+    let (start, mut at) = (out.len(), 17);
+    out.resize(start + at + 10 * N, 0);
+    let room = &mut out[start..];
+    room[0] = kind;
+    room[1..at].copy_from_slice(&id.0.to_le_bytes());
+    for mut number in numbers {
+        while number >= 0x80 {
+            room[at] = number as u8 | 0x80;
+            (at, number) = (at + 1, number >> 7);
+        }
+        room[at] = number as u8;
+        at += 1;
+    }
+    out.truncate(start + at);
 }
 
 /// What one version changed, in order.
@@ -71,11 +109,12 @@ impl Changes {
         lists + self.log.len() + self.heap_bytes
     }
 
+    #[inline(always)]
     fn write(&mut self, entry: Entry<&Slot, &Receipt, &Ages>) {
         Journal(&mut self.log).write(entry);
     }
 
-    /// Logs a receipt as it now is, or sees that the seal does.
+    /// Logs a receipt's present state, or marks it to be logged when the version is sealed.
     #[inline]
     fn note(&mut self, id: SessionId, receipt: &mut Receipt) {
         receipt.is_dirty = receipt.replies.heap_bytes() > 0;
@@ -86,6 +125,7 @@ impl Changes {
         }
     }
 
+    #[inline]
     fn save(&mut self, id: SessionId, receipt: Receipt) {
         if !receipt.is_dirty {
             self.heap_bytes += receipt.replies.heap_bytes();
@@ -96,9 +136,9 @@ impl Changes {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Sessions {
-    pub receipts: Table<SessionId, Receipt>,
+    pub receipts: SessionTable<Receipt>,
     pub tombstones: Tombstones,
-    /// The open version's.
+    /// What the open version has changed.
     pub changes: Changes,
     /// The replies in `receipts`.
     heap_bytes: usize,
@@ -107,7 +147,7 @@ pub(super) struct Sessions {
 impl Sessions {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        table_bytes(&self.receipts) + self.heap_bytes + self.tombstones.memory_bytes()
+        self.receipts.memory_bytes() + self.heap_bytes + self.tombstones.memory_bytes()
     }
 
     /// `None` if nothing is remembered of the request. A repeat pins its receipt.
@@ -155,18 +195,18 @@ impl Sessions {
             is_dirty: false,
         };
         self.heap_bytes += new.replies.heap_bytes();
-        match self.receipts.entry(id) {
-            Place::Occupied(mut place) => {
-                new.is_pinned |= place.get().is_pinned;
-                new.stamp = new.stamp.max(place.get().stamp);
+        match self.receipts.get_mut(&id) {
+            Some(held) => {
+                new.is_pinned |= held.is_pinned;
+                new.stamp = new.stamp.max(held.stamp);
                 self.changes.note(id, &mut new);
-                let old = place.insert(new);
+                let old = std::mem::replace(held, new);
                 self.heap_bytes -= old.replies.heap_bytes();
                 self.changes.save(id, old);
             }
-            Place::Vacant(place) => {
+            None => {
                 self.changes.saved.push((id, None));
-                self.changes.note(id, place.insert(new));
+                self.changes.note(id, self.receipts.push(id, new));
             }
         }
     }
@@ -174,8 +214,9 @@ impl Sessions {
     /// Releases the session's receipt if its number `has_arrived`. A pinned one stays, without its
     /// replies if they take any room.
     pub fn release(&mut self, id: SessionId, has_arrived: impl Fn(u64) -> bool, now: Uptime) {
-        let Place::Occupied(mut place) = self.receipts.entry(id) else { return };
-        let Receipt { number, stamp, is_pinned, ref replies, .. } = *place.get();
+        let Some(position) = self.receipts.position(id) else { return };
+        let held = self.receipts.at_mut(position);
+        let Receipt { number, stamp, is_pinned, ref replies, .. } = *held;
         if !has_arrived(number) {
             return;
         }
@@ -187,14 +228,14 @@ impl Sessions {
                 self.changes.tombstones.push(added);
                 self.changes.write(Entry::Released(id, number, stamp));
             }
-            place.swap_remove()
+            self.receipts.swap_remove(position).1
         } else if planted("release a pinned receipt") {
             self.changes.write(Entry::Session(id, None));
-            place.swap_remove()
+            self.receipts.swap_remove(position).1
         } else if replies.heap_bytes() > 0 {
-            let mut bare = Receipt { replies: Replies::default(), ..*place.get() };
+            let mut bare = Receipt { replies: Replies::default(), ..*held };
             self.changes.note(id, &mut bare);
-            place.insert(bare)
+            std::mem::replace(held, bare)
         } else {
             return;
         };
@@ -203,7 +244,7 @@ impl Sessions {
     }
 
     pub fn expire(&mut self, index: usize) {
-        let (id, old) = self.receipts.swap_remove_index(index).expect("in the table");
+        let (id, old) = self.receipts.swap_remove(index);
         self.heap_bytes -= old.replies.heap_bytes();
         self.changes.write(Entry::Session(id, None));
         self.changes.save(id, old);
@@ -218,7 +259,7 @@ impl Sessions {
                 journal.write(Entry::Session(id, Some(receipt)));
             }
         }
-        shrink(&mut self.receipts);
+        self.receipts.shrink();
         // A little to spare, since growing a list copies it.
         let room = |used: usize| (used + used / 4).min(MAX_RESERVED_CHANGES);
         let next = Changes {
@@ -238,13 +279,43 @@ impl Sessions {
     }
 
     pub fn put(&mut self, id: SessionId, receipt: Option<Receipt>) {
-        let old = match receipt {
-            Some(receipt) => {
-                self.heap_bytes += receipt.replies.heap_bytes();
-                self.receipts.insert(id, receipt)
+        self.heap_bytes += receipt.as_ref().map_or(0, |new| new.replies.heap_bytes());
+        let old = match (self.receipts.position(id), receipt) {
+            (Some(at), Some(new)) => Some(std::mem::replace(self.receipts.at_mut(at), new)),
+            (Some(at), None) => Some(self.receipts.swap_remove(at).1),
+            (None, new) => {
+                new.map(|new| self.receipts.push(id, new));
+                None
             }
-            None => self.receipts.swap_remove(&id),
         };
         self.heap_bytes -= old.map_or(0, |old| old.replies.heap_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn entries_are_written_as_postcard_would(
+            id: u128, numbers: [u64; 3], shift in 0..64, fingerprint: u32, is_pinned: bool,
+            replies in prop::collection::vec(any::<u8>(), 0..200),
+        ) {
+            let (id, [number, stamp, version]) = (SessionId(id), numbers.map(|it| it >> shift));
+            let (stamp, version, replies) = (Stamp(stamp), Version(version), Replies::new(&replies));
+            let (pinned_in, is_dirty) = (version, false);
+            let receipt = Receipt {
+                number, fingerprint, stamp, version, is_pinned, pinned_in, replies, is_dirty,
+            };
+            for entry in [Entry::Session(id, Some(&receipt)), Entry::Released(id, number, stamp)] {
+                let (mut ours, mut theirs) = (vec![7], vec![7]);
+                Journal(&mut theirs).put(&entry);
+                Journal(&mut ours).write(entry);
+                prop_assert_eq!(ours, theirs);
+            }
+        }
     }
 }

@@ -79,7 +79,7 @@ impl Default for Guesses {
     }
 }
 
-/// They are no part of the state.
+/// Guesses are only a cache, so they never make two states unequal.
 impl PartialEq for Guesses {
     fn eq(&self, _: &Guesses) -> bool {
         true
@@ -89,19 +89,31 @@ impl PartialEq for Guesses {
 impl Eq for Guesses {}
 
 impl Client {
-    /// Puts `new` in a slot and returns what was there, keeping `heap_bytes` right.
-    #[inline]
-    fn replace(&mut self, slot: u16, new: Slot, heap_bytes: &mut usize) -> Slot {
+    /// Changes a slot, and keeps `heap_bytes` right. Returns the version that it had.
+    #[inline(always)]
+    fn edit(
+        &mut self,
+        slot: u16,
+        heap_bytes: &mut usize,
+        change: impl FnOnce(&mut Slot),
+    ) -> Version {
         let index = usize::from(slot);
         if index >= self.slots.len() {
-            let before = self.slots.capacity();
-            self.slots.resize_with(index + 1, Slot::default);
-            *heap_bytes += (self.slots.capacity() - before) * size_of::<Slot>();
+            *heap_bytes += self.grow(index + 1);
         }
-        *heap_bytes += new.replies.heap_bytes();
-        let old = std::mem::replace(&mut self.slots[index], new);
-        *heap_bytes -= old.replies.heap_bytes();
-        old
+        let held = &mut self.slots[index];
+        let (version, before) = (held.version, held.replies.heap_bytes());
+        change(held);
+        *heap_bytes = *heap_bytes + held.replies.heap_bytes() - before;
+        version
+    }
+
+    /// Returns how much more memory that takes.
+    #[cold]
+    fn grow(&mut self, slots: usize) -> usize {
+        let before = self.slots.capacity();
+        self.slots.resize_with(slots, Slot::default);
+        (self.slots.capacity() - before) * size_of::<Slot>()
     }
 
     fn heap_bytes(&self) -> usize {
@@ -136,19 +148,19 @@ impl Slots {
         table_bytes(&self.clients) + self.heap_bytes
     }
 
-    #[inline]
+    #[inline(always)]
     fn guess(&self, id: ClientId) -> Option<usize> {
         let index = usize::from(self.guesses.0[usize::from(id.0 as u8)]);
         (*self.clients.get_index(index)?.0 == id).then_some(index)
     }
 
-    #[inline]
+    #[inline(always)]
     fn get(&self, client: ClientId, slot: u16) -> Option<&Slot> {
         let index = self.guess(client).or_else(|| self.clients.get_index_of(&client))?;
         self.clients[index].slots.get(usize::from(slot))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, client: ClientId, slot: u16) {
         if let Some(held) = self.get(client, slot) {
             prefetch(held);
@@ -168,7 +180,7 @@ impl Slots {
     }
 
     /// `None` if nothing is remembered of the slot.
-    #[inline]
+    #[inline(always)]
     pub fn check(&self, client: ClientId, slot: u16, serial: u64) -> Option<Verdict<'_>> {
         let held = self.get(client, slot)?;
         (held.serial > 0).then(|| match held.replies.get() {
@@ -180,7 +192,7 @@ impl Slots {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn record(
         &mut self,
         id: ClientId,
@@ -193,7 +205,7 @@ impl Slots {
         self.guesses.0[usize::from(id.0 as u8)] = index as u16;
         let client = &mut self.clients[index];
         client.stamp = client.stamp.max(claim.stamp);
-        self.fill(id, index, slot, Slot::new(claim.number, open, replies));
+        self.fill(id, index, slot, (claim.number, open), replies);
     }
 
     /// Drops the replies to a slot's requests up to `serial`, which are over. The slot still refuses
@@ -202,14 +214,30 @@ impl Slots {
         let is_held = |held: &Slot| held.serial <= serial && held.replies.heap_bytes() > 0;
         if let Some(&Slot { serial, .. }) = self.get(id, slot).filter(|held| is_held(held)) {
             let index = self.clients.get_index_of(&id).expect("it has a slot");
-            self.fill(id, index, slot, Slot { serial, version: open, replies: Replies::default() });
+            self.fill(id, index, slot, (serial, open), &[]);
         }
     }
 
-    #[inline]
-    fn fill(&mut self, id: ClientId, index: usize, slot: u16, new: Slot) {
-        let (client, open) = (&mut self.clients[index], new.version);
-        if client.replace(slot, new, &mut self.heap_bytes).version != open {
+    #[inline(always)]
+    fn fill(
+        &mut self,
+        id: ClientId,
+        index: usize,
+        slot: u16,
+        (serial, open): (u64, Version),
+        replies: &[u8],
+    ) {
+        let client = &mut self.clients[index];
+        let earlier = client.edit(
+            slot,
+            &mut self.heap_bytes,
+            #[inline(always)]
+            |held| {
+                (held.serial, held.version) = (serial, open);
+                held.replies.set(replies);
+            },
+        );
+        if earlier != open {
             if client.filled.is_empty() {
                 self.changed.push(id);
             }
@@ -251,7 +279,7 @@ impl Slots {
         for (id, filled) in undo {
             if let Some(client) = self.clients.get_mut(&id) {
                 for slot in filled {
-                    client.replace(slot, Slot::default(), &mut self.heap_bytes);
+                    client.edit(slot, &mut self.heap_bytes, |held| *held = Slot::default());
                 }
             }
         }
@@ -269,6 +297,6 @@ impl Slots {
     /// Returns whether the client and the slot are possible.
     pub fn put_slot(&mut self, client: usize, slot: u16, held: Slot) -> bool {
         let client = self.clients.get_index_mut(client).filter(|_| usize::from(slot) < MAX_SLOTS);
-        client.map(|(_, client)| client.replace(slot, held, &mut self.heap_bytes)).is_some()
+        client.map(|(_, client)| client.edit(slot, &mut self.heap_bytes, |it| *it = held)).is_some()
     }
 }

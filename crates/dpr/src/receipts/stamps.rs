@@ -16,7 +16,7 @@ use crate::{Frontier, Time, Version, WallTime};
 /// The first release stamped requests with 32 bits of wall-clock seconds. Starting above those makes
 /// them older than any other, even if their clock was ahead.
 const FIRST: u64 = 1 << 32;
-/// So a receipt outlives its retention by an eighth at most.
+/// With this many notes, a receipt outlives its retention by an eighth at most.
 const NOTES_PER_RETENTION: u64 = 16;
 
 /// Every attempt at one request carries the same stamp.

@@ -68,6 +68,8 @@ struct Generation {
     table: HashTable<Tombstone>,
     /// No request that these tombstones stand for had a higher stamp.
     newest: Stamp,
+    /// The highest such stamp of any older generation.
+    newest_before: Stamp,
     added_at: Uptime,
     is_closed: bool,
 }
@@ -99,7 +101,9 @@ impl Tombstones {
     #[inline]
     pub fn covers(&self, request: Tombstone, stamp: Stamp) -> bool {
         let is_past = |it: &Tombstone| it.session() == request.session() && *it >= request;
-        let mut candidates = self.generations.iter().filter(|it| it.newest >= stamp);
+        let newest_first = self.generations.iter().rev();
+        let recent = newest_first.take_while(|it| it.newest.max(it.newest_before) >= stamp);
+        let mut candidates = recent.filter(|it| it.newest >= stamp);
         candidates.any(|generation| generation.table.find(request.hash(), is_past).is_some())
     }
 
@@ -116,7 +120,12 @@ impl Tombstones {
         if is_full || last.is_none_or(|last| last.is_closed) {
             let table = HashTable::with_capacity(if is_full { GENERATION_SIZE } else { 0 });
             self.bytes += table.allocation_size();
-            self.generations.push_back(Generation { table, ..Generation::default() });
+            let newest_before = last.map(|it| it.newest.max(it.newest_before)).unwrap_or_default();
+            self.generations.push_back(Generation {
+                table,
+                newest_before,
+                ..Generation::default()
+            });
         }
         let open = self.generations.back_mut().expect("there is one now");
         (open.newest, open.added_at) = (open.newest.max(stamp), now);
@@ -216,5 +225,20 @@ impl Eq for Tombstones {}
 impl Hash for Tombstones {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.sorted().hash(state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tombstone_is_found_behind_generations_of_older_requests() {
+        let (mut tombstones, of) = (Tombstones::default(), |id| Tombstone::new(SessionId(id), 1));
+        for (id, stamp) in [(1, 9), (2, 3), (3, 4)] {
+            tombstones.add(of(id), Stamp(stamp), Uptime::default());
+            tombstones.close_generation();
+        }
+        assert!(tombstones.covers(of(1), Stamp(9)));
     }
 }
