@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidemark_dpr::append::append_array;
 use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version, WorldLine};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -161,7 +162,7 @@ pub enum Outcome {
     Invalid,
 }
 
-#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
 struct Head {
     length: U32,
@@ -223,41 +224,75 @@ impl<'a> Request<'a> {
         out.extend_from_slice(self.commands);
     }
 
-    #[inline]
-    fn decode(frame: &'a [u8]) -> Option<Request<'a>> {
-        let (RequestHead { head, after_shard, stamp }, mut commands) =
-            RequestHead::ref_from_prefix(frame).ok()?;
-        let mut token = None;
-        if head.kind & KIND_MASK == TOKEN_REQUEST {
-            let (tail, rest) = ClaimTail::ref_from_prefix(commands).ok()?;
-            let (session, made_in) = (SessionId(tail.session.get()), WorldLine(tail.made_in.get()));
-            let claim = TokenClaim { session, number: tail.number.get(), made_in };
-            (token, commands) = (Some(claim), rest);
-        }
+    /// As [`RequestFrame::reply`], but slower.
+    pub fn reply(&self, out: &mut Vec<u8>, answer: impl FnOnce(&mut Vec<u8>) -> Outcome) {
+        let mut frame = Vec::new();
+        Request { commands: &[], ..*self }.encode(&mut frame);
+        RequestFrame::split(&frame).expect("it has just been encoded").0.reply(out, answer);
+    }
+}
+
+/// A [`Request`] where it lies in a buffer. A worker holds many, and reads each field once.
+#[derive(Clone, Copy)]
+pub struct RequestFrame<'a> {
+    head: &'a RequestHead,
+    claim: Option<&'a ClaimTail>,
+    pub commands: &'a [u8],
+}
+
+impl<'a> RequestFrame<'a> {
+    /// The first frame and what follows it, if that frame is a sound request.
+    #[inline(always)]
+    pub fn split(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (frame, rest) = bytes.split_at_checked(frame_bytes(bytes)?)?;
+        let (head, body) = RequestHead::ref_from_prefix(frame).ok()?;
+        let (claim, commands) = match head.head.kind & KIND_MASK {
+            REQUEST => (None, body),
+            TOKEN_REQUEST => {
+                ClaimTail::ref_from_prefix(body).ok().map(|(it, rest)| (Some(it), rest))?
+            }
+            _ => return None,
+        };
+        let is_sound = usize::from(head.head.slot.get()) < MAX_SLOTS
+            && head.head.code & ATTEMPT_MASK <= Attempt::Retry as u8;
+        is_sound.then_some((RequestFrame { head, claim, commands }, rest))
+    }
+
+    /// Once inlined, it reads only the fields that its caller uses.
+    #[inline(always)]
+    pub fn decode(&self) -> Request<'a> {
+        let RequestHead { head, after_shard, stamp } = self.head;
         let after =
             Edge { shard: ShardId(after_shard.get()), version: Version(head.version.get()) };
-        Some(Request {
+        Request {
             worldline: WorldLine(head.worldline.get()),
             shard: ShardId(head.shard.get()),
-            slot: Some(head.slot.get()).filter(|&slot| usize::from(slot) < MAX_SLOTS)?,
+            slot: head.slot.get(),
             serial: head.serial.get(),
             after: (after.version != Version(0)).then_some(after),
             stamp: Stamp(stamp.get()),
-            attempt: *[Attempt::First, Attempt::Again, Attempt::Retry]
-                .get(usize::from(head.code & ATTEMPT_MASK))?,
+            attempt: match head.code & ATTEMPT_MASK {
+                0 => Attempt::First,
+                1 => Attempt::Again,
+                _ => Attempt::Retry,
+            },
             versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
             reply_limit: ReplyLimit(ReplyLimit::NONE.0 - (head.kind >> KIND_BITS)),
-            token,
-            commands,
-        })
+            token: self.claim.map(|tail| TokenClaim {
+                session: SessionId(tail.session.get()),
+                number: tail.number.get(),
+                made_in: WorldLine(tail.made_in.get()),
+            }),
+            commands: self.commands,
+        }
     }
 
     /// Appends this request's reply. `answer` appends the body in place and gives the outcome.
-    #[inline]
+    #[inline(always)]
     pub fn reply(&self, out: &mut Vec<u8>, answer: impl FnOnce(&mut Vec<u8>) -> Outcome) {
         let start = out.len();
-        out.extend_from_slice(&[0; size_of::<Head>()]);
+        append_array::<{ size_of::<Head>() }>(out, zerocopy::transmute!(self.head.head));
         let (code, version) = match answer(out) {
             Outcome::Ran(version) => (0, version.0),
             Outcome::Busy => (1, 0),
@@ -269,17 +304,10 @@ impl<'a> Request<'a> {
             Outcome::Doubted => (7, 0),
             Outcome::TooLong(bytes) => (8, bytes.into()),
         };
-        let head = Head {
-            length: length_since(start, out).into(),
-            kind: REPLY,
-            code,
-            shard: self.shard.0.into(),
-            worldline: self.worldline.0.into(),
-            slot: self.slot.into(),
-            serial: self.serial.into(),
-            version: version.into(),
-        };
-        out[start..start + size_of::<Head>()].copy_from_slice(head.as_bytes());
+        let length = length_since(start, out);
+        let (head, _) = Head::mut_from_prefix(&mut out[start..]).expect("it was appended");
+        (head.length, head.kind, head.code, head.version) =
+            (length.into(), REPLY, code, version.into());
     }
 }
 
@@ -415,7 +443,7 @@ impl<'a> Iterator for Frames<'a> {
             let (frame, rest) = bytes.split_at_checked(size)?;
             let frame = match *frame.get(LENGTH_BYTES)? {
                 kind if matches!(kind & KIND_MASK, REQUEST | TOKEN_REQUEST) => {
-                    Frame::Request(Request::decode(frame)?)
+                    Frame::Request(RequestFrame::split(frame)?.0.decode())
                 }
                 REPLY => Frame::Reply(Reply::decode(frame)?),
                 kind if kind & KIND_MASK == MESSAGE => Frame::Message(Encoded {

@@ -32,7 +32,7 @@ pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
     Encoded, Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Message, Outcome,
-    Reply, ReplyLimit, Request, TokenClaim, whole_frames,
+    Reply, ReplyLimit, Request, RequestFrame, TokenClaim, whole_frames,
 };
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};

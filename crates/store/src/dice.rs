@@ -27,7 +27,7 @@ impl Dice {
     }
 
     /// Runs a command, from the roll `first` if it is given. Returns its first roll, if it made any.
-    #[inline]
+    #[inline(always)]
     pub fn lend(&self, first: Option<u64>, command: impl FnOnce()) -> Option<u64> {
         let next = first.map(|first| self.rolls.replace(first));
         let first = self.rolls.get();

@@ -293,19 +293,19 @@ impl Worker {
     #[inline]
     fn handle_frames<'a>(&mut self, now: Now, link: Link, bytes: &'a [u8], batch: &mut Batch<'a>) {
         long_turn::expect_bytes(bytes.len());
-        for frame in Frames(bytes) {
-            if !self.cx.links.is_open(link) {
+        let mut frames = Frames(bytes);
+        while self.cx.links.is_open(link) {
+            frames.0 = self.requests.read(&mut self.cx, now, link, frames.0, batch);
+            let Some(frame) = frames.next() else {
                 return;
-            }
+            };
             match frame {
-                Ok(Frame::Request(request)) => {
-                    self.requests.handle_request(&mut self.cx, now, link, request, batch);
-                }
                 Ok(Frame::Message(message)) => {
                     self.requests.execute(&mut self.cx, now, batch);
                     self.handle_message(now.time, link, message);
                 }
-                Ok(Frame::Reply(_)) | Err(_) => {
+                // Any sound request has been read above.
+                Ok(_) | Err(_) => {
                     tracing::warn!("closing a connection that sent a malformed frame");
                     self.close(now.time, link);
                 }

@@ -2,8 +2,7 @@
 
 use tidemark_command::{Command, CommandError, Route, shard_of};
 use tidemark_dpr::{ClientId, ShardId};
-use tidemark_proto::{Link, Request};
-use tidemark_store::Hint;
+use tidemark_proto::{Link, RequestFrame};
 
 /// Every command gets a reply, if only an error, and one frame must hold them all.
 const MAX_RUN_COMMANDS: usize = 1 << 20;
@@ -22,23 +21,22 @@ pub(crate) struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    #[inline]
-    pub fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
-        let (first, rest) = Command::parse(commands)?;
-        first.check_served()?;
+    #[inline(always)]
+    pub fn of(first: Command<'a>) -> Run<'a> {
         let (is_write, may_grow) = (first.is_write(), first.may_grow());
-        let (mut run, mut unread) = (
-            Run {
-                first,
-                rest,
-                is_write,
-                may_grow,
-                count: 1,
-                is_import: false,
-                needs_slot_room: false,
-            },
-            rest,
-        );
+        let (is_import, needs_slot_room) = (false, false);
+        Run { first, rest: &[], is_write, may_grow, count: 1, is_import, needs_slot_room }
+    }
+
+    #[inline(always)]
+    pub fn with_slot_limit(self, is_limited: bool) -> Run<'a> {
+        Run { needs_slot_room: is_limited & self.is_write, ..self }
+    }
+
+    pub fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
+        let (first, mut unread) = Command::parse(commands)?;
+        first.check_served()?;
+        let mut run = Run { rest: unread, ..Run::of(first) };
         while !unread.is_empty() {
             run.count += 1;
             if run.count as usize > MAX_RUN_COMMANDS {
@@ -65,9 +63,7 @@ impl<'a> Run<'a> {
     /// are not checked: only a gateway sends those, once it has divided them by shard.
     #[inline]
     pub fn is_misrouted(&self, shard: ShardId, shards: usize) -> bool {
-        self.commands().any(|command| {
-            matches!(command.route(), Ok(Route::Slot(slot)) if shard_of(slot, shards) != shard)
-        })
+        self.commands().any(|command| is_misrouted(command, shard, shards))
     }
 
     #[inline]
@@ -76,7 +72,7 @@ impl<'a> Run<'a> {
     }
 
     /// The first command and the others, as the store takes them.
-    #[inline]
+    #[inline(always)]
     pub fn split(&self) -> (Command<'a>, impl Iterator<Item = Command<'a>>) {
         let mut rest = self.rest;
         (
@@ -92,10 +88,14 @@ impl<'a> Run<'a> {
     }
 }
 
+#[inline(always)]
+pub(crate) fn is_misrouted(command: Command, shard: ShardId, shards: usize) -> bool {
+    matches!(command.route(), Ok(Route::Slot(slot)) if shard_of(slot, shards) != shard)
+}
+
 pub(crate) struct Pending<'a> {
     pub link: Link,
     pub client: ClientId,
-    pub request: Request<'a>,
+    pub frame: RequestFrame<'a>,
     pub run: Run<'a>,
-    pub hint: Hint<'a>,
 }

@@ -102,12 +102,25 @@ pub(crate) struct Removals {
 }
 
 impl Removals {
-    #[inline]
+    #[inline(always)]
     pub fn admits(&mut self, shard: &Shard, run: &Run, request_bytes: usize, now: Time) -> bool {
         let is_removal = run.is_write && !run.may_grow && !run.is_import;
-        let Some(allowance) = self.throttle(shard, request_bytes).filter(|_| is_removal) else {
-            return true;
-        };
+        match self.throttle(shard, request_bytes) {
+            Some(allowance) if is_removal => {
+                self.admits_throttled(allowance, run, request_bytes, now)
+            }
+            _ => true,
+        }
+    }
+
+    #[cold]
+    fn admits_throttled(
+        &mut self,
+        allowance: Allowance,
+        run: &Run,
+        request_bytes: usize,
+        now: Time,
+    ) -> bool {
         let mut commands = run.commands().flat_map(|it| std::iter::once(it).chain(it.nested()));
         if commands.any(|command| matches!(command.spec().name, "flushall" | "flushdb")) {
             return true;
@@ -115,12 +128,16 @@ impl Removals {
         self.pass(allowance, request_bytes, now)
     }
 
-    /// The shard's allowance, if a read could pass it by deleting the expired keys that it meets.
+    /// Whether a read could pass the shard's allowance, by deleting the expired keys that it meets.
     #[inline]
-    pub fn limit_on_reads(&self, shard: &Shard, now: WallTime) -> Option<Allowance> {
-        let allowance = self.throttle(shard, shard.files.allowance?.snapshot_bytes as usize)?;
-        let is_any_due = shard.store.next_expiry().is_some_and(|at| at <= now);
-        (is_any_due && shard.is_writable).then_some(allowance)
+    pub fn limits_reads(&self, shard: &Shard, now: WallTime) -> bool {
+        shard
+            .files
+            .allowance
+            .as_ref()
+            .is_some_and(|it| self.throttle(shard, it.snapshot_bytes as usize).is_some())
+            && shard.store.next_expiry().is_some_and(|at| at <= now)
+            && shard.is_writable
     }
 
     /// Whether a read may keep the deletions that it has made.
@@ -163,7 +180,12 @@ impl Removals {
     /// The shard's allowance, if removals have used it up, or would with `bytes` more.
     #[inline]
     fn throttle(&self, shard: &Shard, bytes: usize) -> Option<Allowance> {
-        shard.files.allowance.filter(|it| self.logged_bytes + bytes as u64 >= it.removal_bytes)
+        shard
+            .files
+            .allowance
+            .as_ref()
+            .filter(|it| self.logged_bytes + bytes as u64 >= it.removal_bytes)
+            .copied()
     }
 
     fn delay_next(&mut self, allowance: Allowance, bytes: u64, now: Time) {

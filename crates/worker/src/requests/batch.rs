@@ -1,65 +1,95 @@
 //! A batch of checked requests.
 //!
 //! Nearly every request misses the cache twice, on a table slot and on the entry behind it. So
-//! requests from all links are gathered into small batches, and each batch is walked three times:
-//! to prefetch the slots, to prefetch the entries, and to execute.
+//! requests from all links are gathered into batches, and a whole batch is prefetched before any of
+//! it runs. Then those of one command run together, which lets the processor predict their
+//! branches. Every request is a different session's, so they may run in any order.
 
-use smallvec::SmallVec;
+use std::mem::take;
+
+use arrayvec::ArrayVec;
 use tidemark_dpr::{SessionId, ShardId};
-use tidemark_store::Store;
+use tidemark_store::{Hint, MAX_BATCH, Store, set_bits};
 
-use crate::context::Context;
 use crate::run::Pending;
 use crate::shard::Shards;
 
-/// About as many cache misses as a core can have outstanding.
-pub(super) const MAX_BATCH: usize = 24;
-
 pub(crate) struct Batch<'a> {
-    requests: SmallVec<[Pending<'a>; MAX_BATCH]>,
+    requests: ArrayVec<Pending<'a>, MAX_BATCH>,
+    /// One for each request.
+    hints: ArrayVec<Hint<'a>, MAX_BATCH>,
+    /// A bit for each request, under its first command's group.
+    groups: [u64; u64::BITS as usize],
+    /// A bit for each group that has any.
+    used_groups: u64,
+    /// A bit for each write whose receipt is a slot's, and for each whose receipt is a token's.
+    slot_writes: u64,
+    token_writes: u64,
 }
 
 impl<'a> Batch<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new() -> Self {
-        Batch { requests: SmallVec::new() }
+        Batch {
+            requests: ArrayVec::new(),
+            hints: ArrayVec::new(),
+            groups: [0; _],
+            used_groups: 0,
+            slot_writes: 0,
+            token_writes: 0,
+        }
     }
 
-    #[inline]
-    pub fn push(&mut self, pending: Pending<'a>) {
+    #[inline(always)]
+    pub fn push(&mut self, pending: Pending<'a>, store: &Store) {
+        let (index, request, run) = (self.requests.len(), pending.frame.decode(), &pending.run);
+        let group = usize::from(run.first.number()) % self.groups.len();
+        self.groups[group] |= 1 << index;
+        self.used_groups |= 1 << group;
+        self.slot_writes |= u64::from(run.is_write & request.token.is_none()) << index;
+        self.token_writes |= u64::from(run.is_write & request.token.is_some()) << index;
+        self.hints.push(store.hint(run.first));
         self.requests.push(pending);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn is_full(&self) -> bool {
-        self.requests.len() == MAX_BATCH
+        self.requests.is_full()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn len(&self) -> usize {
         self.requests.len()
     }
 
-    /// Takes the requests, once all have been prefetched.
-    #[inline]
-    pub fn drain(&mut self, cx: &mut Context, mut answer: impl FnMut(&mut Context, &Pending<'a>)) {
-        let batch = &mut self.requests;
-        let writes = batch.iter().filter(|it| it.request.token.is_some() && it.run.is_write);
-        touch_receipts(
-            &cx.shards,
-            writes.filter_map(|it| Some((it.request.shard, it.request.token?.session))),
-        );
-        let mut hints: SmallVec<[_; MAX_BATCH]> =
-            batch.iter().map(|pending| pending.hint).collect();
-        let shard_of = |pending: &Pending| {
-            cx.shards.get(pending.request.shard).expect("a batch is run before a shard can leave")
-        };
-        Store::prefetch(batch.iter().map(|pending| &shard_of(pending).store), &mut hints);
-        for (pending, hint) in batch.iter_mut().zip(&hints) {
-            pending.hint = *hint;
-            answer(cx, pending);
+    /// Takes the requests, with those of one command together.
+    #[inline(always)]
+    pub fn drain(&mut self, mut answer: impl FnMut(&Pending<'a>, &Hint<'a>)) {
+        for group in set_bits(take(&mut self.used_groups)) {
+            for index in set_bits(take(&mut self.groups[group])) {
+                answer(&self.requests[index], &self.hints[index]);
+            }
         }
-        batch.clear();
+        self.requests.clear();
+        self.hints.clear();
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&mut self, loaded: &Shards) {
+        let requests = &self.requests;
+        let shard_of = |it: &Pending| {
+            loaded.get(it.frame.decode().shard).expect("a batch is run before a shard can leave")
+        };
+        let shards: ArrayVec<_, MAX_BATCH> = requests.iter().map(shard_of).collect();
+        for index in set_bits(take(&mut self.slot_writes)) {
+            let Pending { client, frame, .. } = &requests[index];
+            shards[index].receipts.prefetch(*client, frame.decode().slot);
+        }
+        if self.token_writes != 0 {
+            let writes = set_bits(take(&mut self.token_writes)).map(|n| requests[n].frame.decode());
+            touch_receipts(loaded, writes.filter_map(|it| Some((it.shard, it.token?.session))));
+        }
+        Store::prefetch(shards.iter().map(|shard| &shard.store), &mut self.hints);
     }
 }
 
@@ -70,7 +100,7 @@ pub(super) fn touch_receipts(
     sessions: impl Iterator<Item = (ShardId, SessionId)>,
 ) {
     let found = sessions.filter_map(|(shard, id)| Some((&shards.get(shard)?.receipts, id)));
-    let found: SmallVec<[_; MAX_BATCH]> = found.collect();
+    let found: ArrayVec<_, MAX_BATCH> = found.collect();
     found.iter().for_each(|&(receipts, session)| receipts.touch(session));
     found.iter().for_each(|&(receipts, session)| receipts.touch_tombstones(session));
 }

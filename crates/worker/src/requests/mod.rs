@@ -4,20 +4,21 @@
 //! shard.
 
 mod batch;
+mod gather;
 
 use std::collections::BTreeMap;
 
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, Now, ShardId, Sweep, Time, Version};
-use tidemark_proto::{Link, Outcome, Release, Request, Trust};
+use tidemark_proto::{Link, Outcome, Release};
+use tidemark_store::{Hint, MAX_BATCH};
 
 pub(super) use self::batch::Batch;
-use self::batch::{MAX_BATCH, touch_receipts};
+use self::batch::touch_receipts;
 use super::budget::Budget;
-use super::context::{CHORES_EVERY, Context, Timer, Visitor};
-use super::import::{Piece, memory_limit};
-use super::run::{Pending, Run};
+use super::context::{CHORES_EVERY, Context, Timer};
+use super::run::Pending;
 use super::shard::Shard;
 
 /// A link's requests are `Busy` while this much of its replies waits to be sent.
@@ -103,103 +104,36 @@ impl Requests {
         Some(allowance.div_ceil(2 * shards))
     }
 
-    /// Takes a request, and runs the batch if that fills it.
-    #[inline]
-    pub fn handle_request<'a>(
-        &mut self,
-        cx: &mut Context,
-        now: Now,
-        link: Link,
-        request: Request<'a>,
-        batch: &mut Batch<'a>,
-    ) {
-        if Budget::is_long_to_read(request.commands.len()) {
-            return self.handle_large(cx, now, link, request, batch);
-        }
-        self.gather(cx, link, request, batch);
-        if batch.is_full() {
-            self.execute(cx, now, batch);
-        }
-    }
-
-    /// Runs it alone, or refuses it without even reading it.
-    #[cold]
-    fn handle_large<'a>(
-        &mut self,
-        cx: &mut Context,
-        now: Now,
-        link: Link,
-        request: Request<'a>,
-        batch: &mut Batch<'a>,
-    ) {
-        self.execute(cx, now, batch);
-        if !self.budget.allows_long() {
-            return request.reply(cx.links.out(link), |_| Outcome::Deferred);
-        }
-        self.gather(cx, link, request, batch);
-        self.execute(cx, now, batch);
-        self.budget.spend(request.commands.len());
-    }
-
-    /// Adds a request to a batch that has room, or refuses it.
-    #[inline]
-    fn gather<'a>(
-        &mut self,
-        cx: &mut Context,
-        link: Link,
-        request: Request<'a>,
-        batch: &mut Batch<'a>,
-    ) {
-        let Some(Visitor { trust, client: Some(client), restore, is_misdirected, .. }) =
-            cx.visitor(link)
-        else {
-            return reject(cx, link, &request, "this connection has not been welcomed");
-        };
-        if request.token.is_some() && trust != Trust::Peer {
-            return reject(cx, link, &request, "only a gateway may speak for a token");
-        }
-        // While a restore is unfinished only it is served, and it is served at no other time.
-        let is_admitted = restore == cx.view.as_ref().and_then(|view| Some(view.restore?.id));
-        let Some(shard) = cx.shards.get(request.shard).filter(|_| is_admitted && !is_misdirected)
-        else {
-            return request.reply(cx.links.out(link), |_| Outcome::Busy);
-        };
-        let is_import = restore.is_some() && Piece::decode(request.commands).is_some();
-        let run = match is_import {
-            true => Ok(Run::import(is_too_full_to_import(cx))),
-            false => Run::parse(request.commands),
-        };
-        let shards = cx.view.as_ref().map_or(1, |view| view.settings.shards);
-        match run {
-            Ok(run) if run.is_misrouted(request.shard, shards) => {
-                reject(cx, link, &request, "ERR the key belongs to another shard");
-            }
-            Ok(mut run) => {
-                if run.is_write && request.token.is_none() {
-                    run.needs_slot_room = trust == Trust::Client && self.budget.limits_slots();
-                    shard.receipts.prefetch(client, request.slot);
-                }
-                let hint = shard.store.hint(run.first);
-                batch.push(Pending { link, client, request, run, hint });
-            }
-            Err(error) => reject(cx, link, &request, &error.to_string()),
-        }
-    }
-
+    #[inline(never)]
     pub fn execute(&mut self, cx: &mut Context, now: Now, batch: &mut Batch) {
+        if batch.len() == 0 {
+            return;
+        }
+        batch.prefetch(&cx.shards);
+        let is_open = cx.is_open_for_work() && cx.uplink.has_lease(now);
         self.count += batch.len() as u64;
-        batch.drain(cx, |cx, pending| self.answer(cx, now, pending));
+        batch.drain(
+            #[inline(always)]
+            |pending, hint| self.answer(cx, now, is_open, pending, hint),
+        );
     }
 
-    #[inline]
-    fn answer(&mut self, cx: &mut Context, now: Now, pending: &Pending) {
-        let Pending { link, request, run, hint, .. } = pending;
+    /// `is_open` says whether the worker may answer at all.
+    #[inline(always)]
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        now: Now,
+        is_open: bool,
+        pending: &Pending,
+        hint: &Hint,
+    ) {
+        let (Pending { link, frame, run, .. }, request) = (pending, pending.frame.decode());
         if self.budget.needs_weighing() {
             self.weigh(cx, now.time);
         }
-        let may_answer = cx.is_open_for_work()
+        let may_answer = is_open
             && self.budget.allows_any()
-            && cx.uplink.has_lease(now)
             && (self.large_replies.is_empty() || !self.has_reply_backlog(cx, *link));
         let view = cx.view.as_ref().expect("a shard is loaded only under a view");
         let (tuning, out) = (&cx.config.tuning, cx.links.out(*link));
@@ -230,46 +164,61 @@ impl Requests {
             is_admitted.then_some(shard)
         });
         let unsent_bytes = out.len();
-        request.reply(out, |out| {
-            let Some(shard) = shard else { return refusal };
-            if request.after.is_some_and(|after| {
-                after.shard.index() >= view.settings.shards
-                    || after.version.0 > cx.highest.0 + MAX_JUMP
-            }) {
-                out.extend_from_slice(b"the request depends on a version that cannot exist");
-                return Outcome::Invalid;
-            }
-            // A receipt whose stamp is ahead of the cut would not expire until the cut got there.
-            if run.is_write && request.stamp.version() > shard.versions.open() {
-                if request.stamp.version().0 > cx.highest.0 + MAX_JUMP {
-                    out.extend_from_slice(b"the request's stamp names a version that cannot exist");
+        frame.reply(
+            out,
+            #[inline(always)]
+            |out| {
+                let request = frame.decode();
+                let Some(shard) = shard else { return refusal };
+                if request.after.is_some_and(|after| {
+                    after.shard.index() >= view.settings.shards
+                        || after.version.0 > cx.highest.0 + MAX_JUMP
+                }) {
+                    out.extend_from_slice(b"the request depends on a version that cannot exist");
                     return Outcome::Invalid;
                 }
-                shard.advance_to(request.stamp.version(), now.time);
-            }
-            let start = out.len();
-            let aside = (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request));
-            let mut outcome = shard.execute(now, pending, &mut self.budget, out);
-            if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
-                out.truncate(start);
-                outcome = Outcome::Deferred;
-            }
-            // Only now, since the open version's changes may have been set aside.
-            if request.asks_last_change && !run.is_write && matches!(outcome, Outcome::Ran(_)) {
-                shard.counts.final_reads += u64::from(run.count);
-                let is_spared = planted("overlook a deletion")
-                    && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
-                outcome = Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });
-            }
-            shard.load_meter.add(hint.stages(), request.commands.len() + out.len() - start);
-            if shard.versions.open() > cx.highest {
-                cx.highest = shard.versions.open();
-                cx.timers.set_by(Timer::Tend, now.time);
-            } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {
-                cx.timers.set_by(Timer::Tend, due);
-            }
-            outcome
-        });
+                // A receipt whose stamp is ahead of the cut would not expire until the cut got there.
+                if run.is_write && request.stamp.version() > shard.versions.open() {
+                    if request.stamp.version().0 > cx.highest.0 + MAX_JUMP {
+                        out.extend_from_slice(
+                            b"the request's stamp names a version that cannot exist",
+                        );
+                        return Outcome::Invalid;
+                    }
+                    shard.advance_to(request.stamp.version(), now.time);
+                }
+                let (start, was_used) = (out.len(), shard.versions.is_used());
+                let open = shard.versions.open();
+                let aside =
+                    (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request.after));
+                let mut outcome = shard.execute(now, pending, hint, &mut self.budget, out);
+                if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
+                    out.truncate(start);
+                    outcome = Outcome::Deferred;
+                }
+                // Only now, since the open version's changes may have been set aside.
+                if frame.decode().asks_last_change
+                    && !run.is_write
+                    && matches!(outcome, Outcome::Ran(_))
+                {
+                    shard.counts.final_reads += u64::from(run.count);
+                    let is_spared = planted("overlook a deletion")
+                        && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
+                    outcome =
+                        Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });
+                }
+                shard.load_meter.add(hint.stages(), frame.commands.len() + out.len() - start);
+                if shard.versions.open() > cx.highest {
+                    cx.highest = shard.versions.open();
+                    cx.timers.set_by(Timer::Tend, now.time);
+                } else if (!was_used || shard.versions.open() > open)
+                    && let Some(due) = shard.versions.seal_due(tuning.checkpoint)
+                {
+                    cx.timers.set_by(Timer::Tend, due);
+                }
+                outcome
+            },
+        );
         let reply_bytes = out.len() - unsent_bytes;
         if reply_bytes > LARGE_REPLY_BYTES {
             *self.large_replies.entry(cx.links.connection_of(*link)).or_default() += reply_bytes;
@@ -322,23 +271,6 @@ impl Requests {
         }
         has_more
     }
-}
-
-#[cold]
-fn is_too_full_to_import(cx: &Context) -> bool {
-    // So that an earlier release's full cluster still fits a like one.
-    let excused = |shard: &Shard| shard.store.once_uncounted_bytes();
-    let used: usize =
-        cx.shards.iter().map(|it| it.memory_bytes().saturating_sub(excused(it))).sum();
-    cx.config.tuning.max_memory_bytes.is_some_and(|limit| used > memory_limit(limit))
-}
-
-#[cold]
-fn reject(cx: &mut Context, link: Link, request: &Request, reason: &str) {
-    request.reply(cx.links.out(link), |out| {
-        out.extend_from_slice(reason.as_bytes());
-        Outcome::Invalid
-    });
 }
 
 /// A hint from before a rollback could name a request number that has since been reused.

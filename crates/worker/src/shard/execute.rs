@@ -3,62 +3,79 @@
 use tidemark_command::Keys;
 use tidemark_command::Reply;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{
-    Attempt, Caller, Claim, ClientId, Now, SlotCost, Stamp, Time, Verdict, Version,
-};
+use tidemark_dpr::{Attempt, Caller, Claim, Edge, Now, SlotCost, Stamp, Time, Verdict, Version};
 use tidemark_proto::{Outcome, Request, TokenClaim};
-use tidemark_store::{Changes, Execution, Refusal, Trial};
+use tidemark_store::{Changes, Execution, Hint, Limits, Trial};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::refusals::{RunRefusal, fail_each};
+use super::refusals::{RunRefusal, Undone};
 use super::{Shard, VersionUndo};
-use crate::budget::{Budget, MAX_REPLY_BYTES};
+use crate::budget::Budget;
 use crate::copies::Allowance;
 use crate::import::Piece;
 use crate::run::{Pending, Run};
 
 impl Shard {
     /// Runs a request in the open version, unless it has run before, and appends the replies.
-    #[inline]
+    #[inline(always)]
     pub fn execute(
         &mut self,
         now: Now,
         pending: &Pending,
+        hint: &Hint,
         budget: &mut Budget,
         out: &mut Vec<u8>,
     ) -> Outcome {
-        let &Pending { client, ref request, ref run, .. } = pending;
-        if let Some(after) = request.after {
-            self.advance_to(after.version, now.time);
+        // The request is decoded anew where it is needed, which costs less than to keep its fields.
+        let Pending { client, frame, run, .. } = pending;
+        let floor = frame.decode().after.map_or(Version(0), |after| after.version);
+        if floor > self.versions.open() {
+            self.advance_to(floor, now.time);
         }
         let open = self.versions.open();
-        let claim = run.is_write.then(|| claim_of(client, request));
-        let cost = run.needs_slot_room.then(|| self.receipts.slot_cost(client, request.slot));
-        match claim.map_or(Verdict::New, |claim| self.receipts.check(&claim, open)) {
-            Verdict::New => {
-                if let Some((token, claim)) = request.token.zip(claim) {
-                    if request.attempt != Attempt::Retry && self.may_be_late(token, claim.stamp) {
-                        reached("worker: doubts a token's write");
-                        return Outcome::Doubted;
-                    }
-                    if self.receipts.is_closed(claim.stamp, run.may_grow) {
-                        return self.close(now.time, &claim, request, run, out);
-                    }
-                }
-                // It is spent as work, so that a turn of new clients is weighed.
-                cost.inspect(|cost| budget.spend(cost.table_bytes));
-                if budget.is_out_of_memory() && self.needs_memory(request, run) {
-                    if cannot_record(budget, cost) {
-                        return Outcome::OutOfMemory;
-                    }
-                    return self.refuse_at_limit(now.time, claim, request, run, budget, out);
-                }
-            }
-            Verdict::Stale => return Outcome::Stale,
+        let cost =
+            run.needs_slot_room.then(|| self.receipts.slot_cost(*client, frame.decode().slot));
+        if run.is_write
+            && let Some(outcome) = self.check_write(now.time, pending, cost, budget, out)
+        {
+            return outcome;
+        }
+        let start = out.len();
+        if run.is_import {
+            self.import(frame.commands, out);
+        } else if let Some(refusal) = self.run_commands(now, (pending, hint), cost, budget, out) {
+            return refusal;
+        }
+        self.versions.record(frame.decode().after, now.time);
+        self.counts.operations += u64::from(run.count);
+        self.load_meter.add_unprefetched(run.count - 1);
+        let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
+        if run.is_write && !(planted("keep no receipt of a failure") && is_failure()) {
+            self.keep_receipt(&claim_of(pending), &out[start..]);
+            self.hash.follow(self.changes.redo());
+        }
+        Outcome::Ran(open)
+    }
+
+    /// The outcome of a write that must not run: it has run before, or may have, or finds no memory.
+    #[inline(always)]
+    fn check_write(
+        &mut self,
+        now: Time,
+        pending: &Pending,
+        cost: Option<SlotCost>,
+        budget: &mut Budget,
+        out: &mut Vec<u8>,
+    ) -> Option<Outcome> {
+        let Pending { frame, run, .. } = pending;
+        match self.receipts.check(&claim_of(pending), self.versions.open()) {
+            Verdict::New => {}
+            Verdict::Stale => return Some(Outcome::Stale),
             Verdict::Repeat { version, replies } => {
                 if let Some(refusal) = RunRefusal::in_place_of(replies) {
-                    return refusal.answer(out);
+                    return Some(refusal.answer(out));
                 }
+                let request = frame.decode();
                 // Every attempt in a slot has the same limit, but a token's need not.
                 let outcome =
                     if request.token.is_some() && replies.len() > request.reply_limit.bytes() {
@@ -69,76 +86,131 @@ impl Shard {
                         Outcome::Ran(version)
                     };
                 // The receipt has been pinned, and that must be logged.
-                self.versions.record(request.after, now.time);
-                if let Some((tail, claim)) = self.tail.as_mut().zip(claim) {
-                    self.receipts.note_pin(&claim, &mut tail.receipts);
+                self.versions.record(request.after, now);
+                if let Some(tail) = &mut self.tail {
+                    self.receipts.note_pin(&claim_of(pending), &mut tail.receipts);
                 }
-                return outcome;
+                return Some(outcome);
             }
         }
-        let start = out.len();
-        if run.is_import {
-            self.import(request, out);
-        } else if let Some(refusal) = self.run_commands(now, pending, (claim, cost), budget, out) {
-            return refusal;
+        if let Request { token: Some(token), attempt, stamp, .. } = frame.decode() {
+            if attempt != Attempt::Retry && self.may_be_late(token, stamp) {
+                reached("worker: doubts a token's write");
+                return Some(Outcome::Doubted);
+            }
+            if self.receipts.is_closed(stamp, run.may_grow) {
+                return Some(self.close(now, &claim_of(pending), &frame.decode(), run, out));
+            }
         }
-        self.versions.record(request.after, now.time);
-        self.counts.operations += u64::from(run.count);
-        self.load_meter.add_unprefetched(run.count - 1);
-        let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
-        if let Some(claim) =
-            claim.filter(|_| !(planted("keep no receipt of a failure") && is_failure()))
-        {
-            self.keep_receipt(&claim, &out[start..]);
-            self.hash.follow(self.changes.redo());
+        // It is spent as work, so that a turn of new clients is weighed.
+        cost.inspect(|cost| budget.spend(cost.table_bytes));
+        if !(budget.is_out_of_memory() && self.needs_memory(&frame.decode(), run)) {
+            None
+        } else if cannot_record(budget, cost) {
+            Some(Outcome::OutOfMemory)
+        } else {
+            let claim = Some(claim_of(pending));
+            Some(self.refuse_at_limit(now, claim, &frame.decode(), run, budget, out))
         }
-        Outcome::Ran(open)
     }
 
     /// Runs a new request's commands within the budget. Returns its outcome if it was refused as a
     /// whole. Otherwise each command has a reply in `out`, which may be an error.
-    #[inline]
+    #[inline(always)]
     fn run_commands(
         &mut self,
         now: Now,
-        Pending { request, run, hint, .. }: &Pending,
-        (claim, cost): (Option<Claim>, Option<SlotCost>),
+        (pending, hint): (&Pending, &Hint),
+        cost: Option<SlotCost>,
         budget: &mut Budget,
         out: &mut Vec<u8>,
     ) -> Option<Outcome> {
-        let cannot_record = cannot_record(budget, cost);
-        let is_spared = budget.spares(request.versions_waited) && run.is_write;
+        let Pending { frame, run, .. } = pending;
+        let is_spared = budget.spares(frame.decode().versions_waited) && run.is_write;
         let is_backlogged = budget.is_backlogged()
             || self.bound.is_raised()
             || (run.may_grow && budget.shard_share_bytes.is_some() && !is_spared);
         let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
         let mut limits = budget.limits(is_final, || self.store.memory_bytes());
-        let room_bytes = request.reply_limit.bytes();
-        limits.reply_bytes = limits.reply_bytes.min(room_bytes);
+        limits.reply_bytes = limits.reply_bytes.min(frame.decode().reply_limit.bytes());
         // A script is let in as a removal is, and is held to these limits once it adds.
-        let room_left = self.files.room_bytes.checked_sub(request.commands.len() as u64);
+        let room_left = self.files.room_bytes.checked_sub(frame.commands.len() as u64);
         limits.allows_growth = run.may_grow || (room_left.is_some() && !budget.is_out_of_memory());
-        let spent = budget.excess_bytes;
-        let allowance = self.files.allowance.filter(|it| run.is_write && it.is_tight(spent));
         let (redo_start, mut lacks_disk) = (self.changes.redo_len(), false);
-        let charged_bytes = Allowance::charged_bytes(run, request.commands.len());
-        let excess = |written, reply| Allowance::excess_bytes(written, reply, charged_bytes);
-        let read_limit = budget.removals.limit_on_reads(self, now.wall).filter(|_| !run.is_write);
-        let execution = if let Some(limit) = read_limit {
+        let is_on_trial = match (&self.files.allowance, run.is_write) {
+            (Some(allowance), true) => allowance.is_tight(budget.excess_bytes),
+            (Some(_), false) => budget.removals.limits_reads(self, now.wall),
+            (None, _) => false,
+        };
+        let Execution { work, reply_bytes, padded_bytes, may_grow, refusal } = if is_on_trial
+            || cost.is_some()
+        {
+            let room = (cost, self.files.allowance.filter(|_| is_on_trial));
+            let execution;
+            (execution, lacks_disk) = self.run_on_trial(now, pending, limits, room, budget, out);
+            execution
+        } else {
+            self.store.execute_within(run.split(), hint, now.wall, &mut self.changes, out, limits)
+        };
+        let awaits_disk = may_grow && !run.may_grow && room_left.is_none();
+        lacks_disk |= awaits_disk;
+        if may_grow && !run.may_grow {
+            self.files.room_bytes = room_left.unwrap_or(self.files.room_bytes);
+        }
+        budget.spend(work);
+        if let Some(refusal) = refusal {
+            // What a transaction had written is not counted once it has failed.
+            let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
+            let cannot_record = cannot_record(budget, cost);
+            let undone =
+                Undone { refusal, reply_bytes, is_final, lacks_disk, awaits_disk, cannot_record };
+            let claim = run.is_write.then(|| claim_of(pending));
+            return self.refuse_undone(now.time, claim, pending, undone, out);
+        }
+        let logged_bytes = self.changes.redo_len() - redo_start;
+        if run.is_write {
+            let charged_bytes = Allowance::charged_bytes(run, frame.commands.len());
+            budget.excess_bytes +=
+                Allowance::excess_bytes(logged_bytes + padded_bytes, reply_bytes, charged_bytes);
+            self.files.padded_bytes += padded_bytes as u64;
+        }
+        if !may_grow {
+            budget.removals.logged_bytes += logged_bytes as u64;
+        }
+        if is_spared {
+            self.throttle.note_overdue(work, self.versions.open());
+        }
+        None
+    }
+
+    /// Runs the commands, and undoes them unless their receipt fits in memory at this cost, and what
+    /// they log fits in this allowance. Also returns whether it was the disk that lacked room.
+    #[inline(never)]
+    fn run_on_trial(
+        &mut self,
+        now: Now,
+        Pending { frame, run, .. }: &Pending,
+        mut limits: Limits,
+        (cost, allowance): (Option<SlotCost>, Option<Allowance>),
+        budget: &mut Budget,
+        out: &mut Vec<u8>,
+    ) -> (Execution, bool) {
+        let (spent, mut lacks_disk) = (budget.excess_bytes, false);
+        let execution = if let Some(limit) = allowance.filter(|_| !run.is_write) {
             let accepts = |trial: Trial| {
                 lacks_disk = !budget.removals.admits_read(limit, trial.written_bytes, now.time);
                 !lacks_disk
             };
             self.store.execute_if(run.split(), now.wall, &mut self.changes, out, limits, accepts)
-        } else if cost.is_none() && allowance.is_none() {
-            self.store.execute_within(run.split(), hint, now.wall, &mut self.changes, out, limits)
         } else {
+            let charged_bytes = Allowance::charged_bytes(run, frame.commands.len());
             allowance.inspect(|it| limits.log_bytes = it.sure_bytes(spent) as usize);
             let memory_bytes = self.memory_bytes();
             let mut is_removal = false;
             let accepts = |trial: Trial| {
                 is_removal = !trial.may_grow && trial.freed_bytes > 0;
-                let excess = excess(trial.written_bytes, trial.reply_bytes);
+                let excess =
+                    Allowance::excess_bytes(trial.written_bytes, trial.reply_bytes, charged_bytes);
                 let most = (allowance.filter(|it| !it.fits_alone(excess, trial, spent)))
                     .map(|it| it.most_bytes(trial.may_grow, trial, memory_bytes));
                 lacks_disk = most.is_some_and(|most| excess > most.saturating_sub(spent));
@@ -150,57 +222,10 @@ impl Shard {
                 is_removal && allowance.is_some_and(|it| it.is_nearly_spent());
             execution
         };
-        let Execution { work, reply_bytes, padded_bytes, may_grow, refusal } = execution;
-        // It waits, as it would have if it had said that it adds.
-        let awaits_disk = may_grow && !run.may_grow && room_left.is_none();
-        lacks_disk |= awaits_disk;
-        if may_grow && !run.may_grow {
-            self.files.room_bytes = room_left.unwrap_or(self.files.room_bytes);
-        }
-        budget.spend(work);
-        if refusal.is_none() && run.is_write {
-            let written_bytes = self.changes.redo_len() - redo_start + padded_bytes;
-            budget.excess_bytes += excess(written_bytes, reply_bytes);
-            self.files.padded_bytes += padded_bytes as u64;
-        }
-        if refusal.is_none() && !may_grow {
-            budget.removals.logged_bytes += (self.changes.redo_len() - redo_start) as u64;
-        }
-        // What a transaction had written is not counted once it has failed.
-        let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
-        match refusal {
-            None if is_spared => self.throttle.note_overdue(work, self.versions.open()),
-            None => {}
-            Some(_) if lacks_disk && (cannot_record || !run.is_write) => {
-                return Some(Outcome::Deferred);
-            }
-            // One at a time they may fit, and a deletion need not wait for its neighbour.
-            Some(_) if lacks_disk && !awaits_disk && run.count > 1 && request.token.is_none() => {
-                return Some(self.refuse_run(now.time, claim, RunRefusal::TooLarge, out));
-            }
-            Some(_) if lacks_disk => return Some(self.not_run(now.time, claim, Outcome::Deferred)),
-            Some(Refusal::Work | Refusal::Reply) if cannot_record && !is_final => {
-                return Some(Outcome::Deferred);
-            }
-            Some(_) if cannot_record => return Some(Outcome::OutOfMemory),
-            Some(Refusal::Reply) if (room_bytes + 1..=MAX_REPLY_BYTES).contains(&reply_bytes) => {
-                return Some(self.refuse_long(now.time, claim, reply_bytes, out));
-            }
-            Some(Refusal::Work | Refusal::Reply) if !is_final => {
-                return Some(self.not_run(now.time, claim, Outcome::Deferred));
-            }
-            Some(Refusal::Memory) if request.token.is_none() => {
-                return Some(self.refuse_run(now.time, claim, RunRefusal::OutOfMemory, out));
-            }
-            Some(_) if run.count > 1 && request.token.is_none() => {
-                return Some(self.refuse_run(now.time, claim, RunRefusal::TooLarge, out));
-            }
-            Some(refusal) => fail_each(run, &refusal.to_string(), out),
-        }
-        None
+        (execution, lacks_disk)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn keep_receipt(&mut self, claim: &Claim, replies: &[u8]) {
         self.receipts.record(claim, self.versions.open(), replies);
         if let Some(tail) = self.tail.as_mut().filter(|_| !planted("save no receipts")) {
@@ -236,17 +261,17 @@ impl Shard {
     }
 
     #[cold]
-    fn import(&mut self, request: &Request, out: &mut Vec<u8>) {
-        let piece = Piece::decode(request.commands).expect("it has been checked");
+    fn import(&mut self, piece: &[u8], out: &mut Vec<u8>) {
+        let piece = Piece::decode(piece).expect("it has been checked");
         let import = self.import.get_or_insert_default();
         import.take(piece, &mut self.store, &mut self.changes).encode(out);
     }
 
     /// Prepares for a read on a shard that can log nothing. Give the result to `end_unlogged`.
     #[cold]
-    pub fn begin_unlogged(&mut self, now: Time, request: &Request) -> Box<Changes> {
+    pub fn begin_unlogged(&mut self, now: Time, after: Option<Edge>) -> Box<Changes> {
         // First, so that no version is sealed while its changes are set aside.
-        request.after.into_iter().for_each(|after| self.advance_to(after.version, now));
+        after.into_iter().for_each(|after| self.advance_to(after.version, now));
         Box::new(std::mem::take(&mut self.changes))
     }
 
@@ -267,9 +292,9 @@ fn cannot_record(budget: &Budget, cost: Option<SlotCost>) -> bool {
     cost.is_some_and(|cost| !budget.allows_receipt(cost, None))
 }
 
-#[inline]
-fn claim_of(client: ClientId, request: &Request) -> Claim {
-    let Request { stamp, attempt, .. } = *request;
+#[inline(always)]
+fn claim_of(&Pending { client, frame, .. }: &Pending) -> Claim {
+    let request @ Request { stamp, attempt, .. } = frame.decode();
     let (caller, number, fingerprint) = match request.token {
         None => (Caller::Slot(client, request.slot), request.serial, 0),
         Some(token) => {

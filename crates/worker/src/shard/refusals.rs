@@ -4,10 +4,11 @@ use tidemark_command::Reply;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, Caller, Claim, Time};
 use tidemark_proto::{Outcome, Request};
+use tidemark_store::Refusal;
 
 use super::Shard;
-use crate::budget::Budget;
-use crate::run::Run;
+use crate::budget::{Budget, MAX_REPLY_BYTES};
+use crate::run::{Pending, Run};
 
 const RUN_TOO_LARGE: &str =
     "ERR too much for one request, so none of it ran; send fewer commands at once";
@@ -17,7 +18,61 @@ const REFUSAL_RECEIPT_BYTES: usize = 256;
 /// However little data a shard has, its receipts may take this much while memory is short.
 const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
 
+/// Why the store has undone a request's commands.
+pub(super) struct Undone {
+    pub refusal: Refusal,
+    /// The least that the replies would take, if they were too long.
+    pub reply_bytes: usize,
+    /// Whether it had all the time that any request can have.
+    pub is_final: bool,
+    pub lacks_disk: bool,
+    /// It turned out to add data, and waits for room as it would have if it had said so.
+    pub awaits_disk: bool,
+    /// Whether its slot has no room even for the receipt of a refusal.
+    pub cannot_record: bool,
+}
+
 impl Shard {
+    /// With no outcome, the refusal is each command's own error, and takes a number.
+    #[cold]
+    pub(super) fn refuse_undone(
+        &mut self,
+        now: Time,
+        claim: Option<Claim>,
+        Pending { frame, run, .. }: &Pending,
+        Undone { refusal, reply_bytes, is_final, lacks_disk, awaits_disk, cannot_record }: Undone,
+        out: &mut Vec<u8>,
+    ) -> Option<Outcome> {
+        let request = frame.decode();
+        let room_bytes = request.reply_limit.bytes();
+        Some(match refusal {
+            _ if lacks_disk && (cannot_record || !run.is_write) => Outcome::Deferred,
+            // One at a time they may fit, and a deletion need not wait for its neighbour.
+            _ if lacks_disk && !awaits_disk && run.count > 1 && request.token.is_none() => {
+                self.refuse_run(now, claim, RunRefusal::TooLarge, out)
+            }
+            _ if lacks_disk => self.not_run(now, claim, Outcome::Deferred),
+            Refusal::Work | Refusal::Reply if cannot_record && !is_final => Outcome::Deferred,
+            _ if cannot_record => Outcome::OutOfMemory,
+            Refusal::Reply if (room_bytes + 1..=MAX_REPLY_BYTES).contains(&reply_bytes) => {
+                self.refuse_long(now, claim, reply_bytes, out)
+            }
+            Refusal::Work | Refusal::Reply if !is_final => {
+                self.not_run(now, claim, Outcome::Deferred)
+            }
+            Refusal::Memory if request.token.is_none() => {
+                self.refuse_run(now, claim, RunRefusal::OutOfMemory, out)
+            }
+            _ if run.count > 1 && request.token.is_none() => {
+                self.refuse_run(now, claim, RunRefusal::TooLarge, out)
+            }
+            _ => {
+                fail_each(run, &refusal.to_string(), out);
+                return None;
+            }
+        })
+    }
+
     /// Whether a new write must be refused while memory is short. One that cannot grow the data
     /// still leaves a receipt, and tokens could leave those without end. A gateway reuses its slots,
     /// so a connection's session can always delete. [`Budget::allows_receipt`] bounds other slots.
