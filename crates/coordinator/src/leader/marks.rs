@@ -328,6 +328,10 @@ impl Marks {
         let spare: Nodes =
             spare.into_iter().copied().take(fewest.saturating_sub(wanted.len())).collect();
         wanted.extend(spare);
+        // The store's machine may not replace the drained ones, so it joins them.
+        if wanted.iter().eq(&barred) && !planted("a drained node stays the only witness") {
+            wanted.extend(current);
+        }
 
         // A leader that is cut off must not leave its successor with only the witnesses on its side.
         let may_change = (wanted.len() > 1

@@ -521,6 +521,29 @@ fn a_drain_waits_for_a_witness_that_is_needed_and_a_draining_node_can_replace_it
     });
 }
 
+/// Node 1 has no shard, and is drained while it is the only witness.
+#[test]
+fn the_stores_machine_becomes_a_witness_again_beside_a_drained_node() {
+    needs_the_rule("a drained node stays the only witness", |bug| {
+        let story = || {
+            let world = &mut cluster_with(0, 2, 1, 1, |shape| {
+                (shape.settings.shards, shape.founders) = (1, vec![1, 1]);
+            });
+            allow_rollbacks(world);
+            world.stop(worker_on(world, 0));
+            for step in 0..3000 {
+                world.env.draining = (step > 1500).then_some(NodeId(1));
+                world.run_for(Duration::from_micros(900));
+                world.cancel_restarts(0);
+            }
+            world.boot(0);
+            play(world, 3000);
+            await_health(world).is_err()
+        };
+        probe::observe(bug, story).0
+    });
+}
+
 /// Node 1 is down, or only slower. A snapshot of node 0 from then must lack nothing that was announced.
 #[test]
 fn a_snapshot_of_the_machine_with_the_store_lacks_nothing_that_the_other_node_has_not_seen() {
