@@ -67,6 +67,8 @@ but would only have raised the limit a few times. `DELCONSUMER` still goes one b
 The worst gap was a script's fixed cost. With a limit on memory, mlua wraps each allocation in a protected call, and in Lua 5.1 that allocates too. `script/src/stack.rs` now passes arguments and simple replies on Lua's own stack.
 That is the only change between "before" and "after" that touches these commands.
 
+`cjson.decode` paid the same price. Lifting the limit while it reads a short text took 3,000 small objects from 21 to 7 ms in a dev build, against Valkey's 4. The other libraries were not timed.
+
 ## Tests
 
 With `--scripts`, the simulator's streams now also destroy their group, and it catches a planted bug that keeps no removed range. Two of e20c5aa's tests changed with the design: `EVAL`'s scripts no longer outlive a restart,

@@ -186,6 +186,14 @@ fn a_script_with_long_strings_is_timed_after_every_instruction() {
 }
 
 #[test]
+fn decoding_json_is_no_way_past_a_scripts_limit_on_memory() {
+    let hoard = "local text, all = '[' .. ('[],'):rep(5e4) .. '1]', {} \
+        pcall(cjson.decode, '[') for n = 1, 100 do all[n] = cjson.decode(text) end";
+    let refusal = Shard::new(0).execute_within(&eval(hoard), Limits::NONE).0.refusal;
+    assert_eq!(refusal, Some(Refusal::ScriptMemory));
+}
+
+#[test]
 fn a_long_table_is_joined_as_a_short_one_is() {
     let join =
         "local t = {} for n = 1, 3000 do t[n] = n end return table.concat(t, ',', 1.5, '2001')";

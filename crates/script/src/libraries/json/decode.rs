@@ -5,11 +5,19 @@ use mlua::{Error, Lua, Result, Value};
 use super::JsonSettings;
 use crate::context::{charge, cost, fail};
 
+/// A text this short decodes to about 10 MiB at most.
+const SHORT_TEXT_BYTES: usize = 256 << 10;
+
 pub fn decode(lua: &Lua, text: &[u8], settings: JsonSettings) -> Result<Value> {
     charge(text.len() * cost::BYTE)?;
     let mut decoder = Decoder { lua, settings, text, at: 0, token_at: 0, string: Vec::new() };
     let first = decoder.token();
-    let value = decoder.value(first, 0)?;
+    // With no limit on memory, the binding spares each allocation a protected call. A script that
+    // passes its limit here is stopped at its next one.
+    let lifted = (text.len() <= SHORT_TEXT_BYTES).then(|| lua.set_memory_limit(0)).transpose()?;
+    let value = decoder.value(first, 0);
+    lifted.map(|limit| lua.set_memory_limit(limit)).transpose()?;
+    let value = value?;
     match decoder.token() {
         Token::End => Ok(value),
         other => Err(decoder.expected("the end", other)),
