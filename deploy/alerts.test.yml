@@ -53,3 +53,31 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: The cluster has not been healthy for ten minutes. `tidemark status` says why.
+
+  - name: a failed step pages once, whoever leads, and an old one does not
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_shard_failed_chains_total{instance="a",shard="0"}', values: 3x20 stale}
+      - {series: 'tidemark_shard_failed_chains_total{instance="b",shard="0"}', values: _x21 3x10 4x300}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: TidemarkChainStepFailed}
+      - eval_time: 9m
+        alertname: TidemarkChainStepFailed
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A step of a chain failed on the data. Its worker's log has the chain, to be repaired by hand.
+      - {eval_time: 75m, alertname: TidemarkChainStepFailed}
+
+  - name: a chain that stays unfinished pages, and one that outlasts a restart does not
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_shard_oldest_chain_seconds{shard="0"}', values: 0 12 0 0 15+15x10}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: TidemarkChainUnfinished}
+      - eval_time: 2m
+        alertname: TidemarkChainUnfinished
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A chain has waited for over ten seconds. `tidemark status` says which shards cannot take writes.

@@ -38,6 +38,20 @@ groups:
         annotations:
           summary: The cluster rolled back. The leading coordinator's log gives the cause.
 
+      - alert: TidemarkChainStepFailed
+        # Not `increase`: the count is durable, and if a rollback lowers it, that is no reset.
+        expr: sum(clamp_min(delta((max by (shard) (tidemark_shard_failed_chains_total))[1h:15s]), 0)) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A step of a chain failed on the data. Its worker's log has the chain, to be repaired by hand.
+
+      - alert: TidemarkChainUnfinished
+        expr: max(tidemark_shard_oldest_chain_seconds) > 10
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A chain has waited for over ten seconds. `tidemark status` says which shards cannot take writes.
+
       - alert: TidemarkCopiesMissing
         expr: count(tidemark_shard_copies < tidemark_shard_copies_wanted) > 0
         for: 10m

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use bytesize::ByteSize;
 use tidemark_node::Role;
 use tidemark_node::admin::{Report, runs};
-use tidemark_proto::ShardState;
 use tidemark_proto::problems::last_witness;
+use tidemark_proto::{ChainCounts, ShardState};
 
 use crate::target::Target;
 
@@ -37,6 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "{}", headline(report))?;
+    chains(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     for problem in &report.problems {
         writeln!(out, "  ! {problem}")?;
     }
@@ -61,6 +62,18 @@ fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "{}", line.trim_end())?;
     }
     Ok(())
+}
+
+fn chains(report: &Report) -> Option<String> {
+    let (ChainCounts { begun, failed, unfinished, .. }, oldest_age) = report.chains();
+    let mut line = format!("{begun} chains begun, {unfinished} unfinished");
+    if unfinished > 0 {
+        line += &format!(" (the oldest for {} ms)", oldest_age.as_millis());
+    }
+    if failed > 0 {
+        line += &format!(", {failed} with a failed step (the workers' logs have them)");
+    }
+    (begun > 0).then_some(line)
 }
 
 pub fn headline(report: &Report) -> String {

@@ -574,3 +574,56 @@ fn a_restore_may_pass_the_memory_limit_a_little_but_not_by_far() {
     assert_eq!(target.connect().call::<u64>("DBSIZE").unwrap(), 2000);
     assert_eq!(target.connect().call::<()>("SET one more").unwrap_err().code(), Some("OOM"));
 }
+
+/// Chains that move an item and its price between players at random, many of which are refused.
+fn trade_in_chains(client: &mut Client, trader: usize, round: usize) -> RedisResult<()> {
+    let (buyer, seller) = ((trader * 7 + round) % ACCOUNTS, (trader + round * 5) % ACCOUNTS);
+    let mut pipe = redis::pipe();
+    pipe.cmd("MULTI").arg("CHAIN");
+    pipe.cmd("DEBIT").arg(format!("gold:{buyer}")).arg(1);
+    pipe.cmd("DEBIT").arg(format!("items:{seller}")).arg(1 + round % 3);
+    pipe.incr(format!("gold:{seller}"), 1).incr(format!("items:{buyer}"), 1 + round % 3);
+    pipe.incr(format!("bought:{buyer}"), 1).incr(format!("sold:{seller}"), 1).cmd("EXEC");
+    let is_refusal = |error: &redis::RedisError| error.to_string().contains("INSUFFICIENT");
+    pipe.exec(&mut client.0).or_else(|error| if is_refusal(&error) { Ok(()) } else { Err(error) })
+}
+
+#[test]
+fn every_chain_in_a_backup_is_whole_or_paid_back_on_any_number_of_shards() {
+    let source =
+        Cluster::up("--shards 8 --nodes 3 --workers 3 --checkpoint-ms 10 --op-timeout-ms 30000");
+    let (mut client, is_over) = (source.connect(), Arc::new(AtomicBool::new(false)));
+    for account in 0..ACCOUNTS {
+        client.call::<()>(&format!("SET gold:{account} 20")).unwrap();
+        client.call::<()>(&format!("SET items:{account} 5")).unwrap();
+    }
+    client.commit();
+    let start = |trader| {
+        let (mut client, is_over) = (source.connect(), is_over.clone());
+        thread::spawn(move || {
+            let mut rounds = (0..).take_while(|_| !is_over.load(Relaxed));
+            rounds.try_for_each(|round| trade_in_chains(&mut client, trader, round))
+        })
+    };
+    let trades = Trades { threads: (0..64).map(start).collect(), is_over };
+
+    let (target, mut unfinished) = (Cluster::up("--shards 5 --workers 2"), 0);
+    for attempt in 0..100 {
+        let backup = back_up(&source, &format!("b{attempt}"), "1GiB");
+        let mut restore = spawn(&target, "restore", &backup);
+        assert!(restore.wait_for_exit().success());
+        let mut client = target.connect();
+        let mut total = |name| -> u64 {
+            let mut get = |n| client.call::<Option<u64>>(&format!("GET {name}:{n}")).unwrap();
+            (0..ACCOUNTS).filter_map(&mut get).sum()
+        };
+        assert_eq!([total("gold"), total("items")], [20, 5].map(|each| each * ACCOUNTS as u64));
+        assert_eq!(total("bought"), total("sold"));
+        client.call::<()>("FLUSHALL").unwrap();
+        unfinished += u32::from(restore.output().contains("unfinished chains"));
+        if unfinished == 2 {
+            return trades.finish().unwrap();
+        }
+    }
+    panic!("too few backups caught a chain part way");
+}

@@ -122,3 +122,13 @@ fn a_node_can_be_drained_though_no_other_can_take_its_copies() {
     load.finish();
     assert_eq!(cluster.status().worldline(), 1);
 }
+
+#[test]
+fn chains_are_whole_or_not_at_all_through_crashes() {
+    for on_crash in ["rollback", "recover"] {
+        let shape = format!("--shards 6 --nodes 3 --workers 3 --on-crash {on_crash}");
+        let faults = "--faults kill-worker,gateway,kill-all";
+        let said = chaos(&format!("--chains --seconds 5 {faults} {shape}"));
+        assert!(said.contains(" chains whole"), "{said}");
+    }
+}

@@ -1,5 +1,7 @@
 //! What is asked of a [`Core`](super::Core), and what comes back.
 
+use std::num::NonZeroU32;
+
 use smallvec::SmallVec;
 use tidemark_dpr::{Edge, Rollback, Session, ShardId, Stamp, Time, WorldLine};
 use tidemark_proto::{BadToken, Point};
@@ -129,6 +131,7 @@ pub struct Returned {
     pub(super) deadline: Option<Time>,
     /// As it was for the request, if an attempt at it may still run.
     pub(super) unanswered_in: Option<WorldLine>,
+    pub(super) chain: Option<NonZeroU32>,
     pub(super) seen: Option<Point>,
     pub(super) reply_bytes: usize,
 }

@@ -10,6 +10,7 @@
 //! takes the sessions concerned out of their places and calls it again.
 
 mod call;
+mod chains;
 mod lane;
 mod late_answers;
 mod lists;
@@ -24,6 +25,7 @@ mod token_age;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
@@ -38,8 +40,9 @@ pub use subscription::Lineage;
 use subscription::{News, Subscription};
 use suspensions::Suspensions;
 use table::{Goal, Key, Kind, Run, Table, Until};
+use tidemark_command::chain;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{ClientId, Edge, Now, Session, SessionId, ShardId, Stamp, Time, WorldLine};
+use tidemark_dpr::{ClientId, Edge, Now, Session, SessionId, ShardId, Stamp, Time};
 use tidemark_proto::{
     ClientToWorker, Encoded, Event, Frame, FrameError, Frames, Link, Links, MAX_REQUEST_BYTES,
     Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
@@ -56,6 +59,7 @@ const LOOKAHEAD: usize = 8;
 pub struct Core<T> {
     client_id: ClientId,
     sessions_made: u128,
+    chains_sent: NonZeroU32,
     links: Links,
     subscription: Subscription,
     peers: Peers,
@@ -91,6 +95,7 @@ impl<T> Core<T> {
         Core {
             client_id,
             sessions_made: 0,
+            chains_sent: NonZeroU32::MIN,
             links: Links::default(),
             subscription: Subscription::new(seeds),
             peers: Peers::new(client_id),
@@ -255,7 +260,8 @@ impl<T> Core<T> {
         Session::new(SessionId(hasher.hash(&self.sessions_made.to_le_bytes()).as_u128()))
     }
 
-    /// Runs `call` as the session's next operations, once, however often it has to be sent.
+    /// Runs `call` as the session's next operations, once, however often it has to be sent. A
+    /// [chain] completes only once it is closed and committed.
     #[inline(always)]
     pub fn submit(&mut self, now: Now, session: impl Into<Lent>, call: Call<'_>, tag: T) {
         self.submit_within(now, session, call, ReplyLimit::NONE, tag);
@@ -299,14 +305,14 @@ impl<T> Core<T> {
         deadline: Option<Time>,
         tag: T,
     ) {
-        let Returned { shard, ref commands, operations, mode, unanswered_in, seen, .. } = *request;
+        let Returned { shard, ref commands, operations, mode, seen, .. } = *request;
         let call = Call { shard, commands, operations, mode, deadline };
         self.start(
             now,
             Lent { session, seen },
             call,
             (limit, OnDeferral::Wait),
-            unanswered_in,
+            Some(request),
             tag,
         );
     }
@@ -318,7 +324,7 @@ impl<T> Core<T> {
         lent: Lent,
         call: Call<'_>,
         (reply_limit, on_deferral): (ReplyLimit, OnDeferral),
-        unanswered_in: Option<WorldLine>,
+        earlier: Option<&Returned>,
         tag: T,
     ) {
         self.suspensions.watch(now, self.max_exposure);
@@ -327,13 +333,17 @@ impl<T> Core<T> {
             return self.refuse_oversized(now.time, lent, tag);
         }
         let session = &lent.session;
+        let (unanswered_in, is_chain) =
+            (earlier.and_then(|it| it.unanswered_in), commands.starts_with(&chain::PREFIX));
+        let chain = earlier.map_or_else(|| is_chain.then(|| self.count_chain()), |it| it.chain);
         let (kind, stamp, made_in) = match mode {
+            Mode::Native if is_chain => (Kind::OneChain, Stamp::default(), session.worldline()),
             Mode::Native | Mode::Read => (Kind::Native, Stamp::default(), session.worldline()),
             Mode::Token { stamp, made_in } => (Kind::Token, stamp, made_in),
             Mode::Retry { stamp } => (Kind::Retry, stamp, session.worldline()),
         };
-        // A retry's reply waits for its commit, so it would say nothing about replies.
-        let is_timed = kind != Kind::Retry && self.meter.picks();
+        // A retry's or a chain's reply waits for its commit, so it would say nothing about replies.
+        let is_timed = kind != Kind::Retry && !is_chain && self.meter.picks();
         let (ticket, held) = (None, None);
         let asks_last_change = mode == Mode::Read;
         let run = Run {
@@ -341,6 +351,7 @@ impl<T> Core<T> {
             operations,
             kind,
             asks_last_change,
+            chain,
             is_timed,
             waits_since: None,
             was_deferred: false,
@@ -543,7 +554,10 @@ impl<T> Core<T> {
             } else if let Some(frame) = unread.next()
                 && let Frame::Message(message) = frame.map_err(|error| error.to_string())?
             {
-                check_not_refused(decode(message)?)?;
+                match decode(message)? {
+                    WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
+                    other => check_not_refused(other)?,
+                }
             }
         }
         self.links.note_replies(link, replies);
@@ -614,7 +628,7 @@ impl<T> Core<T> {
             Until::Committed(shard, version) => {
                 news.has_worldline || news.has_era || cut.covers(shard, version)
             }
-            Until::Confirmed(_) => false,
+            Until::Confirmed(_) | Until::Closed(..) => false,
             Until::Turn(..) => news.has_worldline,
         });
         woken.into_iter().for_each(|key| self.advance(now, key));

@@ -13,6 +13,7 @@ use tidemark_dpr::{
 };
 use tidemark_proto::{ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
+use super::chains::one_chain_claim;
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
 use super::{Answer, Core, Failure, Mode, OnDeferral, Replies, Returned};
 
@@ -63,7 +64,7 @@ impl<T> Core<T> {
             let why = format!("ERR the cluster has no shard {}", run.shard);
             return self.complete(key, Err(Failure::Invalid(why)));
         };
-        if run.kind == Kind::Native && !run.is_doubtful() {
+        if run.kind.is_ours() && !run.is_doubtful() {
             run.stamp = self.subscription.stamp;
         }
         // An attempt that may have run in this world-line has already taken the risk.
@@ -105,7 +106,10 @@ impl<T> Core<T> {
         let pending = &mut self.table[key];
         let held = pending.run().held.take().expect("the caller checked");
         let at = held.at;
-        if held.is_committed(frontier) || planted("answer a retry before it commits") {
+        if held.is_committed(frontier)
+            || planted("answer a retry before it commits")
+            || (planted("chains: the answer does not wait") && pending.run().chain.is_some())
+        {
             self.late_answers.forget(pending.session.id());
             let operations = pending.run().operations.into();
             pending.session.record(at, operations, now);
@@ -166,7 +170,11 @@ impl<T> Core<T> {
             asks_last_change: run.asks_last_change,
             versions_waited: waited as u8,
             reply_limit: run.reply_limit,
-            token: (!is_native).then_some(claim),
+            token: match run.kind {
+                Kind::Native => None,
+                Kind::OneChain => Some(one_chain_claim(self.client_id, session, run)),
+                Kind::Token | Kind::Retry => Some(claim),
+            },
             commands,
         };
         let route = lane.route.expect("the lane admitted it");
@@ -193,7 +201,9 @@ impl<T> Core<T> {
         // This answers the first attempt, and says nothing of a later one on the same link.
         let is_unsure = outcome == Outcome::OutOfMemory && run.is_doubtful();
         // A client that has slept for long stamps a request by an old view, until it has a new one.
-        let is_behind = outcome == Outcome::Stale && run.kind == Kind::Native && !run.is_doubtful();
+        let is_behind = matches!(outcome, Outcome::Stale | Outcome::Doubted)
+            && run.kind.is_ours()
+            && !run.is_doubtful();
         let waits_alone = outcome == Outcome::Deferred || is_unsure;
         // A receipt in a slot's name can be found only through that slot.
         if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
@@ -211,6 +221,9 @@ impl<T> Core<T> {
         lane.served();
         let queue = run.was_deferred.then_some(Until::Turn(shard, run.reply_limit));
         match outcome {
+            Outcome::Ran(version) if run.chain.is_some() => {
+                self.handle_chain_reply(now, key, (worldline, Edge { shard, version }), body);
+            }
             Outcome::Ran(version) if run.kind == Kind::Retry => {
                 let (at, replies) = (Edge { shard, version }, Replies::from_slice(body));
                 run.held = Some(Box::new(Held { worldline, at, replies }));
@@ -232,7 +245,7 @@ impl<T> Core<T> {
                 }
                 self.answer(key, Some(at), body.len(), body_onward);
             }
-            Outcome::Stale if run.kind == Kind::Native => self.complete(key, Err(Failure::InDoubt)),
+            Outcome::Stale if run.kind.is_ours() => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
             Outcome::Doubted => self.complete(key, Err(Failure::InDoubt)),
             Outcome::OutOfMemory | Outcome::Refused => {
@@ -258,7 +271,7 @@ impl<T> Core<T> {
         let (deadline, seen, run) = (pending.deadline, pending.seen, pending.run());
         let mode = match run.kind {
             Kind::Native if run.asks_last_change => Mode::Read,
-            Kind::Native => Mode::Native,
+            Kind::Native | Kind::OneChain => Mode::Native,
             Kind::Token => Mode::Token { stamp: run.stamp, made_in: run.made_in },
             Kind::Retry => Mode::Retry { stamp: run.stamp },
         };
@@ -270,6 +283,7 @@ impl<T> Core<T> {
             deadline,
             unanswered_in: run.unanswered_in.filter(|_| run.kind != Kind::Native),
             seen,
+            chain: run.chain,
             reply_bytes: reply_bytes.max(run.reply_limit.bytes() + 1),
         };
         self.complete(key, Err(Failure::TooLong(Box::new(request))));
@@ -368,6 +382,7 @@ impl<T> Core<T> {
         if lane.doubt_releases() {
             self.tidy_at.get_or_insert(now + TIDY_EVERY);
         }
+        self.recall_chains(shard);
     }
 
     /// Looks again at all that waits in a lane, so that a session hears of its loss even while
@@ -395,7 +410,7 @@ impl<T> Core<T> {
 
     /// Fails the waits that nobody wants any more. It looks at every wait that there is.
     pub fn end_waits(&mut self, now: Time, is_unwanted: impl Fn(&T) -> bool) {
-        let may_hold_waits = |until| !matches!(until, Until::Turn(..));
+        let may_hold_waits = |until| !matches!(until, Until::Turn(..) | Until::Closed(..));
         for key in self.parked.take_from(Until::Decided, may_hold_waits) {
             match &self.table[key] {
                 wait @ Pending { goal: Goal::Commit | Goal::Decide, .. }
@@ -499,6 +514,11 @@ impl<T> Core<T> {
     #[inline(never)]
     fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
         self.retire(key, result.as_ref().ok().and_then(|answer| answer.at));
+        if matches!(&self.table[key].goal, Goal::Run(run) if run.kind == Kind::OneChain && run.is_doubtful())
+            && !matches!(result, Err(Failure::TooLong(_)))
+        {
+            self.release_chain(key);
+        }
         self.completions.push_back((key, result));
     }
 

@@ -7,7 +7,9 @@ use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
 use tidemark_dpr::cache::{prefetch, prefetch_bytes};
-use tidemark_dpr::{Edge, Frontier, Session, SessionId, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_dpr::{
+    ChainNumber, Edge, Frontier, Session, SessionId, ShardId, Stamp, Time, Version, WorldLine,
+};
 use tidemark_proto::{Link, Point, ReplyLimit};
 
 use super::{Failure, Lent, OnDeferral};
@@ -61,6 +63,8 @@ pub struct Run {
     pub kind: Kind,
     /// For [`Mode::Read`](super::Mode::Read), whose kind is `Native`.
     pub asks_last_change: bool,
+    /// Set if it is a chain. It tells that from the client's others.
+    pub chain: Option<NonZeroU32>,
     /// Whether it is one of the meter's samples.
     pub is_timed: bool,
     /// Whether it has had to wait for [`Until::Turn`].
@@ -91,8 +95,18 @@ impl Run {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Native,
+    /// A chain in native mode, whose receipt is kept in a name made for it.
+    OneChain,
     Token,
     Retry,
+}
+
+impl Kind {
+    /// Whether this client chooses the stamp, and nobody else can repeat the request.
+    #[inline(always)]
+    pub fn is_ours(self) -> bool {
+        matches!(self, Kind::Native | Kind::OneChain)
+    }
 }
 
 /// What names a request to its shard, in every attempt.
@@ -131,6 +145,8 @@ pub enum Until {
     Decided,
     Committed(ShardId, Version),
     Confirmed(u64),
+    /// Word that this chain of this shard has closed.
+    Closed(ShardId, ChainNumber, WorldLine),
     /// Its turn among the requests that this shard had no time for.
     /// Each limit on replies has a queue, so a crowd with one size of reply holds up no other.
     Turn(ShardId, ReplyLimit),

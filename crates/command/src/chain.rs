@@ -10,7 +10,7 @@ use std::sync::Arc;
 use thiserror::Error;
 
 use crate::reply::{Item, Malformed, Reader};
-use crate::{Command, CommandError, CrossSlot, Database, Keys, Reply, Route};
+use crate::{Command, CommandError, CrossSlot, Database, Keys, Reply, Route, parse_int};
 
 /// No command starts with this, for it would have no name.
 pub const PREFIX: [u8; 2] = [0, 0xC0];
@@ -18,6 +18,7 @@ pub const MAX_COMMANDS: usize = 64;
 pub const MAX_BYTES: usize = 16 << 20;
 /// A longer reply is its step's own error, so that the whole chain's reply always fits in a frame.
 pub const MAX_STEP_REPLY_BYTES: usize = 1 << 20;
+const BYTES_PER_WORD: usize = 96;
 
 /// Why commands are not a chain. Displayed as the error that a client gets.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -154,6 +155,34 @@ impl Role {
 }
 
 impl Step<'_> {
+    /// About the most memory that its own words can come to take, with their places in tables.
+    pub fn carried_bytes(self) -> usize {
+        self.command.as_bytes().len() + BYTES_PER_WORD * self.command.args().len()
+    }
+
+    /// The most zeros that it may put before what it writes in a string.
+    pub fn padding_bytes(self) -> usize {
+        let number = |word: &[u8]| parse_int(word).and_then(|it| usize::try_from(it).ok());
+        let offset = || self.command.args().nth(1).and_then(number);
+        let bit = |word: &[u8]| match word.strip_prefix(b"#") {
+            Some(index) => number(index).map(|index| index.saturating_mul(64)),
+            None => number(word),
+        };
+        let bytes = match self.command.spec().name {
+            "setrange" => offset(),
+            "setbit" => offset().map(|bits| bits / 8),
+            "bitfield" => {
+                let writes = |it: &[u8]| {
+                    it.eq_ignore_ascii_case(b"set") || it.eq_ignore_ascii_case(b"incrby")
+                };
+                let fields = self.command.args().zip(self.command.args().skip(2)).skip(1);
+                fields.filter(|it| writes(it.0)).filter_map(|it| bit(it.1)).max().map(|it| it / 8)
+            }
+            _ => None,
+        };
+        bytes.unwrap_or(0).min(u32::MAX as usize)
+    }
+
     pub fn slot(self) -> u16 {
         match self.command.route() {
             Ok(Route::Slot(slot)) => slot,

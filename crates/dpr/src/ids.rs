@@ -62,6 +62,13 @@ id!(
     counts
 );
 
+id!(
+    /// Counts the chains that have begun on one shard. The counter is undone with the data, so a
+    /// number is used again only if nothing of its first chain has survived.
+    ChainNumber(u64),
+    counts
+);
+
 /// Drawn at random when a cluster is founded, so that another's disks and processes are refused.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -25,12 +25,14 @@ pub use cut::{Cut, Frontier, Recovery};
 pub use deps::Deps;
 pub use finder::{CutFinder, Report};
 pub use ids::{
-    ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, ShardId, Version, WorldLine,
+    ChainNumber, ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, ShardId, Version,
+    WorldLine,
 };
 pub use receipts::{
-    Attempt, Caller, Claim, CorruptReceipts, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Losses,
-    MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts, ReceiptsCursor, ReceiptsUndo, SlotCost, Stamp, Sweep,
-    TombstoneLimits, Verdict,
+    Attempt, Caller, ChainRecord, Chains, ChainsCursor, Claim, CorruptReceipts,
+    INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Losses, MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts,
+    ReceiptsCursor, ReceiptsUndo, SlotCost, Stamp, StepId, StepVerdict, Sweep, TombstoneLimits,
+    Verdict,
 };
 pub use session::{AckError, Edge, Rollback, Session, SessionId, Standing};
 pub use time::{Now, Time, WallTime};

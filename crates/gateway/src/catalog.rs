@@ -116,7 +116,7 @@ impl Feature {
 /// Name, arity and summary, as `COMMAND` gives them.
 const OWN: &[(&str, i32, &str)] = &[
     ("session", -2, "Runs a command in a session, or asks what the session has committed"),
-    ("multi", 1, "Starts a transaction on one slot"),
+    ("multi", -1, "Starts a transaction on one slot, or with CHAIN a chain on any slots"),
     ("exec", 1, "Runs the transaction as one operation"),
     ("discard", 1, "Drops the transaction"),
     ("watch", -2, "Makes the next transaction fail if one of these keys changes first"),

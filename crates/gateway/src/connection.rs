@@ -287,6 +287,12 @@ impl Connection {
                 self.conversation.restart_unsent_run(turn);
             }
         }
+        // The client has asked for the commands behind a chain to wait for its commit.
+        if std::mem::take(&mut self.conversation.has_finished_chain)
+            && !self.deadlines.next().is_some_and(|due| self.conversation.may_be_given_up(due))
+        {
+            self.deadlines.restart();
+        }
         // If the next command is overdue, its client may have given up on those behind it too.
         if self.intake.reads_early() && self.deadlines.next().is_some_and(|due| due > now) {
             self.deadlines.restart_past(USUAL_READ_AHEAD_BYTES);

@@ -134,6 +134,10 @@ pub enum Pending {
     Sweep(Box<Sweep>),
     TokenCall(TokenCall),
     Inquiry(Inquiry),
+    /// A chain that has no token.
+    Chain {
+        bytes: usize,
+    },
     /// The commit that withheld replies wait for.
     Commit,
     /// That of a script's or library's load on a plain port, with its reply.
@@ -148,6 +152,7 @@ impl Pending {
             Pending::Sweep(sweep) => (0, sweep.held_bytes()),
             Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
             Pending::PlainLoad(reply) => (0, reply.len()),
+            Pending::Chain { bytes } => (*bytes, 0),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
         Holdings { running, replies, ..Holdings::default() }
@@ -184,6 +189,8 @@ pub struct Conversation {
     pub watched: Option<Box<Watched>>,
     pub refused_setups: RefusedSetups,
     pub confirming: Option<Confirming>,
+    /// A chain that held up the commands behind it has just been answered.
+    pub has_finished_chain: bool,
     /// How many commands the next run may hold.
     pub run_limit: u32,
     /// The rest of a run whose commands are being sent singly. They start as any others do.
@@ -239,6 +246,7 @@ impl Conversation {
             watched: None,
             refused_setups: RefusedSetups::default(),
             confirming: None,
+            has_finished_chain: false,
             run_limit: 1,
             unsent_run: None,
             stranger_until: None,
@@ -456,6 +464,7 @@ impl Conversation {
             Pending::PlainLoad(reply) => {
                 self.finish_plain_load(turn, session, result.is_ok().then_some(reply))
             }
+            Pending::Chain { .. } => self.finish_chain(turn, session, result),
             Pending::Commit => self.finish_commit(turn, session, result),
         }
         self.file_reply(turn);

@@ -1,6 +1,7 @@
 //! Data commands on a connection's own session, alone, pipelined, or in a transaction.
 
 use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_command::chain::{self, Chain, Rules};
 use tidemark_command::{Command, Database, Route, encode_command, shard_of, words_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
@@ -119,11 +120,21 @@ pub struct Transaction {
     is_unguarded: bool,
     /// Its commands were given up for want of room, so all the rest of it is refused too.
     is_shed: bool,
+    /// Set after `MULTI CHAIN`.
+    chain: Option<Rules>,
 }
 
 impl Transaction {
     pub fn new(opened_at: Time, is_unguarded: bool) -> Transaction {
         Transaction { opened_at, is_unguarded, ..Transaction::default() }
+    }
+
+    pub fn into_chain(self) -> Transaction {
+        Transaction { chain: Some(Rules::default()), ..self }
+    }
+
+    pub fn is_chain(&self) -> bool {
+        self.chain.is_some()
     }
 
     /// A command was refused, so `EXEC` will be too.
@@ -143,11 +154,13 @@ impl Transaction {
     }
 
     /// `database` is the connection's, which says what is refused at once.
-    fn queue(&mut self, database: Database, args: &[&[u8]]) -> Result<(), Refusal> {
+    pub fn queue(&mut self, database: Database, args: &[&[u8]]) -> Result<(), Refusal> {
         let command = encode(&mut self.encoded, Database::SHARDED, args)?;
         self.has_write |= command.is_write();
         self.has_script |= is_about_scripts(args[0]);
-        if command.route_in(database)? == Route::EveryShard {
+        if let Some(rules) = &mut self.chain {
+            rules.admit(command, database)?;
+        } else if command.route_in(database)? == Route::EveryShard {
             return Err(Refusal::other("a cluster-wide command is not allowed in a transaction"));
         }
         self.ends.push(self.encoded.len());
@@ -158,18 +171,40 @@ impl Transaction {
         Ok(())
     }
 
-    /// Appends the whole as the one command `EXEC`.
-    pub fn encode<'a>(
-        &self,
-        out: &'a mut Vec<u8>,
-        database: Database,
-    ) -> Result<Command<'a>, Refusal> {
+    /// Makes the turn's scratch the request for this chain, and gives its first step's shard.
+    pub fn encode_chain(&self, turn: &mut Turn, database: Database) -> Result<ShardId, Refusal> {
+        self.check()?;
+        if self.watched.is_some() {
+            return Err(Refusal::other(
+                "a chain cannot follow WATCH; begin it with DEBITs instead",
+            ));
+        }
+        chain::PREFIX[..].clone_into(turn.scratch);
+        for command in self.commands() {
+            database.write_prefix(turn.scratch);
+            turn.scratch.extend_from_slice(command);
+        }
+        let slot = Chain::parse(turn.scratch)?.first().slot();
+        Ok(shard_of(slot, turn.view().settings.shards))
+    }
+
+    fn check(&self) -> Result<(), Refusal> {
         if self.is_unguarded {
             return Err(Refusal::Unguarded);
         }
         if self.is_spoiled {
             return Err(Refusal::ExecAbort);
         }
+        Ok(())
+    }
+
+    /// Appends the whole as the one command `EXEC`.
+    pub fn encode<'a>(
+        &self,
+        out: &'a mut Vec<u8>,
+        database: Database,
+    ) -> Result<Command<'a>, Refusal> {
+        self.check()?;
         let condition = self.watched.as_ref().map(|it| it.condition(database)).transpose()?;
         let head = [&b"exec"[..]].into_iter().chain(condition.as_deref());
         encode(out, database, &head.chain(self.commands()).collect::<Vec<_>>())
@@ -229,7 +264,7 @@ impl Conversation {
 
     /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
-    fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Option<Result<Step, Refusal>> {
+    pub fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Option<Result<Step, Refusal>> {
         self.has_sent_data = true;
         if !self.outbox.is_empty() || self.would_delay_withheld(turn) {
             return Some(Ok(Step::Later));
@@ -366,12 +401,14 @@ impl Conversation {
     ) -> Result<Step, Refusal> {
         if self.transaction.as_ref().is_some_and(|transaction| transaction.is_shed) {
             let shed = Shed::of(args, true, self.may_resend);
-            if shed.name().is_none() {
+            if shed.words().is_none() {
                 self.refuse_shed(turn, shed);
                 return Ok(Step::Taken);
             }
         }
+        let is_chain = self.transaction.as_ref().is_some_and(|it| it.is_chain());
         match (verb, args) {
+            (Some(Verb::Exec), [_]) if is_chain => return self.exec_chain(turn),
             (Some(Verb::Exec), [_]) if self.port == Port::Session => return self.exec(turn),
             (Some(Verb::Exec), [_]) => return self.exec_plain(turn),
             (Some(Verb::Exec), _) => return Err(Refusal::arity("exec")),

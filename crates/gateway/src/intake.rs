@@ -18,6 +18,7 @@ use tidemark_command::{SPECS, Spec};
 use tidemark_dpr::{ShardId, Time};
 
 use super::catalog::Verb;
+use super::chain::is_chain_word;
 use super::conversation::{Conversation, Keyword, Turn};
 use super::deadlines::with_grace;
 use super::limits::KEPT_DEPTH;
@@ -132,8 +133,9 @@ impl Intake {
 /// All that is kept of a command that was shed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shed {
-    /// These four still take effect, or the commands around them would mean something else.
+    /// These five still take effect, or the commands around them would mean something else.
     Multi,
+    MultiChain,
     Discard,
     Reset,
     Quit,
@@ -155,6 +157,7 @@ impl Shed {
         let Some((name, rest)) = args.split_first() else { return Shed::Data };
         match (Verb::named(name), rest) {
             (Some(Verb::Multi), []) if is_whole => Shed::Multi,
+            (Some(Verb::Multi), [word]) if is_whole && is_chain_word(word) => Shed::MultiChain,
             (Some(Verb::Discard), []) if is_whole => Shed::Discard,
             (Some(Verb::Reset), []) if is_whole => Shed::Reset,
             (Some(Verb::Quit), _) => Shed::Quit,
@@ -172,12 +175,13 @@ impl Shed {
     }
 
     /// The whole command, if it still takes effect.
-    pub fn name(self) -> Option<&'static [u8]> {
+    pub fn words(self) -> Option<&'static [&'static [u8]]> {
         match self {
-            Shed::Multi => Some(b"MULTI"),
-            Shed::Discard => Some(b"DISCARD"),
-            Shed::Reset => Some(b"RESET"),
-            Shed::Quit => Some(b"QUIT"),
+            Shed::Multi => Some(&[b"MULTI"]),
+            Shed::MultiChain => Some(&[b"MULTI", b"CHAIN"]),
+            Shed::Discard => Some(&[b"DISCARD"]),
+            Shed::Reset => Some(&[b"RESET"]),
+            Shed::Quit => Some(&[b"QUIT"]),
             Shed::Data | Shed::RepeatedWrite | Shed::Exec | Shed::Other => None,
             Shed::Token | Shed::TokenExec | Shed::Setup(_) => None,
         }
@@ -271,8 +275,8 @@ impl Conversation {
     /// Answers a command that was shed.
     #[cold]
     pub fn refuse_shed(&mut self, turn: &mut Turn, shed: Shed) {
-        if let Some(name) = shed.name() {
-            self.execute(turn, &[name]);
+        if let Some(words) = shed.words() {
+            self.execute(turn, words);
             return;
         }
         if let Shed::Setup(setup) = shed {

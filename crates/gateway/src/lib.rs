@@ -22,6 +22,7 @@
 
 mod buffer;
 mod catalog;
+mod chain;
 mod connection;
 mod conversation;
 mod data;

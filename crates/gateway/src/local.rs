@@ -6,6 +6,7 @@ use tidemark_command::{Database, slot_of};
 use tidemark_proto::seeds_ticket;
 
 use super::catalog::{self, Feature, REDIS_VERSION, Verb};
+use super::chain::is_chain_word;
 use super::conversation::{Conversation, Keyword, Step, Turn, integer};
 use super::data::Transaction;
 use super::plain::Wait;
@@ -41,11 +42,13 @@ impl Conversation {
                 let (seconds, micros) = (turn.now.wall.0 / 1000, turn.now.wall.0 % 1000 * 1000);
                 self.reply().array(2).bulk(seconds.to_string()).bulk(micros.to_string());
             }
-            (Verb::Multi, []) => {
+            (Verb::Multi, kind @ ([] | [_])) if kind.iter().all(|word| is_chain_word(word)) => {
                 self.has_sent_multi_or_exec = true;
                 let is_unguarded = self.refused_setups.withdraw(Setup::Watch);
                 let mut transaction = Transaction::new(turn.now.time, is_unguarded);
                 transaction.watched = self.take_watched();
+                let transaction =
+                    if kind.is_empty() { transaction } else { transaction.into_chain() };
                 self.transaction = Some(Box::new(transaction));
                 self.withdraw(Setup::Multi);
             }

@@ -1,6 +1,7 @@
 //! The top-level errors of the contract, and which one a failure is to each kind of request.
 
 use tidemark_client_core::Failure;
+use tidemark_command::chain::ChainError;
 use tidemark_command::{CommandError, CrossSlot};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Rollback, WorldLine};
@@ -115,6 +116,8 @@ pub enum Refusal {
     WatchedWithToken,
     #[error(transparent)]
     Command(#[from] CommandError),
+    #[error(transparent)]
+    Chain(#[from] ChainError),
     #[error(transparent)]
     CrossSlot(#[from] CrossSlot),
     #[error("ERR {0}")]

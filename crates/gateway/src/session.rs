@@ -15,8 +15,9 @@ use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
+use super::chain::{is_chain_word, read_whole_chain};
 use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
-use super::data::{encode, shard_for};
+use super::data::{Transaction, encode, shard_for};
 use super::deadlines::with_grace;
 use super::plain::Wait;
 use super::port::Port;
@@ -309,24 +310,16 @@ impl Conversation {
         if !self.plain.is_empty() || token.as_ref().is_ok_and(is_busy) {
             return Ok(Step::Later);
         }
-        let transaction = self.transaction.take();
+        let mut transaction = self.transaction.take();
         let token = token?;
         let database = token.basis.database;
-        turn.scratch.clear();
-        let command = match (transaction, Verb::named(args[0])) {
-            (Some(transaction), _) if transaction.watched.is_some() => {
-                return Err(Refusal::WatchedWithToken);
-            }
-            (Some(transaction), _) => transaction.encode(turn.scratch, database)?,
-            (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, database, args)?,
-            (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
-            // A stock client repeats only what was unanswered, so the whole may have run before.
-            (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),
-            (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
+        if is_chain_word(args[0]) {
+            transaction = Some(Box::new(read_whole_chain(turn.now.time, database, &args[1..])?));
+        }
+        let (shard, is_write) = match transaction {
+            Some(chain) if chain.is_chain() => (chain.encode_chain(turn, database)?, true),
+            _ => encode_token_call(turn, database, transaction.as_deref(), args)?,
         };
-        let (route, is_write) = (command.route()?, command.is_write());
-        let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
-        let shard = shard_for(route, turn.view()).ok_or_else(cluster_wide)?;
         if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
             return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
         }
@@ -471,6 +464,31 @@ impl Conversation {
             }
         };
     }
+}
+
+/// Makes the turn's scratch the request. Gives its shard, and whether it is a write.
+#[inline]
+fn encode_token_call(
+    turn: &mut Turn,
+    database: Database,
+    transaction: Option<&Transaction>,
+    args: &[&[u8]],
+) -> Result<(ShardId, bool), Refusal> {
+    turn.scratch.clear();
+    let command = match (transaction, Verb::named(args[0])) {
+        (Some(transaction), _) if transaction.watched.is_some() => {
+            return Err(Refusal::WatchedWithToken);
+        }
+        (Some(transaction), _) => transaction.encode(turn.scratch, database)?,
+        (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, database, args)?,
+        (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
+        // A stock client repeats only what was unanswered, so the whole may have run before.
+        (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),
+        (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
+    };
+    let (route, is_write) = (command.route()?, command.is_write());
+    let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
+    Ok((shard_for(route, turn.view()).ok_or_else(cluster_wide)?, is_write))
 }
 
 #[inline]

@@ -6,6 +6,7 @@
 
 mod backup;
 mod bundle;
+mod chains;
 pub mod copy;
 mod eras;
 mod frame;
@@ -28,6 +29,10 @@ mod view;
 
 pub use backup::{BackupAsk, BackupPart, RestoreStep};
 pub use bundle::{Bundle, RelayChannel, RelayChannels};
+pub use chains::{
+    ChainClosed, ChainCounts, ONE_CHAIN_CLAIM, StepRequest, StepResult, StepResults, Steps,
+    put_step, take_step,
+};
 pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{

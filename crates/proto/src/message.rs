@@ -10,9 +10,10 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, BackupAsk, BackupPart, Bundle, ClusterStatus, Deletions, Detour, Feed, Job, Join,
-    LastReports, LogCheck, Lost, Message, Outline, ProgressReport, Readings, RenewalRequest,
-    RestoreId, RestoreStep, Revision, Risk, Show, Survey, Term, Verdict, WorkerId,
+    Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed, Job,
+    Join, LastReports, LogCheck, Lost, Message, Outline, ProgressReport, Readings, RenewalRequest,
+    RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps, Survey, Term, Verdict,
+    WorkerId,
 };
 
 macro_rules! kinds {
@@ -61,6 +62,8 @@ pub enum ClientToWorker {
     Unreachable(Incarnation, SocketAddr),
     /// To the worker that feeds it: what it was answered in this world-line, and has lost.
     Lost(WorldLine, Lost),
+    /// The answer to a chain that has no token has arrived, so its receipt need not be kept.
+    ChainReceived(ShardId, SessionId),
 }
 
 /// From a client that has the peer secret: a gateway, a backup or a restore.
@@ -81,6 +84,7 @@ pub enum WorkerToClient {
     Feed(Feed),
     /// Why this client will not be served, or why its backup cannot go on.
     Refused(String),
+    ChainClosed(ChainClosed),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +95,9 @@ pub enum WorkerToWorker {
     /// The revision is that of the view in which the owner saw that the replica host has a copy.
     Job(ShardId, Revision, Job),
     Ack(ShardId, Ack),
+    /// From a worker that drives chains, after `JobsFor`, to one that runs their steps.
+    Steps(Steps),
+    StepResults(StepResults),
 }
 
 /// From a worker, unless it says otherwise.

@@ -7,7 +7,7 @@ use tidemark_dpr::{
     Epoch, Incarnation, NodeId, Position, Report, ShardId, Time, Version, WorldLine,
 };
 
-use crate::{CopyStatus, LostCounts, Readings, Revision, WorkerId};
+use crate::{ChainCounts, CopyStatus, LostCounts, Readings, Revision, WorkerId};
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +118,7 @@ pub struct ShardState {
     pub is_tapped: bool,
     /// A sealed version is waiting for the disks.
     pub is_persisting: bool,
+    pub chains: ChainCounts,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,8 +11,11 @@ use crate::{Changes, Execution, Hint, Limits, Store};
 
 /// A command reads its arguments before it does much, so a trial that needs more work has passed.
 const TRIAL_WORK: usize = 50_000;
-/// How those errors start that are `ERR`s, and yet depend on what a trial's keys hold.
-const DATA_ERRORS: [&str; 8] = [
+/// How those errors start that depend on what a trial's keys hold. Any other refuses the chain.
+const DATA_ERRORS: &[&str] = &[
+    "WRONGTYPE",
+    "NOGROUP",
+    "BUSYGROUP",
     "ERR One or more scores can't be converted",
     "ERR no such key",
     "ERR index out of range",
@@ -42,19 +45,19 @@ pub struct StepRunner {
 }
 
 impl StepRunner {
-    /// Runs a step and appends its result. If it is refused for its work or its reply, it has
-    /// changed nothing, and nothing is appended. It is never refused for memory.
+    /// Runs a step and appends its result. If it passes a limit, or `accepts` refuses what it came
+    /// to, it has changed nothing, and nothing is appended.
     pub fn run(
         &mut self,
         step: Step,
-        store: &mut Store,
-        changes: &mut Changes,
-        (now, work): (WallTime, usize),
+        (store, changes): (&mut Store, &mut Changes),
+        (now, limits): (WallTime, Limits),
+        mut accepts: impl FnMut(crate::Trial) -> bool,
         out: &mut Vec<u8>,
     ) -> Execution {
-        let limits = Limits { work, reply_bytes: MAX_STEP_REPLY_BYTES, ..Limits::NONE };
+        let limits = Limits { reply_bytes: MAX_STEP_REPLY_BYTES, ..limits };
         let mut run = |first: Command, second: Option<Command>, out: &mut Vec<u8>| {
-            store.execute_within((first, second), &Hint::NONE, now, changes, out, limits)
+            store.execute_if((first, second), now, changes, out, limits, &mut accepts)
         };
         let (Step { command, role }, [first, second]) = (step, &mut self.commands);
         let Role::PayBack { deadline } = role else {
@@ -117,7 +120,8 @@ impl Trial {
             let mut sample = std::mem::take(&mut self.sample);
             // Some commands read their arguments only once they have found their key, of their
             // type, and in it the member or the group that they name.
-            let named = command.args().nth(1).unwrap_or_default();
+            let key_place = usize::from(command.spec().name == "xgroup");
+            let named = command.args().nth(key_place + 1).unwrap_or_default();
             let samples: [(&str, &[&[u8]]); 7] = [
                 ("set", &[b"0"]),
                 ("hset", &[b"0", b"0"]),
@@ -163,10 +167,7 @@ impl Trial {
         while self.store.take_garbage().is_some() {}
         self.work += work;
         match Reader::new(&self.replies).next() {
-            Ok(Item::Error(it))
-                if it.starts_with("ERR")
-                    && !DATA_ERRORS.iter().any(|data| it.starts_with(data)) =>
-            {
+            Ok(Item::Error(it)) if !DATA_ERRORS.iter().any(|data| it.starts_with(data)) => {
                 Err(it.into())
             }
             _ => Ok(has_written),
@@ -191,7 +192,8 @@ mod tests {
     fn run(store: &mut Store, line: &str, role: Role) -> Vec<Reply> {
         let (bytes, mut out, mut replies) = (encoded(line), Vec::new(), Vec::new());
         let step = Step { command: Command::parse(&bytes).unwrap().0, role };
-        StepRunner::default().run(step, store, &mut Changes::default(), (NOW, 1 << 30), &mut out);
+        let on = (store, &mut Changes::default());
+        StepRunner::default().run(step, on, (NOW, Limits::NONE), |_| true, &mut out);
         let mut unread = &out[..];
         while let Ok((reply, rest)) = Reply::decode(unread) {
             replies.push(reply);
@@ -224,6 +226,9 @@ mod tests {
             "LTRIM k a b",
             "LINSERT k NEAR a b",
             "LREM k x v",
+            "SORT k STORE other",
+            "GEORADIUS k 0 0 1 km STORE other",
+            "XGROUP SETID k g not-an-id",
         ];
         wrong.iter().for_each(|line| assert!(check(line).is_err(), "{line}"));
         let sound = [
@@ -242,6 +247,9 @@ mod tests {
             "LPOP k",
             "SMOVE {a}1 {a}2 m",
             "INCR k",
+            "SORT {a}1 STORE {a}2",
+            "XGROUP SETID k g 0",
+            "XGROUP CREATE k g 0",
         ];
         sound.iter().for_each(|line| assert!(check(line).is_ok(), "{line}"));
         assert!(runner.trial.unwrap().store.is_empty());

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use tidemark_dpr::{Epoch, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{BackupAsk, BackupPart, Link, WorkerToClient};
-use tidemark_store::SnapshotCursor;
 
 use super::context::Context;
 use super::shard::Tap;
@@ -108,9 +107,8 @@ impl Backups {
             tap.earlier.retain(|(version, _)| *version > shard.versions.committed().0);
             tap.earlier.push_back((shown, cursor.clone()));
         }
-        let (mut chunk, budget) =
-            (Vec::new(), cx.config.tuning.snapshot_step_bytes * usize::from(steps));
-        let has_ended = shard.store.snapshot_step(cursor, &mut chunk, budget);
+        let bytes = cx.config.tuning.snapshot_step_bytes * usize::from(steps);
+        let (chunk, has_ended) = cursor.step(&shard.store, shard.receipts.chains(), bytes);
         tap.parts.push(BackupPart::Chunk(shown, chunk.into()));
         if has_ended {
             tap.cursor = None;
@@ -174,8 +172,7 @@ fn tap(
         return Err("another backup is running");
     }
     let (earlier, parts) = Default::default();
-    let tap =
-        shard.tap.insert(Tap { link, cursor: Some(SnapshotCursor::default()), earlier, parts });
+    let tap = shard.tap.insert(Tap { link, cursor: Some(Default::default()), earlier, parts });
     if current != worldline {
         tap.roll_back(current, Version(0));
     }

@@ -29,7 +29,7 @@ const SHORT_WORK_PER_TURN: usize = 50_000_000;
 /// For one request. They must fit in a frame, and are kept as a receipt.
 pub(super) const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES / 4;
 /// As in Redis, the write that crosses the memory limit is taken, but only if it ends this near.
-const MEMORY_SLACK_BYTES: usize = 2 << 20;
+pub(super) const MEMORY_SLACK_BYTES: usize = 2 << 20;
 const MIN_RESERVE_BYTES: usize = 512 << 10;
 /// Long writes may leave as much uncommitted as this many full shards, however many there are.
 const BACKLOG_SHARDS: usize = 4;
@@ -154,6 +154,11 @@ impl Budget {
     #[inline]
     pub fn allows_any(&self) -> bool {
         self.short_work < SHORT_WORK_PER_TURN
+    }
+
+    /// How far below its memory limit the worker is, if it has one.
+    pub fn free_bytes(&self) -> Option<isize> {
+        self.free_bytes
     }
 
     /// Whether commands that may grow the data are refused outright.

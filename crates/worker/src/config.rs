@@ -20,6 +20,9 @@ pub struct Tuning {
     /// How far past that limit, at most, a token's write may be refused with a receipt of its own.
     pub refusal_reserve_bytes: usize,
     pub tombstones: TombstoneLimits,
+    /// A shard begins no chain this many numbers after its oldest whose closing is not committed.
+    /// That bounds its records, and its steps' receipts on other shards.
+    pub max_unsettled_chains: u64,
     /// A shard's log is not compacted while it is shorter than this.
     pub min_log_bytes: u64,
     /// A log with more effects than this is cut for the sake of the next load, whatever its size.
@@ -43,6 +46,7 @@ impl Default for Tuning {
             // The write that crosses the limit may take two of these.
             refusal_reserve_bytes: 3 << 20,
             tombstones: TombstoneLimits::default(),
+            max_unsettled_chains: 1 << 16,
             min_log_bytes: 1 << 20,
             max_log_effects: 2_000_000,
             snapshot_step_bytes: 16 << 10,

@@ -27,6 +27,8 @@ pub(super) enum Timer {
     /// Timeouts, expiry, loads, scrubs, tidying and the planning of snapshots.
     Chores,
     SnapshotStep,
+    /// Chains that were refused or have gone unanswered.
+    Chains,
 }
 
 /// Who is at the other end of an accepted link.

@@ -5,11 +5,14 @@
 //!
 //! A piece is a write like any other, with a version and a receipt, so it is taken only once.
 
-use tidemark_command::Reply;
+use tidemark_command::chain::{Role, Step};
+use tidemark_command::{Command, Reply};
+use tidemark_proto::{put_step, take_step};
 use tidemark_store::{Changes, Store};
 
-/// No command starts with this, for it would have no name.
-const MARK: u8 = 0;
+/// No command starts with these, with or without the prefix that names its database.
+const MARK: [u8; 2] = [0, 0];
+const STEP_MARK: [u8; 2] = [0, 0xC1];
 
 /// How much memory a restore may fill on a worker with this limit. The backup of a cluster that was
 /// full must fit a like one, where the same keys can take more room: trees are packed differently,
@@ -36,15 +39,35 @@ impl<'a> Piece<'a> {
 
     pub fn encode(&self) -> Vec<u8> {
         let head = [self.batch, self.offset as u64, self.batch_bytes as u64].map(u64::to_le_bytes);
-        [&[MARK], head.as_flattened(), self.bytes].concat()
+        [&MARK, head.as_flattened(), self.bytes].concat()
     }
 
     pub fn decode(request: &'a [u8]) -> Option<Self> {
-        let mut bytes = request.strip_prefix(&[MARK])?;
+        let mut bytes = request.strip_prefix(&MARK)?;
         let mut number = || Some(u64::from_le_bytes(*bytes.split_off(..8)?.first_chunk()?));
         let (batch, offset, batch_bytes) = (number()?, number()? as usize, number()? as usize);
         Some(Piece { batch, offset, batch_bytes, bytes })
     }
+}
+
+/// The request with which a restore runs one step of a chain that its backup left unfinished. It is
+/// a write with an ordinary receipt, and its reply is the step's result.
+pub fn encode_step(Step { command, role }: Step) -> Vec<u8> {
+    let mut request = STEP_MARK.to_vec();
+    put_step(&role.pays_back(), &mut request);
+    request.extend_from_slice(command.as_bytes());
+    request
+}
+
+pub(crate) fn decode_step(request: &[u8]) -> Option<Step<'_>> {
+    let mut bytes = request.strip_prefix(&STEP_MARK)?;
+    let role = Role::from_pays_back(take_step(&mut bytes)?);
+    Some(Step { command: Command::parse(bytes).ok()?.0, role })
+}
+
+/// Whether only a restore may send this.
+pub(crate) fn is_import(request: &[u8]) -> bool {
+    Piece::decode(request).is_some() || decode_step(request).is_some()
 }
 
 /// The pieces so far of the batch that a shard is being sent.

@@ -10,6 +10,7 @@
 //! | Component | What it does |
 //! | --- | --- |
 //! | [`Requests`] | The hot path, which keeps to a `budget` and ends in a [`shard`] |
+//! | [`Chains`] | Drives the chains that began here, and runs the steps of others |
 //! | [`Ownership`] | Follows the view: loads, commits, rolls back and releases shards, and keeps the [`tail`] |
 //! | [`Replication`], [`ReplicaHost`] | Carry the logs to the disks. All that blocks is in [`disk`] |
 //! | [`Compactor`], [`Space`], [`Scrubber`] | Keep the files short and the disks from filling, and have the files read back |
@@ -20,6 +21,7 @@
 mod backlog;
 mod backups;
 mod budget;
+mod chains;
 mod config;
 mod context;
 mod copies;
@@ -30,7 +32,7 @@ mod loads;
 mod log_checks;
 mod messages;
 mod ownership;
-mod payload;
+pub mod payload;
 mod preloads;
 mod remote_preloads;
 mod reporting;
@@ -52,10 +54,12 @@ use tidemark_dpr::{ClientId, ClusterId, Now, ShardId, Time, long_turn};
 use tidemark_log::TailMemory;
 use tidemark_membership::UplinkEvent;
 use tidemark_proto::{
-    DiskBacklog, Event, Frame, Frames, Join, Link, Links, LogCheck, NodeToCoordinator, Verdict,
+    DiskBacklog, Event, Frame, Frames, Join, Link, Links, LogCheck, NodeToCoordinator,
+    RequestFrame, Verdict,
 };
 
 use self::backups::Backups;
+use self::chains::Chains;
 pub use self::config::{Tuning, WorkerConfig};
 use self::context::{CHORES_EVERY, Context, Timer, Visitor};
 use self::copies::{Compactor, ReplicaHost, Replication, Scrubber, Space};
@@ -89,6 +93,7 @@ pub enum Exit {
 pub struct Worker {
     cx: Context,
     requests: Requests,
+    chains: Chains,
     ownership: Ownership,
     replication: Replication,
     host: ReplicaHost,
@@ -111,6 +116,7 @@ impl Worker {
     pub fn new(config: WorkerConfig, now: Now) -> Worker {
         Worker {
             requests: Requests::default(),
+            chains: Chains::default(),
             ownership: Ownership::default(),
             replication: Replication::default(),
             host: ReplicaHost::new(&config.on_disk),
@@ -283,6 +289,9 @@ impl Worker {
             }
         }
         self.requests.execute(&mut self.cx, now, &mut batch);
+        if self.chains.has_work() {
+            self.chains.drive(&mut self.cx, now, &mut self.requests);
+        }
         if let Some(view) = &self.cx.view
             && self.cx.uplink.review_lease(now, view.settings.lease)
         {
@@ -296,13 +305,18 @@ impl Worker {
         let mut frames = Frames(bytes);
         while self.cx.links.is_open(link) {
             frames.0 = self.requests.read(&mut self.cx, now, link, frames.0, batch);
+            if let Some((chain, rest)) = RequestFrame::split(frames.0) {
+                self.chains.handle_request(&mut self.cx, now, &mut self.requests, link, chain);
+                frames.0 = rest;
+                continue;
+            }
             let Some(frame) = frames.next() else {
                 return;
             };
             match frame {
                 Ok(Frame::Message(message)) => {
                     self.requests.execute(&mut self.cx, now, batch);
-                    self.handle_message(now.time, link, message);
+                    self.handle_message(now, link, message);
                 }
                 // Any sound request has been read above.
                 Ok(_) | Err(_) => {
@@ -337,6 +351,9 @@ impl Worker {
     pub fn tick(&mut self, now: Now) {
         if self.cx.timers.take(Timer::Chores, now.time) {
             self.do_chores(now);
+        }
+        if self.cx.timers.take(Timer::Chains, now.time) {
+            self.chains.tick(&mut self.cx, now, &mut self.requests);
         }
         if self.cx.timers.take(Timer::SnapshotStep, now.time) {
             self.compactor.step(&mut self.cx, now.time);
@@ -416,6 +433,7 @@ impl Worker {
             shard.writer.tick(now.time);
             cx.garbage.extend(std::iter::from_fn(|| shard.store.take_garbage()));
         }
+        self.chains.do_chores(cx, now.time);
         self.space.review(cx, now.time, &mut self.requests.budget);
         self.compactor.plan(cx, now.time, &mut self.space);
         self.scrubber.scrub(cx, now.time);

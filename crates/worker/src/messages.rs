@@ -3,10 +3,10 @@
 //! What a peer may send depends on how far it is trusted. Anything else closes its link.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Caller, ClientId, ClusterId, Time};
+use tidemark_dpr::{Caller, ClientId, ClusterId, Now, SessionId, Time};
 use tidemark_proto::{
-    ClientToWorker, CoordinatorToNode, Encoded, Feed, Link, Trust, TrustedToWorker, View,
-    WorkerToClient, WorkerToWorker,
+    ClientToWorker, CoordinatorToNode, Encoded, Feed, Link, ONE_CHAIN_CLAIM, Trust,
+    TrustedToWorker, View, WorkerToClient, WorkerToWorker,
 };
 
 use super::context::{Context, Timer, Visitor};
@@ -20,11 +20,13 @@ impl Worker {
         self.subscribers.remove(link);
         self.early_hellos.remove(&link);
         self.witness.forget(link);
+        self.chains.handle_closed(&mut self.cx, now, link);
         self.backups.forget(&mut self.cx, link);
         self.replication.handle_closed(&mut self.cx, now, link);
     }
 
-    pub(super) fn handle_message(&mut self, now: Time, link: Link, message: Encoded<'_>) {
+    pub(super) fn handle_message(&mut self, clocks: Now, link: Link, message: Encoded<'_>) {
+        let now = clocks.time;
         let Some(visitor) = self.cx.visitor(link) else {
             return self.handle_answer(now, link, message);
         };
@@ -34,7 +36,7 @@ impl Worker {
         } else if is_peer && let Some(message) = message.decode() {
             self.handle_trusted(now, link, visitor, message);
         } else if is_peer && let Some(message) = message.decode() {
-            self.handle_owner(now, link, visitor, message);
+            self.handle_owner(clocks, link, visitor, message);
         } else {
             tracing::warn!("closing a connection that sent a malformed frame");
             self.close(now, link);
@@ -47,6 +49,8 @@ impl Worker {
             self.handle_coordinator(now, link, message);
         } else if let Some(WorkerToWorker::Ack(shard, ack)) = message.decode() {
             self.replication.handle_ack(&mut self.cx, now, link, shard, ack);
+        } else if let Some(WorkerToWorker::StepResults(results)) = message.decode() {
+            self.chains.handle_results(&mut self.cx, now, link, results);
         } else {
             self.close(now, link);
         }
@@ -82,6 +86,10 @@ impl Worker {
                     requests::release_receipt(cx, now, shard, Caller::Slot(client, slot), serial);
                 }
             }
+            ClientToWorker::ChainReceived(shard, name) => {
+                let caller = Caller::Session(visitor.receipt_name(name));
+                requests::release_receipt(cx, now, shard, caller, ONE_CHAIN_CLAIM);
+            }
             ClientToWorker::RequestsFor(worker) => {
                 let is_misdirected = worker != cx.config.member.incarnation;
                 cx.set_visitor(link, Visitor { is_misdirected, ..visitor });
@@ -111,9 +119,9 @@ impl Worker {
         }
     }
 
-    /// From the owner of a shard that has a copy here.
-    fn handle_owner(&mut self, now: Time, link: Link, visitor: Visitor, message: WorkerToWorker) {
-        let cx = &mut self.cx;
+    /// From the owner of a shard that has a copy here, or a chain with a step here.
+    fn handle_owner(&mut self, clocks: Now, link: Link, visitor: Visitor, message: WorkerToWorker) {
+        let (cx, now) = (&mut self.cx, clocks.time);
         match message {
             WorkerToWorker::JobsFor(cluster, replica_host)
                 if replica_host == cx.config.member.incarnation
@@ -121,12 +129,20 @@ impl Worker {
             {
                 cx.set_visitor(link, Visitor { owner_in: Some(cluster), ..visitor });
             }
+            WorkerToWorker::Steps(steps)
+                if cx.view.as_ref().is_some_and(|view| Some(view.cluster) == visitor.owner_in) =>
+            {
+                self.chains.handle_steps(cx, clocks, &mut self.requests, link, steps);
+            }
             WorkerToWorker::Job(shard, revision, job) => {
                 if !self.host.handle_job(cx, now, link, shard, revision, job) {
                     self.close(now, link);
                 }
             }
-            WorkerToWorker::JobsFor(..) | WorkerToWorker::Ack(..) => self.close(now, link),
+            WorkerToWorker::JobsFor(..)
+            | WorkerToWorker::Ack(..)
+            | WorkerToWorker::Steps(_)
+            | WorkerToWorker::StepResults(_) => self.close(now, link),
         }
     }
 
@@ -223,7 +239,8 @@ impl Worker {
             self.reporter.count_undone(cx, worldline);
         }
         // First, because the cut of a shard that has changed hands is another owner's.
-        if !matches!(feed, Feed::Step(step) if !step.changes_layout()) {
+        let has_layout = !matches!(feed, Feed::Step(step) if !step.changes_layout());
+        if has_layout {
             self.ownership.follow_layout(cx, now);
             self.replication.follow_layout(cx, now);
             self.host.ask_to_delete(cx, false);
@@ -241,6 +258,16 @@ impl Worker {
         if is_new_worldline {
             self.compactor.handle_rollback(cx);
         }
+        if has_layout || is_new_worldline {
+            self.chains.follow(cx, now);
+        }
+    }
+}
+
+impl Visitor {
+    /// The name under which the receipt of one of its chains is kept.
+    pub fn receipt_name(self, given: SessionId) -> SessionId {
+        SessionId(receipt_id(ClientId(given.0), self.trust).0)
     }
 }
 

@@ -2,7 +2,7 @@
 //! receipts' length.
 
 /// The payload is empty if both are, so that a version that only read is never written.
-pub(super) fn pack<T>(
+pub fn pack<T>(
     mut effects: Vec<u8>,
     write_receipts: impl FnOnce(&mut Vec<u8>) -> T,
 ) -> (Vec<u8>, T) {
@@ -15,7 +15,7 @@ pub(super) fn pack<T>(
     (effects, result)
 }
 
-pub(super) fn unpack(payload: &[u8]) -> Option<(&[u8], &[u8])> {
+pub fn unpack(payload: &[u8]) -> Option<(&[u8], &[u8])> {
     let (both, receipts_bytes) = payload.split_last_chunk()?;
     let start =
         both.len().checked_sub(usize::try_from(u64::from_le_bytes(*receipts_bytes)).ok()?)?;

@@ -11,12 +11,12 @@ const RARE_CHECKPOINTS: &str = "--checkpoint-ms 2000 --max-loss-ms 30000 --op-ti
 /// A paused worker is waited for, and not evicted.
 const LONG_LEASE: &str = "--lease-ms 60000 --max-loss-ms 60000 --op-timeout-ms 1000";
 
-fn pid(cluster: &Cluster, role: &str, node: u16) -> u32 {
+pub fn pid(cluster: &Cluster, role: &str, node: u16) -> u32 {
     cluster.status().pids_where(|process| process["role"] == role && process["node"] == node)[0]
 }
 
 /// Unlike the signal alone, it returns only once no thread of the process can run.
-fn pause(pid: u32) {
+pub fn pause(pid: u32) {
     signal(pid, Signal::STOP);
     let is_stopped = |task: std::io::Result<std::fs::DirEntry>| {
         std::fs::read_to_string(task.unwrap().path().join("stat")).unwrap().contains(") T ")

@@ -13,7 +13,12 @@
 //! may have been undone by a rollback ([`Losses`]). Such a write is *doubted*: it runs only as a
 //! retry, which nobody but a live caller sends. And a write that is refused needs a receipt too, or
 //! its stamp must be [closed](Receipts::close), so that no other attempt at it runs later.
+//!
+//! What a shard knows of [`Chains`] is kept here too, since it must be logged and undone in the
+//! same way.
 
+mod chain_callers;
+mod chains;
 mod losses;
 mod notes;
 mod replies;
@@ -31,6 +36,8 @@ use indexmap::IndexMap;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 
+use self::chains::ChainsUndo;
+pub use self::chains::{ChainRecord, Chains, ChainsCursor, StepId, StepVerdict};
 pub use self::losses::Losses;
 pub use self::replies::{INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES};
 use self::sessions::{Changes, Receipt, Sessions};
@@ -103,11 +110,11 @@ pub enum Verdict<'a> {
 
 /// Takes back one version's changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ReceiptsUndo(Changes, Filled);
+pub struct ReceiptsUndo(Changes, Filled, ChainsUndo);
 
 impl ReceiptsUndo {
     pub fn bytes(&self) -> usize {
-        self.0.memory_bytes()
+        self.0.memory_bytes() + self.2.bytes
     }
 }
 
@@ -120,6 +127,7 @@ pub struct ReceiptsCursor {
     unfinished: Option<(ClientId, u16)>,
     /// The generations of tombstones that are still to be written, from and to.
     generations: Option<(usize, usize)>,
+    chains: ChainsCursor,
 }
 
 /// The inputs to one step of the search for expired receipts.
@@ -170,6 +178,8 @@ enum Entry<S = Slot, R = Receipt, A = Ages> {
     Uptime(Uptime),
     Forgotten(Stamp),
     Closed([Stamp; 2]),
+    /// An entry about chains follows.
+    Chain,
 }
 
 struct Journal<'a>(&'a mut Vec<u8>);
@@ -223,6 +233,7 @@ pub struct CorruptReceipts;
 pub struct Receipts {
     slots: Slots,
     sessions: Sessions,
+    chains: Chains,
     /// The newest stamp of any receipt that has expired. Refusing unknown requests up to it makes
     /// expiry safe, however early it comes.
     horizon: Stamp,
@@ -251,7 +262,7 @@ impl Receipts {
     /// The memory that receipts take, with their replies and tombstones, but not their undo.
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.sessions.memory_bytes() + self.slots.memory_bytes()
+        self.sessions.memory_bytes() + self.slots.memory_bytes() + self.chains.memory_bytes()
     }
 
     /// The part of that which is in slots.
@@ -267,7 +278,7 @@ impl Receipts {
     /// The memory that the open version's undo takes.
     #[inline]
     pub fn undo_bytes(&self) -> usize {
-        self.sessions.changes.memory_bytes()
+        self.sessions.changes.memory_bytes() + self.chains.undo_bytes()
     }
 
     /// Whether anything has changed since the last [`seal`](Self::seal).
@@ -276,6 +287,7 @@ impl Receipts {
             || !self.slots.changed.is_empty()
             || self.ages.is_changed
             || self.logs_stamps
+            || self.chains.is_changed()
     }
 
     /// Starts to fetch what checking a write in this slot will touch.
@@ -414,7 +426,13 @@ impl Receipts {
         if std::mem::take(&mut self.logs_stamps) {
             self.write_stamps(&mut journal);
         }
-        ReceiptsUndo(self.sessions.seal(&mut journal), self.slots.seal(&mut journal))
+        let (sessions, slots) = (self.sessions.seal(&mut journal), self.slots.seal(&mut journal));
+        ReceiptsUndo(sessions, slots, self.chains.seal(log))
+    }
+
+    /// Learns that the version with this undo is committed.
+    pub fn commit(&mut self, sealed: &ReceiptsUndo) {
+        self.chains.commit(&sealed.2);
     }
 
     fn write_stamps(&self, journal: &mut Journal) {
@@ -422,7 +440,8 @@ impl Receipts {
         journal.write(Entry::Closed(self.closed));
     }
 
-    pub fn undo(&mut self, ReceiptsUndo(changes, filled): ReceiptsUndo) {
+    pub fn undo(&mut self, ReceiptsUndo(changes, filled, chains): ReceiptsUndo) {
+        self.chains.undo(chains);
         self.sessions.undo(changes);
         self.slots.undo(filled);
     }
@@ -457,6 +476,10 @@ impl Receipts {
                 let next = clients.get(&id).and_then(|it| it.write(id, first, limit, &mut journal));
                 cursor.unfinished = next.map(|slot| (id, slot));
             } else {
+                let room = limit.saturating_sub(journal.0.len());
+                if !self.chains.snapshot_step(&mut cursor.chains, journal.0, room) {
+                    return false;
+                }
                 journal.write(Entry::Ages(&self.ages));
                 return true;
             }
@@ -491,6 +514,7 @@ impl Receipts {
                 Entry::Generation(newest, added_at, tombstones) => {
                     self.sessions.tombstones.load(newest, added_at, tombstones);
                 }
+                Entry::Chain => bytes = self.chains.apply(bytes)?,
                 Entry::Ages(ages) => self.ages = ages,
                 Entry::Uptime(uptime) => self.ages.uptime = uptime,
                 Entry::Slot(slot, held) => {
@@ -513,7 +537,7 @@ impl Hash for Receipts {
         sessions.collect::<BTreeMap<_, _>>().hash(state);
         self.slots.clients.iter().collect::<BTreeMap<_, _>>().hash(state);
         (&self.sessions.tombstones, &self.sessions.changes, &self.slots.changed).hash(state);
-        (self.horizon, &self.ages, self.sweep).hash(state);
+        (self.horizon, &self.ages, self.sweep, &self.chains).hash(state);
         (self.forgotten, self.closed, self.logs_stamps).hash(state);
     }
 }

@@ -3,21 +3,19 @@
 //!
 //! ```text
 //! slot    = 0 u8 | length u32 | client u128 | slot u16 | serial u64 | stamp u64 | replies
-//! session = 1 u8 | length u32 | its entry or a closed stamp's, as in the log
+//! entries = 1 u8 | length u32 | a session's receipt, a closed stamp or a change to a chain, as in the log
 //! ```
 //!
 //! Releases and expiry leave no note. A receipt that outlives either refuses or answers the same
 //! attempts as before, and expires again.
 
-use super::sessions::Receipt;
 use super::slots::Slot;
-use super::stamps::Ages;
 use super::{Caller, Claim, CorruptReceipts, Entry, Journal, Receipts, Stamp};
-use crate::Version;
 use crate::append::{append_array, append_first, read_fresh};
+use crate::{SessionId, Version};
 
 const SLOT: u8 = 0;
-const SESSION: u8 = 1;
+const ENTRIES: u8 = 1;
 const HEAD_BYTES: usize = 5;
 const SLOT_FIELDS_BYTES: usize = 34;
 
@@ -45,12 +43,21 @@ impl Receipts {
     /// Notes a session's receipt as it now is. A repeat changes nothing in a slot.
     pub fn note_pin(&self, claim: &Claim, notes: &mut Vec<u8>) {
         let Caller::Session(id) = claim.caller else { return };
-        note_entry(Entry::Session(id, self.sessions.receipts.get(&id)), notes);
+        note_entries(Some(notes), |note| self.note_session(id, note));
+    }
+
+    #[inline]
+    pub(super) fn note_session(&self, id: SessionId, note: Option<&mut Vec<u8>>) {
+        if let Some(note) = note {
+            Journal(note).write(Entry::Session(id, self.sessions.receipts.get(&id)));
+        }
     }
 
     /// Notes the stamp that has just been closed.
     pub fn note_closed(&self, notes: &mut Vec<u8>) {
-        note_entry(Entry::Closed(self.closed), notes);
+        note_entries(Some(notes), |note| {
+            note.map(|it| Journal(it).write(Entry::Closed(self.closed)))
+        });
     }
 
     /// Appends to `log` what [`seal`](Self::seal) would have, for the notes made in `version`.
@@ -66,12 +73,19 @@ impl Receipts {
     }
 }
 
-fn note_entry(entry: Entry<&Slot, &Receipt, &Ages>, notes: &mut Vec<u8>) {
+/// Makes one note of the entries that `write` appends, if notes are kept.
+#[inline]
+pub(super) fn note_entries<T>(
+    notes: Option<&mut Vec<u8>>,
+    write: impl FnOnce(Option<&mut Vec<u8>>) -> T,
+) -> T {
+    let Some(notes) = notes else { return write(None) };
     let start = notes.len();
-    notes.extend_from_slice(&[SESSION; HEAD_BYTES]);
-    Journal(notes).write(entry);
+    notes.extend_from_slice(&[ENTRIES; HEAD_BYTES]);
+    let result = write(Some(notes));
     let len = (notes.len() - start - HEAD_BYTES) as u32;
     notes[start + 1..start + HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
+    result
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
@@ -81,7 +95,7 @@ fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
 fn log_note(notes: &mut &[u8], version: Version, log: &mut Vec<u8>) -> Option<()> {
     let ([kind], len) = (take(notes)?, u32::from_le_bytes(take(notes)?));
     let note = &mut notes.split_off(..len as usize)?;
-    if kind == SESSION {
+    if kind == ENTRIES {
         log.extend_from_slice(note);
         return Some(());
     }

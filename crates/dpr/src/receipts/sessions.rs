@@ -15,7 +15,7 @@ use super::slots::Slot;
 use super::stamps::{Ages, Uptime};
 use super::table::SessionTable;
 use super::tombstones::{Added, Tombstone, Tombstones};
-use super::{Attempt, Claim, Entry, Journal, Stamp, Verdict};
+use super::{Attempt, Caller, Claim, Entry, Journal, Stamp, Verdict};
 use crate::probe::{planted, reached};
 use crate::{SessionId, Version};
 
@@ -209,6 +209,18 @@ impl Sessions {
                 self.changes.note(id, self.receipts.push(id, new));
             }
         }
+    }
+
+    /// Gives a receipt that holds `old` other replies, as of the open version.
+    pub fn amend(&mut self, id: SessionId, old: &[u8], open: Version, replies: &[u8]) {
+        let Some(held) = self.receipts.get(&id).filter(|it| it.replies.get() == Some(old)) else {
+            return;
+        };
+        let Receipt { number, fingerprint, stamp, version, .. } = *held;
+        let (caller, attempt) = (Caller::Session(id), Attempt::First);
+        let version =
+            if planted("chains: the stored reply keeps its old version") { version } else { open };
+        self.record(id, &Claim { caller, number, fingerprint, stamp, attempt }, version, replies);
     }
 
     /// Releases the session's receipt if its number `has_arrived`. A pinned one stays, without its

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use hyper::{Request, header};
 use serde_json::{Value, json};
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_proto::{ClusterStatus, ShardStatus, WorkerId};
+use tidemark_proto::{ChainCounts, ClusterStatus, ShardStatus, WorkerId};
+use tidemark_runtime::Clock;
 
 use super::{ASK_TIMEOUT, Admin};
 use crate::http::{self, Endpoint};
@@ -89,6 +91,13 @@ impl Report {
         self.status.is_some() && self.shards().iter().all(ShardStatus::serves)
     }
 
+    /// Of the shards that have reported, and the age of the oldest that is unfinished.
+    pub fn chains(&self) -> (ChainCounts, Duration) {
+        let states = self.shards().iter().filter_map(|shard| shard.state.as_ref());
+        let counts: ChainCounts = states.map(|state| state.chains).sum();
+        (counts, counts.oldest_age(Clock::new().now().wall))
+    }
+
     pub fn shards_of(&self, process: &Process) -> Vec<ShardId> {
         let owned = self.shards().iter().filter(|shard| Some(shard.worker) == worker_id(process));
         owned.map(|shard| shard.shard).collect()
@@ -97,6 +106,7 @@ impl Report {
     /// The shape that docs/contract.md fixes, and more.
     pub fn to_json(&self) -> Value {
         let status = self.status.as_ref();
+        let (chains, oldest_age) = self.chains();
         let process = |process: &Process| {
             json!({
                 "role": process.role.name(), "node": process.node, "pid": process.pid,
@@ -110,6 +120,10 @@ impl Report {
             "worldline": status.map_or(0, |status| status.worldline.0),
             "leader": status.map(|status| status.leader),
             "draining": status.map_or(&[][..], |status| &status.draining),
+            "chains": {
+                "begun": chains.begun, "failed": chains.failed, "unfinished": chains.unfinished,
+                "oldest_ms": oldest_age.as_millis() as u64, "step_receipts": chains.step_receipts,
+            },
             "problems": self.problems,
             "processes": self.processes.iter().filter(|p| p.node.is_some()).map(process).collect::<Value>(),
             // `up` itself belongs to no node, and nothing restarts it.
@@ -132,6 +146,7 @@ fn shard_json(shard: &ShardStatus) -> Value {
         "keys": state.map_or(0, |state| state.keys),
         "memory_bytes": state.map_or(0, |state| state.memory_bytes),
         "receipt_bytes": state.map_or(0, |state| state.receipt_bytes),
+        "unfinished_chains": state.map_or(0, |state| state.chains.unfinished),
         "disk_bytes": state.map_or(0, |state| state.disk_bytes),
         "operations": state.map_or(0, |state| state.operations),
         "undone_operations": state.map_or(0, |state| state.undone_operations),

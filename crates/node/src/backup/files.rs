@@ -3,6 +3,9 @@
 //! A shard's file is records of `version u64 | length u64 | effects`, little-endian, in the order in
 //! which they arrived. Version 0 marks a chunk of the snapshot. The manifest has each file's
 //! checksum, and the cut: records after it are in the file but not in the backup.
+//!
+//! If the manifest says so, what stands for effects is a payload as in the log, whose receipts are
+//! those of chains.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -11,9 +14,10 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{ShardId, Version};
+use tidemark_dpr::{Receipts, ShardId, Version};
 use tidemark_log::{DiskFs, Fs};
 use tidemark_store::{Loader, Store, check_effects};
+use tidemark_worker::payload::unpack;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::BackupError;
@@ -25,6 +29,9 @@ pub(super) const CHUNK: Version = Version(0);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     format: u32,
+    /// False in the backups of releases that had no chains.
+    #[serde(default)]
+    has_chains: bool,
     /// When the cut was chosen.
     pub taken_at: String,
     pub shards: Vec<Entry>,
@@ -127,7 +134,7 @@ impl Manifest {
         taken_at: String,
         shards: Vec<Entry>,
     ) -> Result<Manifest, BackupError> {
-        let manifest = Manifest { format: FORMAT, taken_at, shards };
+        let manifest = Manifest { format: FORMAT, has_chains: true, taken_at, shards };
         let (draft, path) = (dir.join("manifest.new"), dir.join(MANIFEST));
         let write = || {
             let mut file = create(&draft)?;
@@ -159,25 +166,42 @@ impl Manifest {
             return Err(BackupError::damaged(&path, "it leaves out a shard"));
         }
         for shard in ShardId::all(manifest.shards.len()) {
-            manifest.read(dir, shard, |_, effects| {
+            manifest.read(dir, shard, |_, record| {
+                let (effects, chains) = manifest.split(record)?;
+                Receipts::default().apply(chains).map_err(|error| error.to_string())?;
                 check_effects(effects).map(drop).map_err(|error| error.to_string())
             })?;
         }
         Ok(manifest)
     }
 
-    /// One shard as it was at the cut.
-    pub(super) fn load(&self, dir: &Path, shard: ShardId) -> Result<Store, BackupError> {
+    /// A record's effects, and its entries about chains.
+    fn split<'a>(&self, record: &'a [u8]) -> Result<(&'a [u8], &'a [u8]), &'static str> {
+        match self.has_chains && !record.is_empty() {
+            true => unpack(record).ok_or("a record is cut short"),
+            false => Ok((record, &[])),
+        }
+    }
+
+    /// One shard as it was at the cut, with what it knew of chains.
+    pub(super) fn load(
+        &self,
+        dir: &Path,
+        shard: ShardId,
+    ) -> Result<(Store, Receipts), BackupError> {
         let (mut loader, cut) = (Loader::new(rand::random()), self.shards[shard.index()].version);
+        let mut receipts = Receipts::default();
         for wanted in [CHUNK..=CHUNK, CHUNK.next()..=cut] {
-            self.read(dir, shard, |version, effects| {
+            self.read(dir, shard, |version, record| {
                 if wanted.contains(&version) {
+                    let (effects, chains) = self.split(record)?;
+                    receipts.apply(chains).map_err(|error| error.to_string())?;
                     loader.apply(effects).map_err(|error| error.to_string())?;
                 }
                 Ok(())
             })?;
         }
-        Ok(loader.finish())
+        Ok((loader.finish(), receipts))
     }
 
     /// Gives `take` each record. The checksum is known to be right only if it returns `Ok`.
@@ -215,6 +239,7 @@ mod tests {
     use tidemark_command::{Command, encode_command};
     use tidemark_dpr::WallTime;
     use tidemark_store::Changes;
+    use tidemark_worker::payload::pack;
 
     use super::*;
 
@@ -233,12 +258,12 @@ mod tests {
         let (expected, beyond) = (store.digest(), set(&mut store, b"never committed"));
         let mut file = ShardFile::create(dir.path(), shard).unwrap();
         for (version, effects) in [(Version(7), inside), (CHUNK, chunk), (Version(8), beyond)] {
-            file.append(version, &effects).unwrap();
+            file.append(version, &pack(effects, |_| ()).0).unwrap();
         }
         Manifest::write(dir.path(), String::new(), vec![file.finish(Version(7)).unwrap()]).unwrap();
 
         let mut manifest = Manifest::verify(dir.path()).unwrap();
-        assert_eq!(manifest.load(dir.path(), shard).unwrap().digest(), expected);
+        assert_eq!(manifest.load(dir.path(), shard).unwrap().0.digest(), expected);
         manifest.shards[0].version = Version(8);
         assert!(manifest.load(dir.path(), shard).is_err(), "the checksum covers the cut");
     }
@@ -247,7 +272,7 @@ mod tests {
     fn a_check_refuses_effects_that_would_not_load_although_their_checksum_is_right() {
         let (dir, effects) = (tempfile::tempdir().unwrap(), set(&mut Store::new(1), b"value"));
         let mut file = ShardFile::create(dir.path(), ShardId(0)).unwrap();
-        file.append(CHUNK, &effects[..effects.len() - 1]).unwrap();
+        file.append(CHUNK, &pack(effects[..effects.len() - 1].into(), |_| ()).0).unwrap();
         Manifest::write(dir.path(), String::new(), vec![file.finish(Version(1)).unwrap()]).unwrap();
         assert!(matches!(Manifest::verify(dir.path()), Err(BackupError::Damaged { .. })));
     }

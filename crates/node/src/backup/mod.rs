@@ -8,6 +8,7 @@
 //! that is to hold it. So the new cluster may have any number of shards, nodes and copies. It is
 //! closed to everyone else from before the first write until after the last is committed.
 
+mod chains;
 mod files;
 mod net;
 mod restore;

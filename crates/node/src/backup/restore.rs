@@ -33,8 +33,10 @@ pub fn restore(
     if !target.claim().map_err(BackupError::partial)? {
         return Err(BackupError::ClusterInUse);
     }
+    let mut chains = Vec::new();
     for shard in ShardId::all(manifest.shards.len()) {
-        let store = manifest.load(dir, shard).map_err(BackupError::partial)?;
+        let (store, receipts) = manifest.load(dir, shard).map_err(BackupError::partial)?;
+        chains.push(receipts);
         keys += store.len();
         store
             .export()
@@ -43,6 +45,7 @@ pub fn restore(
             .map_err(BackupError::partial)?;
         progress(shard.index() + 1, manifest.shards.len());
     }
+    super::chains::settle(&chains, &mut target).map_err(BackupError::partial)?;
     target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::partial)?;
     Ok(keys)
 }

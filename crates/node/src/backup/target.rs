@@ -6,12 +6,13 @@ use std::io;
 use std::time::Duration;
 
 use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
+use tidemark_command::chain::Step;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_command::{Database, Reply, encode_command, shard_of};
-use tidemark_dpr::{NodeId, Session, SessionId, ShardId, Time};
+use tidemark_dpr::{ChainNumber, NodeId, Session, SessionId, ShardId, Time};
 use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
 use tidemark_store::ExportedKey;
-use tidemark_worker::import::Piece;
+use tidemark_worker::import::{Piece, encode_step};
 
 use super::BackupError;
 use crate::Cluster;
@@ -35,6 +36,8 @@ pub(super) enum Stop {
     Replaced,
     #[error("shard {0} answered {1}")]
     Refused(ShardId, String),
+    #[error("the backup lacks the receipts of chain {1} of shard {0}")]
+    Unsettled(ShardId, ChainNumber),
     #[error(transparent)]
     Request(#[from] Failure),
     #[error(transparent)]
@@ -172,6 +175,11 @@ impl Target {
             };
         }
         Ok(())
+    }
+
+    /// Runs a step of a chain, and gives its result.
+    pub fn run_step(&mut self, step: Step) -> Result<Vec<u8>, Stop> {
+        Ok(self.run(shard_of(step.slot(), self.shards), &encode_step(step))?.replies.into_vec())
     }
 
     /// Runs one operation.

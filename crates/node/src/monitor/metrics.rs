@@ -8,7 +8,8 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidemark_proto::{ClusterStatus, Latencies, Readings, ShardState, ShardStatus};
+use tidemark_proto::{ChainCounts, ClusterStatus, Latencies, Readings, ShardState, ShardStatus};
+use tidemark_runtime::Clock;
 
 use crate::{Process, State};
 
@@ -29,6 +30,7 @@ pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
         readings(registry, &status.readings);
         shards(registry, &status.shards);
         shard_states(registry, &status.shards);
+        chains(registry, &status.shards);
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, registry).expect("a string has room");
@@ -97,6 +99,24 @@ fn shard_states(registry: &mut Registry, shards: &[ShardStatus]) {
         })
     });
     gauges(registry, "copy_lag_bytes", "Log that a node's copy has yet to sync", lags);
+}
+
+/// By shard, because a sum would fall and rise again whenever a shard was silent.
+fn chains(registry: &mut Registry, shards: &[ShardStatus]) {
+    let counts = || shards.iter().filter_map(|s| Some((shard_label(s), s.state.as_ref()?.chains)));
+    let begun = counts().map(|(labels, chains)| (labels, chains.begun));
+    counters(registry, "shard_chains", "Chains whose first steps it ran", begun);
+    let failed = counts().map(|(labels, chains)| (labels, chains.failed));
+    counters(registry, "shard_failed_chains", "Those in which a step failed on the data", failed);
+    let mut gauge = |name, help, read: &dyn Fn(ChainCounts) -> f64| {
+        gauges(registry, name, help, counts().map(|(labels, chains)| (labels, read(chains))));
+    };
+    let now = Clock::new().now().wall;
+    gauge("shard_unfinished_chains", "Those that are not over", &|it| it.unfinished as f64);
+    gauge("shard_oldest_chain_seconds", "The age of the oldest of those", &|chains| {
+        chains.oldest_age(now).as_secs_f64()
+    });
+    gauge("shard_step_receipts", "Results of steps that it keeps", &|it| it.step_receipts as f64);
 }
 
 fn shard_label(shard: &ShardStatus) -> Labels {

@@ -10,7 +10,12 @@ use super::generate::{Generator, TEMPLATES, templates};
 use super::{Shard, encode};
 use crate::StepRunner;
 
-const DEPEND_ON_DATA: [&str; 9] = [
+const DEPEND_ON_DATA: &[&str] = &[
+    "WRONGTYPE",
+    "INSUFFICIENT",
+    "NOGROUP",
+    "BUSYGROUP",
+    "INVALIDOBJ",
     "would overflow",
     "not an integer",
     "could not decode",
@@ -42,7 +47,9 @@ fn a_command_is_refused_if_and_only_if_its_arguments_are_wrong_whatever_the_data
                 refused += 1;
             } else if let Reply::Error(error) = reply {
                 let is_known = DEPEND_ON_DATA.iter().any(|words| error.contains(words));
-                assert!(is_known || !error.starts_with("ERR"), "{words:?} passed: {error}");
+                // A pattern of `SORT` takes its keys from the data.
+                let is_pattern = error.starts_with("CROSSSLOT") && encoded.contains(&b'*');
+                assert!(is_known || is_pattern, "{words:?} passed: {error}");
             }
         }
     }

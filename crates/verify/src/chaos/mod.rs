@@ -59,6 +59,9 @@ pub struct Args {
     /// It implies `--on-crash rollback`
     #[arg(long, value_name = "REQUESTS", conflicts_with_all = ["faults", "cluster"])]
     flood: Option<usize>,
+    /// Have a share of the operations be chains, on the native client, tokens and connections
+    #[arg(long, conflicts_with = "flood")]
+    chains: bool,
     // This checks a cluster on real machines (journal/36-faults-on-real-machines.md). No gain was
     // measured. It is off because it injects no faults, and cannot judge whether a rollback had a
     // cause. Use it when the faults are someone else's, with `--password-file` if that cluster has
@@ -214,6 +217,7 @@ fn mix(args: &Args) -> Mix {
         rate,
         is_flood: false,
         has_scripts: args.scripts,
+        has_chains: args.chains,
     };
     args.flood.map_or(mix, |requests| Mix {
         // A margin, for the sessions that are between requests at any instant.

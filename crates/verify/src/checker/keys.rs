@@ -260,6 +260,7 @@ impl<'a> Search<'a> {
             Action::Set => (op.id.value(), Value::Ok),
             Action::Swap => (op.id.value(), current),
             Action::Take => (0, current),
+            Action::Chain => unreachable!("chains have keys of their own"),
         };
         self.seen_by(n).is_none_or(|seen| seen == reply).then_some(next)
     }

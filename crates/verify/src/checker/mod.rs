@@ -7,8 +7,11 @@
 //!    final read, and all that those follow in their sessions or observed. None of it may be lost.
 //! 3. `keys` searches for a linearization of that set on each key, ending in the final read.
 //!
+//! A chain is one operation of its session. `chains` holds its steps against the final read.
+//!
 //! An operation whose fate nothing shows is left out, so the checker raises no false alarm.
 
+mod chains;
 mod keys;
 mod plain;
 mod sessions;
@@ -39,6 +42,7 @@ pub enum Rule {
     OneSecondAtMost,
     LinearizableKeys,
     AnswerIsFinal,
+    WholeOrNotAtAll,
     /// An operation takes effect once in all, and a write's retry gives its original reply.
     ExactlyOnce,
     /// What got `TRYAGAIN` never runs.
@@ -85,6 +89,11 @@ pub struct Tally {
     /// Results on the durable port.
     pub final_answers: u64,
     pub losses_told_by_waits: u64,
+    pub whole_chains: u64,
+    /// Those that the cluster finished although no client was given their reply.
+    pub whole_chains_unanswered: u64,
+    /// Answered with a failed condition.
+    pub refused_chains: u64,
     /// The most time between the first reply and the last send that one rollback cost a session.
     pub longest_loss_ms: u64,
 }
@@ -121,6 +130,14 @@ impl fmt::Display for Report {
             "{final_answers} results on the durable port, {losses_told_by_waits} losses told by \
              waits on the fast port"
         )?;
+        let Tally { whole_chains, whole_chains_unanswered, refused_chains, .. } = self.tally;
+        if whole_chains + refused_chains > 0 {
+            writeln!(
+                f,
+                "{whole_chains} chains whole ({whole_chains_unanswered} unanswered), \
+                 {refused_chains} refused by a condition"
+            )?;
+        }
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
         match self.violations.len() as u64 + self.violations_not_shown {
             0 => f.write_str("no violation"),
@@ -134,7 +151,7 @@ pub fn check(history: &History) -> Report {
     let mut checker = Checker {
         history,
         ops: Vec::new(),
-        by_id: vec![Vec::new(); history.workload.shards()],
+        by_id: vec![Vec::new(); history.workload.shards() + 1],
         report: Report::default(),
     };
     let (mut endings, mut connections) = (Vec::new(), Vec::new());
@@ -210,7 +227,7 @@ struct KeyOps<'a> {
 struct Checker<'a> {
     history: &'a History,
     ops: Vec<Op>,
-    /// By shard and serial.
+    /// By shard and serial. The last are chains.
     by_id: Vec<Vec<Option<OpIndex>>>,
     report: Report,
 }
@@ -276,7 +293,9 @@ impl<'a> Checker<'a> {
             has_committed[op.id.shard.index()] |=
                 matches!(op.fate, Fate::Survived(Proof::Committed(_)));
         }
-        for shard in ShardId::all(has_committed.len()).filter(|id| !has_committed[id.index()]) {
+        for shard in
+            ShardId::all(self.history.workload.shards()).filter(|id| !has_committed[id.index()])
+        {
             let summary = format!("shard {shard} committed nothing sent after the faults ended");
             self.flag(Rule::Progress, &summary, |_| Vec::new());
         }

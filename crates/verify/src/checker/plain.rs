@@ -6,7 +6,7 @@
 use tidemark_dpr::Time;
 
 use super::{At, Checker, Fate, OpIndex, Proof, Rule};
-use crate::history::{Ask, Outcome, SessionKind, Value};
+use crate::history::{Action, Ask, Outcome, SessionKind, Value};
 
 /// What a connection was told.
 #[derive(Default)]
@@ -41,6 +41,8 @@ impl Checker<'_> {
                 self.ops[op as usize].answer = Some((event.replied, value));
                 if self.kind_of(at) == SessionKind::Durable {
                     self.report.tally.final_answers += 1;
+                    connection.committed.push((op, at));
+                } else if self.op(op).action == Action::Chain {
                     connection.committed.push((op, at));
                 } else if self.op(op).action.is_write() {
                     connection.unsettled.push(op);
@@ -77,6 +79,7 @@ impl Checker<'_> {
         for op in &self.ops {
             if let Fate::Survived(Proof::Committed(at)) = op.fate
                 && op.action.is_write()
+                && op.action != Action::Chain
             {
                 commits[op.id.shard.index()].push((op.sent, at));
             }

@@ -108,7 +108,8 @@ impl Checker<'_> {
     fn may_doubt(&self, dialogue: &Dialogue, index: OpIndex, at: At) -> bool {
         let is_old = self.may_roll_back(dialogue.token_asked_at, self.event(at).replied);
         let Op { id, action, .. } = self.op(index);
-        let is_pinned = dialogue.pins.contains(&id.shard) && !self.history.may_expire;
+        let is_pinned = dialogue.pins.contains(&self.history.workload.first_shard(id))
+            && !self.history.may_expire;
         self.kind_of(at) == SessionKind::Token
             && action.is_write()
             && (is_old || (self.history.may_forget && !is_pinned))
@@ -158,7 +159,10 @@ impl Checker<'_> {
             self.report.tally.retries_answered += 1;
             // `OOM` may have left no receipt.
             let Op { id, action, .. } = self.op(index);
-            dialogue.pins.extend((action.is_write() && !is_refused).then_some(id.shard));
+            let shard = self.history.workload.first_shard(id);
+            dialogue.pins.extend((action.is_write() && !is_refused).then_some(shard));
+        }
+        if matches!(event.ask, Ask::Retry(_)) || self.op(index).action == Action::Chain {
             self.commit(dialogue, dialogue.issued(), at);
         }
     }
@@ -270,7 +274,7 @@ impl Checker<'_> {
         let Some((replied, value)) = op.answer.filter(|_| op.action.is_write()) else { return };
         // The number of a write that was lost may since have gone to the same command.
         let is_after = event.sent > replied && !matches!(op.fate, Fate::ToldLost(_));
-        if is_after || !self.may_roll_back(op.sent, replied) {
+        if is_after || op.action == Action::Chain || !self.may_roll_back(op.sent, replied) {
             self.report.tally.replies_compared += 1;
             if stray != value {
                 self.flag_events(Rule::ExactlyOnce, "one write gave two replies", &[at, op.at]);

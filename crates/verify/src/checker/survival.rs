@@ -13,8 +13,9 @@ impl<'a> Checker<'a> {
     pub(super) fn group_by_key(&mut self) -> Vec<KeyOps<'a>> {
         let history = self.history;
         let reads: HashMap<_, _> = history.final_reads.iter().map(|r| (r.key, &r.values)).collect();
-        let keys = self.ops.iter().map(|op| history.workload.key(op.id));
-        let mut keyed: Vec<_> = keys.zip(0..).collect();
+        let ops = self.ops.iter().zip(0..).filter(|(op, _)| op.action != Action::Chain);
+        let mut keyed: Vec<_> =
+            ops.map(|(op, index)| (history.workload.key(op.id), index)).collect();
         keyed.sort_unstable();
         let mut groups = Vec::new();
         for group in keyed.chunk_by(|a, b| a.0 == b.0) {
@@ -35,7 +36,8 @@ impl<'a> Checker<'a> {
         connections: &[Connection],
         keys: &[KeyOps],
     ) {
-        let present: Vec<_> = keys.iter().flat_map(|key| self.sort_out_writes(key)).collect();
+        let mut present = self.check_chains();
+        present.extend(keys.iter().flat_map(|key| self.sort_out_writes(key)));
         // Commits go first, so that a loss is blamed on the strongest promise that it breaks.
         let mut work = Vec::new();
         for ending in endings {
@@ -144,7 +146,8 @@ impl<'a> Checker<'a> {
     }
 
     fn key_of(&self, op: Op) -> Key {
-        self.history.workload.key(op.id)
+        let workload = &self.history.workload;
+        if op.action == Action::Chain { workload.steps(op.id)[0].key } else { workload.key(op.id) }
     }
 
     /// Follows a proof back to the commit or final read on which it rests.

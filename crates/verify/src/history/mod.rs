@@ -30,6 +30,7 @@
 //! assert_eq!(check(&history).violations[0].rule, Rule::Protocol); // RETRY never gets TRYAGAIN
 //! ```
 
+mod chains;
 mod other_types;
 mod scripts;
 mod workload;
@@ -37,6 +38,7 @@ mod workload;
 use std::fmt;
 use std::time::Duration;
 
+pub use chains::ChainStep;
 use serde::{Deserialize, Serialize};
 use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, Time, WorldLine};

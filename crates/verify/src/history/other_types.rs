@@ -21,6 +21,7 @@ pub(super) fn commands(action: Action, key: &str, value: i64, expiry: &str) -> S
     let set = || format!("HSETEX {twin} {expiry}FIELDS 1 f {value}");
     let read_all = || format!("SORT_RO {key} ; SORT_RO {twin} ; PFCOUNT {key}:count");
     match action {
+        Action::Chain => unreachable!("the keys of chains have no twins"),
         Action::Set => set(),
         Action::Swap => format!("HGETEX {twin} FIELDS 1 f ; {}", set()),
         Action::Take => format!("HGETDEL {twin} FIELDS 1 f"),

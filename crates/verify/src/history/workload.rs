@@ -12,13 +12,16 @@
 //! With [`Extras`], registers expire and are deleted, and some keys have a *twin*. Every operation
 //! on such a key is a transaction that does the same to both, so the two replies must always agree.
 //! Some keys are used through [scripts](super::scripts), or held in other types.
+//! [Chains](super::chains) have keys of their own.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_command::{Reply, encode_command, shard_of, slot_of};
+use tidemark_command::{Reply, chain, encode_command, shard_of, slot_of};
 use tidemark_dpr::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,8 +30,8 @@ use super::scripts::Scripting;
 
 pub const OPS_PER_KEY: u32 = 32;
 /// The rest of a key's operations are reads.
-const WRITES_PER_KEY: u32 = 24;
-const COIN: i64 = 1 << (2 * WRITES_PER_KEY);
+pub(super) const WRITES_PER_KEY: u32 = 24;
+pub(super) const COIN: i64 = 1 << (2 * WRITES_PER_KEY);
 /// Three operations in four contend for a few keys of each shard.
 const HOT_KEYS: u32 = 4;
 /// The fourth goes to keys that live long enough to be in snapshots and change afterwards.
@@ -82,6 +85,7 @@ pub enum Action {
     /// Reads a register and deletes it.
     Take,
     Get,
+    Chain,
 }
 
 impl Action {
@@ -115,6 +119,8 @@ pub enum Value {
     OutOfMemory,
     /// Nothing that these commands may answer.
     Garbled,
+    /// Of a chain whose conditions held. [`Workload::replies`] has them.
+    Replies(u64),
 }
 
 impl From<&Reply> for Value {
@@ -143,6 +149,7 @@ impl fmt::Display for Value {
             Value::Int(n) => n.fmt(f),
             Value::Insufficient => f.write_str("INSUFFICIENT"),
             Value::OutOfMemory => f.write_str("OOM"),
+            Value::Replies(_) => f.write_str("a reply for each step"),
             Value::Garbled => f.write_str("a reply of the wrong form"),
         }
     }
@@ -153,10 +160,18 @@ impl fmt::Display for Value {
 pub struct Words(pub Vec<String>);
 
 impl Words {
-    /// Its commands, if it is a transaction.
+    /// A chain is written as a transaction whose first command is this word.
+    pub const CHAIN: &str = "CHAIN";
+
+    pub fn is_chain(&self) -> bool {
+        self.0.first().is_some_and(|word| word == Words::CHAIN)
+    }
+
+    /// Its commands, if it is a transaction or a chain.
     pub fn transaction(&self) -> Option<Vec<Words>> {
         let commands = self.0.split(|word| word == ";").map(|words| Words(words.into()));
-        Some(commands.collect::<Vec<_>>()).filter(|commands| commands.len() > 1)
+        let commands = commands.skip(self.is_chain().into()).collect::<Vec<_>>();
+        Some(commands).filter(|commands| commands.len() > 1 || self.is_chain())
     }
 
     /// Appends the command as the native protocol carries it.
@@ -164,6 +179,10 @@ impl Words {
         let Some(commands) = self.transaction() else {
             return encode_command(out, &self.0.iter().map(String::as_bytes).collect::<Vec<_>>());
         };
+        if self.is_chain() {
+            out.extend_from_slice(&chain::PREFIX);
+            return commands.iter().for_each(|command| command.encode(out));
+        }
         let mut encoded = vec![Vec::new(); commands.len()];
         commands.iter().zip(&mut encoded).for_each(|(command, out)| command.encode(out));
         let args = [&b"EXEC"[..]].into_iter().chain(encoded.iter().map(Vec::as_slice));
@@ -195,6 +214,7 @@ pub struct Extras {
     pub has_other_types: bool,
     #[serde(default)]
     pub has_scripts: bool,
+    pub has_chains: bool,
 }
 
 /// One run's operations. Threads may share it.
@@ -204,7 +224,9 @@ pub struct Workload {
     extras: Extras,
     /// For each shard, a hash tag that it owns.
     tags: Vec<u32>,
+    /// For each shard, and then for chains.
     drawn: Vec<AtomicU32>,
+    pub(super) chain_replies: Mutex<BTreeMap<u64, Vec<Value>>>,
 }
 
 impl Workload {
@@ -219,12 +241,16 @@ impl Workload {
                 (tags[shard.index()], missing) = (tag, missing - 1);
             }
         }
-        let drawn = (0..shards).map(|_| AtomicU32::new(0)).collect();
-        Workload { seed, extras: Extras::default(), tags, drawn }
+        let drawn = (0..=shards).map(|_| AtomicU32::new(0)).collect();
+        Workload { seed, extras: Extras::default(), tags, drawn, chain_replies: Mutex::default() }
     }
 
     pub fn with(self, extras: Extras) -> Workload {
         Workload { extras, ..self }
+    }
+
+    pub fn has_chains(&self) -> bool {
+        self.extras.has_chains
     }
 
     pub fn shards(&self) -> usize {
@@ -262,12 +288,14 @@ impl Workload {
     }
 
     fn has_twin(&self, key: Key) -> bool {
-        self.extras.has_transactions && self.hash(4, key.shard, key.index).is_multiple_of(3)
+        self.extras.has_transactions
+            && key.chain_form().is_none()
+            && self.hash(4, key.shard, key.index).is_multiple_of(3)
     }
 
     fn scripting(&self, key: Key) -> Option<Scripting> {
         match (self.hash(9, key.shard, key.index) % 6, self.form(key)) {
-            _ if !self.extras.has_scripts => None,
+            _ if !self.extras.has_scripts || key.chain_form().is_some() => None,
             (0, 0 | 1) if !self.has_twin(key) => Some(Scripting::Stream),
             (0, 4) if !self.has_twin(key) => Some(Scripting::Bitfield),
             (0 | 1, _) => Some(Scripting::Call),
@@ -292,10 +320,16 @@ impl Workload {
         if Value::from(reply) == Value::OutOfMemory {
             return Value::OutOfMemory;
         }
+        if self.is_chain(op) {
+            return self.chain_value(reply);
+        }
         self.untwin(self.key(op), reply).map_or(Value::Garbled, Value::from)
     }
 
     pub fn action(&self, op: OpId) -> Action {
+        if self.is_chain(op) {
+            return Action::Chain;
+        }
         let (key, slot) = self.place(op);
         let dice = self.hash(0, op.shard, op.serial);
         let (coins, mark) = (1 + (dice >> 8) as i64 % 4, 1 << (2 * (slot % WRITES_PER_KEY)));
@@ -319,6 +353,7 @@ impl Workload {
         let ttl_ms = self.ttl(key).map(|ttl| ttl.as_millis().to_string());
         let set: Vec<_> = ttl_ms.iter().flat_map(|ms| ["PX", ms]).collect();
         let words = match self.action(op) {
+            Action::Chain => return self.chain_command(op),
             Action::Push => self.words("RPUSH", key, &[&value]),
             Action::Length => self.words("LLEN", key, &[]),
             Action::Last => self.words("LRANGE", key, &["-1", "-1"]),
@@ -341,7 +376,11 @@ impl Workload {
             keys.dedup();
             keys
         };
-        ShardId::all(self.shards()).flat_map(of_shard).collect()
+        let of_chains = self.chain_keys(self.drawn[self.shards()].load(Ordering::Relaxed));
+        let mut keys: Vec<_> =
+            ShardId::all(self.shards()).flat_map(of_shard).chain(of_chains).collect();
+        keys.sort();
+        keys
     }
 
     /// The command that reads the whole of a key.
@@ -354,7 +393,7 @@ impl Workload {
         self.with_twin(words, key, action, 0)
     }
 
-    fn words(&self, name: &str, key: Key, rest: &[&str]) -> Words {
+    pub(super) fn words(&self, name: &str, key: Key, rest: &[&str]) -> Words {
         let key_name = format!("{{{}}}{:x}:{}", self.tags[key.shard.index()], self.seed, key.index);
         let scripting = self.scripting(key);
         if let Some(words) = scripting.and_then(|it| it.in_another_type(name, &key_name, rest)) {
@@ -394,7 +433,7 @@ impl Workload {
     /// register, and any after it expire.
     fn form(&self, key: Key) -> usize {
         let forms = if self.extras.has_expiry { 7 } else { 5 };
-        (self.hash(1, key.shard, key.index) % forms) as usize
+        key.chain_form().unwrap_or((self.hash(1, key.shard, key.index) % forms) as usize)
     }
 
     /// The key, and which of its operations this is. A run of serials is shuffled over a set of
@@ -414,7 +453,7 @@ impl Workload {
         (Key { shard, index }, shuffled % OPS_PER_KEY)
     }
 
-    fn hash(&self, purpose: u64, shard: ShardId, n: u32) -> u64 {
+    pub(super) fn hash(&self, purpose: u64, shard: ShardId, n: u32) -> u64 {
         let input = purpose << 48 | u64::from(shard.0) << 32 | u64::from(n);
         xxh3_64_with_seed(&input.to_le_bytes(), self.seed)
     }

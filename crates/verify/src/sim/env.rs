@@ -177,6 +177,11 @@ pub struct Env {
 }
 
 impl Env {
+    /// Whether a player's next operation is to be a chain.
+    pub fn wants_chain(&mut self) -> bool {
+        self.shape.extras.has_chains && self.dice.chance(0.3)
+    }
+
     pub fn new(shape: Shape, mut dice: Dice) -> Env {
         let settings = &shape.settings;
         let workload = Workload::new(dice.bits() >> 56, settings.shards).with(shape.extras);

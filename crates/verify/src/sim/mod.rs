@@ -64,6 +64,9 @@ pub struct Args {
     /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
     #[arg(long)]
     scripts: bool,
+    /// Have a share of the operations be chains. A seed then tells a different story
+    #[arg(long)]
+    chains: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -103,6 +106,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         detail: args.trace,
         on_crash: args.on_crash,
         has_scripts: args.scripts,
+        has_chains: args.chains,
     };
     let started = Instant::now();
     let results = campaign.run(first..first.saturating_add(count));
@@ -158,6 +162,7 @@ pub struct Campaign {
     // (journal/96-tests-that-changed-with-their-code.md). Choose it in a test of dying workers.
     pub on_crash: OnCrash,
     pub has_scripts: bool,
+    pub has_chains: bool,
 }
 
 impl Default for Campaign {
@@ -169,6 +174,7 @@ impl Default for Campaign {
             detail: 0,
             on_crash: OnCrash::Rollback,
             has_scripts: false,
+            has_chains: false,
         }
     }
 }
@@ -262,6 +268,15 @@ impl fmt::Display for Results {
             sum(|run| run.tally.survived_unanswered),
             sum(|run| run.tally.retries_answered),
         )?;
+        let (whole, refused) =
+            (sum(|run| run.tally.whole_chains), sum(|run| run.tally.refused_chains));
+        if whole + refused > 0 {
+            let unanswered = sum(|run| run.tally.whole_chains_unanswered);
+            writeln!(
+                f,
+                "{whole} chains whole ({unanswered} unanswered), {refused} refused by a condition"
+            )?;
+        }
         let mut healing: Vec<(Duration, u64)> =
             self.clean.iter().map(|(&seed, run)| (run.healed_in, seed)).collect();
         healing.sort_unstable();

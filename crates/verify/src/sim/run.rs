@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_gateway::Port;
-use tidemark_proto::Trust;
+use tidemark_proto::{ShardState, Stage, Trust};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Campaign;
@@ -26,11 +26,12 @@ use crate::history::{Fault, SessionKind};
 /// How long the cluster may take over each step, once no fault is left.
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
-const LONGEST_COMMIT: Duration = Duration::from_millis(500);
+pub const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 /// One seed in this many runs its cluster as a large cluster, and another commits only by its timers.
 const LARGE_CLUSTER_EVERY: u64 = 4;
 /// One seed in this many has a brittle store, if it is a storm and could do without that store.
 const BRITTLE_STORE_EVERY: u64 = 7;
+const STATES_AGE: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// What the status says of a copy that has been left behind twice running.
 const OUTRUN: &str = "slower than the shard's writes";
@@ -64,6 +65,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         && shape.weather == Weather::Storm
         && shape.coordinators > 1
         && shape.settings.copies > 1;
+    shape.extras.has_chains = campaign.has_chains;
     let world = &mut World::new(Env::new(shape, dice));
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {
@@ -97,12 +99,14 @@ pub fn finish(world: &mut World) -> Result<Summary, String> {
         let (what, ended) = ("timeouts shorter than a commit may take".into(), world.env.now);
         world.env.history.faults.push(Fault { what, began: Time(0), ended, may_roll_back: false });
     }
+    await_end_of_chains(world)?;
     audit(world, false)?;
 
     note_fault(world, "the final loss of power");
     (0..world.env.nodes).for_each(|host| world.power_off(host));
     (0..world.env.nodes).for_each(|host| world.boot(host));
     await_health(world)?;
+    await_end_of_chains(world)?;
     audit(world, true)?;
 
     let report = check(&world.env.history);
@@ -118,6 +122,24 @@ pub fn finish(world: &mut World) -> Result<Summary, String> {
         healed_in,
         fingerprint: xxh3_64(ending.as_flattened()),
     })
+}
+
+/// With no client left, every chain ends, and then leaves nothing behind on any shard.
+fn await_end_of_chains(world: &mut World) -> Result<(), String> {
+    if !world.env.shape.extras.has_chains {
+        return Ok(());
+    }
+    // A status may repeat what a worker said a moment before it was asked for.
+    let since = world.env.now + STATES_AGE;
+    let is_over = |it: &ShardState| it.chains.unfinished == 0 && it.chains.step_receipts == 0;
+    let are_all_over = |world: &World| {
+        world.env.status.as_ref().is_some_and(|(asked, status)| {
+            let mut states = status.shards.iter().map(|shard| shard.state.as_ref());
+            *asked >= since
+                && states.all(|it| it.is_some_and(|it| it.stage == Stage::Serving && is_over(it)))
+        })
+    };
+    wait(world, "every chain has ended and been forgotten", are_all_over).map(drop)
 }
 
 pub fn add_players(world: &mut World) {

@@ -10,6 +10,7 @@ use tidemark_proto::Settings;
 use tidemark_worker::Tuning;
 
 use super::dice::Dice;
+use super::run::LONGEST_COMMIT;
 use crate::history::Extras;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,6 +134,7 @@ impl Shape {
             max_think_us: dice.pick(&[50_000, 200_000, 400_000]),
             impatience: dice.pick(&[0.0, 0.05, 0.3]),
             extras: Extras {
+                has_chains: false,
                 has_expiry: dice.chance(0.5),
                 has_deletions: true,
                 has_transactions: dice.chance(0.5),
@@ -201,6 +203,16 @@ pub fn draw_tuning(dice: &mut Dice) -> Tuning {
     // A copy can keep up only if the log is retained for as long as its window may hold it back.
     let is_left_behind = (retained_bytes, log_window_bytes) == (0, 8192);
     if is_too_slow || is_left_behind { draw_tuning(dice) } else { tuning }
+}
+
+/// With the smallest bounds a shard takes about one chain for each commit, and the players queue for
+/// several. So those are kept for runs that allow the time, or that excuse every timeout.
+pub fn tune_for_chains(tuning: &mut Tuning, op_timeout: Duration, dice: &mut Dice) {
+    if (LONGEST_COMMIT..2 * LONGEST_COMMIT).contains(&op_timeout) {
+        tuning.max_uncommitted_bytes = tuning.max_uncommitted_bytes.max(16_000);
+    } else if dice.chance(0.2) {
+        tuning.max_unsettled_chains = 4;
+    }
 }
 
 /// Whether an owner with this tuning may outrun a sound copy for as long as the writes go on.

@@ -38,6 +38,7 @@ mod bad_disks;
 mod bad_links;
 mod broken_store;
 mod busy_disks;
+mod chains;
 mod compaction;
 mod demand;
 mod dying_workers;

@@ -254,9 +254,15 @@ impl Allowance {
         bytes.saturating_sub(2 * request_bytes as u64 + NO_EXCESS_BYTES)
     }
 
+    /// Whether a request may have this excess, once this worker's have had `spent`.
+    pub fn takes(&self, (excess, spent): (u64, u64), trial: Trial, memory_bytes: usize) -> bool {
+        self.fits_alone(excess, trial, spent)
+            || excess <= self.most_bytes(trial.may_grow, trial, memory_bytes).saturating_sub(spent)
+    }
+
     /// Whether a request may have this excess, though it be more than its worker's share.
     /// The others keep room only for a copy of its shard. Padding is not logged, so it may be more.
-    pub fn fits_alone(&self, excess_bytes: u64, trial: Trial, spent_bytes: u64) -> bool {
+    fn fits_alone(&self, excess_bytes: u64, trial: Trial, spent_bytes: u64) -> bool {
         let copy_bytes = self.snapshot_bytes + self.snapshot_bytes / 4 + SMALL_REQUEST_BYTES;
         spent_bytes < SMALL_REQUEST_BYTES
             && spent_bytes + excess_bytes <= self.lone_bytes
@@ -264,7 +270,7 @@ impl Allowance {
     }
 
     /// The most excess for a request that came to `trial`, on a shard that took `memory_bytes`.
-    pub fn most_bytes(&self, may_grow: bool, trial: Trial, memory_bytes: usize) -> u64 {
+    fn most_bytes(&self, may_grow: bool, trial: Trial, memory_bytes: usize) -> u64 {
         if may_grow {
             return self.growth_bytes;
         }

@@ -1,19 +1,19 @@
 //! Checking the requests that have arrived, and gathering them into a batch.
 
-use tidemark_command::Command;
+use tidemark_command::{Command, chain};
 use tidemark_dpr::Now;
 use tidemark_proto::{Link, Outcome, RequestFrame, Trust};
 
 use super::{Batch, Requests};
 use crate::budget::Budget;
 use crate::context::{Context, Visitor};
-use crate::import::{Piece, memory_limit};
+use crate::import::{is_import, memory_limit};
 use crate::run::{Pending, Run, is_misrouted};
 use crate::shard::Shard;
 
 impl Requests {
     /// Takes the requests at the start of `bytes`, running the batch whenever it is full. Returns
-    /// the rest.
+    /// the rest, which may begin with a chain.
     #[inline]
     pub fn read<'a>(
         &mut self,
@@ -27,7 +27,9 @@ impl Requests {
             bytes = self.gather_simple(cx, link, bytes, batch);
             if batch.is_full() {
                 self.execute(cx, now, batch);
-            } else if let Some((frame, rest)) = RequestFrame::split(bytes) {
+            } else if let Some((frame, rest)) = RequestFrame::split(bytes)
+                && !frame.commands.starts_with(&chain::PREFIX)
+            {
                 bytes = rest;
                 self.handle_request(cx, now, link, frame, batch);
             } else {
@@ -117,7 +119,7 @@ impl Requests {
         else {
             return frame.reply(cx.links.out(link), |_| Outcome::Busy);
         };
-        let is_import = restore.is_some() && Piece::decode(request.commands).is_some();
+        let is_import = restore.is_some() && is_import(request.commands);
         let run = match is_import {
             true => Ok(Run::import(is_too_full_to_import(cx))),
             false => Run::parse(request.commands),

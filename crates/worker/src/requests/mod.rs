@@ -22,12 +22,12 @@ use super::run::Pending;
 use super::shard::Shard;
 
 /// A link's requests are `Busy` while this much of its replies waits to be sent.
-const MAX_UNSENT_BYTES: usize = 64 << 20;
+pub(super) const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// The channels of a trunk share that bound. Smaller replies than this are not added up for it:
 /// one read cannot ask for enough of them to matter.
 const LARGE_REPLY_BYTES: usize = 4 << 10;
 /// No honest session is this far ahead: at the default interval it is half a day of versions.
-const MAX_JUMP: u64 = 1 << 20;
+pub(super) const MAX_JUMP: u64 = 1 << 20;
 /// How many keys a shard may expire between two batches of requests.
 const EXPIRY_STEP: usize = 128;
 /// How many shards may take such a step. Thousands of them would hold the loop for seconds.
@@ -52,7 +52,7 @@ impl Requests {
         self.weigh(cx, now);
     }
 
-    fn weigh(&mut self, cx: &mut Context, now: Time) {
+    pub fn weigh(&mut self, cx: &mut Context, now: Time) {
         if self.budget.needs_backlog() {
             let bound = cx.config.tuning.max_uncommitted_bytes;
             let (mut bytes, mut is_any_raised) = (0, false);

@@ -12,7 +12,7 @@ use super::refusals::{RunRefusal, Undone};
 use super::{Shard, VersionUndo};
 use crate::budget::Budget;
 use crate::copies::Allowance;
-use crate::import::Piece;
+use crate::import::{Piece, decode_step};
 use crate::run::{Pending, Run};
 
 impl Shard {
@@ -42,7 +42,7 @@ impl Shard {
         }
         let start = out.len();
         if run.is_import {
-            self.import(frame.commands, out);
+            self.import(now, frame.commands, out);
         } else if let Some(refusal) = self.run_commands(now, (pending, hint), cost, budget, out) {
             return refusal;
         }
@@ -211,9 +211,8 @@ impl Shard {
                 is_removal = !trial.may_grow && trial.freed_bytes > 0;
                 let excess =
                     Allowance::excess_bytes(trial.written_bytes, trial.reply_bytes, charged_bytes);
-                let most = (allowance.filter(|it| !it.fits_alone(excess, trial, spent)))
-                    .map(|it| it.most_bytes(trial.may_grow, trial, memory_bytes));
-                lacks_disk = most.is_some_and(|most| excess > most.saturating_sub(spent));
+                lacks_disk =
+                    allowance.is_some_and(|it| !it.takes((excess, spent), trial, memory_bytes));
                 !lacks_disk && cost.is_none_or(|cost| budget.allows_receipt(cost, Some(trial)))
             };
             let (store, changes) = (&mut self.store, &mut self.changes);
@@ -236,7 +235,7 @@ impl Shard {
 
     /// Whether a token's write that has no receipt may have run before, or have been told lost.
     #[inline]
-    fn may_be_late(&self, token: TokenClaim, stamp: Stamp) -> bool {
+    pub(super) fn may_be_late(&self, token: TokenClaim, stamp: Stamp) -> bool {
         self.receipts.may_have_forgotten(token.session, stamp)
             || self.losses.may_include(token.session, token.made_in)
     }
@@ -261,7 +260,10 @@ impl Shard {
     }
 
     #[cold]
-    fn import(&mut self, piece: &[u8], out: &mut Vec<u8>) {
+    fn import(&mut self, now: Now, piece: &[u8], out: &mut Vec<u8>) {
+        if let Some(step) = decode_step(piece) {
+            return self.import_step(now, step, out);
+        }
         let piece = Piece::decode(piece).expect("it has been checked");
         let import = self.import.get_or_insert_default();
         import.take(piece, &mut self.store, &mut self.changes).encode(out);

@@ -5,6 +5,7 @@ mod bound;
 mod execute;
 mod files;
 mod refusals;
+mod steps;
 mod table;
 mod tap;
 mod throttle;
@@ -23,6 +24,7 @@ use tidemark_store::{Changes, Store, Undo};
 use self::adoption::Adoption;
 use self::bound::Bound;
 use self::files::Files;
+pub(super) use self::steps::StepContext;
 pub(super) use self::table::Shards;
 pub(super) use self::tap::Tap;
 use self::throttle::Throttle;
@@ -102,6 +104,8 @@ pub(super) struct Shard {
     pub import: Option<Import>,
     pub load_meter: LoadMeter,
     pub bound: Bound,
+    /// Shares out the room for new chains in the same way.
+    chain_bound: Bound,
     pub throttle: Throttle,
     /// Set if the worker keeps a tail.
     pub tail: Option<ShardTail>,
@@ -154,6 +158,7 @@ impl Shard {
             import: None,
             load_meter: LoadMeter::default(),
             bound: Bound::default(),
+            chain_bound: Bound::default(),
             tail: None,
             adoption: None,
             changes,
@@ -341,7 +346,7 @@ impl Shard {
             long_turn::expect(changes.bytes() + self.receipt_bytes);
             counts.logged_effects += changes.effects();
             let (effects, undo) = changes.seal();
-            self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects));
+            self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects, receipts.chains()));
             let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));
             self.receipt_bytes = 0;
             counts.logged_bytes += block.len() as u64;
@@ -373,13 +378,17 @@ impl Shard {
     }
 
     pub fn commit(&mut self, version: Version, garbage: &mut Garbage) {
-        let held_bytes = self.versions.sealed_bytes();
+        let (held_bytes, floor) = (self.versions.sealed_bytes(), self.receipts.chains().floor());
         self.versions.commit(version, |undo| {
             long_turn::expect(undo.store.bytes() + undo.receipts.bytes());
+            self.receipts.commit(&undo.receipts);
             if undo.store.is_heavy() {
                 garbage.push(Box::new(undo.store));
             }
         });
+        if self.receipts.chains().floor() > floor {
+            self.chain_bound.note_commit();
+        }
         let freed_bytes = held_bytes - self.versions.sealed_bytes();
         self.throttle.note_commit(version, freed_bytes);
         if freed_bytes > 0 {
@@ -487,6 +496,7 @@ impl Shard {
             operations: self.counts.operations,
             undone_operations: self.counts.undone_operations,
             load_per_s: self.load_meter.per_s(),
+            chains: self.chain_counts(),
             is_tapped: self.tap.is_some(),
             is_persisting: self.versions.oldest_unpersisted().is_some(),
         }

@@ -81,7 +81,7 @@ impl Shard {
         run.may_grow || (run.is_write && request.token.is_some() && self.has_too_many_receipts())
     }
 
-    fn has_too_many_receipts(&self) -> bool {
+    pub(super) fn has_too_many_receipts(&self) -> bool {
         self.receipts.memory_bytes() > self.store.memory_bytes().max(MIN_RECEIPT_ROOM_BYTES)
     }
 

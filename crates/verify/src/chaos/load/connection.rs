@@ -98,7 +98,8 @@ impl Player<'_> {
             return (Ask::Info, session_command(["INFO"]));
         }
         let workload = &self.shared.workload;
-        let op = workload.draw(self.habit.shard(rng, workload.shards()));
+        let chain = self.shared.draw_chain(rng).filter(|_| rng.random_bool(0.25));
+        let op = chain.unwrap_or_else(|| workload.draw(self.habit.shard(rng, workload.shards())));
         (Ask::Do(op), workload.command(op).0)
     }
 

@@ -1,6 +1,6 @@
 //! The end of a run: a write to every shard, to show that it commits, and a read of every key.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidemark_client::{Answer, Call, Completion, Failure, Mode, Reactor};
@@ -11,11 +11,16 @@ use super::{SETTLE_TIMEOUT, Shared};
 use crate::history::{Ask, FinalRead, Key, Outcome, SessionKind, SessionLog, Words};
 
 const KEYS_PER_REQUEST: usize = 64;
+/// Once every shard serves, any chain that takes longer is read half done, and breaks promise 8.
+const TIME_TO_END_CHAINS: Duration = Duration::from_secs(2);
 
 pub fn run(shared: &Shared) -> Result<(Vec<SessionLog>, Vec<FinalRead>)> {
     let mut reader =
         Reader { reactor: shared.target.connect()?, deadline: Instant::now() + SETTLE_TIMEOUT };
     let probes = reader.probe(shared)?;
+    if shared.workload.has_chains() {
+        std::thread::sleep(TIME_TO_END_CHAINS);
+    }
     // An attempt that nobody waits for may still be on its way. If two passes agree, there was a
     // moment between them at which every key had these values.
     let keys = shared.workload.keys();

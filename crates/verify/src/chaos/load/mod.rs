@@ -28,10 +28,12 @@ use tidemark_runtime::Security;
 use self::stock::Library;
 pub use self::stock::LibraryName;
 use super::skip;
-use crate::history::{Disconnection, Extras, History, SessionLog, Workload};
+use crate::history::{Disconnection, Extras, History, OpId, SessionLog, Workload};
 
 /// How long the cluster has, once the load stops, to settle every session. Then again to be read.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+const CHAIN_SHARE: f64 = 0.2;
 
 /// Where the cluster is.
 #[derive(Clone, Debug)]
@@ -81,6 +83,7 @@ pub struct Mix {
     /// Native sessions only write, never pause, and go on sending after they are told of a loss.
     pub is_flood: bool,
     pub has_scripts: bool,
+    pub has_chains: bool,
 }
 
 /// Starts the libraries that were asked for. If none was, it starts those that it can.
@@ -124,6 +127,11 @@ struct Shared {
 impl Shared {
     fn now(&self) -> Time {
         Time(0) + self.began.elapsed()
+    }
+
+    /// A chain, if the next operation is to be one.
+    fn draw_chain(&self, rng: &mut SmallRng) -> Option<OpId> {
+        (self.mix.has_chains && rng.random_bool(CHAIN_SHARE)).then(|| self.workload.draw_chain())
     }
 
     fn is_stopping(&self) -> bool {
@@ -184,6 +192,7 @@ impl Load {
             workload: Workload::new(seed, settings.shards).with(Extras {
                 has_deletions: !mix.is_flood,
                 has_scripts: mix.has_scripts,
+                has_chains: mix.has_chains,
                 ..Extras::default()
             }),
             began: Instant::now(),

@@ -104,11 +104,14 @@ impl Client<'_> {
         let shard = player.habit.shard(rng, workload.shards());
         if is_flood {
             player.ops.push(workload.draw_write(shard));
+        } else if let Some(chain) = shared.draw_chain(rng) {
+            player.ops.push(chain);
         } else {
             player.ops.extend(
                 (0..rng.random_range(1..=MAX_OPS_PER_REQUEST)).map(|_| workload.draw(shard)),
             );
         }
+        let shard = workload.first_shard(player.ops[0]);
         let mut commands = Vec::new();
         player.ops.iter().for_each(|&op| workload.command(op).encode(&mut commands));
         let deadline = (!is_flood && rng.random_bool(0.1)).then(|| now.time + DEADLINE);

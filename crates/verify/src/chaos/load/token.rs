@@ -138,8 +138,9 @@ impl Player<'_, '_> {
 
     fn operate(&mut self, dice: u32) {
         let shared = self.pool.shared;
-        let op =
-            shared.workload.draw(self.habit.shard(&mut self.pool.rng, shared.workload.shards()));
+        let (rng, workload) = (&mut self.pool.rng, &shared.workload);
+        let chain = if self.pool.stock.is_none() { shared.draw_chain(rng) } else { None };
+        let op = chain.unwrap_or_else(|| workload.draw(self.habit.shard(rng, workload.shards())));
         let words = shared.workload.command(op).0;
         let first = self.command(&["DO"], &words);
         let (began, outcome) = match dice {

@@ -95,13 +95,19 @@ impl Player {
     }
 
     fn draw(&self, env: &mut Env) -> Vec<OpId> {
+        if self.kind != SessionKind::Connection && env.wants_chain() {
+            return vec![env.history.workload.draw_chain()];
+        }
         let is_run = self.kind != SessionKind::Token && env.dice.chance(0.2);
         let mut shard = env.dice.pick(&self.shards);
         let draw = |_| {
             if self.kind == SessionKind::Connection && env.dice.chance(0.5) {
                 shard = env.dice.pick(&self.shards);
             }
-            env.history.workload.draw(shard)
+            match self.kind == SessionKind::Connection && env.wants_chain() {
+                true => env.history.workload.draw_chain(),
+                false => env.history.workload.draw(shard),
+            }
         };
         (0..if is_run { 3 } else { 1 }).map(draw).collect()
     }

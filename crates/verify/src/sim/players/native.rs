@@ -48,7 +48,8 @@ impl GameServer {
             Move::Do(ref ops) => {
                 let mut commands = Vec::new();
                 ops.iter().for_each(|&op| env.history.workload.command(op).encode(&mut commands));
-                let (shard, operations) = (ops[0].shard, ops.len() as u32);
+                let (shard, operations) =
+                    (env.history.workload.first_shard(ops[0]), ops.len() as u32);
                 let deadline = deadline.filter(|_| index.is_multiple_of(2));
                 let call =
                     Call { shard, commands: &commands, operations, mode: Mode::Native, deadline };

@@ -75,7 +75,9 @@ impl PlainClient {
         let shards: Vec<_> = ShardId::all(env.shape.settings.shards).collect();
         let (mut bytes, mut shard) = (String::new(), env.dice.pick(&shards));
         for _ in 0..env.dice.pick(&[1, 1, 2, 6]) {
-            let op = env.history.workload.draw(shard);
+            let is_chain = env.wants_chain() && env.dice.chance(0.3);
+            let workload = &env.history.workload;
+            let op = if is_chain { workload.draw_chain() } else { workload.draw(shard) };
             bytes += &self.ask(env, op);
             if env.dice.chance(0.4) {
                 shard = env.dice.pick(&shards);

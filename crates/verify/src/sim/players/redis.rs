@@ -352,7 +352,9 @@ pub fn render_ask(workload: &Workload, token: &str, ask: Ask, what: &Move) -> St
 pub fn render_as(prefix: &str, words: &Words) -> String {
     let Some(commands) = words.transaction() else { return render(&format!("{prefix} {words}")) };
     let queued: String = commands.iter().map(|command| render(&command.to_string())).collect();
-    render("MULTI") + &queued + &render(&format!("{prefix} EXEC"))
+    render(if words.is_chain() { "MULTI CHAIN" } else { "MULTI" })
+        + &queued
+        + &render(&format!("{prefix} EXEC"))
 }
 
 pub fn render(line: &str) -> String {

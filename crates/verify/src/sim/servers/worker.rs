@@ -14,7 +14,7 @@ use tidemark_worker::{DiskJob, Disks, Exit, Finished, MarkFile, Question, Worker
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
-use crate::sim::shape::{Weather, draw_tuning, may_outrun};
+use crate::sim::shape::{Weather, draw_tuning, may_outrun, tune_for_chains};
 use crate::sim::tail::{Countdown, MappedTail, TailBytes};
 
 /// A tail that never overflows, and one that often does.
@@ -64,7 +64,7 @@ impl WorkerProcess {
         };
         let dead = machine.dead.iter().filter(|(id, _)| *id == worker);
         let marks = MarkFile::new(Arc::new(machine.disk.clone()), worker.index, incarnation);
-        let config = WorkerConfig {
+        let mut config = WorkerConfig {
             worker,
             member: Member { address, incarnation },
             node_workers: machine.workers,
@@ -79,6 +79,9 @@ impl WorkerProcess {
                 env.shape.tighten(draw_tuning(&mut env.dice), &mut env.dice),
             ),
         };
+        if env.shape.extras.has_chains {
+            tune_for_chains(&mut config.tuning, env.shape.op_timeout, &mut env.dice);
+        }
         env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
         env.network.listen(address, me.pid);
         let mut process = WorkerProcess {

@@ -1,0 +1,224 @@
+//! The contract's "Chains", on real processes. The fault runner has them under load.
+
+use serde_json::Value;
+use tidemark_gateway::Port::{self, Durable, Fast};
+
+use crate::common::{Cluster, Signal, eventually, signal};
+use crate::faults::{pause, pid};
+use crate::raw::{Raw, assert_starts};
+use crate::{NO_RECOVERY, TWO_NODES};
+
+const TRADE: &str =
+    "DEBIT {b}gold 30; HDEBIT {a}inv sword 1; INCRBY {a}gold 30; HINCRBY {b}inv sword 1";
+const STOCK: &str = "SET {b}gold 100; HSET {a}inv sword 1; DEL {a}gold; DEL {b}inv";
+const HOLDINGS: &str = "GET {b}gold; HGET {a}inv sword; GET {a}gold; HGET {b}inv sword";
+
+fn queue(raw: &mut Raw, commands: &str) -> String {
+    raw.call(&format!("MULTI CHAIN; {commands}"))
+}
+
+fn chain(raw: &mut Raw, commands: &str) -> String {
+    queue(raw, commands);
+    raw.call("EXEC")
+}
+
+fn counts(cluster: &Cluster) -> Value {
+    cluster.status().0["chains"].take()
+}
+
+#[test]
+fn a_chain_runs_whole_or_is_paid_back_on_every_port_and_in_every_database() {
+    let cluster = Cluster::up(TWO_NODES);
+    for (port, database) in Port::ALL.into_iter().flat_map(|port| [(port, 0), (port, 3)]) {
+        let mut raw = Raw::on(&cluster, 0, port);
+        // The chain waits for what is before it, and holds up what is behind it.
+        let replies = raw
+            .call(&format!("SELECT {database}; {STOCK}; MULTI CHAIN; {TRADE}; EXEC; {HOLDINGS}"));
+        assert!(replies.ends_with("+QUEUED; [:70 :0 :30 :1]; 70; 0; 30; 1"), "{replies}");
+        assert_starts(chain(&mut raw, TRADE), "-INSUFFICIENT");
+        assert_eq!(raw.call(HOLDINGS), "70; 0; 30; 1");
+    }
+    let mut raw = Raw::to(&cluster, 1);
+    assert_eq!(chain(&mut raw, "INCR {a}n; INCR {b}n; INCR {a}n"), "[:1 :1 :2]");
+    assert_eq!(raw.call("SESSION INFO"), "[worldline :1 issued :1 committed :1]");
+    eventually("every record and receipt to go", || {
+        let counts = counts(&cluster);
+        counts["begun"] == 13 && counts["unfinished"] == 0 && counts["step_receipts"] == 0
+    });
+}
+
+#[test]
+fn a_chain_with_a_token_runs_once_through_any_gateway() {
+    let cluster = Cluster::up(TWO_NODES);
+    for port in Port::ALL {
+        let [mut one, mut other] = [0, 1].map(|node| Raw::on(&cluster, node, port));
+        one.call(STOCK);
+        let mut token = one.call("SESSION NEW");
+        for (first, reply) in [("DO", "[:70 :0 :30 :1]"), ("RETRY", "-INSUFFICIENT")] {
+            let mut old = token.clone();
+            queue(&mut one, TRADE);
+            assert_starts(one.with_token(first, &mut token, "EXEC"), reply);
+            queue(&mut other, TRADE);
+            assert_starts(other.with_token("RETRY", &mut old, "EXEC"), reply);
+            assert_eq!(one.call(HOLDINGS), "70; 0; 30; 1");
+        }
+        let whole = "CHAIN 3 DEBIT {b}gold 1 2 INCR {a}gold";
+        assert_eq!(one.with_token("DO", &mut token.clone(), whole), "[:69 :31]");
+        assert_eq!(other.with_token("RETRY", &mut token, whole), "[:69 :31]");
+        for bad in ["CHAIN", "CHAIN 0", "CHAIN 3 INCR n", "CHAIN INCR n", "CHAIN 2 GET n"] {
+            assert_starts(one.with_token("DO", &mut token, bad), "top-level -ERR a chain");
+        }
+        let info = one.call(&format!("SESSION INFO {token}"));
+        assert_eq!(info, "[worldline :1 issued :3 committed :3]");
+    }
+}
+
+#[test]
+fn bad_input_refuses_the_whole_chain_and_says_why() {
+    let cluster = Cluster::up(TWO_NODES);
+    let too_many = ["INCR {a}n"; 64].join(";");
+    for port in Port::ALL {
+        let mut raw = Raw::on(&cluster, 0, port);
+        raw.call(STOCK);
+        for (commands, why) in [
+            ("GET {a}gold", "-ERR a chain may hold only writes"),
+            ("INCR {a}n; DEBIT {b}gold 1", "-ERR 'debit' must come before"),
+            ("FLUSHALL", "-ERR 'flushall' is not allowed in a chain"),
+            ("EVAL return 1 {a}n", "-ERR 'eval' is not allowed in a chain"),
+            ("MSET {a}n 1 {b}n 1", "-CROSSSLOT"),
+            ("INCRBY {a}n", "-ERR wrong number of arguments"),
+            (&too_many, "-ERR a chain may have at most 64 commands"),
+        ] {
+            let replies = queue(&mut raw, &format!("DEBIT {{b}}gold 1; {commands}"));
+            assert!(replies.contains(why), "{replies}");
+            assert_starts(raw.call("EXEC"), "-EXECABORT");
+        }
+        assert_eq!(
+            chain(&mut raw, "DEBIT {b}gold 1; INCRBY {a}gold 28.5"),
+            "-ERR value is not an integer or out of range, in command 2 ('incrby'); none of the chain ran"
+        );
+        for step in
+            ["SORT x STORE other", "GEORADIUS x 0 0 1 km STORE other", "XGROUP SETID x g no-id"]
+        {
+            assert_starts(chain(&mut raw, &format!("DEBIT {{b}}gold 1; {step}")), "-E");
+        }
+        assert_starts(raw.call("MULTI CHAIN; EXEC"), "+OK; -ERR a chain needs");
+        raw.call("WATCH {b}gold");
+        assert_starts(chain(&mut raw, TRADE), "-ERR a chain cannot follow WATCH");
+        queue(&mut raw, TRADE);
+        assert_eq!(raw.call("DISCARD; GET {b}gold; GET {a}n"), "+OK; 100; $-1");
+    }
+    assert_eq!(counts(&cluster)["begun"], 0);
+}
+
+#[test]
+fn a_later_step_that_fails_on_the_data_stops_nothing_and_is_counted_and_logged() {
+    let mut cluster = Cluster::up(TWO_NODES);
+    let mut raw = Raw::on(&cluster, 0, Durable);
+    raw.call(&format!("{STOCK}; RPUSH {{a}}gold x"));
+    let reply = chain(&mut raw, TRADE);
+    assert!(reply.starts_with("[:70 :0 -WRONGTYPE") && reply.ends_with(" :1]"), "{reply}");
+    // A condition's error of any kind refuses the chain, and needs no repair.
+    assert_starts(chain(&mut raw, "DEBIT {b}gold 1; DEBIT {a}gold 1; INCR {a}n"), "-WRONGTYPE");
+    assert_eq!(raw.call("GET {b}gold; GET {a}n"), "70; $-1");
+    let logged = r#"HDEBIT "{a}inv" "sword" "1" ran (0); INCRBY "{a}gold" "30" FAILED (WRONGTYPE"#;
+    eventually("the log to have the chain", || cluster.running().output().contains(logged));
+
+    cluster.crash();
+    cluster.start(TWO_NODES);
+    eventually("the count to be read back", || counts(&cluster)["failed"] == 1);
+    let status = cluster.command("status").output().unwrap().stdout;
+    assert!(String::from_utf8(status).unwrap().contains("1 with a failed step"));
+}
+
+#[test]
+fn the_cluster_ends_a_chain_whose_gateway_and_workers_have_died() {
+    let patient = "--lease-ms 60000 --max-loss-ms 60000 --op-timeout-ms 60000";
+    // The third node is a witness, so that the first commits while the second is paused.
+    let flags = format!("--shards 2 --nodes 3 --workers 3 {NO_RECOVERY} {patient}");
+    let mut cluster = Cluster::up(&flags);
+    let [mut raw, mut observer] = [0, 1].map(|node| Raw::on(&cluster, node, Durable));
+    raw.call(STOCK);
+    pause(pid(&cluster, "worker", 1));
+    queue(&mut raw, TRADE);
+    raw.send("EXEC");
+    eventually("the first step to commit", || observer.call("GET {b}gold") == "70");
+    eventually("the chain to age", || counts(&cluster)["oldest_ms"].as_u64() > Some(100));
+    assert_eq!(counts(&cluster)["unfinished"], 1);
+
+    cluster.crash();
+    cluster.start(&flags);
+    let mut observer = Raw::on(&cluster, 1, Fast);
+    eventually("the chain to end", || observer.call(HOLDINGS) == "70; 0; 30; 1");
+}
+
+#[test]
+fn a_chain_that_outlasts_its_timeout_is_in_doubt_and_its_retry_has_the_reply() {
+    let patient = "--lease-ms 60000 --max-loss-ms 60000 --op-timeout-ms 1000";
+    let cluster = Cluster::up(&format!("{TWO_NODES} {NO_RECOVERY} {patient}"));
+    let (mut raw, worker) = (Raw::on(&cluster, 0, Durable), pid(&cluster, "worker", 1));
+    raw.call(STOCK);
+    let mut token = raw.call("SESSION NEW");
+    pause(worker);
+    queue(&mut raw, TRADE);
+    assert_starts(raw.with_token("DO", &mut token, "EXEC"), "top-level -INDOUBT");
+    signal(worker, Signal::CONT);
+    eventually("the chain to end unasked", || raw.call("HGET {b}inv sword") == "1");
+    queue(&mut raw, TRADE);
+    assert_eq!(raw.with_token("RETRY", &mut token, "EXEC"), "[:70 :0 :30 :1]");
+    assert_eq!(raw.call(HOLDINGS), "70; 0; 30; 1");
+}
+
+#[test]
+fn a_chain_does_not_begin_if_any_of_its_shards_is_out_of_memory() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} --max-memory 32MiB --op-timeout-ms 30000"));
+    let mut raw = Raw::on(&cluster, 0, Durable);
+    raw.call(STOCK);
+    eventually("a full shard", || {
+        raw.call("APPEND {a}large #".replace('#', &"x".repeat(1 << 20)).as_str())
+            .starts_with("-OOM")
+    });
+    eventually("the refusal", || chain(&mut raw, "INCR {b}n; INCR {a}n").starts_with("-OOM"));
+    assert_eq!(raw.call("GET {b}n"), raw.call("GET {a}n"));
+    assert_eq!(chain(&mut raw, "DEL {b}none; DEL {a}large"), "[:0 :1]");
+    eventually("room", || chain(&mut raw, TRADE) == "[:70 :0 :30 :1]");
+}
+
+#[test]
+fn a_chain_does_not_begin_if_it_would_take_any_worker_past_its_limit() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} --max-memory 32MiB --op-timeout-ms 30000"));
+    let mut raw = Raw::on(&cluster, 0, Durable);
+    raw.call(STOCK);
+    for tag in ["{a}", "{b}"] {
+        // Each would fit alone.
+        let steps = (0..12).map(|n| format!("; SETRANGE {tag}map{n} 4000000 x"));
+        let commands = format!("DEBIT {{b}}gold 1{}", steps.collect::<String>());
+        assert_starts(chain(&mut raw, &commands), "-OOM");
+        let mut token = raw.call("SESSION NEW");
+        queue(&mut raw, &commands);
+        assert_starts(raw.with_token("DO", &mut token, "EXEC"), "-OOM");
+        assert_eq!(raw.call(&format!("GET {{b}}gold; EXISTS {tag}map0")), "100; :0");
+    }
+    assert_eq!(chain(&mut raw, "DEBIT {b}gold 1; SETRANGE {a}map 4000000 x"), "[:99 :4000001]");
+
+    // No word of a copy says how large it is, so that is judged only as it runs.
+    let copies = (0..12).map(|n| format!("; COPY {{a}}map {{a}}copy{n}"));
+    let reply = chain(&mut raw, &format!("INCR {{b}}n{}; INCR {{a}}n", copies.collect::<String>()));
+    assert!(reply.matches("-OOM").count() >= 4 && reply.ends_with(" :1]"), "{reply}");
+}
+
+#[test]
+fn a_reply_far_longer_than_its_chain_comes_whole_and_once() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000"));
+    let job = "x".repeat(900_000);
+    for port in Port::ALL {
+        let mut raw = Raw::on(&cluster, 0, port);
+        raw.call(&format!("DEL {{a}}jobs; RPUSH {{a}}jobs {job} {job} {job} {job} last"));
+        let (mut token, both) = (raw.call("SESSION NEW"), format!("[{job} {job}]"));
+        assert!(chain(&mut raw, "LPOP {a}jobs; LPOP {a}jobs") == both);
+        let mut other = Raw::on(&cluster, 1, port);
+        queue(&mut other, "LPOP {a}jobs; LPOP {a}jobs");
+        assert!(other.with_token("DO", &mut token, "EXEC") == both);
+        assert_eq!(raw.call("LLEN {a}jobs"), ":1");
+    }
+}

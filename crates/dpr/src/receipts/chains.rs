@@ -1,0 +1,463 @@
+//! What a shard remembers of chains.
+//!
+//! A chain's *home* is the shard of its first step. The home numbers it and keeps its *record* until
+//! it is *closed*. Each shard that runs a step keeps a receipt of that step, so whoever drives the
+//! chain may always start again from the record.
+//!
+//! Those receipts never expire by time. A home's *floor* is the lowest number whose closing is not
+//! committed. No chain below it will ever be driven again, so other shards drop its receipts and
+//! refuse its steps. A floor is true in every later world-line, and so is never undone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::replies::Replies;
+use super::{CorruptReceipts, Entry, Journal};
+use crate::probe::{planted, reached};
+use crate::{ChainNumber, SessionId, ShardId, WallTime};
+
+/// About what a map spends on a record or a failure, and on a step's receipt.
+const RECORD_BYTES: usize = 128;
+const STEP_BYTES: usize = 64;
+
+/// Names one step or pay-back of one chain, in every world-line in which its first step stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StepId {
+    pub home: ShardId,
+    pub chain: ChainNumber,
+    /// How many steps and pay-backs come before it.
+    pub index: u8,
+}
+
+/// A chain that has begun and is not closed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ChainRecord {
+    /// Whose receipt is to get the reply.
+    pub caller: SessionId,
+    pub opened_at: WallTime,
+    pub commands: Arc<[u8]>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum StepVerdict<'a> {
+    New,
+    /// It has run, with this result.
+    Repeat(&'a [u8]),
+    /// Its chain is below the floor.
+    Stale,
+}
+
+/// Follows [`Entry::Chain`]. Each is an assignment, so it may be replayed over a later snapshot.
+/// Variants are stored by index, so add new ones last.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ChainEntry<'a> {
+    Opened(ChainNumber, SessionId, WallTime, #[serde(serialize_with = "as_bytes")] &'a [u8]),
+    Closed(ChainNumber),
+    Step(StepId, #[serde(serialize_with = "as_bytes")] &'a [u8]),
+    Floor(ShardId, ChainNumber),
+    /// The next number, and how many chains have had a step fail.
+    Counters(ChainNumber, u64),
+    /// What to tell the operator of a chain, or nothing once that has been told.
+    Failure(ChainNumber, Option<&'a str>),
+}
+
+fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl ChainEntry<'_> {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let mut journal = Journal(out);
+        journal.write(Entry::Chain);
+        journal.put(self);
+    }
+
+    fn of_record(number: ChainNumber, record: &ChainRecord) -> ChainEntry<'_> {
+        ChainEntry::Opened(number, record.caller, record.opened_at, &record.commands)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Change {
+    Opened(ChainNumber),
+    Closed(ChainNumber, ChainRecord),
+    Stepped(StepId),
+    Failed(ChainNumber),
+    Reported(ChainNumber, Box<str>),
+}
+
+/// What one version changed, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct ChainsUndo {
+    changes: Vec<Change>,
+    /// With the version's entries, and the records that `changes` keeps alive.
+    pub bytes: usize,
+    /// The floor, once the version is committed.
+    floor: ChainNumber,
+}
+
+/// The steps that have run here for one home.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Steps {
+    floor: ChainNumber,
+    results: BTreeMap<(ChainNumber, u8), Replies>,
+}
+
+/// How far a snapshot has got. It takes in nothing that is numbered after it began, so it ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ChainsCursor(Stage);
+
+/// Each map is walked downward from its end, and the stage holds the last key that was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Stage {
+    #[default]
+    Start,
+    Records(ChainNumber),
+    Failures(ChainNumber),
+    Homes(ShardId),
+    Steps(StepId),
+    End,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Chains {
+    next: ChainNumber,
+    floor: ChainNumber,
+    records: BTreeMap<ChainNumber, ChainRecord>,
+    record_bytes: usize,
+    /// Closed chains in which a step failed on the data, until the operator has been told.
+    failures: BTreeMap<ChainNumber, Box<str>>,
+    failed: u64,
+    steps: BTreeMap<ShardId, Steps>,
+    /// The memory that the failures and the steps take.
+    other_bytes: usize,
+    /// The open version's entries, but for its records. Most of those are closed before it is sealed.
+    log: Vec<u8>,
+    undo: ChainsUndo,
+}
+
+impl Chains {
+    /// The lowest of this shard's numbers whose closing is not known to be committed.
+    pub fn floor(&self) -> ChainNumber {
+        self.floor
+    }
+
+    /// The number that the next chain will get.
+    pub fn next(&self) -> ChainNumber {
+        self.next
+    }
+
+    /// The chains that began here and are not closed, oldest first.
+    pub fn records(&self) -> impl ExactSizeIterator<Item = (ChainNumber, &ChainRecord)> {
+        self.records.iter().map(|(&number, record)| (number, record))
+    }
+
+    pub fn record_bytes(&self) -> usize {
+        self.record_bytes
+    }
+
+    /// How many of this shard's chains have had a later step or a pay-back fail.
+    pub fn failed(&self) -> u64 {
+        self.failed
+    }
+
+    pub fn step_receipts(&self) -> usize {
+        self.steps.values().map(|steps| steps.results.len()).sum()
+    }
+
+    /// The homes whose floors must rise before this shard can drop its receipts.
+    pub fn homes(&self) -> impl Iterator<Item = ShardId> {
+        self.steps.iter().filter(|(_, steps)| !steps.results.is_empty()).map(|(&home, _)| home)
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.record_bytes + self.other_bytes
+    }
+
+    #[inline]
+    pub(super) fn undo_bytes(&self) -> usize {
+        self.undo.bytes
+    }
+
+    pub(super) fn is_changed(&self) -> bool {
+        self.undo.bytes > 0
+    }
+
+    pub fn check(&self, id: StepId) -> StepVerdict<'_> {
+        let Some(steps) = self.steps.get(&id.home) else { return StepVerdict::New };
+        if id.chain < steps.floor && !planted("chains: dropped receipts leave no floor") {
+            reached("chains: a step arrives below the floor");
+            return StepVerdict::Stale;
+        }
+        let result = steps.results.get(&(id.chain, id.index)).and_then(Replies::get);
+        result.map_or(StepVerdict::New, StepVerdict::Repeat)
+    }
+
+    /// Drops the receipts of `home`'s chains below `floor`. It does nothing for a home that has
+    /// never had a step run here, since none of that home's steps can be a repeat.
+    pub fn raise_floor(&mut self, home: ShardId, floor: ChainNumber) {
+        if self.steps.get(&home).is_some_and(|steps| steps.floor < floor) {
+            self.put_floor(home, floor);
+            self.log(&ChainEntry::Floor(home, floor), None);
+        }
+    }
+
+    /// The accounts that the operator may not have been given yet.
+    pub fn failures(&self) -> impl Iterator<Item = &str> {
+        self.failures.values().map(|account| &**account)
+    }
+
+    pub fn has_failure_to_report(&self) -> bool {
+        self.failures.keys().next().is_some_and(|&number| number < self.floor)
+    }
+
+    /// Takes the account of a chain in which a step failed, once no rollback can change it. If this
+    /// is undone, it is given again.
+    pub fn take_failure(&mut self) -> Option<(ChainNumber, Box<str>)> {
+        let (&number, account) = self.failures.first_key_value()?;
+        let account = (number < self.floor).then(|| account.clone())?;
+        self.put_failure(number, None);
+        self.undo.bytes += account.len();
+        self.log(
+            &ChainEntry::Failure(number, None),
+            Some(Change::Reported(number, account.clone())),
+        );
+        Some((number, account))
+    }
+
+    /// Like `record_step` and `close`, it also appends its entries to `note`, for the worker's tail.
+    pub(super) fn open(&mut self, record: ChainRecord, note: Option<&mut Vec<u8>>) -> ChainNumber {
+        let number = self.next;
+        note.into_iter().for_each(|note| ChainEntry::of_record(number, &record).write(note));
+        self.undo.bytes += size_of::<Change>() + record.commands.len();
+        self.undo.changes.push(Change::Opened(number));
+        self.put_record(number, Some(record));
+        number
+    }
+
+    pub(super) fn record_step(&mut self, id: StepId, result: &[u8], note: Option<&mut Vec<u8>>) {
+        let start = self.log.len();
+        self.put_step(id, Some(result));
+        self.log(&ChainEntry::Step(id, result), Some(Change::Stepped(id)));
+        note.into_iter().for_each(|note| note.extend_from_slice(&self.log[start..]));
+    }
+
+    /// Returns the chain's caller.
+    pub(super) fn close(
+        &mut self,
+        number: ChainNumber,
+        failure: Option<&str>,
+        note: Option<&mut Vec<u8>>,
+    ) -> SessionId {
+        let (start, record) = (self.log.len(), self.put_record(number, None));
+        let record = record.expect("a chain is closed once");
+        let caller = record.caller;
+        self.undo.bytes += record.commands.len();
+        self.log(&ChainEntry::Closed(number), Some(Change::Closed(number, record)));
+        if failure.is_some() {
+            self.failed += 1;
+            self.put_failure(number, failure);
+            self.log(&ChainEntry::Failure(number, failure), Some(Change::Failed(number)));
+            self.log(&ChainEntry::Counters(self.next, self.failed), None);
+        }
+        note.into_iter().for_each(|note| note.extend_from_slice(&self.log[start..]));
+        caller
+    }
+
+    fn log(&mut self, entry: &ChainEntry, change: Option<Change>) {
+        let start = self.log.len();
+        entry.write(&mut self.log);
+        self.undo.bytes += size_of::<Change>() + self.log.len() - start;
+        self.undo.changes.extend(change);
+    }
+
+    /// Appends the open version's entries, as sealing it does.
+    pub fn write_open_version(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.log);
+        let opened =
+            |change: &Change| if let Change::Opened(it) = *change { Some(it) } else { None };
+        if let Some(first) = self.undo.changes.iter().find_map(opened) {
+            let records = self.records.range(first..).filter(|_| !planted("chains: log no record"));
+            records.for_each(|(&number, record)| ChainEntry::of_record(number, record).write(out));
+        }
+    }
+
+    pub(super) fn seal(&mut self, out: &mut Vec<u8>) -> ChainsUndo {
+        self.write_open_version(out);
+        self.log = Vec::new();
+        let floor = self.lowest_open();
+        if planted("chains: the floor does not wait") {
+            self.floor = floor;
+        }
+        ChainsUndo { floor, ..std::mem::take(&mut self.undo) }
+    }
+
+    pub(super) fn commit(&mut self, sealed: &ChainsUndo) {
+        self.floor = self.floor.max(sealed.floor);
+    }
+
+    pub(super) fn undo(&mut self, sealed: ChainsUndo) {
+        for change in sealed.changes.into_iter().rev() {
+            match change {
+                Change::Opened(number) => {
+                    self.put_record(number, None);
+                    self.next = number;
+                }
+                Change::Closed(number, record) => {
+                    reached("chains: a closing is rolled back");
+                    self.put_record(number, Some(record));
+                }
+                Change::Stepped(_)
+                    if planted("chains: keep a step's receipt through a rollback") => {}
+                Change::Stepped(id) => self.put_step(id, None),
+                Change::Failed(number) => {
+                    self.put_failure(number, None);
+                    self.failed -= 1;
+                }
+                Change::Reported(number, account) => self.put_failure(number, Some(&account)),
+            }
+        }
+    }
+
+    fn lowest_open(&self) -> ChainNumber {
+        let lowest = self.records.keys().next().filter(|_| !planted("chains: the floor skips one"));
+        lowest.copied().unwrap_or(self.next)
+    }
+
+    /// Appends about `bytes` more of a snapshot to `out`. Returns whether that was the end.
+    pub fn snapshot_step(
+        &self,
+        cursor: &mut ChainsCursor,
+        out: &mut Vec<u8>,
+        bytes: usize,
+    ) -> bool {
+        let limit = out.len() + bytes;
+        loop {
+            cursor.0 = self.write_next(cursor.0, out);
+            if cursor.0 == Stage::End || out.len() >= limit {
+                return cursor.0 == Stage::End;
+            }
+        }
+    }
+
+    fn write_next(&self, stage: Stage, out: &mut Vec<u8>) -> Stage {
+        let (entry, next) = match stage {
+            Stage::Start if self.next == ChainNumber(0) => return Stage::Homes(ShardId(u16::MAX)),
+            Stage::Start => {
+                (ChainEntry::Counters(self.next, self.failed), Stage::Records(self.next))
+            }
+            Stage::Records(last) => match self.records.range(..last).next_back() {
+                Some((&number, it)) => (ChainEntry::of_record(number, it), Stage::Records(number)),
+                None => return Stage::Failures(self.next),
+            },
+            Stage::Failures(last) => match self.failures.range(..last).next_back() {
+                Some((&number, it)) => {
+                    (ChainEntry::Failure(number, Some(it)), Stage::Failures(number))
+                }
+                None => return Stage::Homes(ShardId(u16::MAX)),
+            },
+            Stage::Homes(last) => match self.steps.range(..last).next_back() {
+                Some((&home, steps)) => {
+                    let end = StepId { home, chain: ChainNumber(u64::MAX), index: 0 };
+                    (ChainEntry::Floor(home, steps.floor), Stage::Steps(end))
+                }
+                None => return Stage::End,
+            },
+            Stage::Steps(StepId { home, chain, index }) => {
+                let results = &self.steps[&home].results;
+                match results.range(..(chain, index)).next_back() {
+                    Some((&(chain, index), result)) if !planted("chains: snapshot no steps") => {
+                        let id = StepId { home, chain, index };
+                        (ChainEntry::Step(id, result.get().unwrap_or_default()), Stage::Steps(id))
+                    }
+                    _ => return Stage::Homes(home),
+                }
+            }
+            Stage::End => return Stage::End,
+        };
+        entry.write(out);
+        next
+    }
+
+    /// Replays the entry at the front of `bytes`, and returns what follows it. Whatever is loaded is
+    /// committed.
+    pub(super) fn apply<'a>(&mut self, bytes: &'a [u8]) -> Result<&'a [u8], CorruptReceipts> {
+        let (entry, rest) = postcard::take_from_bytes(bytes).map_err(|_| CorruptReceipts)?;
+        match entry {
+            ChainEntry::Opened(number, caller, opened_at, commands) => {
+                let commands = commands.into();
+                self.put_record(number, Some(ChainRecord { caller, opened_at, commands }));
+            }
+            ChainEntry::Closed(number) => drop(self.put_record(number, None)),
+            ChainEntry::Step(id, result) => self.put_step(id, Some(result)),
+            ChainEntry::Floor(home, floor) => self.put_floor(home, floor),
+            ChainEntry::Counters(next, failed) => {
+                (self.next, self.failed) = (self.next.max(next), self.failed.max(failed));
+            }
+            ChainEntry::Failure(number, account) => self.put_failure(number, account),
+        }
+        self.floor = self.lowest_open();
+        Ok(rest)
+    }
+
+    fn put_record(&mut self, number: ChainNumber, new: Option<ChainRecord>) -> Option<ChainRecord> {
+        let bytes =
+            |it: &Option<ChainRecord>| it.as_ref().map_or(0, |it| RECORD_BYTES + it.commands.len());
+        self.next = self.next.max(ChainNumber(number.0.saturating_add(1)));
+        self.record_bytes += bytes(&new);
+        let old = match new {
+            Some(record) => self.records.insert(number, record),
+            None => self.records.remove(&number),
+        };
+        self.record_bytes -= bytes(&old);
+        old
+    }
+
+    fn put_failure(&mut self, number: ChainNumber, account: Option<&str>) {
+        let old = match account {
+            Some(account) => self.failures.insert(number, account.into()),
+            None => self.failures.remove(&number),
+        };
+        self.other_bytes += account.map_or(0, |it| RECORD_BYTES + it.len());
+        self.other_bytes -= old.map_or(0, |it| RECORD_BYTES + it.len());
+    }
+
+    fn put_step(&mut self, id: StepId, result: Option<&[u8]>) {
+        let steps = steps_of(&mut self.steps, id.home, &mut self.other_bytes);
+        let old = match result.filter(|_| id.chain >= steps.floor).map(Replies::new) {
+            Some(result) => {
+                self.other_bytes += step_bytes(&result);
+                steps.results.insert((id.chain, id.index), result)
+            }
+            None => steps.results.remove(&(id.chain, id.index)),
+        };
+        self.other_bytes -= old.as_ref().map_or(0, step_bytes);
+    }
+
+    fn put_floor(&mut self, home: ShardId, floor: ChainNumber) {
+        let steps = steps_of(&mut self.steps, home, &mut self.other_bytes);
+        steps.floor = steps.floor.max(floor);
+        let kept = steps.results.split_off(&(floor, 0));
+        let dropped = std::mem::replace(&mut steps.results, kept);
+        self.other_bytes -= dropped.values().map(step_bytes).sum::<usize>();
+    }
+}
+
+fn step_bytes(result: &Replies) -> usize {
+    STEP_BYTES + result.heap_bytes()
+}
+
+/// A home's floor is kept for ever, so there is at most one of these for each shard of the cluster.
+fn steps_of<'a>(
+    all: &'a mut BTreeMap<ShardId, Steps>,
+    home: ShardId,
+    bytes: &mut usize,
+) -> &'a mut Steps {
+    all.entry(home).or_insert_with(|| {
+        *bytes += STEP_BYTES;
+        Steps::default()
+    })
+}

@@ -1,0 +1,86 @@
+//! `EXEC` of a chain that has no token. The cluster drives it, and the gateway only waits.
+//!
+//! On the session port it is the next operation of the connection's session. On the other two it has
+//! a session of its own. Either way it runs alone on its connection.
+
+use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_command::{Database, parse_int};
+use tidemark_dpr::{Session, Time};
+
+use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
+use super::data::Transaction;
+use super::port::Port;
+use super::refusal::Refusal;
+
+#[inline]
+pub fn is_chain_word(word: &[u8]) -> bool {
+    word.eq_ignore_ascii_case(b"CHAIN")
+}
+
+/// Reads a token's chain that came as one request. Each command follows its count of words.
+pub fn read_whole_chain(
+    now: Time,
+    database: Database,
+    mut words: &[&[u8]],
+) -> Result<Transaction, Refusal> {
+    let mut chain = Transaction::new(now, false).into_chain();
+    while let [count, rest @ ..] = words {
+        let count = parse_int(count).and_then(|it| usize::try_from(it).ok()).filter(|&it| it > 0);
+        let malformed = || Refusal::other("a chain's commands each follow their count of words");
+        let command;
+        (command, words) = count.and_then(|it| rest.split_at_checked(it)).ok_or_else(malformed)?;
+        chain.queue(database, command)?;
+    }
+    Ok(chain)
+}
+
+impl Conversation {
+    pub fn exec_chain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        self.has_sent_data = true;
+        let held = match self.port {
+            Port::Session => self.hold_data(turn, true),
+            _ if !self.is_idle() => Some(Ok(Step::Later)),
+            _ => (turn.hold(true, Refusal::NotRun))
+                .map(|outcome| outcome.map_err(|refusal| self.of_attempt(refusal, true))),
+        };
+        if let Some(outcome) = held {
+            self.transaction.take_if(|_| outcome.is_err());
+            return outcome;
+        }
+        let shard = self
+            .transaction
+            .take()
+            .expect("the caller checked")
+            .encode_chain(turn, self.database)?;
+        self.note_write_if(true);
+        let (session, bytes) = (self.take_session(), turn.scratch.len());
+        let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline: turn.deadline };
+        self.submit(turn, session, to, Pending::Chain { bytes });
+        Ok(Step::Taken)
+    }
+
+    pub fn finish_chain(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        let is_own = self.port == Port::Session;
+        self.session = Some(if is_own { session } else { turn.core.new_session() });
+        self.has_finished_chain = result.is_ok();
+        let failure = match result {
+            Ok(answer) => return self.relay(&answer.replies, 1),
+            // It has run, and there was no room for its reply.
+            Err(Failure::TooLong(_)) => Failure::InDoubt,
+            Err(failure) => failure,
+        };
+        // Bad input halts nothing, just as when it is found while the chain is queued.
+        if is_own && !matches!(failure, Failure::Invalid(_)) {
+            self.withhold(turn, 1, turn.now.time);
+            self.fail_data(failure, 1, true);
+        } else {
+            let refusal = self.of_attempt(Refusal::of_connection(failure), true);
+            self.reply().error(refusal);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What the workers say to each other about chains, and to the clients that wait for one.
+
+use std::iter::Sum;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, Serializer};
+use tidemark_dpr::{ChainNumber, Edge, ShardId, StepId, Version, WallTime, WorldLine};
+
+/// The number in a claim that is made for one chain, by a caller that has no token. A token's
+/// numbers start at 1, and any client may use this one.
+pub const ONE_CHAIN_CLAIM: u64 = 0;
+
+/// A batch of steps of the sender's chains. Each batch gets one [`StepResults`], in the order sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steps {
+    pub worldline: WorldLine,
+    /// Each a [`StepRequest`].
+    pub requests: Bytes,
+    /// The receiver's shards whose floors the sender would like to know.
+    pub floors_of: Vec<ShardId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepResults {
+    pub worldline: WorldLine,
+    /// A [`StepResult`] for each request.
+    pub results: Bytes,
+    pub floors: Vec<(ShardId, ChainNumber)>,
+    /// How far below its memory limit the worker is, if it has one.
+    pub free_bytes: Option<isize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepRequest<'a> {
+    pub shard: ShardId,
+    pub id: StepId,
+    /// The step before it, unless that is known to be committed.
+    pub after: Option<Edge>,
+    /// As in a [`Request`](crate::Request).
+    pub versions_waited: u8,
+    /// Set if the command is a debit to be paid back, with the deadline that it saw.
+    pub pays_back: Option<Option<i64>>,
+    #[serde(serialize_with = "as_bytes")]
+    pub command: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepResult<'a> {
+    /// It ran in this version or an earlier one.
+    Ran(Version, #[serde(serialize_with = "as_bytes")] &'a [u8]),
+    /// This attempt did not run.
+    Later,
+}
+
+fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// Appends a request or a result.
+pub fn put_step(step: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(step, out).expect("a vector takes any write");
+}
+
+/// Takes a request or a result from the front of `bytes`.
+pub fn take_step<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let step;
+    (step, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(step)
+}
+
+/// For a client that was told, on the same link, that this chain was open. The reply counts only
+/// once `version` is committed in `worldline`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainClosed {
+    pub worldline: WorldLine,
+    pub home: ShardId,
+    pub chain: ChainNumber,
+    pub version: Version,
+    /// `None` if it is longer than the client had room for. The client then asks again.
+    pub reply: Option<Bytes>,
+}
+
+/// The chains whose first steps ran on one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainCounts {
+    /// Since the cluster was founded, as is `failed`. A rollback lowers both.
+    pub begun: u64,
+    /// Those in which a later command or a pay-back failed on the data.
+    pub failed: u64,
+    pub unfinished: u64,
+    /// When the oldest unfinished one began, by its worker's clock.
+    pub oldest: Option<WallTime>,
+    /// The receipts that this shard holds, of any shard's chains.
+    pub step_receipts: u64,
+}
+
+impl ChainCounts {
+    /// How long the oldest unfinished chain has been going, or zero.
+    pub fn oldest_age(&self, now: WallTime) -> Duration {
+        Duration::from_millis(self.oldest.map_or(0, |began| now.0.saturating_sub(began.0)))
+    }
+}
+
+impl Sum for ChainCounts {
+    fn sum<I: Iterator<Item = Self>>(shards: I) -> Self {
+        shards.fold(Self::default(), |sum, shard| ChainCounts {
+            begun: sum.begun + shard.begun,
+            failed: sum.failed + shard.failed,
+            unfinished: sum.unfinished + shard.unfinished,
+            oldest: sum.oldest.into_iter().chain(shard.oldest).min(),
+            step_receipts: sum.step_receipts + shard.step_receipts,
+        })
+    }
+}

@@ -1,0 +1,150 @@
+//! The chains that tests send, chosen so that the final read shows how often each step stands.
+//!
+//! Chains have keys of their own. Each run of [`CHAINS_PER_GROUP`] shares a *group* of four wallets
+//! and two lists, on any shards. A chain marks each wallet that it debits or credits, as any write of
+//! a wallet does, and a pay-back takes the mark away again. The first few of a group have no
+//! conditions, and so put in the coins that the others contend for.
+
+use tidemark_command::Reply;
+use tidemark_dpr::ShardId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::workload::{COIN, WRITES_PER_KEY};
+use super::{Action, Key, OpId, Value, Words, Workload};
+
+const CHAINS_PER_GROUP: u32 = WRITES_PER_KEY;
+const UNCONDITIONAL_PER_GROUP: u32 = 3;
+const WALLETS: u32 = 4;
+const KEYS_PER_GROUP: u32 = WALLETS + 2;
+/// Set in the index of a chain's key.
+const CHAIN_KEY: u32 = 1 << 31;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainStep {
+    pub key: Key,
+    /// A debit, a credit or a push. Or else `Set`, which stands for a write that always fails on the data.
+    pub action: Action,
+}
+
+impl Key {
+    /// If it is a chain's, its form: lists are 0 and 1, and wallets 2 and 3.
+    pub(super) fn chain_form(self) -> Option<usize> {
+        let place = self.index.checked_sub(CHAIN_KEY)? % KEYS_PER_GROUP;
+        Some(if place < WALLETS { 2 + place as usize % 2 } else { 0 })
+    }
+}
+
+impl Workload {
+    /// Chains are numbered as the operations of one more shard than there is.
+    pub fn draw_chain(&self) -> OpId {
+        self.draw(self.chain_shard())
+    }
+
+    pub(super) fn chain_shard(&self) -> ShardId {
+        ShardId(self.shards() as u16)
+    }
+
+    pub fn is_chain(&self, op: OpId) -> bool {
+        op.shard == self.chain_shard()
+    }
+
+    /// Chains share keys only if they have the same one of these.
+    pub fn group_of(&self, chain: OpId) -> u32 {
+        chain.serial / CHAINS_PER_GROUP
+    }
+
+    /// Where an operation is sent.
+    pub fn first_shard(&self, op: OpId) -> ShardId {
+        if self.is_chain(op) { self.steps(op)[0].key.shard } else { op.shard }
+    }
+
+    /// No two of them have the same key.
+    pub fn steps(&self, chain: OpId) -> Vec<ChainStep> {
+        let (slot, mut dice) =
+            (chain.serial % CHAINS_PER_GROUP, self.hash(5, chain.shard, chain.serial));
+        let mut roll = |sides: u64| {
+            let face = dice % sides;
+            dice /= sides;
+            face as u32
+        };
+        let (conditions, credits) = match slot < UNCONDITIONAL_PER_GROUP {
+            true => (0, 2 + roll(2)),
+            false => [(1, 0), (1, 1), (1, 2), (2, 1), (2, 1), (2, 2), (3, 1)][roll(7) as usize],
+        };
+        let (first, stride, mark) = (roll(4), 1 + 2 * roll(2), 1 << (2 * slot));
+        let key = |place| self.chain_key(self.group_of(chain), place);
+        let mut steps: Vec<_> = (0..conditions + credits)
+            .map(|n| {
+                let coins = i64::from(1 + roll(2)) * COIN;
+                let action = if n < conditions {
+                    Action::Debit(coins - mark)
+                } else {
+                    Action::Credit(coins + mark)
+                };
+                ChainStep { key: key((first + n * stride) % WALLETS), action }
+            })
+            .collect();
+        let list = roll(2);
+        let others = [(Action::Push, list, roll(4) > 0), (Action::Set, 1 - list, roll(8) == 0)];
+        for (action, list, _) in others.into_iter().filter(|&(.., is_there)| is_there) {
+            let later = (steps.len() as u32 - conditions + 1).into();
+            steps.insert(
+                (conditions + roll(later)) as usize,
+                ChainStep { key: key(WALLETS + list), action },
+            );
+        }
+        steps
+    }
+
+    fn chain_key(&self, group: u32, place: u32) -> Key {
+        let index = CHAIN_KEY + group * KEYS_PER_GROUP + place;
+        Key {
+            shard: ShardId((self.hash(6, ShardId(0), index) % self.shards() as u64) as u16),
+            index,
+        }
+    }
+
+    /// Those of the first `chains`.
+    pub(super) fn chain_keys(&self, chains: u32) -> impl Iterator<Item = Key> {
+        let groups = 0..chains.div_ceil(CHAINS_PER_GROUP);
+        groups.flat_map(move |group| {
+            (0..KEYS_PER_GROUP).map(move |place| self.chain_key(group, place))
+        })
+    }
+
+    pub(super) fn chain_command(&self, chain: OpId) -> Words {
+        let words = |ChainStep { key, action }| match action {
+            Action::Debit(amount) => self.words("DEBIT", key, &[&amount.to_string()]),
+            Action::Credit(amount) => self.words("INCRBY", key, &[&amount.to_string()]),
+            Action::Push => self.words("RPUSH", key, &[&chain.value().to_string()]),
+            _ => self.words("LSET", key, &["1000", "0"]),
+        };
+        let commands = self.steps(chain).into_iter().flat_map(|it| [vec![";".into()], words(it).0]);
+        Words(std::iter::once(Words::CHAIN.into()).chain(commands.flatten()).collect())
+    }
+
+    /// A history holds only a digest of a chain's replies, since most operations have one small reply.
+    pub(super) fn chain_value(&self, reply: &Reply) -> Value {
+        let Reply::Array(replies) = reply else {
+            return Some(reply.into())
+                .filter(|&it| it == Value::Insufficient)
+                .unwrap_or(Value::Garbled);
+        };
+        let value = |reply: &Reply| match reply {
+            Reply::Error(error) if error.starts_with("ERR") => Value::Nil,
+            reply => reply.into(),
+        };
+        let values: Vec<_> = replies.iter().map(value).collect();
+        let digest = xxh3_64(&postcard::to_stdvec(&values).expect("a vector takes any write"));
+        self.chain_replies
+            .lock()
+            .expect("no thread panics while it holds this")
+            .insert(digest, values);
+        Value::Replies(digest)
+    }
+
+    /// A failed step's is nil.
+    pub fn replies(&self, digest: u64) -> Vec<Value> {
+        self.chain_replies.lock().expect("no thread panics while it holds this")[&digest].clone()
+    }
+}

@@ -1,0 +1,141 @@
+//! A client's request for a chain. This is the only point at which a chain can be refused.
+//!
+//! The request is answered at once, with the chain's number while it is open. The reply follows on
+//! the same link when it closes. A client that loses the link, or sees a rollback, asks again.
+
+use tidemark_command::chain::{Chain, Course};
+use tidemark_command::shard_of;
+use tidemark_dpr::{Caller, ChainNumber, Claim, Edge, Now};
+use tidemark_proto::{Link, ONE_CHAIN_CLAIM, Outcome, Request, RequestFrame, Trust};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::room::Fit;
+use super::{Chains, Operation, Turn};
+use crate::budget::Budget;
+use crate::context::{Context, Visitor};
+use crate::requests::{MAX_JUMP, MAX_UNSENT_BYTES, Requests};
+use crate::run::Run;
+
+impl Chains {
+    pub fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        now: Now,
+        requests: &mut Requests,
+        link: Link,
+        frame: RequestFrame,
+    ) {
+        let (request, visitor, mut body) = (frame.decode(), cx.visitor(link), Vec::new());
+        let is_busy = cx.links.out(link).len() >= MAX_UNSENT_BYTES
+            || visitor.is_some_and(|it| it.is_misdirected)
+            || !requests.budget.allows_any();
+        let outcome = claim_of(visitor, &request).and_then(|claim| match is_busy {
+            true => Ok(Outcome::Busy),
+            false => self.begin(cx, (now, requests), &request, &claim, &mut body),
+        });
+        let outcome = outcome.unwrap_or_else(|reason| {
+            body = reason.into_bytes();
+            Outcome::Invalid
+        });
+        if let (Outcome::Ran(_), Some(number)) = (outcome, ChainNumber::in_receipt(&body)) {
+            self.drivers.add_waiter((request.shard, number), link, request.reply_limit, &cx.links);
+        }
+        frame.reply(cx.links.out(link), |out| {
+            out.extend_from_slice(&body);
+            outcome
+        });
+    }
+
+    /// Fails with the reason if no attempt at the request can ever run.
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        (now, requests): (Now, &mut Requests),
+        request: &Request,
+        claim: &Claim,
+        body: &mut Vec<u8>,
+    ) -> Result<Outcome, String> {
+        let Request { shard, worldline, after, versions_waited, commands, .. } = *request;
+        let operation = Operation { shard, worldline, after, versions_waited };
+        if requests.budget.needs_weighing() {
+            requests.weigh(cx, now.time);
+        }
+        let Some(view) = cx.view.as_ref().filter(|it| it.frontier.worldline == worldline) else {
+            return Ok(Outcome::Busy);
+        };
+        // Until it serves, this worker may not know how far versions have got.
+        if !cx.shards.get(shard).is_some_and(|it| it.is_serving()) {
+            return Ok(Outcome::Busy);
+        }
+        if !operation.has_possible_dependency(cx)
+            || request.stamp.version().0 > cx.highest.0 + MAX_JUMP
+        {
+            return Err("the request names a version that cannot exist".into());
+        }
+        if Budget::is_long_to_read(commands.len()) && !requests.budget.allows_long() {
+            return Ok(Outcome::Deferred);
+        }
+        let own = (cx.config.member, requests.budget.free_bytes());
+        let mut turn = Turn { now, requests, runner: &mut self.runner };
+        let (chain, run) = check(commands, &mut turn)?;
+        if shard_of(chain.first().slot(), view.settings.shards) != shard {
+            return Err("a chain must be sent to the shard of its first command".into());
+        }
+        let promised_bytes = self.drivers.promised_bytes;
+        let fit = self.room.judge((now.time, view), own, chain, promised_bytes, &mut self.peers);
+        let window = cx.config.tuning.max_unsettled_chains;
+        let outcome = operation.admit(cx, &mut turn, Some((&run, commands.len())), |home, with| {
+            if let Some(outcome) = home.answer_known_chain(now.time, (request, claim), &run, body) {
+                return outcome;
+            }
+            let mut first_result = Vec::new();
+            let opened = match fit {
+                _ if home.lacks_memory_for_chain(with.budget, &run) => Err(Outcome::OutOfMemory),
+                Fit::OutOfMemory => Err(Outcome::OutOfMemory),
+                Fit::Fits(bytes) if home.admits_chain(now.time, versions_waited, window) => home
+                    .open_chain(with, (chain, claim), after, &mut first_result)
+                    .map(|it| (it, bytes)),
+                Fit::Fits(_) | Fit::Later => Err(Outcome::Deferred),
+            };
+            match opened {
+                Ok(((number, commands), bytes)) => {
+                    let (mut course, version) = (Course::new(commands), home.versions.open());
+                    course.advance(&first_result).expect("the store has just given it");
+                    self.drivers.add(home, number, course, Some(Edge { shard, version }), bytes);
+                    body.extend_from_slice(&number.placeholder());
+                    Outcome::Ran(version)
+                }
+                Err(outcome) => home.refuse_chain(with, (request, claim), &run, outcome, body),
+            }
+        });
+        Ok(outcome.unwrap_or_else(|refusal| refusal))
+    }
+}
+
+/// Finds whatever is wrong with a chain whatever the data.
+fn check<'a>(request: &'a [u8], turn: &mut Turn) -> Result<(Chain<'a>, Run<'a>), String> {
+    turn.requests.budget.spend(request.len());
+    let chain = Chain::parse(request).map_err(|error| error.to_string())?;
+    let run = Run::parse(chain.as_bytes()).map_err(|error| error.to_string())?;
+    for (place, step) in (1..).zip(chain.steps()) {
+        let work = turn.runner.check_arguments(step.command, turn.now.wall).map_err(|error| {
+            let name = step.command.spec().name;
+            format!("{error}, in command {place} ('{name}'); none of the chain ran")
+        })?;
+        turn.requests.budget.spend(work);
+    }
+    Ok((chain, run))
+}
+
+fn claim_of(visitor: Option<Visitor>, request: &Request) -> Result<Claim, String> {
+    let visitor = visitor.filter(|it| it.client.is_some());
+    let visitor = visitor.ok_or("this connection has not been welcomed")?;
+    let token = request.token.ok_or("a chain needs a session for its receipt")?;
+    if token.number != ONE_CHAIN_CLAIM && visitor.trust != Trust::Peer {
+        return Err("only a gateway may speak for a token".into());
+    }
+    let Request { stamp, attempt, .. } = *request;
+    let caller = Caller::Session(visitor.receipt_name(token.session));
+    let fingerprint = xxh3_64(request.commands) as u32;
+    Ok(Claim { caller, number: token.number, fingerprint, stamp, attempt })
+}

@@ -1,0 +1,127 @@
+//! Running other workers' steps, and dropping what finished chains have left behind.
+//!
+//! A shard that holds steps' receipts asks their homes for their floors. So a home need not remember
+//! whom to tell, and a floor that a crash has lost is simply asked for again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_command::Command;
+use tidemark_command::chain::{Role, Step};
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{ChainNumber, Now, ShardId, Time};
+use tidemark_proto::{
+    Link, StepRequest, StepResult, StepResults, Steps, WorkerToWorker, put_step, take_step,
+};
+
+use super::{Chains, Operation, Turn};
+use crate::context::{CHORES_EVERY, Context, Timer};
+use crate::requests::Requests;
+use crate::shard::Shard;
+
+const ASK_FLOORS_EVERY: Duration = Duration::from_millis(100);
+/// Once a batch's results take this much, its other steps are left for later.
+const MAX_RESULT_BYTES: usize = 256 << 10;
+/// How many failed chains a shard may log between two batches of requests.
+const FAILURES_PER_ROUND: usize = 256;
+
+impl Chains {
+    pub fn handle_steps(
+        &mut self,
+        cx: &mut Context,
+        now: Now,
+        requests: &mut Requests,
+        link: Link,
+        steps: Steps,
+    ) {
+        let mut with = Turn { now, requests, runner: &mut self.runner };
+        let (mut unread, mut results, mut result) = (&steps.requests[..], Vec::new(), Vec::new());
+        let ours = cx.view.as_ref().map(|view| view.frontier.worldline);
+        let worldline = ours
+            .filter(|_| planted("chains: no fence between world-lines"))
+            .unwrap_or(steps.worldline);
+        while let Some(request) =
+            take_step(&mut unread).filter(|_| results.len() < MAX_RESULT_BYTES)
+        {
+            let StepRequest { shard, id, after, versions_waited, pays_back, command } = request;
+            let operation = Operation { shard, worldline, after, versions_waited };
+            let role = Role::from_pays_back(pays_back);
+            result.clear();
+            let version = Command::parse(command).ok().and_then(|(command, _)| {
+                operation.run_step(cx, &mut with, (id, Step { command, role }), &mut result)
+            });
+            put_step(
+                &version.map_or(StepResult::Later, |it| StepResult::Ran(it, &result)),
+                &mut results,
+            );
+        }
+        let floors =
+            if ours == Some(worldline) { floors_here(cx, &steps.floors_of) } else { Vec::new() };
+        let (results, free_bytes) = (results.into(), requests.budget.free_bytes());
+        let results = StepResults { worldline: steps.worldline, results, floors, free_bytes };
+        cx.links.send(link, &WorkerToWorker::StepResults(results));
+    }
+
+    pub fn do_chores(&mut self, cx: &mut Context, now: Time) {
+        if cx.shards.iter().any(|shard| shard.receipts.chains().has_failure_to_report()) {
+            report_failures(cx, now);
+        }
+        let Some(view) = cx.view.as_ref().filter(|_| now >= self.floors_due) else { return };
+        self.floors_due = now + ASK_FLOORS_EVERY;
+        self.room.renew(now, &mut self.peers);
+        let serving = cx.shards.iter().filter(|shard| shard.may_log());
+        let homes: BTreeSet<_> =
+            serving.flat_map(|shard| shard.receipts.chains().homes()).collect();
+        let mut own = Vec::new();
+        for home in homes.into_iter().filter(|home| home.index() < view.settings.shards) {
+            match view.layout.route(home) {
+                Some(member) if member == cx.config.member => own.push(home),
+                Some(member) => self.peers.ask_floor(member, home),
+                None => {}
+            }
+        }
+        raise_floors(cx, now, &floors_here(cx, &own));
+        if self.has_work() {
+            cx.timers.set_by(Timer::Chains, now);
+        }
+    }
+}
+
+fn floors_here(cx: &Context, homes: &[ShardId]) -> Vec<(ShardId, ChainNumber)> {
+    let homes = homes.iter().filter_map(|&home| cx.shards.get(home)).filter(|it| it.is_serving());
+    homes.map(|home| (home.id, home.receipts.chains().floor())).collect()
+}
+
+pub(super) fn raise_floors(cx: &mut Context, now: Time, floors: &[(ShardId, ChainNumber)]) {
+    if !floors.is_empty() {
+        change_shards(cx, now, |shard| {
+            floors
+                .iter()
+                .for_each(|&(home, floor)| shard.receipts.chains_mut().raise_floor(home, floor));
+        });
+    }
+}
+
+/// Only a committed failure is logged, so nobody repairs one that a rollback then takes back.
+fn report_failures(cx: &mut Context, now: Time) {
+    change_shards(cx, now, |shard| {
+        let failures = std::iter::from_fn(|| shard.receipts.chains_mut().take_failure());
+        for (number, commands) in failures.take(FAILURES_PER_ROUND) {
+            tracing::error!(
+                shard = %shard.id,
+                chain = %number,
+                "a step of a chain failed on the data, and nothing was paid back for it; repair \
+                 it by hand: {commands}"
+            );
+        }
+    });
+}
+
+fn change_shards(cx: &mut Context, now: Time, mut change: impl FnMut(&mut Shard)) {
+    let is_open = cx.is_open_for_work();
+    for shard in cx.shards.iter_mut().filter(|it| is_open && it.may_log()) {
+        change(shard);
+        shard.note_changes(now);
+    }
+    cx.tend_by(now + CHORES_EVERY);
+}

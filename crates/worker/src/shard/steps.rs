@@ -1,0 +1,286 @@
+//! A chain's operations on one shard: its beginning, a step, and its closing.
+
+use std::sync::Arc;
+
+use tidemark_command::chain::{Chain, Course, Role, Step};
+use tidemark_command::reply::{Item, Reader};
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{
+    Attempt, Caller, ChainNumber, ChainRecord, Claim, Edge, Now, StepId, StepVerdict, Time,
+    Verdict, Version,
+};
+use tidemark_proto::{ChainCounts, ONE_CHAIN_CLAIM, Outcome, Request};
+use tidemark_store::{Execution, Limits, MAX_WORK, Refusal, StepRunner, Trial};
+
+use super::Shard;
+use super::refusals::RunRefusal;
+use crate::budget::Budget;
+use crate::copies::Allowance;
+use crate::run::Run;
+
+/// A shard's open chains may take this much, and then one more.
+const MAX_RECORD_BYTES: usize = 32 << 20;
+/// However full its worker is, a step may take this many times what it carries, and this much more.
+const SURE_GROWTH_FACTOR: usize = 4;
+const SURE_GROWTH_BYTES: usize = 64 << 10;
+const SURE_PADDING_BYTES: usize = 1 << 20;
+
+/// What running a step takes from the worker.
+pub(crate) struct StepContext<'a> {
+    pub now: Now,
+    pub budget: &'a mut Budget,
+    pub runner: &'a mut StepRunner,
+    /// Whether it has waited for so long that it passes the worker's throttle.
+    pub is_spared: bool,
+}
+
+impl Shard {
+    /// Answers an attempt at a chain that must not begin, since it has begun or been refused before,
+    /// or may have. One that is still open is answered with its number.
+    pub fn answer_known_chain(
+        &mut self,
+        now: Time,
+        (request, claim): (&Request, &Claim),
+        run: &Run,
+        out: &mut Vec<u8>,
+    ) -> Option<Outcome> {
+        let after = request.after.map_or(Version(0), |after| after.version);
+        self.advance_to(after.max(claim.stamp.version()), now);
+        let outcome = match self.receipts.check(claim, self.versions.open()) {
+            Verdict::New => return self.doubt_chain(now, (request, claim), run, out),
+            Verdict::Stale => return Some(Outcome::Stale),
+            Verdict::Repeat { version, replies } => {
+                let is_open = ChainNumber::in_receipt(replies).is_some();
+                if let Some(refusal) = RunRefusal::in_place_of(replies) {
+                    refusal.answer(out)
+                } else if !is_open && replies.len() > request.reply_limit.bytes() {
+                    Outcome::TooLong(replies.len() as u32)
+                } else {
+                    out.extend_from_slice(replies);
+                    Outcome::Ran(version)
+                }
+            }
+        };
+        // The receipt has been pinned, and that must be logged.
+        self.versions.record(request.after, now);
+        if let Some(tail) = &mut self.tail {
+            self.receipts.note_pin(claim, &mut tail.receipts);
+        }
+        Some(outcome)
+    }
+
+    /// A chain with no receipt is judged as a token's write is. But one that has no token has only one
+    /// sender, so no attempt at it outlives a rollback, and no refusal of it closes a stamp.
+    fn doubt_chain(
+        &mut self,
+        now: Time,
+        (request, claim): (&Request, &Claim),
+        run: &Run,
+        out: &mut Vec<u8>,
+    ) -> Option<Outcome> {
+        let Caller::Session(name) = claim.caller else { unreachable!("a chain has a session") };
+        let Some(token) = request.token.filter(|it| it.number != ONE_CHAIN_CLAIM) else {
+            return self.receipts.may_have_forgotten(name, claim.stamp).then_some(Outcome::Doubted);
+        };
+        if claim.attempt != Attempt::Retry && self.may_be_late(token, claim.stamp) {
+            return Some(Outcome::Doubted);
+        }
+        let is_closed = self.receipts.is_closed(claim.stamp, run.may_grow);
+        is_closed.then(|| self.close(now, claim, request, run, out))
+    }
+
+    /// A chain's record and receipt take memory here, wherever its commands run.
+    pub fn lacks_memory_for_chain(&self, budget: &Budget, run: &Run) -> bool {
+        budget.is_out_of_memory() && (run.may_grow || self.has_too_many_receipts())
+    }
+
+    /// Whether one more chain may begin. One that waits for a dead shard holds the floor, and so every
+    /// later chain's receipts. So there may be only `window` of them from the floor on.
+    pub fn admits_chain(&mut self, now: Time, versions_waited: u8, window: u64) -> bool {
+        let chains = self.receipts.chains();
+        let window_share = (chains.next().0 - chains.floor().0) * MAX_RECORD_BYTES as u64 / window;
+        let limit = self.chain_bound.limit_for(now, versions_waited, MAX_RECORD_BYTES);
+        let has_room = chains.record_bytes().max(window_share as usize) < limit;
+        if !has_room {
+            reached("chains: a shard has too many unsettled");
+            self.chain_bound.note_refusal(versions_waited);
+        }
+        has_room
+    }
+
+    /// Refuses a new chain. If that is for want of memory, no other attempt at it may begin later.
+    pub fn refuse_chain(
+        &mut self,
+        StepContext { now, budget, .. }: &mut StepContext,
+        (request, claim): (&Request, &Claim),
+        run: &Run,
+        outcome: Outcome,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        let lacks_room = budget.is_out_of_memory() && self.has_too_many_receipts();
+        if outcome != Outcome::OutOfMemory {
+            self.not_run(now.time, Some(*claim), outcome)
+        } else if planted("chains: an OOM leaves no receipt") {
+            Outcome::Refused
+        } else if claim.number != ONE_CHAIN_CLAIM {
+            self.refuse_at_limit(now.time, Some(*claim), request, run, budget, out)
+        } else if budget.has_reserve() && !lacks_room {
+            self.refuse_run(now.time, Some(*claim), RunRefusal::OutOfMemory, out)
+        } else {
+            outcome
+        }
+    }
+
+    /// Runs a new chain's first step and records the chain, in one operation, and appends the step's
+    /// result.
+    pub fn open_chain(
+        &mut self,
+        with: &mut StepContext,
+        (chain, claim): (Chain, &Claim),
+        after: Option<Edge>,
+        out: &mut Vec<u8>,
+    ) -> Result<(ChainNumber, Arc<[u8]>), Outcome> {
+        let Caller::Session(caller) = claim.caller else { unreachable!("a chain has a session") };
+        let id = StepId { home: self.id, chain: self.receipts.chains().next(), index: 0 };
+        let after = after.filter(|_| !planted("chains: the first step has no dependency"));
+        let version = self.run_step(with, id, chain.first(), after, out)?;
+        let commands: Arc<[u8]> = chain.as_bytes().into();
+        let record = ChainRecord { caller, opened_at: with.now.wall, commands: commands.clone() };
+        let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
+        Ok((self.receipts.open_chain(claim, record, version, notes), commands))
+    }
+
+    /// Runs a step unless it has run before, and appends its result. Returns a version that holds it
+    /// or follows it, or else why this attempt did not run.
+    pub fn run_step(
+        &mut self,
+        with: &mut StepContext,
+        id: StepId,
+        step: Step,
+        after: Option<Edge>,
+        out: &mut Vec<u8>,
+    ) -> Result<Version, Outcome> {
+        let (now, start) = (with.now.time, out.len());
+        after.into_iter().for_each(|after| self.advance_to(after.version, now));
+        match self.receipts.chains().check(id) {
+            StepVerdict::Stale => return Err(Outcome::Stale),
+            StepVerdict::Repeat(result) => {
+                reached("chains: a step's receipt answers");
+                out.extend_from_slice(result);
+                with.budget.spend(result.len());
+            }
+            StepVerdict::New => {
+                self.execute_step(with, step, id.index == 0, out)?;
+                let is_error = || matches!(Reader::new(&out[start..]).next(), Ok(Item::Error(_)));
+                if !(planted("chains: a failure leaves no receipt") && is_error()
+                    || planted("chains: a pay-back leaves no receipt")
+                        && step.role != Role::Forward)
+                {
+                    let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
+                    self.receipts.record_step(id, &out[start..], notes);
+                }
+            }
+        }
+        self.versions.record(after, now);
+        Ok(self.versions.open())
+    }
+
+    /// Only the first step can still refuse its chain. A later one that passes a limit fails alone.
+    fn execute_step(
+        &mut self,
+        StepContext { now, budget, runner, is_spared }: &mut StepContext,
+        step: Step,
+        is_first: bool,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Outcome> {
+        let (may_grow, bytes) = (step.command.may_grow(), step.command.as_bytes().len());
+        let is_throttled = may_grow && budget.shard_share_bytes.is_some() && !*is_spared;
+        let is_final = budget.allows_long()
+            && !(budget.is_backlogged() || self.bound.is_raised() || is_throttled);
+        let mut limits = budget.limits(is_final, || self.store.memory_bytes());
+        if budget.free_bytes().is_some() {
+            let growth = SURE_GROWTH_FACTOR * step.carried_bytes()
+                + step.padding_bytes().min(SURE_PADDING_BYTES)
+                + SURE_GROWTH_BYTES;
+            limits.memory_bytes = limits.memory_bytes.max(self.store.memory_bytes() + growth);
+        }
+        let (spent, memory_bytes, mut lacks_disk) =
+            (budget.excess_bytes, self.memory_bytes(), false);
+        let allowance = self.files.allowance.filter(|it| it.is_tight(spent));
+        allowance.inspect(|it| limits.log_bytes = it.sure_bytes(spent) as usize);
+        let accepts = |trial: Trial| {
+            let excess = Allowance::excess_bytes(trial.written_bytes, trial.reply_bytes, bytes);
+            lacks_disk =
+                allowance.is_some_and(|it| !it.takes((excess, spent), trial, memory_bytes));
+            !lacks_disk
+        };
+        let redo_start = self.changes.redo_len();
+        let Execution { work, reply_bytes, padded_bytes, refusal } = runner.run(
+            step,
+            (&mut self.store, &mut self.changes),
+            (now.wall, limits),
+            accepts,
+            out,
+        );
+        budget.spend(work);
+        if let Some(refusal) = refusal {
+            self.note_changes(now.time);
+            if lacks_disk || !is_final {
+                return Err(Outcome::Deferred);
+            } else if is_first && refusal == Refusal::Memory {
+                return Err(Outcome::OutOfMemory);
+            }
+            Item::Error(&refusal.to_string()).encode(out);
+        } else {
+            let logged_bytes = self.changes.redo_len() - redo_start;
+            budget.excess_bytes +=
+                Allowance::excess_bytes(logged_bytes + padded_bytes, reply_bytes, bytes);
+            budget.removals.logged_bytes += if may_grow { 0 } else { logged_bytes as u64 };
+            self.files.padded_bytes += padded_bytes as u64;
+        }
+        if *is_spared {
+            self.throttle.note_overdue(work, self.versions.open());
+        }
+        self.counts.operations += 1;
+        self.load_meter.add_unprefetched(1);
+        self.hash.follow(self.changes.redo());
+        Ok(())
+    }
+
+    /// Runs a step for a restore, which keeps the receipt as it does for any of its writes.
+    pub(super) fn import_step(&mut self, now: Now, step: Step, out: &mut Vec<u8>) {
+        let limits = (now.wall, Limits { work: MAX_WORK, ..Limits::NONE });
+        let on = (&mut self.store, &mut self.changes);
+        if let Some(refusal) = StepRunner::default().run(step, on, limits, |_| true, out).refusal {
+            Item::Error(&refusal.to_string()).encode(out);
+        }
+    }
+
+    /// Removes the record of a chain that is over, and stores its reply. `after` is its last step.
+    pub fn close_chain(
+        &mut self,
+        now: Time,
+        number: ChainNumber,
+        (course, reply): (&Course, &[u8]),
+        after: Option<Edge>,
+    ) -> Version {
+        after.into_iter().for_each(|after| self.advance_to(after.version, now));
+        let (open, failure) = (self.versions.open(), course.describe_failure());
+        let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
+        self.receipts.close_chain(number, (reply, failure.as_deref()), open, notes);
+        self.receipt_bytes += reply.len();
+        self.versions.record(after, now);
+        open
+    }
+
+    pub fn chain_counts(&self) -> ChainCounts {
+        let chains = self.receipts.chains();
+        ChainCounts {
+            begun: chains.next().0,
+            failed: chains.failed(),
+            unfinished: chains.records().len() as u64,
+            oldest: chains.records().next().map(|(_, record)| record.opened_at),
+            step_receipts: chains.step_receipts() as u64,
+        }
+    }
+}
