@@ -17,7 +17,7 @@ use crate::progress::Counter;
 use crate::random::Stripe;
 use crate::report::Tally;
 use crate::target::Link;
-use crate::world::World;
+use crate::world::{GOODS, World};
 
 /// How many of a board's members are read at once.
 const PAGE: u32 = 2_000;
@@ -28,6 +28,7 @@ pub enum Question {
     Gold { player: u32 },
     Inventory { player: u32 },
     State { player: u32 },
+    Stall { player: u32 },
     Score { player: u32 },
     Size { board: u32 },
     Members { queue: u32 },
@@ -60,6 +61,7 @@ pub fn audit(
                 let (now, worldline) = (window.now(), Default::default());
                 model.is_own_state(player, reply, &Answer { bytes, due: began, now, worldline })
             }
+            Question::Stall { player } => model.find_stall(player, reply),
             Question::Score { player } => model.is_score(player, reply),
             Question::Size { board } => Some(reply.int() == Some(model.board_size(board).into())),
             Question::Members { queue } => model.leave_queue(queue, reply).map(|_| true),
@@ -167,6 +169,14 @@ fn ask_everything(
         ] {
             let key = world.key(kind, player);
             bulk.push(key.shard, question, &[name.as_bytes(), key.bytes()])?;
+        }
+        if world.has_stalls() {
+            let (stall, [a, b, c, d]) = (world.key(Kind::Stall, player), GOODS.map(str::as_bytes));
+            bulk.push(
+                stall.shard,
+                Question::Stall { player },
+                &[b"HMGET", stall.bytes(), a, b, c, d],
+            )?;
         }
         let (board, mut digits) = (world.key(Kind::Board, world.board_of(player)), Buffer::new());
         let args = [b"ZSCORE", board.bytes(), text(&mut digits, player)];

@@ -22,7 +22,7 @@ use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
 use crate::target::tokens::{Gateway, TokenLink};
 use crate::target::{Target, tasks};
-use crate::workload::Workload;
+use crate::workload::{Action, Workload};
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -161,6 +161,11 @@ impl Args {
         workload.rate = self.rate.unwrap_or(workload.rate);
         workload.scale_to(self.sessions.map_or(workload.sessions, NonZero::get));
         workload.validate().context("--rate or --sessions does not suit the workload")?;
+        let is_for_redis = self.target.redis.is_some();
+        ensure!(
+            !is_for_redis || workload.share(Action::Sale) == 0.0,
+            "a `sale` is a chain, and Redis has none"
+        );
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
         let default = match self.client {

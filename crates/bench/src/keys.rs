@@ -59,6 +59,7 @@ pub enum Kind {
     State,
     Board,
     Queue,
+    Stall,
 }
 
 impl Kind {
@@ -70,6 +71,7 @@ impl Kind {
             Kind::State => const { Piece::new(b"state:{") },
             Kind::Board => const { Piece::new(b"board:{") },
             Kind::Queue => const { Piece::new(b"queue:{") },
+            Kind::Stall => const { Piece::new(b"stall:{") },
         }
     }
 }
@@ -77,7 +79,7 @@ impl Kind {
 /// Whether some workload has a key of this name.
 pub fn is_generated(key: &[u8]) -> bool {
     let is_number = |text: &[u8]| text.iter().all(u8::is_ascii_digit);
-    let kinds = [Kind::Gold, Kind::Inventory, Kind::State, Kind::Board, Kind::Queue];
+    let kinds = [Kind::Gold, Kind::Inventory, Kind::State, Kind::Board, Kind::Queue, Kind::Stall];
     let mut rests =
         kinds.into_iter().filter_map(|kind| key.strip_prefix(&kind.prefix().to_vec()[..]));
     rests.any(|rest| {

@@ -13,6 +13,7 @@ use crate::operation::text;
 use crate::progress::Counter;
 use crate::state::Write;
 use crate::target::Link;
+use crate::world::GOODS;
 
 /// Progress is shared after this many players.
 pub const PLAYERS_PER_REPORT: usize = 4_096;
@@ -81,6 +82,14 @@ fn load_once(
         bulk.push_first(inventory.shard, (), &[b"DEL", inventory.bytes()]);
         if !counts.is_empty() {
             bulk.push(inventory.shard, (), &args)?;
+        }
+
+        if world.has_stalls() {
+            let stall = world.key(Kind::Stall, player);
+            let stock = text(&mut a, world.starting_stock(player));
+            let fields = GOODS.iter().flat_map(|goods| [goods.as_bytes(), stock]);
+            let args: Vec<_> = [b"HSET", stall.bytes()].into_iter().chain(fields).collect();
+            bulk.push(stall.shard, (), &args)?;
         }
 
         let board = world.key(Kind::Board, model.board_of(player));

@@ -1,6 +1,7 @@
 //! The operations that actions are made of, and their commands.
 
 use itoa::Buffer;
+use tidemark_command::chain;
 use tidemark_dpr::{ShardId, Time};
 
 use crate::keys::Kind;
@@ -9,11 +10,12 @@ use crate::random::{Rng, below};
 use crate::state::Write;
 use crate::text::{PADDING_BYTES, Piece, Writer};
 use crate::workload::Action;
-use crate::world::World;
+use crate::world::{GOODS, World};
 
 pub const TOP: usize = 10;
 pub const MATCH: usize = 10;
 const MAX_TRADE: u32 = 20;
+/// A sale is the longest.
 const MAX_BYTES_BESIDE_STATE: usize = 320;
 
 /// Each `serial` and `since` is filled in by the model, just before the operation is sent.
@@ -30,6 +32,12 @@ pub enum Operation {
         other: u32,
         since: Balance,
         is_repeat: bool,
+    },
+    /// A chain, by which the player buys from `other`. The price decides the goods.
+    Sale {
+        amount: u8,
+        other: u32,
+        since: Balance,
     },
     Score {
         amount: u8,
@@ -67,7 +75,10 @@ impl Operation {
     /// Whether its answer is held to what other sessions were answered in the same world-line.
     pub fn sees_others(self) -> bool {
         use Operation::*;
-        matches!(self, Debit { .. } | Credit { .. } | Peek { .. } | Top | Match { .. })
+        matches!(
+            self,
+            Debit { .. } | Credit { .. } | Sale { .. } | Peek { .. } | Top | Match { .. }
+        )
     }
 
     /// The first operation of an action that falls due for `me`.
@@ -79,6 +90,10 @@ impl Operation {
             Action::Trade => {
                 let amount = 1 + rng.below(MAX_TRADE) as u8;
                 Operation::Debit { amount, other: other(), since: Balance::default() }
+            }
+            Action::Sale => {
+                let amount = 1 + rng.below(MAX_TRADE) as u8;
+                Operation::Sale { amount, other: other(), since: Balance::default() }
             }
             Action::ReadState => Operation::ReadState,
             Action::WriteState => Operation::WriteState { serial: 0 },
@@ -131,11 +146,15 @@ impl<'a> Encoder<'a> {
         board: impl FnOnce() -> u32,
     ) -> (ShardId, &[u8]) {
         use Operation::*;
+        if let Sale { amount, other, .. } = operation {
+            return self.encode_sale(me, other, amount, board());
+        }
         let (world, mut out) = (self.world, Writer::new(&mut self.buffer));
         let ttl_s = world.workload.world.state_ttl_s;
         let (head, kind, number) = match operation {
             Debit { .. } => (self.debit, Kind::Gold, me),
             Credit { other, .. } => (const { head(3, "INCRBY") }, Kind::Gold, other),
+            Sale { .. } => unreachable!("it was encoded above"),
             Score { .. } => (const { head(4, "ZINCRBY") }, Kind::Board, board()),
             ReadState => (const { head(2, "GET") }, Kind::State, me),
             WriteState { .. } if ttl_s > 0 => (const { head(5, "SET") }, Kind::State, me),
@@ -157,7 +176,7 @@ impl<'a> Encoder<'a> {
                 put_number(&mut out, amount.into());
                 put_number(&mut out, me);
             }
-            ReadState | Peek { .. } | Inventory => {}
+            ReadState | Peek { .. } | Inventory | Sale { .. } => {}
             WriteState { serial } => {
                 world.states.put(me, Write::own(me, serial), &mut out);
                 if ttl_s > 0 {
@@ -186,6 +205,31 @@ impl<'a> Encoder<'a> {
         }
         (shard, out.finish())
     }
+
+    #[inline(never)]
+    fn encode_sale(&mut self, me: u32, seller: u32, price: u8, board: u32) -> (ShardId, &[u8]) {
+        let (world, mut out) = (self.world, Writer::new(&mut self.buffer));
+        let (goods, price) = (Piece::new(GOODS[goods_at(price)].as_bytes()), price.into());
+        let (price, one) = (Piece::decimal(price), Piece::decimal(1));
+        out.put(const { Piece::new(&chain::PREFIX) });
+        let mut step = |head, kind, number, words: &[Piece]| {
+            out.put(head);
+            let shard = out.put_counted(|out| world.write_key(kind, number, out));
+            words.iter().for_each(|&word| put_word(&mut out, word));
+            shard
+        };
+        let home = step(const { head(3, "DEBIT") }, Kind::Gold, me, &[price]);
+        step(const { head(4, "HDEBIT") }, Kind::Stall, seller, &[goods, one]);
+        step(const { head(3, "INCRBY") }, Kind::Gold, seller, &[price]);
+        step(const { head(4, "HINCRBY") }, Kind::Stall, me, &[goods, one]);
+        step(const { head(4, "ZINCRBY") }, Kind::Board, board, &[price, Piece::decimal(me)]);
+        (home, out.finish())
+    }
+}
+
+/// Which of the [`GOODS`] has this price.
+pub fn goods_at(price: u8) -> usize {
+    usize::from(price) % GOODS.len()
 }
 
 #[inline(always)]

@@ -90,6 +90,7 @@ pub enum Action {
     Top,
     Matchmake,
     Purchase,
+    Sale,
 }
 
 impl Default for Workload {

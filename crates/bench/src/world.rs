@@ -10,9 +10,13 @@ use crate::keys::{Key, Keys, Kind, Topology};
 use crate::random::{Zipf, below, nth};
 use crate::state::States;
 use crate::text::Writer;
-use crate::workload::Workload;
+use crate::workload::{Action, Workload};
 
 pub const STARTING_GOLD: i64 = 1_000_000;
+/// More than any run can sell.
+pub const STARTING_STOCK: i64 = 1_000_000_000;
+/// The fields of a stall.
+pub const GOODS: [&str; 4] = ["bow", "gem", "helm", "sword"];
 pub const MAX_STARTING_COUNT: u32 = 9;
 pub const SCORE_BANDS: usize = 16;
 pub const SCORE_BAND: u32 = 64;
@@ -31,6 +35,8 @@ pub enum Stream {
     GoldMark,
     QueueMark,
     Lane,
+    Stall,
+    GoodsMark,
 }
 
 pub struct World {
@@ -40,7 +46,7 @@ pub struct World {
     pub boards: Population,
     pub queues: Population,
     keys: Keys,
-    streams: [u64; Stream::Lane as usize + 1],
+    streams: [u64; Stream::GoodsMark as usize + 1],
 }
 
 impl World {
@@ -68,6 +74,16 @@ impl World {
     pub fn starting_gold(&self, player: u32) -> i64 {
         let pauper = below(self.draw(Stream::Gold, u64::from(player / 100)), 100);
         if player % 100 == pauper { 0 } else { STARTING_GOLD }
+    }
+
+    /// Of each kind of goods. One stall in a hundred is empty.
+    pub fn starting_stock(&self, player: u32) -> i64 {
+        let empty = below(self.draw(Stream::Stall, u64::from(player / 100)), 100);
+        if player % 100 == empty { 0 } else { STARTING_STOCK }
+    }
+
+    pub fn has_stalls(&self) -> bool {
+        self.workload.share(Action::Sale) > 0.0
     }
 
     pub fn starting_count(&self, player: u32, item: u32) -> u32 {
@@ -114,7 +130,9 @@ impl World {
     #[inline(always)]
     fn realm_of(&self, kind: Kind, number: u32) -> u32 {
         match kind {
-            Kind::Gold | Kind::Inventory | Kind::State => self.players.realm_of(number),
+            Kind::Gold | Kind::Inventory | Kind::State | Kind::Stall => {
+                self.players.realm_of(number)
+            }
             Kind::Board => self.boards.realm_of(number),
             Kind::Queue => self.queues.realm_of(number),
         }

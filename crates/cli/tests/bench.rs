@@ -39,9 +39,13 @@ struct Bench {
 
 impl Bench {
     fn start(cluster: &Cluster, name: &str, flags: &str) -> Bench {
+        Bench::start_on(WORKLOAD, cluster, name, flags)
+    }
+
+    fn start_on(text: &str, cluster: &Cluster, name: &str, flags: &str) -> Bench {
         let file = |ending| cluster.scratch().join(format!("{name}.{ending}"));
         let (workload, report, log) = (file("toml"), file("json"), file("log"));
-        std::fs::write(&workload, WORKLOAD).unwrap();
+        std::fs::write(&workload, text).unwrap();
         let mut command = tidemark(["bench", "--json", "--warmup", "0"]);
         command.arg(workload).args(flags.split(' '));
         if !flags.contains("--cluster") && !flags.contains("--redis") {
@@ -176,12 +180,24 @@ fn every_answer_is_right_through_those_deaths_with_tokens() {
     run_through_deaths("--seconds 15 --threads 3 --client resp");
 }
 
+#[test]
+fn gold_and_goods_are_conserved_through_those_deaths_when_sales_are_chains() {
+    for client in ["reactor", "async", "resp"] {
+        let flags = format!("--seconds 6 --threads 2 --client {client}");
+        run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10"), &flags);
+    }
+}
+
 fn run_through_deaths(bench_flags: &str) {
+    run_through_deaths_on(WORKLOAD, bench_flags);
+}
+
+fn run_through_deaths_on(workload: &str, bench_flags: &str) {
     // Checkpoints this far apart leave work uncommitted whenever a process dies.
     const FLAGS: &str =
         "--shards 8 --workers 2 --checkpoint-ms 200 --min-checkpoint-ms 200 --on-crash rollback";
     let mut cluster = Cluster::up(FLAGS);
-    let mut bench = Bench::start(&cluster, "run", bench_flags);
+    let mut bench = Bench::start_on(workload, &cluster, "run", bench_flags);
     bench.wait_until_measuring();
     for role in ["worker", "coordinator"] {
         let_it_run(&cluster);

@@ -53,7 +53,7 @@ mod multiplexer;
 mod reactor;
 
 pub use api::{
-    Arg, Args, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
+    Arg, Args, Chain, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
     Rollback, Scores, Session, Typed,
 };
 pub use discover::{ConnectError, discover, seeds_in};

@@ -123,6 +123,10 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             tally.debits += 1;
             tally.debits_worked += u64::from(verdict.next.is_some());
         }
+        if let Operation::Sale { .. } = operation {
+            tally.debits += 1;
+            tally.debits_worked += u64::from(!model::is_error(replies));
+        }
         if let (Some(at), Some((_, frontier))) = (*at, self.link.frontier()) {
             let (realm, number) = (self.model.world.players.realm_of(player), session.issued());
             let answered =

@@ -39,7 +39,7 @@ pub struct Verdict {
 }
 
 /// `None` is an answer of the wrong shape.
-type Holds = Option<bool>;
+pub(super) type Holds = Option<bool>;
 
 impl Model<'_> {
     #[inline(always)]
@@ -69,6 +69,9 @@ impl Model<'_> {
                 effect = Some(Effect::Scored { amount });
                 self.board(player.board).note_score(me, player.score(), worldline, answer.now);
                 self.is_score(me, reply)
+            }
+            Operation::Sale { amount, other, since } => {
+                self.sale(me, (other, amount), since, reply, answer)
             }
             Operation::ReadState => self.is_own_state(me, reply, answer),
             Operation::WriteState { serial } => {
@@ -362,6 +365,7 @@ fn rule(operation: Operation) -> &'static str {
         Operation::Credit { .. } => {
             "a balance must have every trade answered, and none not yet sent"
         }
+        Operation::Sale { .. } => "a sale must have five possible replies, or a reason to fail",
         Operation::Score { .. } => "a score must be the sum of the player's trades",
         Operation::ReadState => "a state must be the player's last write, a poke, or duly expired",
         Operation::WriteState { .. } | Operation::Poke { .. } => "a SET must answer OK",

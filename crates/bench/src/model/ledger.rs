@@ -2,7 +2,8 @@
 //!
 //! Each player has a random odd *mark*. An operation that moves `n` gold adds `n` marks to a sum,
 //! and the audit subtracts what it finds that each player gained. The sum wraps to zero only if
-//! every single balance is right, short of a fluke of about one in 2^60. Queues are kept likewise.
+//! every single balance is right, short of a fluke of about one in 2^60. Queues and
+//! stalls are kept likewise.
 //! Sums from many threads and machines simply add.
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ pub struct Ledger {
     gained: i64,
     gold_marks: u64,
     queue_marks: u64,
+    goods_marks: u64,
 }
 
 impl Ledger {
@@ -44,6 +46,11 @@ impl Ledger {
         self.gold_marks = self.gold_marks.wrapping_add(mark.wrapping_mul(amount as u64));
     }
 
+    pub(crate) fn move_goods(&mut self, world: &World, (player, goods): (u32, usize), count: i64) {
+        let mark = world.draw(Stream::GoodsMark, (goods as u64) << 32 | u64::from(player)) | 1;
+        self.goods_marks = self.goods_marks.wrapping_add(mark.wrapping_mul(count as u64));
+    }
+
     /// Added when `player` joins `queue`, and subtracted when they are popped or found in it.
     #[inline]
     pub(crate) fn queue_mark(world: &World, queue: u32, player: u32) -> u64 {
@@ -60,6 +67,7 @@ impl Ledger {
         self.credited += other.credited;
         self.gained = self.gained.wrapping_add(other.gained);
         self.gold_marks = self.gold_marks.wrapping_add(other.gold_marks);
+        self.goods_marks = self.goods_marks.wrapping_add(other.goods_marks);
         self.move_queues(other.queue_marks);
     }
 
@@ -73,6 +81,9 @@ impl Ledger {
             found.push(format!("audit: gold is not conserved; the total is off by {surplus}"));
         } else if self.gold_marks != 0 {
             found.push("audit: the gold adds up, but some is with the wrong players".into());
+        }
+        if self.goods_marks != 0 {
+            found.push("audit: the stalls do not hold what was bought and not sold".into());
         }
         if self.queue_marks != 0 {
             found.push("audit: the queues do not hold those who joined and were not popped".into());

@@ -10,6 +10,7 @@ mod bounds;
 mod check;
 mod ledger;
 mod replies;
+mod sales;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI32, AtomicI64, AtomicU32, AtomicU64};
@@ -20,7 +21,7 @@ pub use self::bounds::{Answered, Standing};
 use self::bounds::{AnsweredSum, Board, Queue};
 pub use self::check::Answer;
 pub use self::ledger::Ledger;
-pub use self::replies::{Replies, show};
+pub use self::replies::{Replies, is_error, show};
 use crate::memory::{on_huge_pages, prefetch, prefetch_to_write};
 use crate::operation::Operation;
 use crate::random::Stripe;
@@ -244,7 +245,9 @@ impl<'a> Model<'a> {
     #[inline(always)]
     pub fn prefetch_to_check(&self, me: u32, operation: Operation) {
         match operation {
-            Operation::Debit { other, .. } | Operation::Credit { other, .. } => {
+            Operation::Debit { other, .. }
+            | Operation::Credit { other, .. }
+            | Operation::Sale { other, .. } => {
                 prefetch(self.own(me));
                 self.roster.get(other).map(prefetch_to_write);
             }
@@ -274,6 +277,9 @@ impl<'a> Model<'a> {
                 if !*is_repeat {
                     payee.promised.fetch_add(i64::from(*amount), Release);
                 }
+            }
+            Operation::Sale { amount, other, since } => {
+                *since = self.announce_sale(me, *other, *amount)
             }
             Operation::Score { amount } => {
                 let score = player.score();

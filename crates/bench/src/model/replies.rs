@@ -7,6 +7,10 @@ use super::Standing;
 #[derive(Clone)]
 pub struct Replies<'a>(Reader<'a>);
 
+pub fn is_error(reply: &[u8]) -> bool {
+    matches!(Replies::new(reply).item(), Some(Item::Error(_)))
+}
+
 impl<'a> Replies<'a> {
     #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Replies<'a> {

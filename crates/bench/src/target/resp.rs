@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use mio::{Events, Poll};
+use tidemark_command::chain::Chain;
 use tidemark_command::reply::Item;
-use tidemark_command::{Command, Reply};
+use tidemark_command::{Command, Reply, words_of};
 
 use crate::operation::text;
 
@@ -90,6 +91,19 @@ pub fn write_commands(mut commands: &[u8], out: &mut Vec<u8>) {
         write_bulk(command.spec().name.as_bytes(), out);
         command.args().for_each(|arg| write_bulk(arg, out));
         commands = rest;
+    }
+}
+
+/// Writes `head`, and then a chain as one command.
+pub fn write_chain(head: &[&[u8]], request: &[u8], out: &mut Vec<u8>) {
+    let steps = Chain::parse(request).expect("the generator's own chain").steps();
+    let commands: Vec<_> = steps.map(|step| step.command).collect();
+    let words = commands.iter().map(|command| 2 + command.args().len()).sum::<usize>();
+    write_header(head.len() + 1 + words, out);
+    head.iter().chain(&[&b"CHAIN"[..]]).for_each(|word| write_bulk(word, out));
+    for command in commands {
+        write_bulk(itoa::Buffer::new().format(1 + command.args().len()).as_bytes(), out);
+        words_of(command.as_bytes()).for_each(|word| write_bulk(word, out));
     }
 }
 

@@ -5,7 +5,10 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidemark_client::{Answer, Args, Client, Config, Error, Failure, Options, Replies, Session};
+use tidemark_client::{
+    Answer, Args, Chain, Client, Config, Error, Failure, Options, Replies, Session,
+};
+use tidemark_command::chain::{self, Step};
 use tidemark_command::words_of;
 use tidemark_dpr::ShardId;
 
@@ -45,10 +48,19 @@ impl Args for Encoded {
     }
 }
 
+async fn send_chain(session: &mut Session, request: &[u8]) -> Result<Replies, Error> {
+    let steps = chain::Chain::parse(request).expect("the generator's own chain").steps();
+    let add = |chain: Chain, step: Step| chain.then(Encoded(step.command.as_bytes().into()));
+    session.chain_encoded(&steps.fold(Chain::new(), add)).await
+}
+
 async fn call<T>(mut tracked: Tracked<Session>, command: Encoded, tag: T) -> (Done<T>, Encoded) {
     let (history, session) = tracked.parts();
     let outcome = match command.0.is_empty() {
         true => Box::pin(session.wait_committed()).await.map(|()| Replies::new()),
+        false if command.0.starts_with(&chain::PREFIX) => {
+            Box::pin(send_chain(session, &command.0)).await
+        }
         false => session.command_encoded(&command).await,
     };
     let result = match outcome {

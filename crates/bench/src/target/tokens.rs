@@ -15,7 +15,7 @@ use mio::{Events, Interest, Poll};
 use smallvec::SmallVec;
 use tidemark_client::{Answer, Failure, Replies};
 use tidemark_command::reply::{Item, Reader};
-use tidemark_command::{Command, Reply};
+use tidemark_command::{Command, Reply, chain};
 use tidemark_dpr::{Rollback, ShardId, WorldLine};
 
 use super::resp::{self, Blocking};
@@ -124,6 +124,10 @@ impl<T> Connection<T> {
     fn send(&mut self, mut session: Session, tag: T, verb: Verb, command: &[u8]) {
         let (token, out) = (&session.parts().1[..], &mut self.output);
         match verb {
+            Verb::Do | Verb::Retry if command.starts_with(&chain::PREFIX) => {
+                let verb: &[u8] = if matches!(verb, Verb::Do) { b"DO" } else { b"RETRY" };
+                resp::write_chain(&[b"SESSION", verb, token], command, out);
+            }
             Verb::Do | Verb::Retry => {
                 let (command, _) = Command::parse(command).expect("the generator's own command");
                 resp::write_header(4 + command.args().len(), out);

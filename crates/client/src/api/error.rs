@@ -21,6 +21,10 @@ pub enum Error {
     /// Any other error of the command's own, as Redis words it.
     #[error("{0}")]
     Command(String),
+    /// A chain's conditions held, and then some of its commands failed on the data. The others ran,
+    /// and nothing was paid back. This has each one's reply. The cluster has logged the chain.
+    #[error("{}; the rest of the chain ran, and it needs repair", failures(.0))]
+    NeedsRepair(Vec<Reply>),
     /// The command ran, but its reply is not of the type that was asked for.
     #[error("the command ran, but its reply is not of the type that was asked for: {0:?}")]
     Unexpected(Reply),
@@ -75,6 +79,14 @@ pub enum Error {
     Ended,
 }
 
+fn failures(replies: &[Reply]) -> String {
+    let describe = |(place, reply): (u32, &Reply)| match reply {
+        Reply::Error(error) => Some(format!("command {place} failed ({error})")),
+        _ => None,
+    };
+    (1..).zip(replies).filter_map(describe).collect::<Vec<_>>().join(", ")
+}
+
 /// The kinds of error that the libraries of all languages share. Each says what became of the command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
@@ -94,6 +106,8 @@ pub enum ErrorKind {
     BadToken,
     /// It was not sent. Start a new session.
     Ended,
+    /// A chain ran, but for some commands that failed on the data. Do not send it again.
+    NeedsRepair,
     /// It ran and took effect, but its reply could not be converted.
     Unexpected,
 }
@@ -110,6 +124,7 @@ impl Error {
             Error::Unresolved => ErrorKind::Unresolved,
             Error::BadToken(_) | Error::Expired => ErrorKind::BadToken,
             Error::Exported | Error::Forked | Error::Replaced | Error::Ended => ErrorKind::Ended,
+            Error::NeedsRepair(_) => ErrorKind::NeedsRepair,
             Error::Unexpected(_) => ErrorKind::Unexpected,
         }
     }

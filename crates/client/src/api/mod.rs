@@ -4,6 +4,7 @@
 //! that future. So cancelling can never leave an operation half sent, or its result unrecorded.
 
 mod args;
+mod chain;
 mod commands;
 mod driver;
 mod error;
@@ -21,6 +22,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 pub use args::{Arg, Args, End, Place, Scores};
+pub use chain::Chain;
 pub use error::{Error, ErrorKind, Operation, Rollback};
 use futures_channel::oneshot;
 use pool::Pool;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use tidemark_command::CommandWriter;
 use tidemark_command::{Command, Database, Reply, Route, encode_command, shard_of};
+use tidemark_command::{CommandWriter, chain};
 use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, Token};
 
@@ -16,7 +16,7 @@ use super::job::{Awaits, Job, Outcome, Timeout};
 use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
 use super::uncommitted::{LogSet, Owner};
-use super::{Args, Error, Rollback, is_surely_good, read_token};
+use super::{Args, Chain, Error, Rollback, is_surely_good, read_token};
 use crate::{Failure, Lent, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
@@ -47,6 +47,8 @@ pub struct Session {
     inherited: u64,
     /// The command under way, or one whose outcome nobody has seen. That has the real `state`.
     unresolved: Option<Ticket>,
+    /// Whether its latest command is a chain.
+    is_chain: bool,
     /// The driver of its last call.
     driver: usize,
     /// The loss that it has been told of, and has not acknowledged. Its next call may go to a
@@ -104,6 +106,7 @@ impl Session {
             ended,
             basis,
             unjudged_token: None,
+            is_chain: false,
         }
     }
 
@@ -168,17 +171,25 @@ impl Session {
     }
 
     #[inline]
-    pub(super) async fn send(&mut self, command: impl Args) -> Result<Replies, Error> {
+    pub(super) fn send(&mut self, command: impl Args) -> impl Pending {
+        self.send_with(move |session, timeout, waker| session.submit(&command, timeout, waker))
+    }
+
+    #[inline]
+    async fn send_with(
+        &mut self,
+        submit: impl FnOnce(&mut Self, Timeout, &Waker) -> Result<(), Error>,
+    ) -> Result<Replies, Error> {
         let mut timeout = self.take_timeout();
         self.check_current()?;
         if self.unjudged_token.is_some() {
             timeout = Box::pin(self.judge_token(timeout)).await?;
         }
         // This is ready at once. Nothing borrows the command across it, which would need `Sync`.
-        let (mut command, session) = (Some(command), &mut *self);
+        let (mut submit, session) = (Some(submit), &mut *self);
         poll_fn(move |context| {
-            let command = command.take().expect("it is polled once");
-            Poll::Ready(session.submit(&command, timeout, context.waker()))
+            let submit = submit.take().expect("it is polled once");
+            Poll::Ready(submit(session, timeout, context.waker()))
         })
         .await?;
         let outcome = self.pool.outcome(&mut self.state, &mut self.unresolved, true).await;
@@ -193,10 +204,47 @@ impl Session {
         self.execute(("EXEC", encoded)).to().await
     }
 
+    /// Runs writes on any shards, whole or not at all, as one operation. It returns once that is
+    /// committed, with each command's reply. The cluster ends it even if this process dies.
+    ///
+    /// If one of the debits that lead it fails, those before it are paid back, and its error is the
+    /// result. If a later command fails on the data, the error is [`Error::NeedsRepair`].
+    ///
+    /// ```no_run
+    /// # use tidemark_client::{Chain, Error, Session};
+    /// # async fn buy(session: &mut Session) -> Result<(), Error> {
+    /// let sale = Chain::new()
+    ///     .debit("gold:{ann}", 30)
+    ///     .hdebit("inv:{bob}", "sword", 1)
+    ///     .incrby("gold:{bob}", 30)
+    ///     .hincrby("inv:{ann}", "sword", 1);
+    /// match session.chain(&sale).to::<(u64, (), (), u32)>().await {
+    ///     Ok((gold, _, _, swords)) => println!("ann has {gold} gold and {swords} swords"),
+    ///     Err(Error::Insufficient) => println!("no sale"),
+    ///     Err(error) => return Err(error),
+    /// }
+    /// # Ok(()) }
+    /// ```
+    pub fn chain(&mut self, chain: &Chain) -> Typed<impl Pending, Vec<Reply>> {
+        Typed::new(async move { Chain::check_steps(self.chain_encoded(chain).await?) })
+    }
+
+    /// Like [`chain`](Self::chain), with the reply as [`command_encoded`](Self::command_encoded)
+    /// gives it.
+    pub async fn chain_encoded(&mut self, chain: &Chain) -> Result<Replies, Error> {
+        self.send_with(|session, timeout, waker| session.submit_chain(chain, timeout, waker)).await
+    }
+
+    /// Whether the latest command that was sent is a chain.
+    pub fn is_last_a_chain(&self) -> bool {
+        self.is_chain
+    }
+
     /// The outcome of the command that timed out or whose future was dropped, or `None` if there is
     /// none. It has no timeout, but its own future may be dropped. A session that is over fails.
     pub async fn resolve(&mut self) -> Option<Result<Reply, Error>> {
-        Some(self.resolve_encoded().await?.and_then(|encoded| convert(&encoded)))
+        let check = if self.is_chain { Chain::check_steps } else { Ok };
+        Some(self.resolve_encoded().await?.and_then(check).and_then(|encoded| convert(&encoded)))
     }
 
     /// Like [`resolve`](Self::resolve), with the reply as [`command_encoded`](Self::command_encoded)
@@ -347,6 +395,7 @@ impl Session {
         args.for_each(&mut |arg| writer.push(arg));
         writer.finish();
         self.submit_encoded(self.shard_for(&command)?, &command, timeout, waker);
+        self.is_chain = false;
         command.clear();
         command.shrink_to(MAX_SCRATCH_BYTES);
         let _ = SCRATCH.try_with(|scratch| scratch.set(command));
@@ -372,6 +421,25 @@ impl Session {
     fn forget_lost(&mut self) {
         self.inherited = self.inherited.min(self.issued());
         self.pool.uncommitted.forget(self.owner, std::mem::take(&mut self.logs));
+    }
+
+    fn submit_chain(
+        &mut self,
+        chain: &Chain,
+        timeout: Timeout,
+        waker: &Waker,
+    ) -> Result<(), Error> {
+        let invalid = |why: chain::ChainError| Error::Invalid(why.to_string());
+        let request = &chain.request_in(self.database).map_err(invalid)?;
+        let chain = chain::Chain::parse(request).map_err(invalid)?;
+        self.submit_encoded(
+            shard_of(chain.first().slot(), self.pool.shards),
+            request,
+            timeout,
+            waker,
+        );
+        self.is_chain = true;
+        Ok(())
     }
 
     #[inline]

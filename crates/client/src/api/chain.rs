@@ -1,0 +1,79 @@
+//! Writes on any shards that all run, or are all paid back.
+
+use std::borrow::Cow;
+
+use tidemark_command::chain::{self, ChainError};
+use tidemark_command::reply::Reader;
+use tidemark_command::{Command, CommandWriter, Database, Reply};
+
+use super::{Arg, Args, Error};
+use crate::{Replies, ReplyItem};
+
+/// Up to 64 writes, for [`Session::chain`](super::Session::chain). Any debits must come first.
+#[derive(Clone)]
+#[must_use = "a chain does nothing until it is given to a session"]
+pub struct Chain(pub(super) Vec<u8>);
+
+impl Default for Chain {
+    fn default() -> Chain {
+        Chain(chain::PREFIX.into())
+    }
+}
+
+impl Chain {
+    pub fn new() -> Chain {
+        Chain::default()
+    }
+
+    /// Adds any write: its name, then its arguments.
+    pub fn then(mut self, command: impl Args) -> Chain {
+        let mut writer = CommandWriter::new(&mut self.0);
+        command.for_each(&mut |arg| writer.push(arg));
+        writer.finish();
+        self
+    }
+
+    pub fn debit(self, key: impl Arg, amount: u64) -> Chain {
+        self.then(("DEBIT", key, amount))
+    }
+
+    pub fn hdebit(self, key: impl Arg, field: impl Arg, amount: u64) -> Chain {
+        self.then(("HDEBIT", key, field, amount))
+    }
+
+    pub fn incrby(self, key: impl Arg, amount: i64) -> Chain {
+        self.then(("INCRBY", key, amount))
+    }
+
+    pub fn hincrby(self, key: impl Arg, field: impl Arg, amount: i64) -> Chain {
+        self.then(("HINCRBY", key, field, amount))
+    }
+
+    /// Outside database 0, each command has a prefix that names its database.
+    pub(super) fn request_in(&self, database: Database) -> Result<Cow<'_, [u8]>, ChainError> {
+        if database.is_sharded() {
+            return Ok(self.0[..].into());
+        }
+        let (mut request, mut unread) = (chain::PREFIX.to_vec(), &self.0[chain::PREFIX.len()..]);
+        while !unread.is_empty() {
+            let command;
+            (command, unread) = Command::parse(unread)?;
+            database.write_prefix(&mut request);
+            request.extend_from_slice(command.as_bytes());
+        }
+        Ok(request.into())
+    }
+
+    /// Fails with [`Error::NeedsRepair`] if a chain's encoded reply has an error among its replies.
+    pub fn check_steps(encoded: Replies) -> Result<Replies, Error> {
+        let mut reader = Reader::new(&encoded);
+        let Ok(ReplyItem::Array(count)) = reader.next() else { return Ok(encoded) };
+        let mut steps = (0..count).map_while(|_| reader.skip_value().ok());
+        if steps.any(|step| matches!(Reader::new(step).next(), Ok(ReplyItem::Error(_))))
+            && let Ok((Reply::Array(replies), _)) = Reply::decode(&encoded)
+        {
+            return Err(Error::NeedsRepair(replies));
+        }
+        Ok(encoded)
+    }
+}
