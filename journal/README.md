@@ -116,6 +116,11 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |
 | 160 | [Numbered databases are keyspaces inside shards](160-numbered-databases.md) |
 | 162 | [`WATCH` is a write that the shard remembers](162-watch.md) |
+| 150 | [Chains: the first shard drives, and the cut does the rest](150-chains.md) |
+| 151 | [A chain's arguments are checked by running them](151-a-chains-arguments.md) |
+| 152 | [Checking chains](152-checking-chains.md) |
+| 153 | [Chains in the libraries](153-chains-in-the-libraries.md) |
+| 154 | [Half a million chains a second](154-half-a-million-chains.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
 | 190 | [Redis and Valkey, as an expert would run them](190-redis-and-valkey-again.md) |
 | 191 | [One rule for failure](191-one-rule-for-failure.md) |

@@ -13,7 +13,7 @@ impl<'a> Checker<'a> {
     pub(super) fn group_by_key(&mut self) -> Vec<KeyOps<'a>> {
         let history = self.history;
         let reads: HashMap<_, _> = history.final_reads.iter().map(|r| (r.key, &r.values)).collect();
-        let ops = self.ops.iter().zip(0..).filter(|(op, _)| op.action != Action::Chain);
+        let ops = self.ops.iter().zip(0..).filter(|(op, _)| !history.workload.is_chain(op.id));
         let mut keyed: Vec<_> =
             ops.map(|(op, index)| (history.workload.key(op.id), index)).collect();
         keyed.sort_unstable();
@@ -147,7 +147,7 @@ impl<'a> Checker<'a> {
 
     fn key_of(&self, op: Op) -> Key {
         let workload = &self.history.workload;
-        if op.action == Action::Chain { workload.steps(op.id)[0].key } else { workload.key(op.id) }
+        if workload.is_chain(op.id) { workload.steps(op.id)[0].key } else { workload.key(op.id) }
     }
 
     /// Follows a proof back to the commit or final read on which it rests.
