@@ -3,24 +3,17 @@
 //!     cargo run --release -- up                                # in one terminal
 //!     cargo run --release --example trade -- 127.0.0.1:6379    # in another
 //!
-//! Kill a worker while it runs (`tidemark status` lists them). Some traders are told of a rollback,
-//! finish their trades, and the gold still adds up.
-//!
-//! A session loses only its newest operations, so a credit can never outlive its debit. What is
-//! left to handle is a debit with no credit: a rollback took the credit, or the payee's shard would
-//! not run it. From the debit on, the gold is in `trade`'s hands. It does not return or give up
-//! until the gold is in one purse or the other, so never drop its future. To put a time
-//! limit on a trade, spawn it as a task and stop waiting for that.
+//! A trade is one chain, so it happens whole or not at all. The cluster sees to that, even if this
+//! process dies half-way.
+//! Kill a worker while it runs (`tidemark status` lists them), and the gold still adds up.
 
 use std::error::Error as StdError;
-use std::time::Duration;
 
-use tidemark_client::{Client, Error, ErrorKind, Session};
+use tidemark_client::{Chain, Client, Error, Session};
 
 const PLAYERS: u64 = 32;
 const TRADES_EACH: u64 = 100;
 const STARTING_GOLD: i64 = 100;
-const PAUSE: Duration = Duration::from_millis(100);
 
 fn name(player: u64) -> String {
     format!("example-{player}")
@@ -31,82 +24,25 @@ fn gold(player: &str) -> String {
 }
 
 /// Returns true once the trade is committed, or false if the payer cannot afford it.
-///
-/// If the payee cannot take the gold, the payer gets it back, and the reason is the error. A
-/// rollback that took earlier work took the whole trade too, and is the caller's to acknowledge.
-/// The gold can end in neither purse only if the session expires, by default a day into an outage.
 pub async fn trade(
     session: &mut Session,
     payer: &str,
     payee: &str,
     amount: u32,
 ) -> Result<bool, Error> {
-    let start = session.issued();
-    let mut debit = None; // The number of the debit, while it stands.
-    loop {
-        let attempt = async {
-            if debit.is_none() {
-                match run(session, "DEBIT", payer, amount).await {
-                    Ok(()) => debit = Some(session.issued()),
-                    // The balance that it saw could still be undone.
-                    Err(Error::Insufficient) => return wait(session).await.map(|()| false),
-                    Err(error) => return Err(error),
-                }
-            }
-            let refusal = credit(session, payer, payee, amount).await?;
-            wait(session).await?;
-            refusal.map_or(Ok(true), Err)
-        };
-        match attempt.await {
-            Err(Error::Rollback(rollback)) if rollback.kept >= start => {
-                println!("player {payer}: {rollback}");
-                session.acknowledge(&rollback).await?;
-                // If both halves are gone, start again.
-                // Otherwise the payer has paid for good, and only the credit is owed.
-                debit = debit.filter(|&number| number <= rollback.kept);
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
-/// Offers the gold to each in turn until one takes it. Returns why, if that is not the payee.
-async fn credit(
-    session: &mut Session,
-    payer: &str,
-    payee: &str,
-    amount: u32,
-) -> Result<Option<Error>, Error> {
-    let has_no_effect = |error: &Error| {
-        matches!(error.kind(), ErrorKind::Command | ErrorKind::Refused | ErrorKind::Unavailable)
-    };
-    loop {
-        let refusal = match run(session, "INCRBY", payee, amount).await {
-            Err(error) if has_no_effect(&error) => error,
-            paid => return paid.map(|()| None),
-        };
-        match run(session, "INCRBY", payer, amount).await {
-            // Under a runtime, use its timer.
-            Err(error) if has_no_effect(&error) => std::thread::sleep(PAUSE),
-            paid_back => return paid_back.map(|()| Some(refusal)),
-        }
-    }
-}
-
-/// Even if the client has a timeout, this waits as long as it takes to learn whether the command ran.
-async fn run(session: &mut Session, name: &str, player: &str, amount: u32) -> Result<(), Error> {
-    match session.execute((name, gold(player), amount)).to().await {
+    // The debit of 0 refuses the trade if the payee's key is not a purse.
+    let chain = Chain::new()
+        .debit(gold(payer), amount.into())
+        .debit(gold(payee), 0)
+        .incrby(gold(payee), amount.into());
+    let outcome = match session.chain(&chain).to::<()>().await {
+        // Even if the client has a timeout, this waits as long as it takes to learn the outcome.
         Err(Error::TimedOut) => session.resolve().await.expect("it is in doubt").map(drop),
         outcome => outcome,
-    }
-}
-
-pub async fn wait(session: &mut Session) -> Result<(), Error> {
-    loop {
-        match session.wait_committed().await {
-            Err(Error::Unavailable) => {}
-            outcome => return outcome,
-        }
+    };
+    match outcome {
+        Err(Error::Insufficient) => Ok(false),
+        outcome => outcome.map(|()| true),
     }
 }
 

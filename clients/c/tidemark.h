@@ -40,6 +40,11 @@ typedef enum tidemark_status {
     // A pointer is null, a length is impossible, or text is not UTF-8.
     TIDEMARK_BAD_ARGUMENT = 13,
     TIDEMARK_CANNOT_CONNECT = 14,
+    // A chain's conditions held, and then a command failed on the data. The others ran, and
+    // nothing was paid back. Do not send it again. The cluster has logged it.
+    TIDEMARK_NEEDS_REPAIR = 15,
+    // From `tidemark_end_action`: run the action again.
+    TIDEMARK_AGAIN = 16,
 } tidemark_status;
 
 typedef enum tidemark_type {
@@ -95,6 +100,12 @@ typedef struct tidemark_reply {
     // How many bytes or elements there are.
     size_t length;
 } tidemark_reply;
+
+// A command's name, then its arguments.
+typedef struct tidemark_command {
+    const struct tidemark_bytes *args;
+    size_t count;
+} tidemark_command;
 
 // Operations 1 to `kept` are committed, and those after them are undone.
 typedef struct tidemark_rollback {
@@ -162,6 +173,25 @@ enum tidemark_status tidemark_execute(struct tidemark_session session,
                                       size_t count,
                                       const struct tidemark_reply **reply);
 
+// Runs up to 64 writes on any shards, whole or not at all, and returns once that is committed. The
+// reply has each command's. Any `DEBIT`s and `HDEBIT`s must come first. If one of them fails, those
+// before it are paid back, and the status is `TIDEMARK_COMMAND_ERROR`.
+enum tidemark_status tidemark_chain(struct tidemark_session session,
+                                    const struct tidemark_command *commands,
+                                    size_t count,
+                                    const struct tidemark_reply **reply);
+
+// Begins an action: commands that are seen through to their commit, whatever a rollback takes.
+// Until it ends, commands and chains wait out outages, whatever the timeout.
+enum tidemark_status tidemark_begin_action(struct tidemark_session session);
+
+// Waits until the action is committed, and ends it. `TIDEMARK_AGAIN` means that a rollback took some
+// of it, and has been acknowledged: send its commands again from the first, and then call this again.
+// Those that were kept give their earlier replies, and do not run twice. So the action must send the
+// same commands whenever it gets the same replies. A rollback that took earlier work too is
+// `TIDEMARK_ROLLBACK`. Nobody finishes an action whose process dies, so make a trade a chain.
+enum tidemark_status tidemark_end_action(struct tidemark_session session);
+
 // Waits until every command so far is committed, and so will survive any failure.
 enum tidemark_status tidemark_wait_committed(struct tidemark_session session);
 
@@ -200,6 +230,13 @@ enum tidemark_status tidemark_start_execute(struct tidemark_queue queue,
                                             const struct tidemark_bytes *args,
                                             size_t count,
                                             uint64_t tag);
+
+// Starts `tidemark_chain`, in the same way.
+enum tidemark_status tidemark_start_chain(struct tidemark_queue queue,
+                                          struct tidemark_session session,
+                                          const struct tidemark_command *commands,
+                                          size_t count,
+                                          uint64_t tag);
 
 // Starts `tidemark_wait_committed`, in the same way.
 enum tidemark_status tidemark_start_wait_committed(struct tidemark_queue queue,

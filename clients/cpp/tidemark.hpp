@@ -7,6 +7,7 @@
 #include <charconv>
 #include <chrono>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <stdexcept>
@@ -52,6 +53,7 @@ struct UnavailableError : Error { using Error::Error; };
 struct UnresolvedError : Error { using Error::Error; };
 struct BadTokenError : Error { using Error::Error; };
 struct SessionEndedError : Error { using Error::Error; };
+struct NeedsRepairError : Error { using Error::Error; };
 
 struct CommandError : Error {
     using Error::Error;
@@ -90,6 +92,7 @@ inline void check(tidemark_status status, tidemark_session session = {}) {
     case TIDEMARK_UNRESOLVED: throw UnresolvedError(status, message);
     case TIDEMARK_BAD_TOKEN: throw BadTokenError(status, message);
     case TIDEMARK_ENDED: throw SessionEndedError(status, message);
+    case TIDEMARK_NEEDS_REPAIR: throw NeedsRepairError(status, message);
     case TIDEMARK_ROLLBACK: break;
     default: throw Error(status, message);
     }
@@ -124,6 +127,16 @@ inline std::vector<tidemark_bytes> view(const Command &command) {
     for (const std::string &arg : command) args.push_back({arg.data(), arg.size()});
     return args;
 }
+
+struct ChainView {
+    std::vector<std::vector<tidemark_bytes>> args;
+    std::vector<tidemark_command> commands;
+
+    explicit ChainView(const std::vector<Command> &chain) {
+        for (const Command &command : chain) args.push_back(view(command));
+        for (const auto &each : args) commands.push_back({each.data(), each.size()});
+    }
+};
 
 inline uint32_t count(std::chrono::milliseconds time) {
     return time.count() < 0 ? 1 : time.count() > UINT32_MAX ? UINT32_MAX : uint32_t(time.count());
@@ -174,6 +187,28 @@ class Session {
         const tidemark_reply *reply;
         detail::check(tidemark_execute(use, detail::view(command).data(), command.size(), &reply), use);
         return Reply(*reply);
+    }
+
+    std::vector<Reply> chain(const std::vector<Command> &commands) {
+        detail::Use use(state_);
+        const tidemark_reply *reply;
+        detail::check(tidemark_chain(use, detail::ChainView(commands).commands.data(), commands.size(), &reply), use);
+        return Reply(*reply).elements;
+    }
+
+    /// Calls `action(*this)` between `tidemark_begin_action` and `tidemark_end_action`, as often as that
+    /// asks. Returns or throws what the action did, once that is committed.
+    template <class Action> auto run(Action action) {
+        call(tidemark_begin_action);
+        for (;;) {
+            std::packaged_task<decltype(action(*this))(Session &)> attempt(std::ref(action));
+            attempt(*this);
+            detail::Use use(state_);
+            tidemark_status status = tidemark_end_action(use);
+            if (status == TIDEMARK_AGAIN) continue;
+            detail::check(status, use);
+            return attempt.get_future().get();
+        }
     }
 
     /// Is empty if no command is in doubt.
@@ -262,6 +297,9 @@ class Queue {
 
     void execute(Session &session, const Command &command, Callback done) {
         start(session, std::move(done), tidemark_start_execute, detail::view(command).data(), command.size());
+    }
+    void chain(Session &session, const std::vector<Command> &commands, Callback done) {
+        start(session, std::move(done), tidemark_start_chain, detail::ChainView(commands).commands.data(), commands.size());
     }
     void wait_committed(Session &session, Callback done) {
         start(session, std::move(done), tidemark_start_wait_committed);

@@ -16,7 +16,7 @@ namespace Tidemark
     public enum Status
     {
         Ok, CommandError, Refused, Unavailable, Rollback, InDoubt, InDoubtFinal, Unresolved, BadToken,
-        Ended, Nothing, Busy, BadHandle, BadArgument, CannotConnect,
+        Ended, Nothing, Busy, BadHandle, BadArgument, CannotConnect, NeedsRepair, Again,
     }
 
     /// <summary>The base of this library's errors. Misuse and a failure to connect throw it as it is.</summary>
@@ -31,6 +31,7 @@ namespace Tidemark
     public sealed class UnresolvedException : TidemarkException { internal UnresolvedException(Status s, string message = null) : base(s, message) { } }
     public sealed class BadTokenException : TidemarkException { internal BadTokenException(Status s) : base(s) { } }
     public sealed class SessionEndedException : TidemarkException { internal SessionEndedException(Status s) : base(s) { } }
+    public sealed class NeedsRepairException : TidemarkException { internal NeedsRepairException(Status s) : base(s) { } }
 
     public sealed class CommandException : TidemarkException
     {
@@ -148,6 +149,38 @@ namespace Tidemark
             return new Outcome(status, it, reply);
         });
 
+        public object[] Chain(params object[][] commands) => (object[])Deliver(it =>
+        {
+            CheckSeen();
+            var reply = IntPtr.Zero;
+            var status = Native.WithChain(commands, (chain, count) => Native.tidemark_chain(it, chain, count, out reply));
+            return new Outcome(status, it, reply);
+        });
+
+        /// <summary>
+        /// Calls the action between `tidemark_begin_action` and `tidemark_end_action`, as often as that asks.
+        /// Returns or throws what the action did, once that is committed.
+        /// </summary>
+        public T Run<T>(Func<Session, T> action)
+        {
+            UseResolved(it => Checked(Native.tidemark_begin_action(it), 0));
+            while (true)
+            {
+                T result;
+                try { result = action(this); }
+                catch { if (EndAction()) throw; continue; }
+                if (EndAction()) return result;
+            }
+        }
+
+        public void Run(Action<Session> action) => Run(it => { action(it); return 0; });
+
+        bool EndAction() => Use(it =>
+        {
+            var status = Native.tidemark_end_action(it);
+            return status != Status.Again && Checked(status, true);
+        });
+
         /// <summary>If no command is in doubt, it throws with the status Nothing.</summary>
         public object Resolve() => Deliver(it => unseen ?? new Outcome(Native.tidemark_resolve(it, out var reply), it, reply));
         public void WaitCommitted() => UseResolved(it => Checked(Native.tidemark_wait_committed(it), 0));
@@ -231,7 +264,7 @@ namespace Tidemark
         {
             Error = Native.ErrorOf(status, session);
             Reply = Native.Copy(reply);
-            MayHaveRun = status == Status.Ok || status == Status.CommandError || status == Status.InDoubtFinal;
+            MayHaveRun = status == Status.Ok || status == Status.CommandError || status == Status.NeedsRepair || status == Status.InDoubtFinal;
         }
     }
 
@@ -275,6 +308,8 @@ namespace Tidemark
 
         public Task<object> Execute(Session session, params object[] command) => Start(session, (it, tag) =>
             Native.WithArgs(command, (args, count) => Native.tidemark_start_execute(handle, it, args, count, tag)));
+        public Task<object> Chain(Session session, params object[][] commands) => Start(session, (it, tag) =>
+            Native.WithChain(commands, (chain, count) => Native.tidemark_start_chain(handle, it, chain, count, tag)));
         public Task WaitCommitted(Session session) => Start(session, (it, tag) => Native.tidemark_start_wait_committed(handle, it, tag));
         public Task<object> Resolve(Session session) => Start(session, (it, tag) => Native.tidemark_start_resolve(handle, it, tag), isResolve: true);
 
@@ -331,6 +366,7 @@ namespace Tidemark
     {
 #pragma warning disable 649 // The library fills these in.
         internal struct Bytes { public IntPtr Data; public UIntPtr Length; }
+        internal struct Command { public IntPtr Args; public UIntPtr Count; }
         internal struct Reply { public Kind Type; public long Integer; public double Real; public IntPtr Bytes, Elements; public UIntPtr Length; }
         internal struct Rollback { public long Worldline, Kept; public IntPtr Lost; }
         internal struct Completion { public ulong Tag, Session; public Status Status; public IntPtr Reply; }
@@ -347,6 +383,9 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_session_free(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_set_timeout(ulong session, uint timeoutMs);
         [DllImport(Library)] internal static extern Status tidemark_execute(ulong session, Bytes[] args, UIntPtr count, out IntPtr reply);
+        [DllImport(Library)] internal static extern Status tidemark_chain(ulong session, Command[] commands, UIntPtr count, out IntPtr reply);
+        [DllImport(Library)] internal static extern Status tidemark_begin_action(ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_end_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_wait_committed(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_resolve(ulong session, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_get_rollback(ulong session, out Rollback rollback);
@@ -357,6 +396,7 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_queue_new(out ulong queue);
         [DllImport(Library)] internal static extern Status tidemark_queue_free(ulong queue);
         [DllImport(Library)] internal static extern Status tidemark_start_execute(ulong queue, ulong session, Bytes[] args, UIntPtr count, ulong tag);
+        [DllImport(Library)] internal static extern Status tidemark_start_chain(ulong queue, ulong session, Command[] commands, UIntPtr count, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_wait_committed(ulong queue, ulong session, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_resolve(ulong queue, ulong session, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_poll(ulong queue, uint timeoutMs, out UIntPtr ready);
@@ -384,6 +424,7 @@ namespace Tidemark
             switch (status)
             {
                 case Status.Ok: return null;
+                case Status.NeedsRepair: return new NeedsRepairException(status);
                 case Status.CommandError: return new CommandException(status);
                 case Status.Refused: return new RefusedException(status);
                 case Status.Unavailable: return new UnavailableException(status);
@@ -411,6 +452,23 @@ namespace Tidemark
             {
                 foreach (var pin in pins) pin.Free();
             }
+        }
+
+        internal static Status WithChain(object[][] commands, Func<Command[], UIntPtr, Status> call)
+        {
+            if (commands == null || commands.Contains(null)) throw new TidemarkException(Status.BadArgument, "a command is null");
+            return WithArgs(commands.SelectMany(command => command).ToArray(), (args, _) =>
+            {
+                var pin = GCHandle.Alloc(args, GCHandleType.Pinned);
+                try
+                {
+                    var chain = new Command[commands.Length];
+                    for (int at = 0, first = 0; at < chain.Length; first += commands[at++].Length)
+                        chain[at] = new Command { Args = pin.AddrOfPinnedObject() + first * Marshal.SizeOf<Bytes>(), Count = (UIntPtr)commands[at].Length };
+                    return call(chain, (UIntPtr)chain.Length);
+                }
+                finally { pin.Free(); }
+            });
         }
 
         static byte[] Encode(object arg)

@@ -21,6 +21,8 @@ QUICK_COMMITS = ("--checkpoint-ms", "5")
 # A wait for commit ends at a checkpoint, so what follows it stays uncommitted for this long.
 # Killing a worker then loses it.
 RARE_COMMITS = ("--checkpoint-ms", "2000", "--min-checkpoint-ms", "2000", "--max-loss-ms", "20000", "--on-crash", "rollback")
+# A worker that is paused is waited for, and one that is killed costs a rollback.
+PATIENT = ("--on-crash", "rollback", "--lease-ms", "60000", "--max-loss-ms", "60000")
 EXPIRED = b"-BADTOKEN the token has expired\r\n"
 PASSWORD = "the-password-of-this-cluster"
 
@@ -477,6 +479,16 @@ class Scenarios(unittest.TestCase):
         purses = [int(self.cluster.get(f"gold:{{{player}}}")) for player in "ba"]
         self.assertEqual(purses, [payer, payee])
 
+    def stop_after_the_debit(self, ann: Session) -> int:
+        """Has a pay b, since node 1's worker must witness the commit. Returns the payee's worker."""
+        self.cluster.commit(("SET", "gold:{a}", 100))
+        worker = self.cluster.pid("worker", 0)
+        os.kill(worker, signal.SIGSTOP)
+        self.driver.start("trade", ann.name, "a", "b", 30)
+        until(lambda: self.cluster.get("gold:{a}") == b"70")
+        self.cluster.commit(("GET", "gold:{a}"))
+        return worker
+
     def fill(self, tag: str) -> None:
         with self.assertRaises(redis.OutOfMemoryError):
             for number in range(1000):
@@ -492,19 +504,35 @@ class Scenarios(unittest.TestCase):
         self.assertTrue(re.fullmatch(expected, output), output)
 
     def test_a_trade_pays_once_when_the_debit_survived_and_the_credit_did_not(self):
-        ann = self.start_trading(*RARE_COMMITS)
-        worker = self.cluster.pid("worker", 1)
-        with self.proxy.rule("gold:{a}", hold_request=True) as credit:
-            self.driver.start("trade", ann.name, "b", "a", 30)
-            until(lambda: credit.matches)
-            self.cluster.commit(("GET", "gold:{b}"))
-        until(lambda: self.cluster.get("gold:{a}") == b"30")
+        ann = self.start_trading(*PATIENT)
+        worker = self.stop_after_the_debit(ann)
         os.kill(worker, signal.SIGKILL)
         self.assertTrue(self.driver.finish())
-        self.assertEqual((len(self.driver.output), ann("issued")), (1, 2))
-        self.assertRegex(self.driver.output[0], "INCRBY")
-        self.assertNotRegex(self.driver.output[0], "DEBIT")
-        self.assert_purses(70, 30)
+        self.assertEqual(ann("issued"), 1)
+        self.assert_purses(130, 70)
+
+    def test_a_trade_ends_although_its_client_and_the_payees_worker_die(self):
+        ann = self.start_trading(*PATIENT)
+        worker = self.stop_after_the_debit(ann)
+        self.driver.stop()
+        os.kill(worker, signal.SIGKILL)
+        until(lambda: self.cluster.get("gold:{b}") == b"130")
+        self.assert_purses(130, 70)
+
+    def test_no_gold_is_lost_when_the_trader_is_killed(self):
+        self.start_trading(*QUICK_COMMITS)
+        self.cluster.commit(("SET", "gold:{b}", 1_000_000))
+        purse = lambda player: int(self.cluster.get(f"gold:{{{player}}}"))
+        for kill in range(int(os.environ.get("KILLS", 5))):
+            driver, before = self.new_driver(), purse("b")
+            self.connect(driver)
+            Session(driver, "ann")
+            for _ in range(200):
+                driver.start("trade", "ann", "b", "a", 1)
+            until(lambda: purse("b") < before)
+            time.sleep(kill % 20 / 2000)
+            driver.stop()
+            until(lambda: purse("a") + purse("b") == 1_000_000)
 
     def test_a_trade_leaves_an_earlier_loss_to_its_caller(self):
         ann = self.start_trading(*RARE_COMMITS)
@@ -518,27 +546,27 @@ class Scenarios(unittest.TestCase):
         self.assert_purses(70, 30)
 
     def test_a_trade_pays_back_what_the_payee_cannot_take(self):
+        ann = self.start_trading(*QUICK_COMMITS)
+        self.cluster.commit(("RPUSH", "gold:{list}", 1))
+        with self.fails("command", code="WRONGTYPE"):
+            ann("trade", "b", "list", 30)
+        self.assertEqual((ann("trade", "b", "a", 101), ann("issued")), (False, 2))
+        self.assert_purses(100, 0)
+
+    def test_a_trade_whose_credit_overflows_is_said_to_need_repair(self):
+        ann = self.start_trading(*QUICK_COMMITS)
+        self.cluster.commit(("SET", "gold:{rich}", 2**63 - 1))
+        with self.fails("needs repair"):
+            ann("trade", "b", "rich", 30)
+        self.assert_purses(70, 0)
+
+    def test_a_trade_does_not_begin_while_the_payees_shard_is_full(self):
         ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
-        self.cluster.commit(("RPUSH", "gold:{list}", 1), ("SET", "gold:{rich}", 2**63 - 1))
-        for payee in ("list", "rich"):
-            with self.fails("command"):
-                ann("trade", "b", payee, 30)
         self.fill("{a}")
         # For a token, running out of memory is the command's own error.
         with self.fails("command", code="OOM") if "gateways" in self.traits else self.fails("refused"):
             ann("trade", "b", "a", 30)
         self.assert_purses(100, 0)
-
-    def test_a_trade_waits_while_neither_player_can_take_the_gold(self):
-        ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
-        self.fill("{a}")
-        self.fill("{b}")
-        with self.proxy.rule("gold:{a}") as credit:
-            self.driver.start("trade", ann.name, "b", "a", 30)
-            until(lambda: credit.matches >= 3)
-        self.cluster.call(("DEL", *(f"junk:{{a}}:{number}" for number in range(1000))))
-        self.assertTrue(self.driver.finish())
-        self.assert_purses(70, 30)
 
     def test_a_trade_outlasts_an_outage_longer_than_the_clients_patience(self):
         ann = self.start_trading("--op-timeout-ms", "500", patience_ms=1000)
@@ -574,4 +602,62 @@ class Scenarios(unittest.TestCase):
             self.driver.start("trade", ann.name, "b", "a", 30)
             until(lambda: retry.matches >= 3)
         self.assertTrue(self.driver.finish())
+        self.assert_purses(70, 30)
+
+    # Actions. Each is a debit and a credit, as two commands.
+
+    def test_an_action_pays_once_when_the_debit_survived_and_the_credit_did_not(self):
+        ann = self.start_trading(*RARE_COMMITS)
+        worker = self.cluster.pid("worker", 1)
+        with self.proxy.rule("gold:{a}", hold_request=True) as credit:
+            self.driver.start("act", ann.name, "gold:{b}", "gold:{a}", 30)
+            until(lambda: credit.matches)
+            self.cluster.commit(("GET", "gold:{b}"))
+        until(lambda: self.cluster.get("gold:{a}") == b"30")
+        os.kill(worker, signal.SIGKILL)
+        self.assertEqual((self.driver.finish(), ann("issued")), (70, 2))
+        self.assert_purses(70, 30)
+
+    def test_an_action_that_was_lost_whole_runs_again(self):
+        ann = self.start_trading(*RARE_COMMITS)
+        self.cluster.commit(("SET", "gold:{a}", 50))
+        roll_back = self.ready_a_rollback(ann)
+        self.driver.start("act", ann.name, "gold:{a}", "gold:{b}", 30)
+        until(lambda: self.cluster.get("gold:{b}") == b"130")
+        roll_back()
+        self.assertEqual((self.driver.finish(), ann("issued")), (20, 3))
+        with self.fails("command", code="INSUFFICIENT"):
+            ann("act", "gold:{a}", "gold:{b}", 30)
+        self.assert_purses(130, 20)
+
+    def test_an_action_leaves_an_earlier_loss_to_its_caller(self):
+        ann = self.start_trading(*RARE_COMMITS)
+        roll_back = self.ready_a_rollback(ann)
+        ann.execute("HINCRBY", "inv:{a}", "sword", 1)
+        roll_back()
+        with self.fails("rollback", kept=1):
+            ann("act", "gold:{b}", "gold:{a}", 30)
+        ann("acknowledge")
+        self.assertTrue(ann("act", "gold:{b}", "gold:{a}", 30))
+        self.assert_purses(70, 30)
+
+    def test_an_action_outlasts_a_credit_that_is_not_answered_in_time(self):
+        ann = self.start_trading(timeout_ms=2000, patience_ms=2000)
+        with self.proxy.rule("gold:{a}", hold_reply=True) as credit:
+            self.driver.start("act", ann.name, "gold:{b}", "gold:{a}", 30)
+            until(lambda: credit.matches)
+            time.sleep(3)
+        self.assertEqual(self.driver.finish(), 70)
+        self.assert_purses(70, 30)
+
+    @needs("gateways")
+    def test_an_action_outlasts_a_doubt_longer_than_the_clients_patience(self):
+        ann = self.start_trading(patience_ms=0)
+        with (
+            self.proxy.rule("RETRY", answer=b"-INDOUBT no\r\n") as retry,
+            self.proxy.rule("gold:{a}", cut_request=0),
+        ):
+            self.driver.start("act", ann.name, "gold:{b}", "gold:{a}", 30)
+            until(lambda: retry.matches >= 3)
+        self.assertEqual(self.driver.finish(), 70)
         self.assert_purses(70, 30)

@@ -122,46 +122,43 @@ class Python(unittest.TestCase):
                 break
         self.assertGreater(doubts, 20)
 
-    def test_a_trade_interrupted_after_its_debit_is_finished_first(self):
-        session, handled = self.connect().session(), threading.Event()
-        session.execute("SET", "gold:{b}", 100)
-        execute = session.execute
-
-        def handler(*_):
-            handled.set()
-            raise Interrupt
-
-        def then_a_signal(*command):
-            reply = execute(*command)
-            while command[0] == "DEBIT" and not handled.wait(0.2):
-                signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
-            return reply
-
-        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, handler))
-        session.execute = then_a_signal
-        self.assertRaises(Interrupt, runpy.run_path(str(EXAMPLE))["trade"], session, "b", "a", 30)
-        self.assertEqual([self.cluster.get(f"gold:{{{p}}}") for p in "ba"], [b"70", b"30"])
-
-    def test_a_trade_interrupted_anywhere_has_ended_or_will_never_begin(self):
-        trade, finished_in_a_row, late_steps = runpy.run_path(str(EXAMPLE))["trade"], 0, []
+    def test_a_trade_that_is_interrupted_anywhere_is_whole_or_not_at_all(self):
+        session, trade = self.connect().session(), runpy.run_path(str(EXAMPLE))["trade"]
+        session.execute("SET", "gold:{b}", 10_000)
         for point in itertools.count():
-            has_returned = threading.Event()
-
-            def move_gold(*_, point=point, has_returned=has_returned):
-                if has_returned.wait(0.02):
-                    late_steps.append(point)
-
-            trade.__globals__["move_gold"] = move_gold
             try:
-                interrupted(lambda: trade(None, "b", "a", 30), point)
-                finished_in_a_row += 1
-            except (Interrupt, RuntimeError):  # Inside a lock's own code, it can become the latter.
-                finished_in_a_row = 0
-            has_returned.set()
-            time.sleep(0.005)
-            self.assertEqual(late_steps, [])
-            if finished_in_a_row == 5:
+                is_over = interrupted(lambda: trade(session, "b", "a", 1), point)
+            except Interrupt:
+                is_over = False
+            if session.in_doubt:
+                session.resolve()
+            purses = [int(self.cluster.get(f"gold:{{{player}}}") or 0) for player in "ba"]
+            self.assertEqual(purses, [10_001 - session.issued, session.issued - 1])
+            if is_over:
                 break
+
+    def test_a_chain_gives_each_reply_or_says_what_went_wrong(self):
+        session = self.connect().session()
+        replies = session.chain(("SET", "name{a}", "ann"), ("INCRBY", "xp{b}", 5))
+        self.assertEqual((replies, session.committed), ([b"OK", 5], 1))
+        with self.assertRaises(tidemark.NeedsRepairError) as failure:
+            session.chain(("DEBIT", "xp{b}", 1), ("INCR", "name{a}"))
+        self.assertEqual((failure.exception.replies[0], failure.exception.replies[1].code), (4, "ERR"))
+        for bad in [("GET", "xp{b}"), ("INCRBY", "xp{b}", 28.5), ()]:
+            self.assertRaises(redis.ResponseError, session.chain, ("DEBIT", "xp{b}", 1), bad)
+        self.assertEqual((session.issued, session.execute("GET", "xp{b}")), (2, b"4"))
+
+    def test_a_chain_needs_repair_however_its_name_is_spelt(self):
+        chain = (b"chain", 3, "SET", "word", "a", 2, "INCR", "word")
+        self.assertRaises(tidemark.NeedsRepairError, self.connect().session().execute, *chain)
+
+    def test_an_action_that_does_not_repeat_what_was_kept_is_stopped(self):
+        session, keys = self.connect().session(), iter(["first", "second"])
+        rollback = tidemark.RollbackError(2, 1, [])
+        with mock.patch.object(session._state, "wait_committed", side_effect=rollback):
+            with self.assertRaisesRegex(redis.ResponseError, "did not repeat"):
+                session.run(lambda action: action.incr(next(keys)))
+        self.assertEqual([self.cluster.get("first"), self.cluster.get("second")], [b"1", None])
 
     def test_the_result_of_a_command_interrupted_as_it_returns_is_kept(self):
         session = self.connect().session()

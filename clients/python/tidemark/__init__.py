@@ -1,10 +1,11 @@
 """Sessions for Tidemark, on redis-py. `tidemark.asyncio` has the same for asyncio."""
 
-from ._blocking import Call, Client, Session
+from ._blocking import Action, Call, Client, Session
 from ._errors import (
     BadTokenError,
     CommandError,
     InDoubtError,
+    NeedsRepairError,
     Operation,
     RollbackError,
     SessionEndedError,
@@ -14,11 +15,13 @@ from ._errors import (
 )
 
 __all__ = [
+    "Action",
     "BadTokenError",
     "Call",
     "Client",
     "CommandError",
     "InDoubtError",
+    "NeedsRepairError",
     "Operation",
     "RollbackError",
     "Session",

@@ -2,11 +2,12 @@
 
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, Literal
 
 import redis
 
+from ._action import ActionLog
 from ._commands import Commands, Conversion
 from ._errors import Command, TidemarkError
 from ._gateways import Gateways, NoAnswer, NotSent, Request, copy_of, failure
@@ -171,6 +172,24 @@ class Session(BaseSession):
         """Returns whether everything so far was committed in time."""
         return self._drive(self._state.wait_committed(timeout_s))
 
+    def run(self, action: Callable[["Action"], T]) -> T:
+        """Calls `action`, and returns or raises what it did once all its commands are committed.
+
+        If a rollback takes some, this acknowledges it and calls `action` again. The commands that
+        were kept then give their earlier replies, and do not run twice. So it must send the same
+        commands whenever it gets the same replies, and send them through its argument.
+        """
+        log = ActionLog(self._state)
+        while True:
+            try:
+                result = action(Action(self, log))
+            except Exception:
+                if self._drive(log.finish()):
+                    raise
+            else:
+                if self._drive(log.finish()):
+                    return result
+
     def acknowledge(self) -> None:
         """Accepts the loss that a RollbackError told of. Numbering goes on from what was kept."""
         self._drive(self._state.acknowledge())
@@ -256,3 +275,19 @@ class Call:
         except (TidemarkError, redis.RedisError, TypeError, ValueError, ArithmeticError) as error:
             self._end = self._session._state.progress, error
         return None
+
+
+class Action(Commands):
+    """A session's commands, as `Session.run` gives them to an action. They wait out outages."""
+
+    _is_async_client: Literal[False] = False
+
+    def __init__(self, session: Session, log: ActionLog):
+        self._session, self._log = session, log
+
+    def execute(self, *command: Any) -> Any:
+        return self._execute(command, None)
+
+    def _execute(self, command: Command, conversion: Conversion | None) -> Any:
+        outcome = self._session._drive(self._log.execute(command, conversion))
+        return self._session._state.deliver(outcome)

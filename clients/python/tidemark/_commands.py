@@ -9,7 +9,7 @@ from functools import wraps
 from types import SimpleNamespace
 from typing import Any, NamedTuple, TypeVar, cast
 
-from redis import Redis
+from redis import DataError, Redis
 from redis.commands import CoreCommands
 from redis.commands.core import BitFieldOperation
 
@@ -50,6 +50,16 @@ class Commands:
     def _execute(self, command: Command, conversion: Conversion | None) -> Any:
         """With a conversion, the reply is what redis-py would give."""
         raise NotImplementedError
+
+    def chain(self, *commands: Command) -> Any:
+        """Runs writes on any shards, whole or not at all, and returns their replies, committed.
+
+        Any DEBITs and HDEBITs must come first. If one of them fails, those before it are paid back,
+        and its CommandError is raised. If a later command fails on the data, NeedsRepairError is.
+        """
+        if any(isinstance(command, (str, bytes)) for command in commands):
+            raise DataError("give each of a chain's commands as a tuple")
+        return self._execute(("CHAIN", *(word for it in commands for word in (len(it), *it))), None)
 
     def debit(self, name: str | bytes, amount: int) -> Any:
         """Subtracts and returns the new balance, or raises the CommandError INSUFFICIENT."""

@@ -32,6 +32,19 @@ class CommandError(TidemarkError):
         return str(self).partition(" ")[0]
 
 
+class NeedsRepairError(TidemarkError):
+    """A chain's conditions held, and then a command failed on the data. Do not send it again.
+
+    The others ran, and nothing was paid back. In `replies`, a failed command has a CommandError.
+    """
+
+    def __init__(self, replies: list[Any]):
+        failed = ((n, it) for n, it in enumerate(replies, 1) if isinstance(it, CommandError))
+        failures = ", ".join(f"command {place} failed ({error})" for place, error in failed)
+        super().__init__(f"{failures}; the rest of the chain ran, and it needs repair")
+        self.replies = replies
+
+
 class RollbackError(TidemarkError):
     """Operations 1..kept are committed, and those in `lost` are undone.
 

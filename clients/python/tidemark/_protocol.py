@@ -23,6 +23,7 @@ from ._errors import (
     Command,
     CommandError,
     InDoubtError,
+    NeedsRepairError,
     Operation,
     RollbackError,
     SessionEndedError,
@@ -65,7 +66,8 @@ _NEVER_RUNS = re.compile(r"CROSSSLOT |ERR a cluster-wide command")
 # Those that depend on the gateway's version too, so that another may have run the command.
 _NEVER_RUNS_THERE = re.compile(
     r"ERR (unknown command (?!'SESSION')|wrong number of arguments"
-    r"|a session runs only|\S+ is not supported)",
+    r"|a session runs only|\S+ is not supported"
+    r"|a chain|'\S+' (is not allowed in|must come before) a chain|.*none of the chain ran$)",
     re.IGNORECASE,
 )
 
@@ -127,6 +129,10 @@ class SessionState:
         # How to convert the reply to the latest command, also if `resolve` gives it.
         self._conversion: Conversion | None = None
 
+    @property
+    def is_closed(self) -> bool:
+        return self._gateways.is_closed
+
     def start(self) -> Steps[None]:
         token = yield from self._ask("NEW")
         self.progress = Progress(token.decode())
@@ -161,7 +167,7 @@ class SessionState:
         for pause_s, gateway in self._attempts(self._patience_s, refusals):
             yield pause_s
             self.progress = before._replace(in_doubt=command)
-            result = yield Request(gateway, packed, may_wait=pause_s > 0)
+            result = yield Request(gateway, packed, may_wait=pause_s > 0 or _is_chain(command))
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=False)
             if isinstance(result, NoAnswer) or _code(result) == "INDOUBT":
@@ -344,9 +350,12 @@ class SessionState:
     def _answered(self, command: Command, reply: list[Any], is_committed: bool) -> Outcome:
         token, result = reply
         issued = self.progress.issued + 1
-        committed = issued if is_committed else self.progress.committed
+        committed = issued if is_committed or _is_chain(command) else self.progress.committed
         is_error = isinstance(result, Exception)
         result = CommandError(text_of(result)) if is_error else self._converted(command, result)
+        if _is_chain(command) and not is_error and any(isinstance(it, Exception) for it in result):
+            replies = [CommandError(text_of(r)) if isinstance(r, Exception) else r for r in result]
+            result = NeedsRepairError(replies)
         return Outcome(Progress(token.decode(), issued, committed, last_result=(result,)), result)
 
     def _converted(self, command: Command, result: Any) -> Any:
@@ -379,6 +388,10 @@ class SessionState:
             self.progress = Progress(self.progress.token, issued, kept, rolled_back_to=worldline)
             return self._rollback(worldline)
         return BadTokenError(str(error)) if _code(error) == "BADTOKEN" else error
+
+
+def _is_chain(command: Command) -> bool:
+    return isinstance(command[0], (str, bytes)) and command[0].upper() in ("CHAIN", b"CHAIN")
 
 
 def _code(error: Exception) -> str | None:

@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+from collections.abc import Awaitable, Callable
 from typing import Any, Literal
 
 import redis.asyncio
 
-from ._commands import Conversion
+from ._action import ActionLog
+from ._commands import Commands, Conversion
 from ._errors import Command
 from ._gateways import Gateways, NotSent, Request
 from ._pipeline import Pipelines
@@ -90,6 +92,24 @@ class Session(BaseSession):
         """Returns whether everything so far was committed in time."""
         return await self._drive(self._state.wait_committed(timeout_s))
 
+    async def run(self, action: Callable[["Action"], Awaitable[T]]) -> T:
+        """Calls `action`, and returns or raises what it did once all its commands are committed.
+
+        If a rollback takes some, this acknowledges it and calls `action` again. The commands that
+        were kept then give their earlier replies, and do not run twice. So it must send the same
+        commands whenever it gets the same replies, and send them through its argument.
+        """
+        log = ActionLog(self._state)
+        while True:
+            try:
+                result = await action(Action(self, log))
+            except Exception:
+                if await self._drive(log.finish()):
+                    raise
+            else:
+                if await self._drive(log.finish()):
+                    return result
+
     async def acknowledge(self) -> None:
         """Accepts the loss that a RollbackError told of. Numbering goes on from what was kept."""
         await self._drive(self._state.acknowledge())
@@ -112,3 +132,19 @@ class Session(BaseSession):
             return done.value
         finally:
             del self._calls[steps]
+
+
+class Action(Commands):
+    """A session's commands, as `Session.run` gives them to an action. They wait out outages."""
+
+    _is_async_client: Literal[True] = True
+
+    def __init__(self, session: Session, log: ActionLog):
+        self._session, self._log = session, log
+
+    async def execute(self, *command: Any) -> Any:
+        return await self._execute(command, None)
+
+    async def _execute(self, command: Command, conversion: Conversion | None) -> Any:
+        outcome = await self._session._drive(self._log.execute(command, conversion))
+        return self._session._state.deliver(outcome)

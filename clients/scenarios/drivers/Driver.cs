@@ -34,6 +34,7 @@ static class Driver
             error is UnresolvedException ? "unresolved" :
             error is BadTokenException ? "bad token" :
             error is SessionEndedException ? "ended" :
+            error is NeedsRepairException ? "needs repair" :
             error is TaskCanceledException ? "abandoned" :
             (error as TidemarkException)?.Status == Status.Nothing ? "nothing" : error.GetType().Name);
     }
@@ -96,7 +97,16 @@ static class Driver
             case "execute": return WithBuffers(words.Skip(2), session.Execute);
             case "abandon": return Abandon(session, words);
             case "resolve": return session.Resolve();
-            case "wait": Example.WaitCommitted(session); return true;
+            case "wait":
+                while (true)
+                    try { session.WaitCommitted(); return true; } catch (UnavailableException) { }
+            case "act":
+                return session.Run(action =>
+                {
+                    var left = action.Execute("DEBIT", words[2], words[4]);
+                    action.Execute("INCRBY", words[3], words[4]);
+                    return left;
+                });
             case "acknowledge": session.Acknowledge(); return null;
             case "token": return session.Token();
             case "issued": return session.Issued;

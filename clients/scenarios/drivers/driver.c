@@ -38,7 +38,7 @@ static void print_reply(FILE *out, const tidemark_reply *reply) {
 static void print_error(FILE *out, int status, tidemark_session session) {
     static const char *const kinds[ABANDONED + 1] = {
         "", "command", "refused", "unavailable", "rollback", "in doubt", "in doubt", "unresolved",
-        "bad token", "ended", "nothing", [ABANDONED] = "abandoned"};
+        "bad token", "ended", "nothing", [TIDEMARK_NEEDS_REPAIR] = "needs repair", [ABANDONED] = "abandoned"};
     const char *message = tidemark_message();
     fprintf(out, "{\"error\": \"%s\", \"status\": %d, \"is_final\": %s, \"code\": \"%.*s\"",
             kinds[status] ? kinds[status] : "other", status, status == TIDEMARK_IN_DOUBT_FINAL ? "true" : "false",
@@ -177,9 +177,26 @@ static int obey(FILE *out, char **words) {
         if (!(status = tidemark_token(*session, &token))) fprintf(out, "\"%s\"", token);
     } else if (!strcmp(verb, "issued")) {
         if (!(status = tidemark_issued(*session, &issued))) fprintf(out, "%" PRIu64, issued);
+    } else if (!strcmp(verb, "act")) {
+        tidemark_status ending;
+        int64_t left = 0;
+        tidemark_begin_action(*session);
+        do {
+            status = tidemark_execute(*session, (tidemark_bytes[]){text("DEBIT"), text(words[2]), text(words[4])}, 3, &reply);
+            if (status) continue;
+            left = reply->integer;
+            status = tidemark_execute(*session, (tidemark_bytes[]){text("INCRBY"), text(words[3]), text(words[4])}, 3, NULL);
+        } while ((ending = tidemark_end_action(*session)) == TIDEMARK_AGAIN);
+        if (ending) status = ending;
+        fprintf(out, "%" PRId64, left);
+    } else if (!strcmp(verb, "wait")) {
+        while ((status = tidemark_wait_committed(*session)) == TIDEMARK_UNAVAILABLE) continue;
+        fputs("true", out);
     } else {
-        status = strcmp(verb, "wait") ? trade(*session, words[2], words[3], atoi(words[4]), &is_true)
-                                      : wait_committed(*session);
+        char payer[64], payee[64];
+        snprintf(payer, sizeof payer, "gold:{%s}", words[2]);
+        snprintf(payee, sizeof payee, "gold:{%s}", words[3]);
+        status = trade(*session, payer, payee, words[4], &is_true);
         fputs(is_true ? "true" : "false", out);
     }
     return status;

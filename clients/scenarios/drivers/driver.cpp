@@ -141,7 +141,14 @@ static string obey(const Words &words) {
     if (verb == "execute") return json(session.execute(from_hex(words, 2)));
     if (verb == "abandon") return abandon(session, words);
     if (verb == "resolve") return json(session.resolve().value());
-    if (verb == "wait") return wait_committed(session), "true";
+    while (verb == "wait") {
+        try { return session.wait_committed(), "true"; }
+        catch (const tidemark::UnavailableError &) {}
+    }
+    if (verb == "act") return to_string(session.run([&](Session &action) {
+        int64_t left = action.execute("DEBIT", words[2], words[4]).integer;
+        return action.execute("INCRBY", words[3], words[4]), left;
+    }));
     if (verb == "acknowledge") return session.acknowledge(), "null";
     if (verb == "token") return '"' + session.token() + '"';
     if (verb == "issued") return to_string(session.issued());

@@ -12,6 +12,7 @@ const KINDS: Record<string, string> = {
   CommandError: "command",
   InDoubtError: "in doubt",
   ReplyError: "refused",
+  NeedsRepairError: "needs repair",
   RollbackError: "rollback",
   SessionEndedError: "ended",
   UnavailableError: "unavailable",
@@ -83,6 +84,12 @@ async function obey([verb, first, ...rest]: string[]): Promise<unknown> {
       return session.issued;
     case "trade":
       return trade(session, rest[0], rest[1], Number(rest[2]));
+    case "act":
+      return session.run(async (action) => {
+        const left = await action.debit(rest[0], Number(rest[2]));
+        await action.incrby(rest[1], rest[2]);
+        return left;
+      });
     case "crowd":
       return Promise.all(Array.from({ length: Number(first) }, (_, i) => play(i, Number(rest[0]))));
   }
@@ -98,8 +105,6 @@ function describe(error: any): string {
   return JSON.stringify({ error: kind, text, code, kept, is_final, command, lost: named });
 }
 
-// The example's output is to take one line for each rollback.
-console.log = (...values) => void process.stdout.write(`${JSON.stringify(values)}\n`);
 for await (const line of createInterface(process.stdin)) {
   const words = line.split(" ");
   const succeed = (value: unknown) => `{"ok": ${words[0] === "token" ? value : toJson(value)}}`;

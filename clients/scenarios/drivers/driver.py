@@ -27,6 +27,7 @@ KINDS = {
     "BadTokenError": "bad token",
     "CommandError": "command",
     "InDoubtError": "in doubt",
+    "NeedsRepairError": "needs repair",
     "RollbackError": "rollback",
     "SessionEndedError": "ended",
     "TidemarkError": "nothing",
@@ -155,6 +156,17 @@ def fork(session):
     return [*json.loads(os.read(reader, 1 << 16)), is_right]
 
 
+def pay(payer, payee, amount):
+    return lambda action: [action.debit(payer, amount), action.incrby(payee, amount)][0]
+
+
+def pay_async(payer, payee, amount):
+    async def body(action):
+        return [await action.debit(payer, amount), await action.incrby(payee, amount)][0]
+
+    return body
+
+
 def obey(verb, *words):
     global client
     session = sessions.get(words[0])
@@ -178,6 +190,8 @@ def obey(verb, *words):
             return getattr(session, verb)
         case "trade", _, payer, payee, amount:
             return trade(session, payer, payee, int(amount))
+        case "act", _, payer, payee, amount:
+            return session.run((pay_async if IS_ASYNC else pay)(payer, payee, amount))
         case "crowd", size, count:
             return crowd(int(size), int(count))
         case "fork", _:

@@ -68,6 +68,7 @@ fn describe(error: &Error) -> Value {
         ErrorKind::Unavailable => "unavailable",
         ErrorKind::Unresolved => "unresolved",
         ErrorKind::BadToken => "bad token",
+        ErrorKind::NeedsRepair => "needs repair",
         ErrorKind::Ended => "ended",
         ErrorKind::InDoubt { is_final } => {
             return json!({"error": "in doubt", "is_final": is_final});
@@ -153,7 +154,12 @@ impl Driver {
                 Some(reply) => to_json(reply?),
                 None => return Ok(json!({"error": "nothing"})),
             },
-            (["wait", _], _, Some(session)) => example::wait(session).await.map(|()| true)?.into(),
+            (["wait", _], _, Some(session)) => loop {
+                match session.wait_committed().await {
+                    Err(Error::Unavailable) => {}
+                    outcome => break outcome.map(|()| true)?.into(),
+                }
+            },
             (["acknowledge", _], _, Some(session)) => match &self.rollback {
                 Some(rollback) => session.acknowledge(rollback).await?.into(),
                 None => Value::Null,
@@ -162,6 +168,13 @@ impl Driver {
             (["issued", _], _, Some(session)) => session.issued().into(),
             (["trade", _, payer, payee, amount], _, Some(session)) => {
                 example::trade(session, payer, payee, amount.parse().unwrap()).await?.into()
+            }
+            (["act", _, payer, payee, amount], _, Some(session)) => {
+                let left = session.run(async |action| {
+                    let left: i64 = action.execute(("DEBIT", payer, amount)).to().await?;
+                    action.execute(("INCRBY", payee, amount)).await.map(|_| left)
+                });
+                left.await?.into()
             }
             (["crowd", size, count], Some(client), _) => {
                 let spawn = |player| {

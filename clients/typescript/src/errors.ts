@@ -22,6 +22,19 @@ export class CommandError extends TidemarkError {
 }
 
 /**
+ * A chain's conditions held, and then a command failed on the data. Do not send it again.
+ * The others ran, and nothing was paid back. In `replies`, a failed command has a CommandError.
+ */
+export class NeedsRepairError extends TidemarkError {
+  constructor(readonly replies: unknown[]) {
+    const failures = replies.flatMap((it, at) =>
+      it instanceof CommandError ? [`command ${at + 1} failed (${it.message})`] : [],
+    );
+    super(`${failures.join(", ")}; the rest of the chain ran, and it needs repair`);
+  }
+}
+
+/**
  * Operations 1..kept are committed, and those in `lost` are undone.
  * The call that threw this had no effect. Every call throws it until `acknowledge`.
  */

@@ -4,13 +4,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { ReplyError } from "ioredis";
 
-import { type Call, type Commands, methods } from "./commands.js";
+import { type Action, runAction } from "./action.js";
+import { type Call, chainOf, type Commands, methods } from "./commands.js";
 import {
   type Argument,
   BadTokenError,
   type Command,
   CommandError,
   InDoubtError,
+  NeedsRepairError,
   type Operation,
   RollbackError,
   SessionEndedError,
@@ -47,7 +49,8 @@ const NEVER_RUNS = /^(CROSSSLOT |ERR a cluster-wide command)/;
 /** Those that depend on the gateway's version too, so that another may have run the command. */
 const NEVER_RUNS_THERE = new RegExp(
   "^ERR (unknown command (?!'SESSION')|wrong number of arguments" +
-    "|a session runs only|\\S+ is not supported)",
+    "|a session runs only|\\S+ is not supported" +
+    "|a chain|'\\S+' (is not allowed in|must come before) a chain|.*none of the chain ran$)",
   "i",
 );
 
@@ -75,6 +78,12 @@ class Refusals {
     return this.areUnanimous || 2 * bad.length > this.gatewayCount ? bad[0] : undefined;
   }
 }
+
+type Counting = "DEBIT" | "HDEBIT" | "INCRBY" | "HINCRBY" | "INCR" | "DECR" | "DECRBY";
+/** A reply for each command. As elsewhere, an integer beyond 2⁵³ comes as a bigint. */
+export type ChainReplies<Chain extends readonly Readonly<Command>[]> = {
+  -readonly [At in keyof Chain]: Uppercase<Chain[At][0]> extends Counting ? number : unknown;
+};
 
 export interface Session extends Commands {}
 
@@ -155,6 +164,26 @@ export class Session {
   /** As `execute`, but every string in the reply is a Buffer. */
   executeBuffer(...command: Command): Promise<unknown> {
     return this.#exclusively(() => this.#execute({ command, asBuffers: true }));
+  }
+
+  /**
+   * Runs writes on any shards, whole or not at all, and returns their replies, committed.
+   * Any DEBITs and HDEBITs must come first. If one of them fails, those before it are paid back,
+   * and its CommandError is thrown. If a later command fails on the data, NeedsRepairError is.
+   */
+  async chain<const Chain extends readonly Readonly<Command>[]>(...commands: Chain) {
+    return (await this.#exclusively(() => this.#execute(chainOf(commands)))) as ChainReplies<Chain>;
+  }
+
+  /**
+   * Calls `action`, and returns or throws what it did once all its commands are committed.
+   * If a rollback takes some, this acknowledges it and calls `action` again. The commands that were
+   * kept then give their earlier replies, and do not run twice. So it must send the same commands
+   * whenever it gets the same replies, and send them through its argument.
+   */
+  run<T>(action: (action: Action) => Promise<T>): Promise<T> {
+    const send = (call: Call) => this.#exclusively(() => this.#execute(call));
+    return runAction(this, { send, isClosed: () => this.gateways.isClosed }, action);
   }
 
   // A timeout bounds the wait. It is off so that a return means that the work is committed. Give
@@ -240,7 +269,7 @@ export class Session {
     const refusals = new Refusals(this.gateways.count);
     for await (const gateway of this.#attempts(this.patienceMs, refusals)) {
       const args = ["DO", this.#token, ...command];
-      const result = await this.gateways.send(gateway, args, cause !== undefined);
+      const result = await this.gateways.send(gateway, args, cause !== undefined || isChain(command));
       if (result.kind === "reply") return result;
       if (result.kind === "no answer" || result.code === "INDOUBT") {
         this.gateways.passOver(gateway);
@@ -378,8 +407,13 @@ export class Session {
       this.#uncommitted.set(this.#issued, command);
       this.#uncommittedBytes += packedBytes(command);
     }
+    if (isChain(command)) this.#learn(this.#issued);
     if (result instanceof Error) throw new CommandError(result.message);
     const decoded = decode(result, { asBuffers, stringNumbers: this.gateways.stringNumbers });
+    if (isChain(command) && Array.isArray(decoded) && decoded.some((it) => it instanceof Error)) {
+      const own = (it: unknown) => (it instanceof Error ? new CommandError(it.message) : it);
+      throw new NeedsRepairError(decoded.map(own));
+    }
     return convert ? convert(decoded) : decoded;
   }
 
@@ -409,6 +443,10 @@ export class Session {
     this.#learn(kept);
     return this.#rollback(worldline);
   }
+}
+
+function isChain(command: Command): boolean {
+  return /^chain$/i.test(`${command[0]}`);
 }
 
 /** Gives up on a request after that long. It keeps its place on the connection. */

@@ -18,13 +18,15 @@ use std::ptr::null;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ::tidemark_client::{Client, Config, Security, TlsFiles};
+use ::tidemark_client::{ActionLog, Client, Config, Security, TlsFiles};
 use pollster::block_on;
 use queue::{Finished, Queue, with_queue};
 use session::{Call, Lease, Slot, keep_for_thread, lease};
 use status::tidemark_status::{self, *};
 use status::{Checked, explain, fail, status_of};
-use values::{optional_text, output, text, tidemark_bytes, tidemark_reply};
+use values::{
+    copy_chain, optional_text, output, text, tidemark_bytes, tidemark_command, tidemark_reply,
+};
 
 /// A connection to a whole cluster, which mends itself. Threads may share it.
 #[repr(C)]
@@ -211,6 +213,44 @@ pub unsafe extern "C" fn tidemark_execute(
     block(unsafe { with_command(session, args, count) }, Call::Execute, reply)
 }
 
+/// Runs up to 64 writes on any shards, whole or not at all, and returns once that is committed. The
+/// reply has each command's. Any `DEBIT`s and `HDEBIT`s must come first. If one of them fails, those
+/// before it are paid back, and the status is `TIDEMARK_COMMAND_ERROR`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidemark_chain(
+    session: tidemark_session,
+    commands: *const tidemark_command,
+    count: usize,
+    reply: Option<&mut MaybeUninit<*const tidemark_reply>>,
+) -> tidemark_status {
+    // SAFETY: the caller's promise.
+    block(unsafe { with_chain(session, commands, count) }, Call::Chain, reply)
+}
+
+/// Begins an action: commands that are seen through to their commit, whatever a rollback takes.
+/// Until it ends, commands and chains wait out outages, whatever the timeout.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidemark_begin_action(session: tidemark_session) -> tidemark_status {
+    status_of(|| {
+        let state = &mut *lease(session.id)?;
+        if state.action.is_some() {
+            return Err(fail(TIDEMARK_BUSY, "a session runs one action at a time"));
+        }
+        state.action = Some(ActionLog::new(&state.session));
+        Ok(())
+    })
+}
+
+/// Waits until the action is committed, and ends it. `TIDEMARK_AGAIN` means that a rollback took some
+/// of it, and has been acknowledged: send its commands again from the first, and then call this again.
+/// Those that were kept give their earlier replies, and do not run twice. So the action must send the
+/// same commands whenever it gets the same replies. A rollback that took earlier work too is
+/// `TIDEMARK_ROLLBACK`. Nobody finishes an action whose process dies, so make a trade a chain.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidemark_end_action(session: tidemark_session) -> tidemark_status {
+    block(lease(session.id), Call::EndAction, None)
+}
+
 /// Waits until every command so far is committed, and so will survive any failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_wait_committed(session: tidemark_session) -> tidemark_status {
@@ -333,6 +373,19 @@ pub unsafe extern "C" fn tidemark_start_execute(
     start(queue, unsafe { with_command(session, args, count) }, Call::Execute, tag)
 }
 
+/// Starts `tidemark_chain`, in the same way.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidemark_start_chain(
+    queue: tidemark_queue,
+    session: tidemark_session,
+    commands: *const tidemark_command,
+    count: usize,
+    tag: u64,
+) -> tidemark_status {
+    // SAFETY: the caller's promise.
+    start(queue, unsafe { with_chain(session, commands, count) }, Call::Chain, tag)
+}
+
 /// Starts `tidemark_wait_committed`, in the same way.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_start_wait_committed(
@@ -395,6 +448,17 @@ unsafe fn with_command(
     let mut lease = lease(session.id)?;
     // SAFETY: the caller's promise.
     unsafe { lease.command.copy(args, count) }?;
+    Ok(lease)
+}
+
+unsafe fn with_chain(
+    session: tidemark_session,
+    commands: *const tidemark_command,
+    count: usize,
+) -> Checked<Lease> {
+    let mut lease = lease(session.id)?;
+    // SAFETY: the caller's promise.
+    lease.chain = Some(unsafe { copy_chain(commands, count) }?);
     Ok(lease)
 }
 

@@ -7,7 +7,9 @@ use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidemark_client::{Error, ErrorKind, Replies, ReplyItem, ReplyReader, Rollback, Session};
+use tidemark_client::{
+    ActionLog, Chain, Error, ErrorKind, Replies, ReplyItem, ReplyReader, Rollback, Session,
+};
 
 use crate::handles::{self, lock};
 use crate::status::tidemark_status::*;
@@ -37,6 +39,9 @@ pub struct State {
     pub session: Session,
     pub timeout: Option<Duration>,
     pub command: Command,
+    /// From when it is given until it is sent.
+    pub chain: Option<Chain>,
+    pub action: Option<ActionLog>,
     /// The outcome of a command whose completion was never collected. It awaits a resolve.
     pub unseen: Option<Outcome>,
     /// The one that the caller has been told of, and has not acknowledged.
@@ -49,6 +54,8 @@ pub struct State {
 #[derive(Clone, Copy)]
 pub enum Call {
     Execute,
+    Chain,
+    EndAction,
     WaitCommitted,
     Resolve,
 }
@@ -56,6 +63,7 @@ pub enum Call {
 pub enum Outcome {
     Answered(Replies),
     Committed,
+    Again,
     NothingInDoubt,
     Failed(Box<Error>),
 }
@@ -66,7 +74,7 @@ impl Outcome {
         match self {
             Outcome::Answered(_) => true,
             Outcome::Failed(error) => error.kind() == ErrorKind::InDoubt { is_final: true },
-            Outcome::Committed | Outcome::NothingInDoubt => false,
+            Outcome::Again | Outcome::Committed | Outcome::NothingInDoubt => false,
         }
     }
 }
@@ -79,8 +87,9 @@ pub struct Lease {
 }
 
 pub fn open(session: Session, timeout: Option<Duration>) -> u64 {
-    let (command, unseen, rollback, token, reply, lost) = Default::default();
-    let state = State { session, timeout, command, unseen, rollback, token, reply, lost };
+    let (command, chain, action, unseen, rollback, token, reply, lost) = Default::default();
+    let state =
+        State { session, timeout, command, chain, action, unseen, rollback, token, reply, lost };
     handles::insert(Arc::new(Slot(Mutex::new(Some(Box::new(state))))))
 }
 
@@ -125,16 +134,32 @@ impl State {
                 let reply = self.session.resolve_encoded().await.transpose()?;
                 return Ok(reply.map_or(Outcome::NothingInDoubt, Outcome::Answered));
             }
+            // Whatever comes of this call, only a rollback of the action leaves it open.
+            let ending = self.action.take_if(|_| matches!(call, Call::EndAction));
             self.check_seen()?;
             if let Some(timeout) = self.timeout {
                 self.session.within(timeout);
             }
-            match call {
-                Call::Execute => {
-                    self.session.execute(&self.command).encoded().await.map(Outcome::Answered)
+            if let Some(mut log) = ending {
+                if log.on(&mut self.session).finish().await? {
+                    return Ok(Outcome::Committed);
                 }
-                _ => self.session.wait_committed().await.map(|()| Outcome::Committed),
+                self.action = Some(log);
+                return Ok(Outcome::Again);
             }
+            let (session, command) = (&mut self.session, &self.command);
+            let replies = match (call, self.chain.take(), &mut self.action) {
+                (Call::Execute, _, None) => session.execute(command).encoded().await,
+                (Call::Execute, _, Some(log)) => {
+                    Box::pin(log.on(session).execute(command).encoded()).await
+                }
+                (Call::Chain, Some(chain), None) => session.chain_encoded(&chain).await,
+                (Call::Chain, Some(chain), Some(log)) => {
+                    Box::pin(log.on(session).chain(&chain).encoded()).await
+                }
+                _ => return session.wait_committed().await.map(|()| Outcome::Committed),
+            };
+            replies.map(Outcome::Answered)
         };
         attempt.await.unwrap_or_else(|error| Outcome::Failed(Box::new(error)))
     }
@@ -146,12 +171,18 @@ impl State {
                 if let Ok(ReplyItem::Error(text)) = ReplyReader::new(&encoded).next() {
                     return Err(fail(TIDEMARK_COMMAND_ERROR, text));
                 }
+                let is_chain = self.action.is_none() && self.session.is_last_a_chain();
+                let encoded =
+                    if is_chain { Chain::check_steps(encoded).map_err(explain)? } else { encoded };
                 let unreadable = "the command ran, but its reply is unreadable; check the versions";
                 writable(&mut self.reply)
                     .set(encoded)
                     .ok_or_else(|| fail(TIDEMARK_IN_DOUBT_FINAL, unreadable))
             }
             Outcome::Committed => Ok(std::ptr::null()),
+            Outcome::Again => {
+                Err(fail(TIDEMARK_AGAIN, "a rollback took some of the action; run it again"))
+            }
             Outcome::NothingInDoubt => Err(fail(TIDEMARK_NOTHING, "no command is in doubt")),
             Outcome::Failed(error) => {
                 if let Error::Rollback(rollback) = &*error {

@@ -43,6 +43,11 @@ pub enum tidemark_status {
     /// A pointer is null, a length is impossible, or text is not UTF-8.
     TIDEMARK_BAD_ARGUMENT = 13,
     TIDEMARK_CANNOT_CONNECT = 14,
+    /// A chain's conditions held, and then a command failed on the data. The others ran, and
+    /// nothing was paid back. Do not send it again. The cluster has logged it.
+    TIDEMARK_NEEDS_REPAIR = 15,
+    /// From `tidemark_end_action`: run the action again.
+    TIDEMARK_AGAIN = 16,
 }
 
 thread_local!(static MESSAGE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
@@ -77,6 +82,7 @@ pub fn explain(error: Error) -> tidemark_status {
         ErrorKind::InDoubt { is_final: true } | ErrorKind::Unexpected => TIDEMARK_IN_DOUBT_FINAL,
         ErrorKind::Unresolved => TIDEMARK_UNRESOLVED,
         ErrorKind::BadToken => TIDEMARK_BAD_TOKEN,
+        ErrorKind::NeedsRepair => TIDEMARK_NEEDS_REPAIR,
         ErrorKind::Ended => TIDEMARK_ENDED,
     };
     fail(status, error)

@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 use std::ptr::null;
 
-use tidemark_client::{Args, Replies, ReplyItem, ReplyReader};
+use tidemark_client::{Args, Chain, Replies, ReplyItem, ReplyReader};
 use tidemark_type::*;
 
 use crate::status::tidemark_status::{self, TIDEMARK_BAD_ARGUMENT};
@@ -12,6 +12,15 @@ use crate::status::{Checked, fail};
 
 /// Far more than a shard accepts. A length beyond it is a mistake, and is not followed.
 const MAX_COMMAND_BYTES: usize = 1 << 30;
+/// Likewise.
+const MAX_CHAIN_COMMANDS: usize = 1 << 20;
+
+/// A command's name, then its arguments.
+#[repr(C)]
+pub struct tidemark_command {
+    pub args: *const tidemark_bytes,
+    pub count: usize,
+}
 
 /// Any bytes. `data` may be null if `length` is 0.
 #[repr(C)]
@@ -126,6 +135,23 @@ impl Args for Command {
             unread = rest;
         }
     }
+}
+
+/// # Safety
+/// As for [`Command::copy`].
+pub unsafe fn copy_chain(commands: *const tidemark_command, count: usize) -> Checked<Chain> {
+    if commands.is_null() || count == 0 || count > MAX_CHAIN_COMMANDS {
+        return Err(bad_argument("give a chain's commands, and their count"));
+    }
+    let (mut chain, mut command) = (Chain::new(), Command::default());
+    // SAFETY: the caller's promise, and it is not null.
+    for &tidemark_command { args, count } in unsafe { std::slice::from_raw_parts(commands, count) }
+    {
+        // SAFETY: as above.
+        unsafe { command.copy(args, count) }?;
+        chain = chain.then(&command);
+    }
+    Ok(chain)
 }
 
 /// Empties a buffer. There are thousands of sessions, so none keeps a large one.

@@ -40,7 +40,8 @@
 //!
 //! A failure can undo the newest operations of a session, but never one without all that followed
 //! it: the credit cannot outlive its debit. The session is then told what it lost, by
-//! [`Error::Rollback`]. `examples/trade.rs` shows how to finish the trade. `clients/README.md` has
+//! [`Error::Rollback`]. [`Session::run`] finishes such work, and a [`Chain`] is never left half done.
+//! `clients/README.md` has
 //! the rules that this library shares with those for other languages.
 //!
 //! There are two layers below. [`Reactor`] is for programs with an event loop of their own, such as
@@ -53,8 +54,8 @@ mod multiplexer;
 mod reactor;
 
 pub use api::{
-    Arg, Args, Chain, Client, Config, End, Error, ErrorKind, FromReply, Operation, Pending, Place,
-    Rollback, Scores, Session, Typed,
+    Action, ActionLog, Arg, Args, Chain, Client, Config, End, Error, ErrorKind, FromReply,
+    Operation, Pending, Place, Rollback, Scores, Session, Typed,
 };
 pub use discover::{ConnectError, discover, seeds_in};
 pub use multiplexer::Switchboard;

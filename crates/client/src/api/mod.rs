@@ -3,6 +3,7 @@
 //! A call is submitted whole when its future is first polled, and runs to its end whatever becomes of
 //! that future. So cancelling can never leave an operation half sent, or its result unrecorded.
 
+mod action;
 mod args;
 mod chain;
 mod commands;
@@ -21,6 +22,7 @@ use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+pub use action::{Action, ActionLog};
 pub use args::{Arg, Args, End, Place, Scores};
 pub use chain::Chain;
 pub use error::{Error, ErrorKind, Operation, Rollback};

@@ -1,0 +1,90 @@
+"""Several commands that are seen through to their commit, whatever a rollback takes.
+
+After a rollback the caller's code runs again from its start. The commands that survived are not sent
+again: each is answered from the log. So the code reaches the first lost command in the state that it
+was in before, and goes on from there.
+"""
+
+from copy import deepcopy
+from typing import Any, NamedTuple
+
+from redis import ResponseError
+
+from ._commands import Conversion
+from ._errors import Command, InDoubtError, RollbackError, UnavailableError
+from ._gateways import copy_of
+from ._protocol import Outcome, SessionState, Steps
+
+PAUSE_S = 0.1
+DIVERGED = (
+    "the action did not repeat the commands that a rollback had kept; "
+    "it must send the same commands whenever it gets the same replies"
+)
+
+
+class Entry(NamedTuple):
+    command: Command
+    result: Any
+    # A command that was refused has none.
+    number: int | None
+
+
+class ActionLog:
+    def __init__(self, state: SessionState):
+        self._state = state
+        self._start = state.progress.issued
+        self._entries: list[Entry] = []
+        # How many of them this run of the action has reached.
+        self._reached = 0
+
+    def execute(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
+        command, before = copy_of(command), self._state.progress.issued
+        if self._reached < len(self._entries):
+            entry = self._entries[self._reached]
+            if entry.command != command:
+                raise ResponseError(DIVERGED)
+            outcome = Outcome(self._state.progress, deepcopy(entry.result))
+        else:
+            outcome = yield from self._send(command, conversion)
+            number = outcome.progress.issued if outcome.progress.issued > before else None
+            self._entries.append(Entry(command, deepcopy(outcome.result), number))
+        self._reached += 1
+        return outcome
+
+    def finish(self) -> Steps[bool]:
+        """Ends one run of the action. Returns True once that is committed, or False if a rollback
+        has been acknowledged and the action must run again."""
+        if self._reached < len(self._entries):
+            raise ResponseError(DIVERGED)
+        try:
+            return (yield from self._state.wait_committed(None))
+        except RollbackError as rollback:
+            numbers = enumerate((entry.number for entry in self._entries), 1)
+            ends = [end for end, number in numbers if number and number <= rollback.kept]
+            if self._start + len(ends) != rollback.kept:
+                raise  # It has taken earlier work, or kept a command that went round this log.
+        del self._entries[max(ends, default=0) :]
+        self._reached = 0
+        while True:
+            try:
+                yield from self._state.acknowledge()
+                return False
+            except UnavailableError:
+                if self._state.is_closed:
+                    raise
+                yield PAUSE_S
+
+    def _send(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
+        attempt = self._state.execute(command, conversion)
+        while True:
+            try:
+                return (yield from attempt)
+            except ResponseError as refusal:
+                return Outcome(self._state.progress, refusal)
+            except UnavailableError:
+                attempt = self._state.execute(command, conversion)
+            except InDoubtError as doubt:
+                if doubt.is_final or self._state.is_closed:
+                    raise
+                attempt = self._state.resolve()
+            yield PAUSE_S

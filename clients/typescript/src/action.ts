@@ -1,0 +1,137 @@
+/**
+ * Several commands that are seen through to their commit, whatever a rollback takes.
+ *
+ * After a rollback the caller's code runs again from its start. The commands that survived are not
+ * sent again: each is answered from the log. So the code reaches the first lost command in the state
+ * that it was in before, and goes on from there.
+ */
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
+
+import { ReplyError } from "ioredis";
+
+import { type Call, chainOf, type Commands, methods } from "./commands.js";
+import { type Command, InDoubtError, RollbackError, TidemarkError, UnavailableError } from "./errors.js";
+import type { Session } from "./session.js";
+import { copyOf } from "./values.js";
+
+const PAUSE_MS = 100;
+const DIVERGED =
+  "ERR the action did not repeat the commands that a rollback had kept; " +
+  "it must send the same commands whenever it gets the same replies";
+
+/** A session's commands, as `Session.run` gives them to an action. They wait out outages. */
+export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "chain">;
+
+interface Sender {
+  send(call: Call): Promise<unknown>;
+  isClosed(): boolean;
+}
+
+interface Entry {
+  command: Command;
+  result: PromiseSettledResult<unknown>;
+  /** A command that was refused has none. */
+  number?: number;
+}
+
+export async function runAction<T>(session: Session, sender: Sender, body: (action: Action) => Promise<T>) {
+  const log = new ActionLog(session, sender);
+  const action: Record<string, unknown> = {
+    execute: (...command: Command) => log.execute({ command, asBuffers: false }),
+    executeBuffer: (...command: Command) => log.execute({ command, asBuffers: true }),
+    chain: (...commands: Command[]) => log.execute(chainOf(commands)),
+  };
+  for (const [name, make] of methods()) action[name] = async (...args: unknown[]) => log.execute(make(args));
+  for (;;) {
+    const result = await settle(() => body(action as unknown as Action));
+    if (await log.finish()) return unwrap(result);
+  }
+}
+
+class ActionLog {
+  readonly #start: number;
+  readonly #entries: Entry[] = [];
+  /** How many of them this run of the action has reached. */
+  #reached = 0;
+  #isSending = false;
+
+  constructor(
+    private readonly session: Session,
+    private readonly sender: Sender,
+  ) {
+    this.#start = session.issued;
+  }
+
+  async execute(call: Call): Promise<unknown> {
+    if (this.#isSending) throw new TidemarkError("a session runs one call at a time");
+    const [command, before] = [copyOf(call.command), this.session.issued];
+    if (this.#reached === this.#entries.length) {
+      this.#isSending = true;
+      const result = await settle(() => this.#send({ ...call, command }));
+      this.#isSending = false;
+      const { issued } = this.session;
+      this.#entries.push({ command, result, number: issued > before ? issued : undefined });
+    }
+    if (!isDeepStrictEqual(this.#entries[this.#reached].command, command)) throw new ReplyError(DIVERGED);
+    return copyOfReply(unwrap(this.#entries[this.#reached++].result));
+  }
+
+  /**
+   * Ends one run of the action. Returns true once that is committed, or false if a rollback has been
+   * acknowledged and the action must run again.
+   */
+  async finish(): Promise<boolean> {
+    if (this.#reached < this.#entries.length) throw new ReplyError(DIVERGED);
+    try {
+      return await this.session.waitCommitted();
+    } catch (error) {
+      if (!(error instanceof RollbackError)) throw error;
+      const ends = this.#entries.flatMap(({ number }, at) => (number && number <= error.kept ? [at + 1] : []));
+      // Otherwise it has taken earlier work, or kept a command that went round this log.
+      if (this.#start + ends.length !== error.kept) throw error;
+      [this.#entries.length, this.#reached] = [ends.at(-1) ?? 0, 0];
+    }
+    for (; ; await sleep(PAUSE_MS)) {
+      try {
+        await this.session.acknowledge();
+        return false;
+      } catch (error) {
+        if (!(error instanceof UnavailableError) || this.sender.isClosed()) throw error;
+      }
+    }
+  }
+
+  async #send(call: Call): Promise<unknown> {
+    for (let isInDoubt = false; ; await sleep(PAUSE_MS)) {
+      try {
+        return await (isInDoubt ? this.session.resolve() : this.sender.send(call));
+      } catch (error) {
+        isInDoubt = error instanceof InDoubtError && !error.isFinal;
+        if (!(isInDoubt || error instanceof UnavailableError) || this.sender.isClosed()) throw error;
+      }
+    }
+  }
+}
+
+async function settle<T>(call: () => Promise<T>): Promise<PromiseSettledResult<T>> {
+  try {
+    return { status: "fulfilled", value: await call() };
+  } catch (reason) {
+    return { status: "rejected", reason };
+  }
+}
+
+function unwrap<T>(result: PromiseSettledResult<T>): T {
+  if (result.status === "rejected") throw result.reason;
+  return result.value;
+}
+
+/** The action may change what it is given. `structuredClone` would not keep a Buffer a Buffer. */
+function copyOfReply(reply: unknown): unknown {
+  if (Buffer.isBuffer(reply)) return Buffer.from(reply);
+  if (Array.isArray(reply)) return reply.map(copyOfReply);
+  if (reply === null || typeof reply !== "object" || reply instanceof Error) return reply;
+  return Object.fromEntries(Object.entries(reply).map(([key, value]) => [key, copyOfReply(value)]));
+}
