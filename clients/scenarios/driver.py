@@ -83,6 +83,8 @@ class Driver:
         return self.finish()
 
     def stop(self) -> None:
+        if self._process.returncode is not None:
+            return
         os.killpg(self._process.pid, signal.SIGKILL)  # With any child that it forked.
         self._reader.join()
         self._process.communicate()

@@ -69,6 +69,7 @@ static string attempt(const std::function<string()> &call) {
     catch (const UnresolvedError &) { return error("unresolved"); }
     catch (const BadTokenError &) { return error("bad token"); }
     catch (const SessionEndedError &) { return error("ended"); }
+    catch (const NeedsRepairError &) { return error("needs repair"); }
     catch (const std::bad_optional_access &) { return error("nothing"); }
     catch (const char *kind) { return error(kind); }
 }

@@ -83,7 +83,7 @@ impl<T> Core<T> {
         while let Some(until) = { self.parked.groups_from(first).next() }.filter(is_of_shard) {
             let key = self.parked.pop(until).expect("a group has members");
             self.table[key].place = Place::InLane;
-            self.lanes[shard.index()].push(&mut self.lane_chains, key, None);
+            self.lanes[shard.index()].push(&mut self.lane_nodes, key, None);
         }
     }
 }

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use tidemark_client_core::{Answer, Failure, Mode, TokenAge};
+use tidemark_command::Database;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use tidemark_command::{Reply, encode_command};
+use tidemark_command::{Reply, chain, encode_command};
 use tidemark_dpr::{
     Attempt, ClientId, ClusterId, Epoch, Frontier, Incarnation, NodeId, Position, Recovery,
     SessionId, Stamp, TombstoneLimits, Version, WorldLine,
@@ -19,6 +19,7 @@ use tidemark_proto::{
 use super::*;
 
 mod attempts;
+mod chains;
 mod leases;
 mod logs;
 mod long_turns;
@@ -149,13 +150,15 @@ impl Rig {
         std::mem::take(self.worker.links().out(self.visitor))
     }
 
-    /// The session's request `number`, as a frame. A `;` parts the commands of a run.
+    /// The session's request `number`, as a frame. A `;` parts the commands of a run or a `chain`.
     fn request(&self, number: u64, line: &str) -> Vec<u8> {
         self.attempt(Attempt::First, number, line)
     }
 
     fn attempt(&self, attempt: Attempt, number: u64, line: &str) -> Vec<u8> {
         let (mut commands, mut bytes) = (Vec::new(), Vec::new());
+        let line =
+            line.strip_prefix("chain ").inspect(|_| commands.extend(chain::PREFIX)).unwrap_or(line);
         for line in line.split(';') {
             encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
         }

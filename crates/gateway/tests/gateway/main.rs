@@ -2,6 +2,7 @@
 //! `crates/cli/tests/gateway` tries the contract on real processes.
 
 mod bounds;
+mod chains;
 mod halt;
 mod intake;
 mod order;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
-use tidemark_command::{Command, Reply};
+use tidemark_command::{Command, Reply, chain};
 use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime,
 };
@@ -379,6 +379,9 @@ impl Rig {
 }
 
 fn names(mut commands: &[u8]) -> Vec<&'static str> {
+    if commands.starts_with(&chain::PREFIX) {
+        return vec!["chain"];
+    }
     let mut names = Vec::new();
     while let Ok((command, rest)) = Command::parse(commands) {
         names.push(command.spec().name);

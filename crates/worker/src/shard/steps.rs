@@ -215,7 +215,7 @@ impl Shard {
             !lacks_disk
         };
         let redo_start = self.changes.redo_len();
-        let Execution { work, reply_bytes, padded_bytes, refusal } = runner.run(
+        let Execution { work, reply_bytes, padded_bytes, refusal, .. } = runner.run(
             step,
             (&mut self.store, &mut self.changes),
             (now.wall, limits),
