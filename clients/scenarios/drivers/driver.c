@@ -4,6 +4,7 @@
 #include "../../../examples/trade.c"
 #undef main
 
+#include <inttypes.h>
 #include <stdlib.h>
 #include <sys/wait.h>
 #include <unistd.h>

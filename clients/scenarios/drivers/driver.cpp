@@ -103,7 +103,7 @@ static string crowd(size_t size, size_t count) {
     while (players.size() < size) players.push_back({client->session(), "n:" + to_string(players.size()), {}});
     Queue queue;
     for (Player &player : players) player.play(queue, count);
-    while (queue.pending() > 0) queue.poll(1s);
+    while (queue.pending() > 0) queue.poll(std::chrono::seconds(1));
     return list(players, [](const Player &it) { return list(it.replies, [](const string &reply) { return reply; }); });
 }
 
