@@ -53,7 +53,7 @@ would stop only the first, and would break every first start. So the note stays,
 
 - A majority that goes back to copies from its current start, with the store. The model shows that loss. It is like a snapshot of every disk.
 - Disks that were replaced before the upgrade, or before a rewind, until the first start after it has named the ones in use.
-- With one copy, an incomplete copy of a current disk is a damaged disk, and its sound shards serve. If the original is then put back, it is refused as old, and `status` asks for the other.
+- With one copy, a faulty block-by-block copy of a current disk is a damaged disk, and its sound shards serve. If the original is then put back, it is refused as old, and `status` asks for the other.
 
 ## Tests that changed
 
@@ -67,3 +67,29 @@ would stop only the first, and would break every first start. So the note stays,
 | `a_shard_that_must_wait_for_a_long_refill_keeps_its_owner` | The emptied disk keeps its stamp. Otherwise it would have no vote beside the stalled one, which a story in `named_disks.rs` now demands |
 | `disks_that_change_places_lose_nothing` | The stamps stay with the nodes, or the story would no longer reach the rule that it guards |
 | `a_deposed_leader_grants_no_lease_…` | Only with the bug planted, the operator is cut off, since an old status could end the story before the lease did |
+
+## The independent check
+
+It ran real processes, and judged each reply by the writes that had been confirmed.
+
+| Scene | Result |
+| --- | --- |
+| One copy, and a snapshot from just before the last commit, with one node and three | Refused 12 times of 12, and the node's own disk served again |
+| Eleven nodes, and an old disk on one that is no witness | Refused with one copy, and refilled with two |
+| One, two or all nodes killed under load within half a second of a new disk's first stamp | `healthy` again 20 times of 20 |
+| A replaced machine returns, and is then alone with a node that has lagged | No wrong answer |
+| Upgrades from 496776a under load: one and two copies, etcd, a node down, a full disk | No wrong answer |
+| Disks mounted over running nodes | **Confirmed writes were lost.** [A61](bug-A61-disk-mounted-over-a-running-node.md), now fixed |
+| A60's first scene | **The write was still lost.** See below |
+
+**A60's test had become less strict.** In its first scene a disk lacks one shard, another shard confirms a write, and the operator does as `status` said: `restore this disk`. That covers two pasts.
+
+- *The disk is an incomplete copy.* This is now refused. Each stamp is kept with its directory's identity, and in any other directory it proves no age, so all of the node's shards must load.
+  That costs a copied node one wait for its slowest shard. `with_one_copy_an_incomplete_copy_of_a_disk_confirms_no_write` failed before.
+- *It is the node's own disk, and damaged.* The first test did exactly this, and then deleted the only disk with the write. It can pass only if sound shards wait for an operator, and other tests of 496776a require them to serve from the same bytes.
+  So this is listed as a limit, and is not fixed. But our advice led into it twice. `status` asked for the whole disk. The manual asked for the node's `spool/`, and replacing that after a crash took a confirmed write from one of five sound shards.
+  Both now say to overwrite nothing else, and `with_one_copy_a_write_to_a_damaged_disk_outlasts_the_repair_that_the_status_gives` follows them.
+
+Two other changes had dropped a check, and both are back beside the new ones: the wait of a node whose note could not be written again, and disks that change places along with their stamps.
+The second needed a fix to the story: no coordinator leads on such disks now, and it took a status from before the change for a healthy one.
+The story of the long refill is as strict about the refill, but its first scene now waits, as the costs above say. The rest are as strict as before, or guarded code that is gone.

@@ -66,3 +66,23 @@ The expected failures of the three bugs pass under their names. That of A28 can 
 | `nodes_that_have_been_let_go_…` | Seed 2 came to miss the planted bug, as 3 of 32 did before. The story must now hold on nine seeds, and each three must catch the bug |
 | The standby's tests of back-outs | What was "only old" must now be refused |
 | `an_earlier_releases_mark_is_not_hidden_by_an_older_one_from_a_fast_clock` | Deleted with the comparison of times |
+
+## The independent check
+
+It ran real processes, followed `status` and the manual, and judged each reply by the writes that had been confirmed.
+
+| Scene | Result |
+| --- | --- |
+| Node 1 flaps, or the coordinator is killed, around `accept one-witness`, under load | No wrong answer in seven rounds, and no waiver reached the next outage |
+| The second of two nodes is lost, before or during a blackout | The steps in `status` brought the first's shards back |
+| Node 0 goes back to a snapshot from 50 or 300 ms after node 1 first started | It waited for node 1, and its shards were then refused |
+| `accept no-etcd` as etcd returns, and with one empty disk | No wrong answer |
+| The same from snapshots | Refused if etcd was first. Otherwise the later writes are lost, as the command warns. The leader then wrote over etcd's record too |
+| 496776a on upgraded data, and a whole back-out and second upgrade | Refused with nothing lost, and no wrong answer |
+| A back-out on two nodes of three, and a second upgrade | No wrong answer, but the third is never refilled. That is [D82](bug-D82-disk-left-out-of-a-snapshot.md), which 496776a has too |
+| D75's scene | The worker rejoined with no rollback |
+
+`accept one-witness` is not offered if the first node's only worker has restarted since the second node went, or if one of its shards is damaged. That is right, and the manual now says so.
+
+The changed tests were read against their earlier forms. Each demands a refusal where it allowed a guess, or reaches the same checks by the new steps.
+`a_node_that_is_not_stopping_yet_stops_once_it_is_drained` no longer requires the drain to succeed, since that of a second node now fails by design. It still checks the data.

@@ -208,6 +208,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A58 | [A machine that was replaced while only cut off is still a witness](bug-A58-replaced-machine-is-still-a-witness.md) |
 | A59 | [With one copy, a shard was moved to a disk that `status` asked to have replaced](bug-A59-shard-moves-to-a-wrong-disk.md) |
 | A60 | [With one copy, a shard confirms writes on a disk that `status` asks to have replaced](bug-A60-idle-shard-serves-from-a-wrong-disk.md) |
+| A61 | [A disk that is mounted over a running node shares the old one's stamp](bug-A61-disk-mounted-over-a-running-node.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -396,6 +397,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D74 | [On a tight disk, a stream of removals kept expiry from running](bug-D74-removals-starve-expiry.md) |
 | D75 | [A restarted worker never rejoins once the coordinators' addresses have changed](bug-D75-worker-after-addresses-change.md) |
 | D78 | [The witnesses are sent the whole record](bug-D78-witnesses-get-the-whole-record.md) |
+| D82 | [A disk that was left out of a snapshot is never refilled](bug-D82-disk-left-out-of-a-snapshot.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -1,6 +1,6 @@
 # A60. With one copy, a shard confirms writes on a disk that `status` asks to have replaced
 
-**Fixed** by [naming each disk in the record](201-naming-each-disk.md). A disk that is old serves nothing until an operator accepts it. One that is only damaged still serves its sound shards, so the test now uses a copy that is really old. The rest of this entry describes 496776a.
+**Fixed** by [naming each disk in the record](201-naming-each-disk.md). A disk that is old serves nothing until an operator accepts it. One that is only damaged still serves its sound shards, so the test now uses a copy that is really old. [An independent check](201-naming-each-disk.md#the-independent-check) says what is left of its first scene. The rest of this entry describes 496776a.
 
 **Found by** a tester of the protocol's core, on real processes, along with [A59](bug-A59-shard-moves-to-a-wrong-disk.md).
 

@@ -260,7 +260,7 @@ fn run_on_an_old_disk() -> (Fleet, Vec<Running>, [usize; 2]) {
         };
         its.iter().all(says)
     });
-    fleet.wait_for_problem("restore this disk; node 2's disk is an old one");
+    fleet.wait_for_problem("may be newer here; node 2's disk is an old one");
     (fleet, nodes, [its[0], its[1]])
 }
 
@@ -290,6 +290,58 @@ fn with_one_copy_a_write_outlasts_the_return_of_a_nodes_own_disk() {
     give_node_2_its_own_disk(&fleet, &mut nodes);
     fleet.wait_until_healthy();
     assert_eq!([behind, idle].map(|it| counter_on(&fleet, it)), [Some(2), Some(1)]);
+}
+
+/// Node 2 runs on a disk that has lost the first of the two shards returned, and a whole one is set
+/// aside as "own". One of the two is a copy of the other.
+fn run_without_a_shard(is_the_copy: bool) -> (Fleet, Vec<Running>, [usize; 2]) {
+    let fleet = configured("copies = 1\nfounders = 3", 3);
+    let mut nodes = fleet.start(3);
+    count(&fleet);
+    let owners = fleet.wait_until_healthy().column("node");
+    let its: Vec<_> = (0..SHARDS).filter(|&shard| owners[shard] == 2).collect();
+    let (disk, own) = (disk_of(&fleet, 2), fleet.0.scratch().join("own"));
+    nodes[2].stop();
+    if is_the_copy {
+        fs::rename(&disk, &own).unwrap();
+        copy(&own, &disk);
+    } else {
+        copy(&disk, &own);
+    }
+    fs::remove_dir_all(disk.join(format!("shard-{}", its[0]))).unwrap();
+    nodes[2] = fleet.spawn(2);
+    (fleet, nodes, [its[0], its[1]])
+}
+
+#[test]
+fn with_one_copy_an_incomplete_copy_of_a_disk_confirms_no_write() {
+    let (fleet, mut nodes, [lost, sound]) = run_without_a_shard(true);
+    fleet.wait_for_problem("restore this disk");
+    let write = fleet.0.connect().call::<u64>(&format!("INCR {}", key_on(sound, SHARDS)));
+    assert!(write.is_err(), "it is only on the copy");
+    fleet.wait_for_problem("give it the disk that it last ran on");
+    give_node_2_its_own_disk(&fleet, &mut nodes);
+    fleet.wait_until_healthy();
+    assert_eq!([lost, sound].map(|it| counter_on(&fleet, it)), [Some(1); 2]);
+}
+
+#[test]
+fn with_one_copy_a_write_to_a_damaged_disk_outlasts_the_repair_that_the_status_gives() {
+    let (fleet, mut nodes, [lost, sound]) = run_without_a_shard(false);
+    fleet.wait_for_problem("restore this disk's copy of the shard, and overwrite nothing else");
+    eventually("the sound shard to serve", || {
+        // This is asked for only if the node stopped before it had heard of the last commit.
+        fleet.command("accept disk 2 --yes").output().unwrap();
+        counter_on(&fleet, sound) == Some(1)
+    });
+    count_to_two(&fleet, sound);
+    crash(&mut nodes[2]);
+    let own = fleet.0.scratch().join("own");
+    let parts = [own.join(format!("shard-{lost}")), own.join("spool"), disk_of(&fleet, 2)];
+    assert!(Command::new("cp").arg("-an").args(parts).status().unwrap().success());
+    nodes[2] = fleet.spawn(2);
+    fleet.wait_until_healthy();
+    assert_eq!([lost, sound].map(|it| counter_on(&fleet, it)), [Some(1), Some(2)]);
 }
 
 #[test]

@@ -808,6 +808,21 @@ fn replacements(running: &[Running]) -> usize {
 fn a_directory_that_stood_in_for_a_disk_is_not_served_though_the_note_could_not_be_written_again() {
     let fleet = Fleet(Cluster::stopped());
     let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+    let (_running, mut disks) = after_a_stand_in(&fleet, &aside);
+
+    // As on a full disk, files can be deleted and none can be made.
+    disks[2] = Some(mount_own(&fleet, &aside, 2));
+    notes(&fleet).iter().for_each(|note| fs::create_dir(note.with_extension("new")).unwrap());
+    let script = r#"mount -o remount,bind,ro "$0""#;
+    run_until_healthy(&fleet, spawn_homeless_node(&fleet, 2, script));
+    disks[2] = None;
+    assert_waits(&spawn_homeless_node(&fleet, 2, script), "from the old copy underneath");
+}
+
+#[test]
+fn a_directory_that_stood_in_for_a_disk_is_not_on_record_though_the_note_is_lost() {
+    let fleet = Fleet(Cluster::stopped());
+    let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
     let (running, mut disks) = after_a_stand_in(&fleet, &aside);
     disks[2] = Some(mount_own(&fleet, &aside, 2));
     run_until_healthy(&fleet, fleet.spawn(2));
@@ -862,6 +877,42 @@ fn after_a_stand_in(fleet: &Fleet, aside: &SmallDisk) -> (Vec<Running>, Vec<Opti
     disks[2] = None;
     start_without_disk(fleet, 2).stop();
     (running, disks)
+}
+
+#[test]
+fn disks_that_come_back_together_do_not_hide_what_was_committed_on_those_mounted_over_them() {
+    for is_a_copy in [false, true] {
+        let fleet = Fleet(Cluster::stopped());
+        let Some(aside) = SmallDisk::mount(fleet.0.scratch().join("aside")) else { return };
+        let _old_disks = on_three_disks(&fleet, &aside);
+        let (mut new_disks, mut running) = (Vec::new(), fleet.start(3));
+        for id in 0..3 {
+            fleet.wait_until_healthy();
+            let [old, new] = ["own", "new"].map(|it| aside.0.join(format!("{it}-{id}")));
+            let node = format!("node-{id}");
+            fs::create_dir(&new).unwrap();
+            if is_a_copy {
+                copy_of_a_running_node(&old.join(&node), &new.join(&node));
+            }
+            new_disks.push(bind_dir(&new, &fleet.0.scratch().join(format!("own-{id}"))));
+            let stamp = |disk: &Path| fs::read(disk.join(&node).join("stamp")).ok();
+            eventually("a new stamp", || stamp(&new).is_some() && stamp(&new) != stamp(&old));
+        }
+        fleet.wait_until_healthy();
+        count_once(&fleet.0);
+        running.iter_mut().for_each(Running::stop);
+
+        drop(new_disks);
+        let _running: Vec<_> = (0..3).map(|id| fleet.spawn(id)).collect();
+        assert_old_disks_are_not_served(&fleet);
+    }
+}
+
+/// A file may go while it is being copied.
+fn copy_of_a_running_node(from: &Path, to: &Path) {
+    eventually("a copy", || {
+        Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success()
+    });
 }
 
 fn assert_old_disks_are_not_served(fleet: &Fleet) {
@@ -1503,6 +1554,33 @@ impl Histories {
         let _running = self.fleet.start(self.nodes);
         assert_eq!(self.fleet.0.connect().counters(SHARDS), [count; SHARDS]);
     }
+}
+
+#[test]
+fn a_disk_that_was_left_out_when_the_others_went_back_to_a_snapshot_is_refilled() {
+    open_bug("D82", || {
+        let histories = Histories::begin(3);
+        let fleet = &histories.fleet;
+        histories.count(0, 2);
+        copy(&fleet.0.dir(), &histories.aside("pair"));
+        // Each start raises the shards' epochs.
+        (0..8).for_each(|_| histories.count(1, 3));
+        histories.swap("pair", &["coordinator", "node-0", "node-1"]);
+        let mut running = Vec::from([0, 1].map(|id| fleet.spawn(id)));
+        running.iter_mut().for_each(Running::wait_until_ready);
+        count_once(&fleet.0);
+        running.iter_mut().for_each(Running::stop);
+
+        let _running = [0, 1, 2].map(|id| fleet.spawn(id));
+        eventually("its refill", || {
+            let status = fleet.status();
+            // A slow claim also asks node 2, and is then refused.
+            let problems = status.0["problems"].to_string();
+            let signs = ["has been replaced by that of", "another history"];
+            assert!(!signs.iter().any(|it| problems.contains(it)), "open bug D82: {problems}");
+            status.is_healthy()
+        });
+    });
 }
 
 /// Whether the last change of witnesses, if there has been one, left just these nodes.

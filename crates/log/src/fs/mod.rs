@@ -54,6 +54,12 @@ pub trait Volume: Send + Sync {
     /// Does no I/O.
     fn confirm(&self) {}
 
+    /// Stays the same when the volume is moved or mounted elsewhere, and differs in a copy of its files.
+    /// It is 0 where nothing tells them apart.
+    fn identity(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
     /// The whole of a small file that lies beside the directories. One that does not exist is empty.
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>>;
 

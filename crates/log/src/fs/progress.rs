@@ -101,6 +101,10 @@ impl Volume for Watched<Arc<dyn Volume>> {
         self.inner.confirm();
     }
 
+    fn identity(&self) -> io::Result<u64> {
+        self.inner.identity()
+    }
+
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         self.inner.read_file(name)
     }

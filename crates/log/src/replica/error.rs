@@ -6,9 +6,11 @@ use tidemark_dpr::{ClusterId, Position, ShardId};
 
 use crate::format::FORMAT_VERSION;
 
-/// A commit does not wait for every copy, so a sound disk may lack one.
+/// A commit does not wait for every copy, so a sound disk may lack one. A damaged one may still take
+/// other shards' writes, which no earlier copy of it has.
 const IF_LACKING: &str = "if the shard has other copies this one may only have lagged, so start or \
-                          reconnect their nodes; if none has it all, restore this disk";
+                          reconnect their nodes; if none has it all, restore this disk's copy of \
+                          the shard, and overwrite nothing else, since other shards may be newer here";
 
 /// Why [`Replica::load`](crate::Replica::load) failed. Whatever it had applied must be thrown away.
 #[derive(Debug, thiserror::Error)]

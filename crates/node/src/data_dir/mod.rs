@@ -86,6 +86,7 @@ struct Shared {
 pub struct Root {
     dir: File,
     state: State,
+    identity: u64,
     pub origin: DiskOrigin,
 }
 
@@ -190,6 +191,7 @@ impl Shared {
 
         let Claimant { node, address, .. } = self.claimant;
         let directory = label::identity(&dir.metadata().map_err(unusable)?);
+        let identity = xxhash_rust::xxh3::xxh3_64(directory.as_bytes());
         // A directory that has only moved, or a copy that has taken its place, is still the node.
         let is_copy =
             found.as_ref().is_some_and(|it| it.directory != directory && it.address != address);
@@ -206,7 +208,7 @@ impl Shared {
             tracing::debug!("cannot label {}: {error}", self.path.display());
         }
         let origin = DiskOrigin { cluster, is_copy, unlabelled, ..DiskOrigin::default() };
-        Ok(Some(Root { dir, state, origin }))
+        Ok(Some(Root { dir, state, identity, origin }))
     }
 
     /// Returns the cluster that the directory belongs to, if it shows one.
@@ -252,6 +254,10 @@ fn make_private(dir: &File) -> io::Result<()> {
 impl Volume for DataDir {
     fn dir(&self, name: &str) -> Box<dyn Fs> {
         Box::new(CheckedFs { data_dir: self.clone(), name: name.to_owned(), last: None })
+    }
+
+    fn identity(&self) -> io::Result<u64> {
+        Ok(self.root().map_err(io::Error::other)?.map_or(0, |root| root.identity))
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {

@@ -43,6 +43,8 @@ struct Memory {
     lost: Slot,
     entry: Entry,
     needs_count: bool,
+    /// That of the volume which was last read.
+    identity: Option<u64>,
 }
 
 impl Memory {
@@ -63,6 +65,7 @@ impl MarkFile {
             lost: blank,
             entry: Entry::default(),
             needs_count: true,
+            identity: None,
         }));
         MarkFile { volume, index, memory, records: Arc::new(Mutex::new(Records::new(index))) }
     }
@@ -153,13 +156,17 @@ impl MarkFile {
     }
 
     /// Reads the slots. If this run's own have gone, so may another worker's promise, and the run ends.
+    /// It also ends on another volume. The next is counted as a start, so that the files which were left
+    /// behind are known to be old.
     fn read(&self) -> io::Result<Slots> {
         let before = *self.memory();
-        let slots = Slots::read(&*self.volume)?;
+        let (slots, identity) = (Slots::read(&*self.volume)?, self.volume.identity()?);
         let (own, mut memory) = (slots.of_worker(self.index), self.memory());
-        if before.written.join(own) != own && memory.run == before.run {
+        let has_moved = memory.identity.replace(identity).is_some_and(|last| last != identity);
+        if has_moved || (before.written.join(own) != own && memory.run == before.run) {
             reached("witness: loses its marks while it runs");
             (memory.run.losses, memory.is_suspect) = (memory.run.losses + 1, true);
+            memory.needs_count |= !planted("a change of disk under a run is not counted");
             memory.lost = memory.lost.join(std::mem::take(&mut memory.written));
         }
         Ok(slots)

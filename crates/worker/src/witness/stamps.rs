@@ -1,6 +1,7 @@
 //! The file `stamp`, which says which disk this is. `coordinator/leader/disks.rs` says how it is used.
 //!
 //! It is laid out like the file of [`slots`](super::slots), and the disk's entry is the highest in it.
+//! Each is kept with the [identity](Volume::identity) of the volume that it was written to.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -32,6 +33,11 @@ impl Entry {
         accepted.map_or(self.reached, |it| it.mark.highest.max(self.reached))
     }
 
+    /// What it shows in a copy of the disk's files, which may lack any of them, however new its record is.
+    fn copied(self) -> Entry {
+        Entry { has_restarted: true, reached: Version::default(), ..self }
+    }
+
     /// What a running worker goes by, if it had seen `earlier`. It writes files again that are lost or
     /// have gone back under it, so it keeps their stamp. Another disk stays another.
     pub fn after(self, earlier: Entry) -> Entry {
@@ -45,15 +51,19 @@ pub(super) struct Stamps {
     /// The intact entries, by their offsets.
     intact: BTreeMap<usize, Entry>,
     has_bad_sector: bool,
+    identity: u64,
 }
 
 impl Stamps {
     pub fn read(volume: &dyn Volume) -> io::Result<Stamps> {
-        let bytes = read_file(volume, FILE)?;
+        let (bytes, identity) = (read_file(volume, FILE)?, volume.identity()?);
         let slots =
             (0..).step_by(SLOT_BYTES).zip(bytes.iter().flat_map(|it| it.chunks(SLOT_BYTES)));
-        let intact = slots.filter_map(|(offset, slot)| Some((offset, decode(slot)?))).collect();
-        Ok(Stamps { intact, has_bad_sector: bytes.is_none() })
+        let intact = slots.filter_map(|(offset, slot)| {
+            let (entry, written_to): (Entry, u64) = decode(slot)?;
+            Some((offset, if written_to == identity { entry } else { entry.copied() }))
+        });
+        Ok(Stamps { intact: intact.collect(), has_bad_sector: bytes.is_none(), identity })
     }
 
     pub fn newest(&self) -> Entry {
@@ -70,7 +80,7 @@ impl Stamps {
             (held <= Some(&entry), held)
         };
         let offset = offsets(index).into_iter().min_by_key(worth).expect("there are two");
-        let mut bytes = encode(&entry);
+        let mut bytes = encode(&(entry, self.identity));
         bytes.resize(SLOT_BYTES, 0);
         volume.overwrite(FILE, offset, &bytes)
     }

@@ -68,6 +68,21 @@ fn two_copies_from_before_a_start_do_not_outvote_the_third_however_often_they_re
     });
 }
 
+#[test]
+fn nor_do_two_disks_that_were_replaced_while_their_nodes_ran() {
+    needs_the_rule("a change of disk under a run is not counted", |bug| {
+        let world = &mut with_a_shard_each(0, 3, 2, 1);
+        let replaced = [0, 2].map(|host| {
+            let disk = world.env.machines[host].disk.image();
+            world.env.machines[host].disk.wipe();
+            probe::observe(bug, || play(world, 2000));
+            await_health(world).unwrap();
+            disk
+        });
+        claims_with(bug, world, replaced)
+    });
+}
+
 /// Node 2 has a new disk, and node 1 fails before it hears of that.
 fn rolls_back_with_a_new_disk(bug: Bug, seed: u64) -> bool {
     let world = &mut with_a_shard_each(seed, 3, 2, 1);

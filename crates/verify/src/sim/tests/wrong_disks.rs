@@ -1,5 +1,5 @@
 //! Disks that an operator has mixed up. The simulator's disks have no labels, like those of 13c9553.
-//! Their stamps stay with the nodes here, so only the rule that nothing is deleted without fresh proof protects them.
+//! Where their stamps stay with the nodes, only the rule that nothing is deleted without fresh proof protects them.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use crate::sim::run::{await_health, finish, note_fault, settle};
 use crate::sim::world::World;
 
 /// With the power off, each node is given the disk of the one `step` places on.
-fn pass_disks_on(world: &mut World, step: usize) {
+fn pass_disks_on(world: &mut World, step: usize, stamps_stay: bool) {
     let nodes = world.env.nodes;
     note_fault(world, "the disks change places");
     (0..nodes).for_each(|host| world.power_off(host));
@@ -23,8 +23,10 @@ fn pass_disks_on(world: &mut World, step: usize) {
         let disk = &world.env.machines[host].disk;
         let mut stamp = disk.read_file(STAMP_FILE).unwrap();
         disk.restore(images[(host + step) % nodes].clone());
-        stamp.resize(SECTOR_BYTES, 0);
-        disk.overwrite(STAMP_FILE, 0, &stamp).unwrap();
+        if stamps_stay {
+            stamp.resize(SECTOR_BYTES, 0);
+            disk.overwrite(STAMP_FILE, 0, &stamp).unwrap();
+        }
     }
 }
 
@@ -62,12 +64,12 @@ fn fetch_files(world: &mut World, step: usize, served: &BTreeSet<ShardId>) {
 }
 
 /// The nodes start one by one with the wrong disks, and later all together with the right ones.
-fn mix_up(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
+fn mix_up(seed: u64, nodes: usize, copies: usize, stamps_stay: bool) -> Result<(), String> {
     let world = &mut cluster_with(seed, nodes, copies, 1, |shape| shape.settings.shards = nodes);
     settle(world)?;
     allow_rollbacks(world);
     let step = world.env.dice.within(1..nodes);
-    pass_disks_on(world, step);
+    pass_disks_on(world, step, stamps_stay);
     let (since, mut served) = (world.env.now, BTreeSet::new());
     for host in 0..nodes {
         world.boot(host);
@@ -76,8 +78,9 @@ fn mix_up(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
     }
     watch(world, 3000, since, &mut served);
     // Where the wrong disks would do, the cluster has made them right, and they must stay.
-    if !super::status(world).healthy {
-        pass_disks_on(world, nodes - step);
+    // If nobody has led, the last status is from before they changed places.
+    if !world.env.status.as_ref().is_some_and(|(asked, it)| *asked > since && it.healthy) {
+        pass_disks_on(world, nodes - step, stamps_stay);
         (0..nodes).for_each(|host| world.boot(host));
         if let Err(why) = await_health(world) {
             let is_stranded = |it: &ShardStatus| served.contains(&it.shard) || it.problem.is_none();
@@ -93,16 +96,16 @@ fn mix_up(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
 #[test]
 fn disks_that_change_places_lose_nothing() {
     for (nodes, copies) in [(3, 1), (4, 1), (6, 2)] {
-        for seed in 0..12 {
-            mix_up(seed, nodes, copies)
-                .unwrap_or_else(|why| panic!("{seed}, {nodes} nodes: {why}"));
+        for (seed, stamps_stay) in (0..12).flat_map(|seed| [(seed, false), (seed, true)]) {
+            mix_up(seed, nodes, copies, stamps_stay)
+                .unwrap_or_else(|why| panic!("{seed}, {nodes} nodes, {stamps_stay}: {why}"));
         }
         // Three nodes start only all together, and then no view calls a lost shard served.
         if nodes == 3 {
             continue;
         }
         let bug = Some("delete on the view's word");
-        let is_lost = |seed| probe::observe(bug, || mix_up(seed, nodes, copies).is_err()).0;
+        let is_lost = |seed| probe::observe(bug, || mix_up(seed, nodes, copies, true).is_err()).0;
         assert!(!cfg!(debug_assertions) || (0..200).any(is_lost), "the story needs no proof");
     }
 }
