@@ -8,11 +8,16 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::probe::planted;
-use crate::{ShardId, Version, WallTime, WorldLine};
+use crate::{Part, Seq, ShardId, Version, WallTime, WorldLine};
 
 /// One version for each shard. Everything at or below it is committed.
+///
+/// A shard is *held* if a mirror's offer has committed the first parts of its next version too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Cut(Vec<Version>);
+pub struct Cut {
+    versions: Vec<Version>,
+    held: BTreeMap<ShardId, Part>,
+}
 
 impl Cut {
     /// The most shards that a cluster can have: one for each Redis Cluster slot.
@@ -20,35 +25,77 @@ impl Cut {
 
     /// The cut of a new cluster.
     pub fn zero(shards: usize) -> Cut {
-        Cut(vec![Version(0); shards])
+        std::iter::repeat_n(Version(0), shards).collect()
     }
 
     pub fn shards(&self) -> usize {
-        self.0.len()
+        self.versions.len()
     }
 
+    /// Whether the whole of a version is committed.
     #[inline]
     pub fn covers(&self, shard: ShardId, version: Version) -> bool {
-        self.0.get(shard.index()).is_some_and(|&committed| version <= committed)
+        self.versions.get(shard.index()).is_some_and(|&committed| version <= committed)
+    }
+
+    /// Whether an operation is committed. Only this can show that one is lost.
+    #[inline]
+    pub fn reaches(&self, shard: ShardId, seq: Seq) -> bool {
+        self.covers(shard, seq.version) || (!self.held.is_empty() && self.holds(shard, seq))
+    }
+
+    #[cold]
+    fn holds(&self, shard: ShardId, seq: Seq) -> bool {
+        self.is_held(shard) && seq <= self.end_of(shard)
+    }
+
+    /// How far a shard is committed.
+    pub fn end_of(&self, shard: ShardId) -> Seq {
+        let partly = |&part| Seq { version: self[shard].next(), part };
+        self.held.get(&shard).map_or(Seq::whole(self[shard]), partly)
+    }
+
+    pub fn set_end(&mut self, shard: ShardId, Seq { version, part }: Seq) {
+        if part == Part::WHOLE {
+            self[shard] = version;
+            self.held.remove(&shard);
+        } else {
+            self[shard] = Version(version.0 - 1);
+            self.held.insert(shard, part);
+        }
+    }
+
+    pub fn is_held(&self, shard: ShardId) -> bool {
+        self.held.contains_key(&shard)
+    }
+
+    pub fn held(&self) -> impl ExactSizeIterator<Item = ShardId> {
+        self.held.keys().copied()
+    }
+
+    /// With each held shard's version counted as whole, as it is once a rollback has undone the rest.
+    #[must_use]
+    pub fn rounded_up(&self) -> Cut {
+        ShardId::all(self.shards()).map(|shard| self.end_of(shard).version).collect()
     }
 
     pub fn highest(&self) -> Version {
-        self.0.iter().copied().max().unwrap_or_default()
+        self.versions.iter().copied().max().unwrap_or_default()
     }
 
     /// The number of runs of consecutive shards at one version. The encoded size grows with it.
     pub fn runs(&self) -> usize {
-        self.0.chunk_by(Version::eq).count()
+        self.versions.chunk_by(Version::eq).count()
     }
 
     pub fn versions(&self) -> &[Version] {
-        &self.0
+        &self.versions
     }
 }
 
 impl FromIterator<Version> for Cut {
     fn from_iter<I: IntoIterator<Item = Version>>(versions: I) -> Cut {
-        Cut(versions.into_iter().collect())
+        Cut { versions: versions.into_iter().collect(), held: BTreeMap::new() }
     }
 }
 
@@ -56,36 +103,43 @@ impl Index<ShardId> for Cut {
     type Output = Version;
 
     fn index(&self, shard: ShardId) -> &Version {
-        &self.0[shard.index()]
+        &self.versions[shard.index()]
     }
 }
 
 impl IndexMut<ShardId> for Cut {
     fn index_mut(&mut self, shard: ShardId) -> &mut Version {
-        &mut self.0[shard.index()]
+        &mut self.versions[shard.index()]
     }
 }
 
 /// Shards keep in step, so a cut travels as its highest version and runs of `(shards, lag)`.
+/// Each held shard then takes a run of no shards, with its id and its part in place of the lag.
 impl Serialize for Cut {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let highest = self.highest();
-        let runs = self.0.chunk_by(Version::eq).map(|run| (run.len(), highest.0 - run[0].0));
-        (highest, runs.collect::<Vec<_>>()).serialize(serializer)
+        let runs = self.versions.chunk_by(Version::eq).map(|run| (run.len(), highest.0 - run[0].0));
+        let held =
+            self.held.iter().map(|(shard, part)| (0, u64::from(part.0) << 16 | u64::from(shard.0)));
+        (highest, runs.chain(held).collect::<Vec<_>>()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Cut {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Cut, D::Error> {
         let (highest, runs) = <(Version, Vec<(usize, u64)>)>::deserialize(deserializer)?;
-        let mut versions = Vec::new();
+        let (mut versions, mut held) = (Vec::new(), BTreeMap::new());
         for (shards, lag) in runs {
-            if shards > Cut::MAX_SHARDS - versions.len() || lag > highest.0 {
+            if shards == 0 && usize::from(lag as u16) < versions.len() {
+                held.insert(ShardId(lag as u16), Part((lag >> 16) as u32));
+                continue;
+            }
+            if shards == 0 || shards > Cut::MAX_SHARDS - versions.len() || lag > highest.0 {
                 return Err(D::Error::custom("not a cut"));
             }
             versions.resize(versions.len() + shards, Version(highest.0 - lag));
         }
-        Ok(Cut(versions))
+        Ok(Cut { versions, held })
     }
 }
 
@@ -163,6 +217,18 @@ mod tests {
         let bytes = postcard::to_stdvec(&cut).unwrap();
         assert!(bytes.len() < 16, "{} bytes", bytes.len());
         assert_eq!(postcard::from_bytes::<Cut>(&bytes).unwrap(), cut);
+    }
+
+    #[test]
+    fn a_held_shard_travels_with_its_cut_and_costs_other_cuts_nothing() {
+        let mut cut: Cut = [7, 7, 9].map(Version).into_iter().collect();
+        assert_eq!(postcard::to_stdvec(&cut).unwrap(), [9, 2, 2, 2, 1, 0]);
+        let [before, end, after] = [2, 3, 4].map(|it| Seq { version: Version(9), part: Part(it) });
+        cut.set_end(ShardId(1), end);
+        let cut: Cut = postcard::from_bytes(&postcard::to_stdvec(&cut).unwrap()).unwrap();
+        assert_eq!([before, end, after].map(|it| cut.reaches(ShardId(1), it)), [true, true, false]);
+        assert!(!cut.covers(ShardId(1), Version(9)) && !cut.reaches(ShardId(0), before));
+        assert_eq!(cut.rounded_up(), [7, 9, 9].map(Version).into_iter().collect());
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! turns reports into the greatest [`Cut`] that no dependency leaves: the commit point. After a
 //! failure the cluster returns to that cut and starts a new [`WorldLine`]. A [`Session`] learns
 //! what it kept by comparing its own few versions with the [`Frontier`], and [`Receipts`] make a
-//! request that was sent twice take effect once.
+//! request that was sent twice take effect once. A [`Mirror`] lets the cut pass a silent shard.
 
 pub mod append;
 pub mod cache;
@@ -14,6 +14,7 @@ mod deps;
 mod finder;
 mod ids;
 pub mod long_turn;
+mod mirror;
 pub mod probe;
 mod receipts;
 mod session;
@@ -28,6 +29,7 @@ pub use ids::{
     ChainNumber, ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, ShardId, Version,
     WorldLine,
 };
+pub use mirror::{Mirror, MirrorStream, Offer, Part, Seq, Source};
 pub use receipts::{
     Attempt, Caller, ChainRecord, Chains, ChainsCursor, Claim, CorruptReceipts,
     INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Losses, MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::probe::planted;
-use crate::{Cut, Frontier, ShardId, Time, Version, WorldLine};
+use crate::{Cut, Frontier, Part, Seq, ShardId, Time, Version, WorldLine};
 
 /// Drawn at random, so that sessions are made without asking anyone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,6 +88,12 @@ impl Span {
     }
 }
 
+#[inline(always)]
+fn has_span(spans: &[Span], at: Edge) -> bool {
+    let newest = spans.iter().rev().map(|span| span.edge());
+    newest.take_while(|edge| edge.version == at.version).any(|edge| edge == at)
+}
+
 #[inline]
 fn wrapping_ms(time: Time) -> u32 {
     (time.0 / 1_000_000) as u32
@@ -100,12 +106,20 @@ pub struct Session {
     issued: u64,
     /// Oldest first. Their versions never go down, and each depends on those before it.
     spans: SmallVec<[Span; 5]>,
+    /// The part that holds the last request. Unless it is `ANY`, that request has the last span to itself.
+    last_part: Part,
 }
 
 impl Session {
     /// A session with no operations. It joins the current world-line when first used.
     pub fn new(id: SessionId) -> Session {
-        Session { id, worldline: WorldLine(1), issued: 0, spans: SmallVec::new() }
+        Session {
+            id,
+            worldline: WorldLine(1),
+            issued: 0,
+            spans: SmallVec::new(),
+            last_part: Part::ANY,
+        }
     }
 
     pub fn id(&self) -> SessionId {
@@ -144,11 +158,52 @@ impl Session {
     /// Counts `operations` more as answered, by `at` in the session's world-line.
     #[inline(always)]
     pub fn record(&mut self, at: Edge, operations: u64, now: Time) {
-        let newest = self.spans.iter().rev().map(|span| span.edge());
-        if !newest.take_while(|edge| edge.version == at.version).any(|edge| edge == at) {
+        self.record_in(at, Part::ANY, operations, now);
+    }
+
+    /// The same, for a reply that names a part of its version.
+    #[inline(always)]
+    pub fn record_in(&mut self, at: Edge, part: Part, operations: u64, now: Time) {
+        if part != Part::ANY || !has_span(&self.spans, at) {
             self.spans.push(Span::new(at, self.issued + 1, wrapping_ms(now)));
         }
         self.issued += operations;
+        self.last_part = part;
+    }
+
+    /// Its last request, unless that is known to be mirrored or committed. Until it is, the session
+    /// must send no other.
+    #[inline]
+    pub fn unmirrored(&self) -> Option<(ShardId, Seq)> {
+        if self.last_part == Part::ANY {
+            return None;
+        }
+        self.after().map(|Edge { shard, version }| (shard, Seq { version, part: self.last_part }))
+    }
+
+    /// Takes an owner's word of how far its shard is mirrored.
+    pub fn note_mirrored(&mut self, worldline: WorldLine, shard: ShardId, through: Seq) {
+        let is_current =
+            worldline == self.worldline || planted("an acknowledgement outlives its world-line");
+        if is_current && self.unmirrored().is_some_and(|(at, seq)| at == shard && seq <= through) {
+            self.last_part = Part::ANY;
+            let (last, earlier) = self.spans.split_last().expect("it was unmirrored");
+            if has_span(earlier, last.edge()) {
+                self.spans.pop();
+            }
+        }
+    }
+
+    /// What a token must keep beside the [spans](Self::spans).
+    #[inline]
+    pub fn last_part(&self) -> Part {
+        self.last_part
+    }
+
+    /// Completes a [`restore`](Self::restore).
+    #[inline]
+    pub fn restore_last_part(&mut self, part: Part) {
+        self.last_part = if self.spans.is_empty() { Part::ANY } else { part };
     }
 
     /// Drops what has been committed, and follows rollbacks that cost the session nothing.
@@ -190,7 +245,7 @@ impl Session {
         match self.catch_up(frontier) {
             _ if worldline <= self.worldline => Ok(()),
             Standing::Lost(loss) if loss.worldline == worldline => {
-                (self.worldline, self.issued) = (worldline, loss.kept);
+                (self.worldline, self.issued, self.last_part) = (worldline, loss.kept, Part::ANY);
                 self.spans.clear();
                 Ok(())
             }
@@ -230,7 +285,7 @@ impl Session {
             let age_ms = age.as_millis().min(i32::MAX as u128 / 2) as u32;
             Span::new(edge, first, wrapping_ms(now).wrapping_sub(age_ms))
         };
-        let mut session = Session { id, worldline, issued, spans: SmallVec::new() };
+        let mut session = Session { worldline, issued, ..Session::new(id) };
         spans.into_iter().for_each(|it| session.spans.push(span(it)));
         session
     }
@@ -238,7 +293,13 @@ impl Session {
     #[inline(always)]
     fn drop_committed(&mut self, cut: &Cut) {
         let edges = self.spans.iter().map(|span| span.edge());
-        let committed = edges.take_while(|edge| cut.covers(edge.shard, edge.version)).count();
+        let mut committed = edges.take_while(|edge| cut.covers(edge.shard, edge.version)).count();
+        if cut.held().len() > 0 {
+            committed = self.spans_within(cut);
+        }
+        if committed == self.spans.len() {
+            self.last_part = Part::ANY;
+        }
         if committed == self.spans.len() && self.spans.spilled() {
             self.spans = SmallVec::new();
         } else if committed == self.spans.len() {
@@ -246,6 +307,23 @@ impl Session {
         } else if committed > 0 {
             self.spans.drain(..committed);
         }
+    }
+
+    /// How many spans are committed, if some shards are held. An offer has all that its mirror
+    /// acknowledged, so only the last request can be in a held version and yet outside the cut.
+    #[cold]
+    fn spans_within(&self, cut: &Cut) -> usize {
+        let is_within = |&(count, span): &(usize, &Span)| {
+            let Edge { shard, version } = span.edge();
+            let part = match count == self.spans.len() {
+                true if planted("the last request keeps no part") => Part::ANY,
+                true => self.last_part,
+                false if planted("a span needs its whole version") => Part::WHOLE,
+                false => Part::ANY,
+            };
+            cut.reaches(shard, Seq { version, part })
+        };
+        (1..).zip(&self.spans).take_while(is_within).count()
     }
 
     #[inline]

@@ -4,6 +4,7 @@
 //! Each model can be run with one rule removed, and must then find a counterexample.
 
 mod cut;
+mod mirror;
 mod retry;
 
 use std::fmt::Debug;
@@ -31,8 +32,16 @@ fn refute(
     model: impl Model<State: Plain + Hash, Action: Plain> + Send + Sync + 'static,
     property: &'static str,
 ) {
-    let finish = HasDiscoveries::AllOf([property].into());
+    refute_any(model, &[property]);
+}
+
+fn refute_any(
+    model: impl Model<State: Plain + Hash, Action: Plain> + Send + Sync + 'static,
+    properties: &[&'static str],
+) {
+    let finish = HasDiscoveries::AnyOf(properties.iter().copied().collect());
     let checker = model.checker().finish_when(finish).spawn_bfs().join();
-    let path = checker.discovery(property).expect("the model should need this rule");
+    let found = properties.iter().find_map(|it| Some((it, checker.discovery(it)?)));
+    let (property, path) = found.expect("the model should need this rule");
     println!("{property}: broken by {:?}", path.into_actions());
 }

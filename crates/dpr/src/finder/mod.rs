@@ -4,13 +4,20 @@
 //! below the report's own version cannot be in the cut, so lower its shard to just before it, and
 //! repeat until nothing moves. Shards only go down, and only when forced to, so the result is the
 //! greatest cut and no search is made for any one version.
+//!
+//! Mirrors' [`offers`] also start inside the cut and are dropped only when forced, so two silent
+//! shards can meet each other's needs.
 
-use std::collections::VecDeque;
+mod offers;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Deps, Position, ShardId, Version};
+use self::offers::Offers;
+use crate::probe::planted;
+use crate::{Cut, Deps, MirrorStream, Offer, Position, Seq, ShardId, Version};
 
 /// A shard's statement that its versions in `after + 1 ..= through` are persisted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,6 +68,7 @@ pub struct CutFinder {
     cut: Cut,
     positions: Vec<Position>,
     shards: Vec<Reported>,
+    offers: Offers,
 }
 
 /// The standing of a shard that holds nothing back.
@@ -71,7 +79,7 @@ impl CutFinder {
     pub fn new(cut: Cut, positions: Vec<Position>) -> CutFinder {
         assert_eq!(cut.shards(), positions.len());
         let shards = vec![Reported { reports: VecDeque::new(), in_service: true }; positions.len()];
-        CutFinder { cut, positions, shards }
+        CutFinder { cut, positions, shards, offers: Offers::default() }
     }
 
     /// The newest cut found. It must be made durable before anyone hears of it.
@@ -95,10 +103,11 @@ impl CutFinder {
         ends.next().is_none_or(|first| ends.all(|end| end == first))
     }
 
-    /// How far each shard in service has reported.
+    /// How far each shard in service has reported. Nobody waits for one whose mirror has made an offer.
     fn ends(&self) -> impl Iterator<Item = Version> {
         let shards = ShardId::all(self.shards.len()).zip(&self.shards);
-        shards.filter(|(_, reported)| reported.in_service).map(|(shard, _)| self.persisted(shard))
+        let awaited = shards.filter(|(shard, it)| it.in_service && !self.has_offer(*shard));
+        awaited.map(|(shard, _)| self.persisted(shard))
     }
 
     /// Takes a report, unless it is already covered or leaves a gap. Returns whether it was taken.
@@ -118,6 +127,31 @@ impl CutFinder {
         true
     }
 
+    /// Makes this the one stream from which the shard's offers are taken, if it is later than the last
+    /// and all before it is committed. It must be of the present world-line and epoch, and be made
+    /// durable with the cut. Returns whether it was recorded.
+    pub fn record_stream(
+        &mut self,
+        shard: ShardId,
+        stream: MirrorStream,
+        begins_after: Version,
+    ) -> bool {
+        let is_due = self.cut.covers(shard, begins_after)
+            || planted("record a stream before the last is committed");
+        self.shards[shard.index()].in_service && is_due && self.offers.record_stream(shard, stream)
+    }
+
+    /// Takes an offer from the stream on record. Returns whether that is news.
+    pub fn offer(&mut self, shard: ShardId, offer: Offer) -> bool {
+        !(planted("no offer is empty") && self.cut.reaches(shard, offer.through))
+            && self.offers.take(shard, offer)
+    }
+
+    #[inline]
+    pub fn has_offer(&self, shard: ShardId) -> bool {
+        self.offers.get(shard).is_some()
+    }
+
     /// Counts the numbers up to `through` as empty, for a shard that has reported all that it will
     /// ever run in this world-line.
     pub fn close(&mut self, shard: ShardId, through: Version) {
@@ -134,10 +168,14 @@ impl CutFinder {
     /// everything that the shard ran is in the cut.
     pub fn set_in_service(&mut self, shard: ShardId, in_service: bool) {
         self.shards[shard.index()] = Reported { reports: VecDeque::new(), in_service };
+        self.offers.remove(shard);
     }
 
-    /// Forgets everything above the cut, whose numbers the next world-line will use again.
+    /// Forgets everything above the cut, whose numbers the next world-line will use again, and ends
+    /// every stream. The caller must first keep the cut, by which the old world-line is judged. A shard
+    /// that is held in it must leave service, since its owner cannot undo just a part of a version.
     pub fn roll_back(&mut self) {
+        (self.cut, self.offers) = (self.cut.rounded_up(), Offers::default());
         self.shards.iter_mut().for_each(|reported| reported.reports.clear());
     }
 
@@ -167,23 +205,37 @@ impl CutFinder {
     }
 
     fn advance_within(&mut self, ceiling: Version) -> bool {
-        let kept = self.greatest(ceiling);
+        let (kept, offers) = self.greatest(ceiling);
         let mut advanced = false;
         for (shard, kept) in ShardId::all(kept.len()).zip(kept) {
             if let Some(last) = self.shards[shard.index()].reports.drain(..kept).next_back() {
-                self.cut[shard] = last.through;
+                self.cut.set_end(shard, Seq::whole(last.through));
                 self.positions[shard.index()] = last.position;
+                advanced = true;
+            }
+        }
+        for (shard, Offer { through, position, .. }) in offers {
+            if !self.cut.reaches(shard, through)
+                || (planted("an offer beats the owner's blocks") && through != Seq::default())
+            {
+                self.cut.set_end(shard, through);
+                self.positions[shard.index()] = position;
+                let reported = &mut self.shards[shard.index()];
+                reported.reports.drain(..reported.count_within(self.cut[shard]));
                 advanced = true;
             }
         }
         advanced
     }
 
-    /// How many of each shard's reports lie inside the greatest consistent cut up to `ceiling`.
-    fn greatest(&self, ceiling: Version) -> Vec<usize> {
+    /// How many of each shard's reports lie inside the greatest consistent cut up to `ceiling`, and
+    /// which offers do.
+    fn greatest(&self, ceiling: Version) -> (Vec<usize>, BTreeMap<ShardId, Offer>) {
         let shards = ShardId::all(self.shards.len());
         let mut kept: Vec<usize> = self.shards.iter().map(|it| it.count_within(ceiling)).collect();
-        let mut standing = MinTree::new(shards.clone().map(|s| self.standing(s, kept[s.index()])));
+        let mut offers: BTreeMap<ShardId, Offer> = self.offers.iter().collect();
+        let mut standing =
+            MinTree::new(shards.clone().map(|s| self.standing(s, kept[s.index()], &offers)));
         let mut waiting: Vec<ShardId> = shards.filter(|shard| kept[shard.index()] > 0).collect();
         loop {
             let mut lowered = false;
@@ -193,26 +245,54 @@ impl CutFinder {
                 let is_unmet = |r: &Report| r.deps.runs().any(|run| standing.min(run) < r.needs);
                 if let Some(first_unmet) = reports.position(is_unmet) {
                     *kept = first_unmet;
-                    standing.lower(shard.index(), self.standing(shard, first_unmet));
+                    standing.lower(shard.index(), self.standing(shard, first_unmet, &offers));
                     lowered = true;
                 }
                 *kept > 0
             });
+            let is_unmet = |&(&shard, offer): &(&ShardId, &Offer)| {
+                !self.cut.reaches(shard, offer.through) && !self.is_met(shard, offer, &standing)
+            };
+            for shard in offers.iter().filter(is_unmet).map(|(&it, _)| it).collect::<Vec<_>>() {
+                offers.remove(&shard);
+                standing.lower(shard.index(), self.standing(shard, kept[shard.index()], &offers));
+                lowered = true;
+            }
             if !lowered {
-                return kept;
+                return (kept, offers);
             }
             // Alternating direction settles a series of dependencies that runs either way.
             waiting.reverse();
         }
     }
 
-    /// The version at which a shard stands if `kept` of its reports are in the cut.
-    fn standing(&self, shard: ShardId, kept: usize) -> Version {
+    fn is_met(&self, shard: ShardId, offer: &Offer, standing: &MinTree) -> bool {
+        let needs = offer.through.version;
+        let is_short = |(other, _)| other != shard && self.persisted(other) < needs;
+        if planted("offers do not meet each other's needs") && self.offers.iter().any(is_short) {
+            return false;
+        }
+        standing.min(0..self.shards.len()) >= needs || planted("an offer needs nothing")
+    }
+
+    /// The highest dependency that a shard meets, if the cut has `kept` of its reports, and `offers`.
+    fn standing(&self, shard: ShardId, kept: usize, offers: &BTreeMap<ShardId, Offer>) -> Version {
         let reported = &self.shards[shard.index()];
-        match kept {
-            _ if !reported.in_service => UNBOUNDED,
+        let version = match kept {
+            _ if !reported.in_service => return UNBOUNDED,
             0 => self.cut[shard],
             _ => reported.reports[kept - 1].through,
+        };
+        let Some(&Offer { through, .. }) = self.offers.get(shard) else { return version };
+        let stands = offers.contains_key(&shard)
+            || through <= Seq::whole(version)
+            || planted("an offer stands before the cut reaches it");
+        let is_passed = through < Seq::whole(version);
+        match stands {
+            true if planted("an offer meets only its own version") => version.max(through.version),
+            true if planted("an offer falls when the cut passes it") && is_passed => version,
+            true => UNBOUNDED,
+            false => version,
         }
     }
 }
