@@ -272,11 +272,16 @@ fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let share = cores / if cluster.is_local { cluster.machines.len() } else { 1 };
     // On a large machine that also runs the clients, a thread too many costs more than it serves.
     let usual = if cluster.is_local && share >= LARGE_SHARE { share * 7 / 16 } else { share / 2 };
+    let machine = cluster.machine(node)?;
+    // Workers that lack a core each need the larger batches that I/O threads gather.
+    let shares_memory = !knobs.no_shared_memory && usize::from(machine.workers) <= cores;
+    let workers = (0..machine.workers).filter(|_| shares_memory).map(Role::Worker);
     Ok(gateway::run(GatewayOptions {
         listen: cluster.gateway_ips(node),
-        ports: cluster.machine(node)?.gateway_ports,
+        ports: machine.gateway_ports,
         seeds: cluster.seeds(node),
-        source_ip: cluster.machine(node)?.source_ip(),
+        local_workers: workers.map(|role| (machine.address(role), machine.listen(role))).collect(),
+        source_ip: machine.source_ip(),
         threads: knobs.gateway_threads.unwrap_or(usual.clamp(1, MAX_DEFAULT_GATEWAY_THREADS)),
         op_timeout: Duration::from_millis(knobs.op_timeout_ms),
         security: cluster.security(),

@@ -216,6 +216,12 @@ pub struct Knobs {
     /// Threads in each gateway [default: about half the node's share of the cores, at most 16]
     #[arg(long, value_name = "N")]
     pub gateway_threads: Option<usize>,
+    // This lets a firewall rule cut a gateway off from its own node's workers. It is off because
+    // TCP serves fewer commands (journal/210-the-clients-speed.md). Turn it on to test such a cut.
+    /// Have each gateway reach its own node's workers over TCP, and not through shared memory
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_shared_memory: bool,
 }
 
 impl Default for Knobs {
@@ -234,6 +240,7 @@ impl Default for Knobs {
             max_memory: None,
             max_uncommitted_bytes: None,
             gateway_threads: None,
+            no_shared_memory: false,
         }
     }
 }

@@ -1,14 +1,18 @@
-//! One socket: its handshake, the frame that it is part way through, and what it could not send.
+//! One link: its handshake, the frame that it is part way through, and what it could not send.
 
+use std::io;
 use std::io::ErrorKind::{InvalidData, UnexpectedEof, WouldBlock};
-use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
+use mio::Registry;
 use tidemark_proto::{Link, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Trust, whole_frames};
 
 use super::handshake::{End, Handshake, Keys};
+use super::local::LocalStream;
+use super::rings::{Rings, Wanted};
+use super::transport::Transport;
 use super::{Readiness, Stream};
 
 /// The most that one link is read in one poll, so that none starves the rest.
@@ -37,7 +41,7 @@ pub(super) struct Connection {
     pub link: Option<Link>,
     /// Whether the hub has it in line to be read.
     pub is_queued: bool,
-    stream: Stream,
+    stream: Transport,
     handshake: Option<Box<Handshake>>,
     is_dialled: bool,
     has_been_read: bool,
@@ -54,7 +58,7 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, address: SocketAddr, keys: Keys, end: End) -> Self {
+    pub fn new(stream: Transport, address: SocketAddr, keys: Keys, end: End) -> Self {
         let (mut preamble, is_dialled) = (Vec::new(), matches!(end, End::Dialler { .. }));
         Connection {
             address,
@@ -75,8 +79,24 @@ impl Connection {
         }
     }
 
-    pub fn stream(&mut self) -> &mut Stream {
-        &mut self.stream
+    #[inline]
+    pub fn local(&mut self) -> Option<&mut LocalStream> {
+        match &mut self.stream {
+            Transport::Tcp(_) => None,
+            Transport::Local(stream) => Some(stream),
+        }
+    }
+
+    /// Closing is not enough while a child process, not yet past its exec, shares the socket.
+    pub fn deregister(&mut self, registry: &Registry) {
+        match &mut self.stream {
+            Transport::Tcp(stream) => drop(registry.deregister(stream.socket())),
+            Transport::Local(stream) => stream.deregister(registry),
+        }
+    }
+
+    pub fn is_dialled(&self) -> bool {
+        self.is_dialled
     }
 
     pub fn is_established(&self) -> bool {
@@ -85,7 +105,7 @@ impl Connection {
 
     /// How many costly steps of a TLS handshake a caller may yet ask for.
     pub fn tls_steps_left(&self) -> usize {
-        if self.link.is_none() { self.stream.tls_steps_left() } else { 0 }
+        self.stream.tcp().filter(|_| self.link.is_none()).map_or(0, Stream::tls_steps_left)
     }
 
     pub fn has_been_read(&self) -> bool {
@@ -112,8 +132,67 @@ impl Connection {
 
     /// A dialled link is always read, so two ends can never both be waiting for the other.
     pub fn wants_read(&self) -> bool {
-        let is_paused = !self.is_dialled && self.backlog.len() >= PAUSE_BACKLOG_BYTES;
-        self.is_readable && (!is_paused || self.is_closing)
+        self.is_readable && (!self.is_paused() || self.is_closing)
+    }
+
+    fn is_paused(&self) -> bool {
+        !self.is_dialled && self.backlog.len() >= PAUSE_BACKLOG_BYTES
+    }
+
+    /// Whether it has bytes that it would write if there were room.
+    fn is_blocked(&self) -> bool {
+        !self.preamble.is_empty() || (self.is_established() && !self.backlog.is_empty())
+    }
+
+    /// Rings have no readiness of their own, so the hub asks for this in every poll.
+    #[inline]
+    pub fn ring_readiness(&self, key: usize) -> Option<Readiness> {
+        let rings = self.rings()?;
+        let is_readable = !self.is_paused() && rings.has_bytes();
+        let is_writable = (!self.is_writable || self.is_blocked()) && rings.has_room();
+        if is_readable {
+            rings.prefetch();
+        }
+        let token = mio::Token(key);
+        let readiness = Readiness { token, is_readable, is_writable, is_closing: false };
+        (is_readable || (is_writable && !self.is_closing)).then_some(readiness)
+    }
+
+    /// Whether its rings have news that ends a sleep, or a nap.
+    #[inline]
+    pub fn ends_wait(&self, is_nap: bool) -> bool {
+        match self.wanted(is_nap) {
+            Wanted::UrgentBytes if self.is_writable => {
+                !self.is_paused() && self.rings().is_some_and(Rings::has_urgent_bytes)
+            }
+            _ => self.ring_readiness(0).is_some(),
+        }
+    }
+
+    /// Tells the peer that it must wake this end from a sleep, or from a nap.
+    #[inline]
+    pub fn begin_wait(&self, is_nap: bool) {
+        self.rings().inspect(|rings| rings.set_wanted(Some(self.wanted(is_nap))));
+    }
+
+    #[inline]
+    pub fn end_wait(&self) {
+        self.rings().inspect(|rings| rings.set_wanted(None));
+    }
+
+    #[inline]
+    fn wanted(&self, is_nap: bool) -> Wanted {
+        match (self.is_blocked(), is_nap) {
+            (true, _) => Wanted::BytesOrRoom,
+            (false, true) => Wanted::UrgentBytes,
+            (false, false) => Wanted::Bytes,
+        }
+    }
+
+    #[inline]
+    pub fn rings(&self) -> Option<&Rings> {
+        let Transport::Local(stream) = &self.stream else { return None };
+        stream.rings()
     }
 
     pub fn handle_readiness(&mut self, readiness: Readiness) -> io::Result<()> {
@@ -159,15 +238,17 @@ impl Connection {
         {
             return Err(io::Error::new(UnexpectedEof, "it gave up before it was answered"));
         }
-        if !self.is_dialled && self.stream.record_bytes() > MAX_STRANGER_RECORD_BYTES {
+        if !self.is_dialled
+            && self.stream.tcp().map_or(0, Stream::record_bytes) > MAX_STRANGER_RECORD_BYTES
+        {
             return Err(io::Error::new(InvalidData, "it sends TLS records, and does not log in"));
         }
-        let mut step = vec![0; handshake.wanted()];
-        let Some(count) = received(self.stream.read(&mut step))? else {
+        let mut step = BytesMut::new();
+        if received(self.stream.read_into(&mut step, handshake.wanted()))?.is_none() {
             self.is_readable = self.stream.was_cut_short();
             return Ok(None);
-        };
-        let outcome = handshake.receive(&step[..count], &mut self.preamble);
+        }
+        let outcome = handshake.receive(&step, &mut self.preamble);
         if let Ok(Some(trust)) = outcome {
             self.handshake = None;
             self.is_client = trust == Trust::Client && !self.is_dialled;
@@ -211,7 +292,7 @@ impl Connection {
     }
 }
 
-fn write(stream: &mut Stream, is_writable: &mut bool, bytes: &[u8]) -> io::Result<usize> {
+fn write(stream: &mut Transport, is_writable: &mut bool, bytes: &[u8]) -> io::Result<usize> {
     if !*is_writable || bytes.is_empty() {
         return Ok(0);
     }

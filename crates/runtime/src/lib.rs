@@ -1,18 +1,22 @@
 //! The real network and the real clock, for the drivers of Tidemark's state machines.
 //!
 //! A [`Hub`] carries one thread's [`Links`](tidemark_proto::Links) over TCP. A busy turn of its loop costs
-//! one wait, one read for each link with news, and one write for each link with output.
+//! one wait, one read for each link with news, and one write for each link with output. Between a
+//! gateway and the workers beside it, those reads and writes are of shared memory (`local`).
 
 mod clock;
 mod connection;
 pub mod cores;
 mod handshake;
 mod hub;
+mod local;
 mod os;
 mod polling;
+mod rings;
 mod security;
 pub mod signals;
 mod stream;
+mod transport;
 
 pub use clock::Clock;
 pub use hub::Hub;

@@ -5,8 +5,9 @@
 //! poll, so a table by index is safe. An event may name a link that an earlier event of the same
 //! batch led the state machine to close.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
+mod local_links;
+mod shedding;
+
 use std::io;
 use std::io::ErrorKind::{ConnectionAborted, InvalidData, TimedOut, WouldBlock};
 use std::net::{IpAddr, SocketAddr};
@@ -14,15 +15,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::{TcpListener, TcpStream, UnixListener};
 use mio::{Interest, Registry, Token, Waker};
 use slab::Slab;
 use tidemark_dpr::long_turn;
 use tidemark_proto::{Action, Event, Link, Links, Trust};
 
+use self::local_links::LocalLinks;
 use super::connection::{Connection, INBOX_BYTES};
 use super::handshake::{Dial, End, Keys};
+use super::local::{self, LocalStream};
 use super::os::{self, Poller};
+use super::rings::Rings;
+use super::transport::Transport;
 use super::{Readiness, Security, Stream, Tls, TlsFiles};
 
 /// For connecting and the handshake together.
@@ -37,10 +42,8 @@ const MAX_ACCEPTS_PER_POLL: usize = 64;
 const MAX_TLS_STEPS_PER_POLL: usize = 2 * MAX_ACCEPTS_PER_POLL;
 /// A signature with an RSA key of 4,096 bits, the slowest kind.
 const TLS_STEP_WORK: usize = 5_000_000;
-/// The most that native clients' large requests and unread replies may take between them.
-const MAX_HEAVY_BYTES: usize = 512 << 20;
-/// How long one of them may take, before it is the first to go when room is short.
-const HEAVY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Every poll looks at each link through shared memory. Callers beyond these are left to use TCP.
+const MAX_LOCAL_LINKS: usize = 64;
 /// How soon to accept again after running out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// A process with the wrong secret tries many times a second. One line says as much.
@@ -48,6 +51,12 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 const WAKER: Token = Token(Hub::FOREIGN - 1);
 const LISTENER: Token = Token(Hub::FOREIGN - 2);
+
+enum Listener {
+    Tcp(TcpListener),
+    /// With the address that it is named after.
+    Local(UnixListener, SocketAddr),
+}
 
 pub struct Hub {
     poller: Poller,
@@ -58,11 +67,12 @@ pub struct Hub {
     tls_files: Option<TlsFiles>,
     client_tls: Option<Tls>,
     server_tls: Option<Tls>,
-    listeners: Vec<TcpListener>,
+    listeners: Vec<Listener>,
     /// From after the newest of them was bound.
     listening_since: Instant,
     /// The address by which others know it, if that may be a router's.
     advertised_ip: Option<IpAddr>,
+    local: LocalLinks,
     accept_at: Option<Instant>,
     /// [`MAX_CALLERS`], or fewer if they would take descriptors that files and links need.
     max_callers: usize,
@@ -109,6 +119,7 @@ impl Hub {
             listeners: Vec::new(),
             listening_since: Instant::now(),
             advertised_ip: None,
+            local: LocalLinks::default(),
             accept_at: None,
             max_callers: MAX_CALLERS.min(os::max_descriptors() / 4),
             connections: Slab::new(),
@@ -132,7 +143,7 @@ impl Hub {
         let mut listener = os::listen(address)?;
         self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let bound = listener.local_addr()?;
-        self.listeners.push(listener);
+        self.listeners.push(Listener::Tcp(listener));
         self.listening_since = Instant::now();
         Ok(bound)
     }
@@ -140,6 +151,39 @@ impl Hub {
     /// Also admits those who dialled `ip`, and were forwarded to the same port here.
     pub fn advertise(&mut self, ip: IpAddr) {
         self.advertised_ip = Some(ip);
+    }
+
+    /// Also accepts links through shared memory, for an address that it [listens](Self::listen) on.
+    pub fn listen_locally(&mut self, address: SocketAddr) -> io::Result<()> {
+        let mut listener = local::listen(address)?;
+        self.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        self.listeners.push(Listener::Local(listener, address));
+        Ok(())
+    }
+
+    /// From now on, links to `address` go through shared memory if a process of this machine
+    /// [listens locally](Self::listen_locally) on `listens_on`, and otherwise over TCP.
+    /// The caller must then wait only in [`poll`](Self::poll), since the registry knows nothing of rings.
+    pub fn dial_locally(&mut self, address: SocketAddr, listens_on: SocketAddr) {
+        self.local.add_peer(address, listens_on);
+    }
+
+    /// Whether what it writes to shared memory from now on may wait for up to a quarter of a
+    /// millisecond, so that its peers wake less often and read more each time.
+    #[inline]
+    pub fn set_coalescing(&mut self, is_coalescing: bool) {
+        self.local.is_coalescing = is_coalescing;
+    }
+
+    /// Whether a peer has lately sent it bytes that could wait, so that it naps between reads.
+    #[inline]
+    pub fn has_coalescing_writers(&self) -> bool {
+        self.local.is_napping()
+    }
+
+    /// How many links go through shared memory.
+    pub fn local_links(&self) -> usize {
+        self.local.keys.len()
     }
 
     /// Ends a [`poll`](Self::poll) early, from any thread.
@@ -171,22 +215,27 @@ impl Hub {
     #[inline]
     pub fn flush_while(&mut self, links: &mut Links, mut goes_on: impl FnMut() -> bool) -> bool {
         self.carry_out_actions(links);
-        while let Some((link, out)) = links.poll_output() {
+        let (mut has_written, mut is_finished) = (false, true);
+        while is_finished && let Some((link, out)) = links.poll_output() {
             let Some(key) = self.key_of(link) else {
                 out.clear();
                 continue;
             };
+            if let Some(stream) = self.connections[key].local() {
+                stream.set_coalescing(self.local.is_coalescing);
+            }
             if let Err(error) = self.connections[key].send(out) {
                 out.clear();
                 self.fail(key, &error);
             } else {
                 self.has_heavy_grown |= self.connections[key].weigh();
             }
-            if !goes_on() {
-                return false;
-            }
+            (has_written, is_finished) = (true, goes_on());
         }
-        true
+        if has_written {
+            self.local.wake_peers(&mut self.connections);
+        }
+        is_finished
     }
 
     /// Waits for at most `timeout`, and appends what happened. It may return early with nothing.
@@ -203,13 +252,18 @@ impl Hub {
         let timeout = [timeout, self.own_timeout()].into_iter().flatten().min();
         let mut ready = std::mem::take(&mut self.foreign);
         ready.clear();
-        self.poller.wait(timeout, &mut ready)?;
+        self.local.wait(&mut self.poller, &self.connections, timeout, &mut ready)?;
         // All readiness is noted before any key can be reused, so none of it is ever stale.
         ready.retain(|&readiness| !self.take_readiness(readiness));
         self.foreign = ready;
+        let has_ring_news = self.take_ring_readiness();
 
         let _is_rewound = self.inbox.try_reclaim(INBOX_BYTES);
+        let may_have_written = has_ring_news || !self.to_read.is_empty();
         self.read_queued(links, events);
+        if may_have_written {
+            self.local.wake_peers(&mut self.connections);
+        }
         if std::mem::take(&mut self.has_heavy_grown) {
             self.shed_heavy();
         }
@@ -221,6 +275,24 @@ impl Hub {
             events.push(Event::Closed(link));
         }
         Ok(())
+    }
+
+    /// Returns whether any ring had news.
+    #[inline]
+    fn take_ring_readiness(&mut self) -> bool {
+        let (mut has_news, mut coalescing_writers) = (false, 0);
+        // Backwards, since a failure removes its own key.
+        for index in (0..self.local.keys.len()).rev() {
+            let key = self.local.keys[index];
+            if let Some(readiness) = self.connections[key].ring_readiness(key) {
+                has_news = true;
+                let rings = self.connections[key].rings();
+                coalescing_writers += usize::from(rings.is_some_and(Rings::has_coalesced_bytes));
+                self.handle_readiness(key, readiness);
+            }
+        }
+        self.local.plan_nap(coalescing_writers);
+        has_news
     }
 
     /// How soon it must be polled, even if no socket becomes ready.
@@ -237,19 +309,34 @@ impl Hub {
         self.retired.drain(..).for_each(|link| links.recycle(link));
         while let Some(action) = links.poll_action() {
             match action {
-                Action::Connect(link, to) => {
-                    let (at, socket) = (Instant::now(), os::connect(self.source_ip, to));
-                    match socket.and_then(|socket| self.add(socket, to, Some(at))) {
-                        Ok(key) => self.name(key, link),
-                        Err(error) => {
-                            self.report(to, &error, false);
-                            self.broken.push(link);
-                        }
+                Action::Connect(link, to) => match self.dial(to) {
+                    Ok(key) => self.name(key, link),
+                    Err(error) => {
+                        self.report(to, &error, false);
+                        self.broken.push(link);
                     }
-                }
+                },
                 Action::Close(link) => drop(self.key_of(link).map(|key| self.remove(key))),
             }
         }
+    }
+
+    fn dial(&mut self, to: SocketAddr) -> io::Result<usize> {
+        if let Some(listens_on) = self.local.address_to_dial(to) {
+            match LocalStream::connect(listens_on) {
+                // Only this user's own processes can take the call, so it need not name its listener.
+                Ok(stream) => {
+                    return self.add_local(
+                        stream,
+                        to,
+                        End::Dialler { trust: self.connect_as, dial: None },
+                    );
+                }
+                Err(error) => tracing::debug!("cannot share memory with {to}: {error}"),
+            }
+        }
+        let at = Instant::now();
+        self.add_tcp(os::connect(self.source_ip, to)?, to, Some(at))
     }
 
     /// Returns whether it was about one of the hub's own sockets.
@@ -258,12 +345,21 @@ impl Hub {
         if readiness.token == LISTENER {
             self.accept_at.get_or_insert_with(Instant::now);
         } else if let Some(connection) = self.connections.get_mut(key) {
-            match connection.handle_readiness(readiness) {
-                Ok(()) => self.queue(key),
-                Err(error) => self.fail(key, &error),
+            let (registry, is_closing) = (self.poller.registry(), readiness.is_closing);
+            match connection.local().map(|it| it.handle_readiness(is_closing, registry, WAKER)) {
+                Some(Err(error)) => self.fail(key, &error),
+                Some(Ok(())) | None => self.handle_readiness(key, readiness),
             }
         }
         key < Hub::FOREIGN
+    }
+
+    #[inline]
+    fn handle_readiness(&mut self, key: usize, readiness: Readiness) {
+        match self.connections[key].handle_readiness(readiness) {
+            Ok(()) => self.queue(key),
+            Err(error) => self.fail(key, &error),
+        }
     }
 
     fn queue(&mut self, key: usize) {
@@ -352,10 +448,9 @@ impl Hub {
     /// Ends in `WouldBlock` if nobody is left in the kernel's queue.
     fn accept_some(&mut self, listener: usize) -> io::Result<()> {
         for _ in 0..MAX_ACCEPTS_PER_POLL.min(self.max_callers / 8).max(1) {
-            match self.listeners[listener].accept() {
-                Ok((socket, from)) => drop(self.add(socket, from, None)?),
+            match self.accept(listener) {
                 Err(error) if error.kind() == ConnectionAborted => {}
-                Err(error) => return Err(error),
+                outcome => outcome?,
             }
             if self.handshakes.len() >= self.max_callers {
                 self.shed_callers();
@@ -364,46 +459,45 @@ impl Hub {
         Ok(())
     }
 
-    /// Strangers must not keep a real caller waiting in the kernel's queue, so it is never left to
-    /// fill. A flood is many callers that are alike, in their address and in having spoken or not.
-    /// So the oldest of the commonest kind go first.
-    fn shed_callers(&mut self) {
-        let kind = |key: usize| {
-            let connection = &self.connections[key];
-            (connection.address.ip(), connection.has_been_read())
-        };
-        let pending = self.handshakes.iter().map(|&(key, _)| key);
-        let mut callers: Vec<_> =
-            pending.filter(|&key| self.connections[key].link.is_none()).collect();
-        if callers.len() < self.max_callers {
-            return;
+    fn accept(&mut self, listener: usize) -> io::Result<()> {
+        match &self.listeners[listener] {
+            Listener::Tcp(listener) => {
+                let (socket, from) = listener.accept()?;
+                self.add_tcp(socket, from, None)?;
+            }
+            &Listener::Local(ref listener, address) => {
+                match LocalStream::accept(listener.accept()?.0) {
+                    Ok(_) if self.local_links() >= MAX_LOCAL_LINKS => {}
+                    Ok(stream) => {
+                        let end = self.listener_end(address, address);
+                        self.add_local(stream, address, end)?;
+                    }
+                    Err(error) => self.warn(format_args!("refused a local link: {error}")),
+                }
+            }
         }
-        let mut alike = HashMap::<_, usize>::new();
-        callers.iter().for_each(|&key| *alike.entry(kind(key)).or_default() += 1);
-        callers.sort_by_cached_key(|&key| Reverse(alike[&kind(key)]));
-        let (from, _) = kind(callers[0]);
-        self.warn(format_args!("closing connections that do not log in, most from {from}"));
-        callers.truncate(callers.len().div_ceil(4));
+        Ok(())
+    }
+
+    fn shed_callers(&mut self) {
+        let pending = self.handshakes.iter().map(|&(key, _)| key);
+        let callers = shedding::callers_to_close(&self.connections, pending, self.max_callers);
+        if let Some(&first) = callers.first() {
+            let from = self.connections[first].address.ip();
+            self.warn(format_args!("closing connections that do not log in, most from {from}"));
+        }
         callers.into_iter().for_each(|key| drop(self.remove(key)));
     }
 
-    /// Closes heavy clients until the rest fit. They will send their requests again. One that has had
-    /// its time goes first, and otherwise the newest, so that the oldest gets to finish.
     #[cold]
     fn shed_heavy(&mut self) {
-        let heavy = self.connections.iter().filter_map(|(key, it)| Some((it.weight()?, key)));
-        let mut heavy: Vec<_> = heavy.collect();
-        let mut total: usize = heavy.iter().map(|&((_, bytes), _)| bytes).sum();
-        let now = Instant::now();
-        heavy.sort_by_key(|&((since, _), _)| (now - since > HEAVY_TIMEOUT, since));
-        while let Some(((_, bytes), key)) = heavy.pop().filter(|_| total > MAX_HEAVY_BYTES) {
-            total -= bytes;
+        for key in shedding::heavy_clients_to_close(&self.connections) {
             let why = "clients' large requests and unread replies take too much memory";
             self.fail(key, &io::Error::new(InvalidData, why));
         }
     }
 
-    fn add(
+    fn add_tcp(
         &mut self,
         mut socket: TcpStream,
         address: SocketAddr,
@@ -420,20 +514,36 @@ impl Hub {
                 let dial = tls.is_none().then_some(Dial { from: local, to: address, at });
                 End::Dialler { trust: self.connect_as, dial }
             }
-            None => {
-                let ips = [local.ip()].into_iter().chain(self.advertised_ip);
-                let addresses = ips.map(|ip| SocketAddr::new(ip, local.port())).collect();
-                End::Listener {
-                    addresses,
-                    caller: address,
-                    callee: local,
-                    listening_for: self.listening_since.elapsed(),
-                }
-            }
+            None => self.listener_end(address, local),
         };
         let stream = Stream::new(socket, tls.as_ref())?;
+        Ok(self.add(Transport::Tcp(stream), address, end))
+    }
+
+    fn listener_end(&self, caller: SocketAddr, callee: SocketAddr) -> End {
+        let ips = [callee.ip()].into_iter().chain(self.advertised_ip);
+        let addresses = ips.map(|ip| SocketAddr::new(ip, callee.port())).collect();
+        End::Listener { addresses, caller, callee, listening_for: self.listening_since.elapsed() }
+    }
+
+    fn add_local(
+        &mut self,
+        mut stream: LocalStream,
+        address: SocketAddr,
+        end: End,
+    ) -> io::Result<usize> {
+        let (key, registry) = (self.connections.vacant_key(), self.poller.registry());
+        stream
+            .register(registry, Token(key), WAKER)
+            .inspect_err(|_| stream.deregister(registry))?;
+        self.local.keys.push(key);
+        Ok(self.add(Transport::Local(stream), address, end))
+    }
+
+    fn add(&mut self, stream: Transport, address: SocketAddr, end: End) -> usize {
+        let key = self.connections.insert(Connection::new(stream, address, self.keys, end));
         self.handshakes.push((key, Instant::now() + HANDSHAKE_TIMEOUT));
-        Ok(self.connections.insert(Connection::new(stream, address, self.keys, end)))
+        key
     }
 
     fn name(&mut self, key: usize, link: Link) {
@@ -454,13 +564,18 @@ impl Hub {
         }
         // Even if it is established, for it may have failed in its handshake's last write.
         self.handshakes.retain(|&(other, _)| other != key);
-        // Closing is not enough while a child process, not yet past its exec, shares the socket.
-        let _ = self.registry().deregister(connection.stream().socket());
+        self.local.keys.retain(|&other| other != key);
+        connection.deregister(self.registry());
         connection
     }
 
     fn fail(&mut self, key: usize, error: &io::Error) {
-        let connection = self.remove(key);
+        let mut connection = self.remove(key);
+        // A peer that was only slow is no reason to give up shared memory.
+        let was_refused = !connection.is_established() && error.kind() != TimedOut;
+        if was_refused && connection.is_dialled() && connection.local().is_some() {
+            self.local.note_failure(connection.address);
+        }
         self.broken.extend(connection.link);
         self.report(connection.address, error, connection.is_established());
     }

@@ -26,6 +26,9 @@ use super::polling_policy::PollingPolicy;
 const READ_BYTES: usize = 32 << 10;
 /// A client that has sent this much in TLS records, and no password, is cut off.
 const MAX_STRANGER_RECORD_BYTES: usize = 128 << 10;
+/// With this many requests running, a thread lets its node's workers gather batches. With fewer, its
+/// clients are probably waiting for each reply before they send again.
+const MIN_COALESCING_REQUESTS: usize = 8;
 /// Closing a socket with unread input resets it, and a reset can destroy the last reply. So a
 /// finished connection is only shut, and its input is discarded until the peer closes, or this long.
 const LINGER: Duration = Duration::from_secs(5);
@@ -194,7 +197,9 @@ impl Driver {
         }
         self.gateway.advance(now, self.reactor.core());
         if has_work {
-            self.polling_policy.note_work(now.time, self.reactor.core().awaiting_replies());
+            let requests = self.reactor.core().awaiting_replies();
+            self.polling_policy.note_work(now.time, requests);
+            self.reactor.hub().set_coalescing(requests >= MIN_COALESCING_REQUESTS);
         }
         now
     }

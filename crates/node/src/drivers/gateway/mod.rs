@@ -35,6 +35,8 @@ const THREADS_PER_IO_THREAD: usize = 8;
 const MAX_CLIENTS: usize = 65_536;
 /// Clients may not use the last quarter of the process's descriptors, which links to workers need.
 const CLIENT_SHARE_OF_FILES: (u64, u64) = (3, 4);
+/// A link through shared memory holds a socket and two eventfds.
+const FILES_PER_LOCAL_LINK: usize = 3;
 /// Connections accepted and not yet taken up by their thread. The rest wait in the kernel.
 const MAX_ARRIVALS: usize = 1024;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
@@ -48,6 +50,8 @@ pub struct GatewayOptions {
     pub ports: Ports,
     /// Some workers' addresses.
     pub seeds: Vec<SocketAddr>,
+    /// The workers to share memory with: each one's address, and the one that it listens on.
+    pub local_workers: Vec<(SocketAddr, SocketAddr)>,
     pub source_ip: Option<IpAddr>,
     pub threads: usize,
     pub op_timeout: Duration,
@@ -56,6 +60,10 @@ pub struct GatewayOptions {
 }
 
 impl GatewayOptions {
+    fn has_remote_workers(&self) -> bool {
+        self.seeds.iter().any(|seed| self.local_workers.iter().all(|(local, _)| local != seed))
+    }
+
     fn for_client(&self) -> Options {
         let GatewayOptions { seeds, source_ip, security, .. } = self.clone();
         Options { seeds, source_ip, security }
@@ -79,7 +87,11 @@ struct Door {
 }
 
 /// Serves until SIGTERM or SIGINT, or until something fails.
-pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
+pub fn run(mut options: GatewayOptions) -> Result<(), GatewayError> {
+    if !has_files_to_share_memory(options.threads * options.local_workers.len()) {
+        tracing::warn!("the limit on open files is too low for shared memory, so TCP is used");
+        options.local_workers.clear();
+    }
     let ports = options.listen.iter().flat_map(|&ip| Port::ALL.map(|port| (ip, port)));
     let listeners = ports.map(|(ip, port)| {
         Ok((blocking_listener(SocketAddr::new(ip, options.ports.number(port)))?, port))
@@ -88,12 +100,14 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
     let (report, events) = mpsc::channel();
     let io_threads = NonZero::new(options.threads.div_ceil(THREADS_PER_IO_THREAD));
-    let io_threads = io_threads.filter(|_| options.threads >= MIN_SHARING_THREADS);
+    let io_threads = io_threads
+        .filter(|_| options.threads >= MIN_SHARING_THREADS && options.has_remote_workers());
     let share = |io_threads| Switchboard::start(Trust::Peer, &options.for_client(), io_threads);
     let multiplexer = io_threads.map(share).transpose()?;
     let pinning = Pinning::start("io")?;
     // Only a gateway on a large machine has I/O threads.
-    let polling_policies = PollingPolicy::for_threads(options.threads.max(1), io_threads.is_some());
+    let polling_policies =
+        PollingPolicy::for_threads(options.threads.max(1), options.threads >= MIN_SHARING_THREADS);
     let doors = polling_policies.enumerate().map(|(index, polling_policy)| {
         serve(
             index,
@@ -118,10 +132,18 @@ pub fn run(options: GatewayOptions) -> Result<(), GatewayError> {
     stop_on_signal(&events, listeners, &doors).map_err(GatewayError::Poll)
 }
 
+fn max_files() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Such links may take half of the descriptors that clients leave.
+fn has_files_to_share_memory(links: usize) -> bool {
+    (links * FILES_PER_LOCAL_LINK) as u64 <= (max_files() - max_clients() as u64) / 2
+}
+
 fn max_clients() -> usize {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let (share, of) = CLIENT_SHARE_OF_FILES;
-    (files / of * share).min(MAX_CLIENTS as u64) as usize
+    (max_files() / of * share).min(MAX_CLIENTS as u64) as usize
 }
 
 fn blocking_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -146,6 +168,9 @@ fn serve(
         None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
     };
     let mut reactor = reactor.map_err(io::Error::other)?;
+    for &(address, listens_on) in &options.local_workers {
+        reactor.hub().dial_locally(address, listens_on);
+    }
     // Strangers get half of the places at most, and arrivals an eighth.
     let places = max_clients() / options.threads.max(1);
     let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS.min(places / 8).max(1));

@@ -69,6 +69,9 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         options;
     let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
     hub.listen(options.listen).map_err(|error| WorkerError::Listen(options.listen, error))?;
+    if let Err(error) = hub.listen_locally(options.listen) {
+        tracing::warn!("this node's gateway will use TCP, since shared memory failed: {error}");
+    }
     hub.advertise(options.advertise.ip());
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(dir.clone());
