@@ -13,7 +13,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use tidemark_client::{Options, discover, seeds_in};
 use tidemark_node::{Process, Role, up};
 use tidemark_runtime::Security;
-use tidemark_runtime::cores::Cores;
 
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
@@ -184,7 +183,6 @@ impl Args {
             part: self.part.unwrap_or(Stripe::ALL),
             threads,
             in_flight: self.in_flight.get(),
-            cores: Cores::divided_for(threads as usize + self.io_threads(threads)),
             may_overwrite: self.overwrite,
         })
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidemark_dpr::Time;
-use tidemark_runtime::cores::Cores;
+use tidemark_runtime::cores::{Loops, Pinner};
 
 use crate::audit::audit;
 use crate::barrier::Barrier;
@@ -36,8 +36,6 @@ pub struct Settings {
     pub threads: u32,
     /// For each thread, with a rate of 0.
     pub in_flight: usize,
-    /// The cores that the threads take actors on while they measure, if there are enough.
-    pub cores: Option<Cores>,
     // This is `--overwrite`, which command.rs explains. No journal entry covers it, and no gain was
     // measured.
     /// Whether to run on a cluster that holds other data.
@@ -143,21 +141,20 @@ pub fn run<T: Target, L: Link<Job> + Send>(
 fn measure<L: Link<Job> + Send>(
     mut ready: Vec<Ready<L>>,
     models: &mut [Model],
-    &Settings { warmup, window, in_flight, cores, .. }: &Settings,
+    &Settings { warmup, window, in_flight, .. }: &Settings,
     times: Window,
     max_loss: Duration,
 ) -> Result<Vec<Tally>> {
     tracing::info!("loaded; warming up for {warmup:?}, then measuring for {window:?}");
     let pages = ready.iter_mut().zip(&*models).map(|(ready, model)| ready.page(model, times));
     let pages: Vec<_> = pages.collect();
-    let _actors = cores.map(|cores| cores.pin_threads("io")).transpose()?;
+    let _pinner = Pinner::start(|| vec![(std::process::id(), Loops::Named(&["bench-", "io-"]))])?;
     let (lanes, total) = (ready.into_iter().zip(models).enumerate(), warmup + window);
     in_parallel(
         "measuring",
         Goal::Time { warmup, total },
         lanes,
         |(lane, (ready, model)), progress| {
-            let _actor = cores.map(|cores| cores.pin_this_thread());
             Lane::new(ready, model, (&pages, lane), times, (in_flight, max_loss)).run(progress)
         },
     )

@@ -129,7 +129,7 @@ impl<T> Reactor<T> {
         self.flush();
         let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
         let timeout = [own, self.hub.own_timeout()].into_iter().flatten().min();
-        self.line.as_ref().map_or(timeout, |line| line.settle(timeout, false))
+        self.line.as_ref().map_or(timeout, |line| line.settle(timeout))
     }
 
     fn turn_within(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
@@ -142,8 +142,11 @@ impl<T> Reactor<T> {
             self.flush();
             let own = self.core.next_deadline().map(|deadline| deadline - self.now().time);
             timeout = [timeout, own].into_iter().flatten().min();
-            if let Some(line) = &self.line {
-                timeout = line.settle(timeout, self.core.awaiting_replies() > 0);
+            if let Some(line) = &mut self.line {
+                if self.core.awaiting_replies() > 0 {
+                    timeout = line.poll_replies(&self.clock, timeout);
+                }
+                timeout = line.settle(timeout);
             }
         }
         self.hub.poll(self.core.links(), timeout, &mut self.events)?;

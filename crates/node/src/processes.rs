@@ -182,11 +182,14 @@ impl ProcessList {
 
     /// The supervisor first, and each as it is now.
     pub fn processes(&self) -> Vec<Process> {
-        let processes = self.shared.0.lock().unwrap().processes.clone();
-        processes.into_iter().map(Process::checked).collect()
+        self.published().into_iter().map(Process::checked).collect()
     }
 
-    /// The same, from outside the supervisor. Empty if none has ever run.
+    pub(super) fn published(&self) -> Vec<Process> {
+        self.shared.0.lock().unwrap().processes.clone()
+    }
+
+    /// As [`processes`](Self::processes), from outside the supervisor. Empty if none has ever run.
     pub fn read(dir: &Path, name: &str) -> Vec<Process> {
         // A read may overlap a write.
         let whole = (0..3).find_map(|_| {

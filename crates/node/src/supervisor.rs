@@ -29,6 +29,7 @@ use tidemark_gateway::STOP_TIMEOUT;
 use tidemark_log::SharedMemory;
 use tidemark_membership::{BeingFreed, Heartbeats};
 use tidemark_proto::WorkerId;
+use tidemark_runtime::cores::{Loops, Pinner};
 
 use super::addresses::Addresses;
 use super::{
@@ -147,6 +148,7 @@ pub fn supervise(
         being_freed.insert(node, vouch_for(&cluster, node)?);
     }
     monitor::start(&cluster, nodes, &list)?;
+    let _pinner = pin_event_loops(list.clone())?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor = Supervisor {
         addresses: Addresses::follow(cluster.clone(), nodes)?,
@@ -162,6 +164,16 @@ pub fn supervise(
     let outcome = supervisor.run(&is_ready);
     supervisor.stop(outcome.is_ok());
     outcome
+}
+
+fn pin_event_loops(list: ProcessList) -> std::io::Result<Pinner> {
+    let loops_of = |process: &Process| match process.role {
+        _ if process.state != State::Running => None,
+        Role::Worker(_) => Some((process.pid, Loops::MainThread)),
+        Role::Gateway => Some((process.pid, Loops::Named(&["gateway-", "io-"]))),
+        _ => None,
+    };
+    Pinner::start(move || list.published().iter().filter_map(loops_of).collect())
 }
 
 /// Tells the coordinators that the machine lives, so that they wait for a worker to be replaced.

@@ -51,7 +51,7 @@ pub use progress::{
     Detour, LastReports, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
 };
 pub use questions::{Deletions, LogCheck, Survey};
-pub use readings::{DiskBacklog, Latencies, Lost, LostCounts, Readings};
+pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use risk::Risk;
 pub use stamp::{DiskState, Stamp};
 pub use status::{ClusterStatus, ShardStatus, WorkerStatus};

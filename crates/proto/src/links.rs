@@ -190,6 +190,10 @@ impl Links {
         }
     }
 
+    pub fn is_owed_replies(&self, link: Link) -> bool {
+        self.is_open(link) && !self.slots[link.index()].owed.is_empty()
+    }
+
     #[inline]
     pub fn is_open(&self, link: Link) -> bool {
         let slot = &self.slots[link.index()];

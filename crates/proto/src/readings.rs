@@ -99,12 +99,3 @@ impl Latencies {
         self.sum_us = self.sum_us.saturating_add(other.sum_us);
     }
 }
-
-/// What a busy worker's other threads have before them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum DiskBacklog {
-    None,
-    /// Versions are slow to be persisted, for want of either processors or a better disk.
-    Writes,
-    Loads,
-}

@@ -54,8 +54,7 @@ use tidemark_dpr::{ClientId, ClusterId, Now, ShardId, Time, long_turn};
 use tidemark_log::TailMemory;
 use tidemark_membership::UplinkEvent;
 use tidemark_proto::{
-    DiskBacklog, Event, Frame, Frames, Join, Link, Links, LogCheck, NodeToCoordinator,
-    RequestFrame, Verdict,
+    Event, Frame, Frames, Join, Link, Links, LogCheck, NodeToCoordinator, RequestFrame, Verdict,
 };
 
 use self::backups::Backups;
@@ -78,8 +77,6 @@ pub use self::witness::{MarkFile, Question, RECORD_PREFIX, STAMP_FILE};
 const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
 /// Left to requests between two steps of expiry, while more keys are due.
 const EXPIRY_PAUSE: Duration = Duration::from_micros(100);
-/// A disk that takes longer over a version may be short of processor time.
-const DISK_AT_EASE: Duration = Duration::from_millis(60);
 
 /// Why a worker has finished.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -224,18 +221,6 @@ impl Worker {
     /// Whether it has a dead worker's versions to see committed.
     pub fn is_adopting(&self) -> bool {
         self.ownership.is_adopting(&self.cx)
-    }
-
-    pub fn backlog(&self, now: Time) -> DiskBacklog {
-        let mut sealed =
-            self.cx.shards.iter().filter_map(|shard| shard.versions.oldest_unpersisted());
-        if self.ownership.is_reading() {
-            DiskBacklog::Loads
-        } else if sealed.any(|at| now - at >= DISK_AT_EASE) {
-            DiskBacklog::Writes
-        } else {
-            DiskBacklog::None
-        }
     }
 
     /// Stops taking requests, and releases the shards once all that they ran is committed. It stays

@@ -146,10 +146,6 @@ impl Loads {
         self.0.get(&shard).is_some_and(|load| load.given.is_some())
     }
 
-    pub fn is_reading(&self) -> bool {
-        self.0.values().any(|load| matches!(load.step, Step::Reading(_)))
-    }
-
     /// The shards that are in memory, each with its position.
     pub fn in_memory(&self) -> impl Iterator<Item = (ShardId, Position, &Recovered)> {
         self.0.iter().filter_map(|(&shard, load)| match &load.step {

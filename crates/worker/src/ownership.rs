@@ -41,11 +41,6 @@ impl Ownership {
         self.is_yet_to_adopt() || cx.shards.iter().any(|shard| shard.adoption.is_some())
     }
 
-    /// Whether the disk is reading any shard into memory.
-    pub fn is_reading(&self) -> bool {
-        self.loads.is_reading() || self.preloads.is_loading() || self.remote_preloads.is_loading()
-    }
-
     /// Brings the shards in line with the view's cut, by a rollback if its world-line is new.
     pub fn follow_cut(&mut self, cx: &mut Context, now: Time, is_new_worldline: bool) {
         let Frontier { cut, worldline, .. } =

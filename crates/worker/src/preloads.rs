@@ -22,10 +22,6 @@ struct Preload {
 }
 
 impl Preloads {
-    pub fn is_loading(&self) -> bool {
-        self.0.values().any(|preload| preload.outcome.is_none())
-    }
-
     /// Those that are over, each with the position that it loaded unless it failed.
     pub fn outcomes(&self) -> Vec<(ShardId, Option<Position>)> {
         let over = self.0.iter().filter_map(|(&shard, it)| Some((shard, it.outcome?, it.position)));

@@ -39,10 +39,6 @@ enum Step {
 }
 
 impl RemotePreloads {
-    pub fn is_loading(&self) -> bool {
-        self.0.values().any(|remote_preload| matches!(remote_preload.step, Step::Reading))
-    }
-
     /// Those that are over, each with the position that it loaded unless it failed.
     pub fn outcomes(&self) -> impl Iterator<Item = (ShardId, Option<Position>)> {
         self.0.iter().filter_map(|(&shard, remote_preload)| match remote_preload.step {

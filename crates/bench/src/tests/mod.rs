@@ -28,7 +28,6 @@ fn settings(sections: &str) -> Settings {
         part: Stripe::ALL,
         threads: 2,
         in_flight: 16,
-        cores: None,
         may_overwrite: false,
     }
 }

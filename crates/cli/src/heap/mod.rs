@@ -61,6 +61,7 @@ fn start_in_small_pages() -> Range<usize> {
 }
 
 fn tend(small: Range<usize>) {
+    tidemark_runtime::cores::mark_as_background();
     let (mut pause, mut idle_for, mut steady_for) = (LOOK_EVERY, Duration::ZERO, Duration::ZERO);
     let (mut seen, mut restocker) = (vec![0; REACHED.len()], Restocker::default());
     let (mut has_huge_pages, mut turnover, mut trimmed_at) = (false, 0, 0);

@@ -8,16 +8,10 @@ use std::time::{Duration, Instant};
 
 use tidemark_proto::trunk::{Carried, Channel, MAX_CHANNELS, entry, split};
 use tidemark_proto::{Event, Link, Links};
-use tidemark_runtime::Hub;
+use tidemark_runtime::{Clock, Hub, PollingPolicy};
 
 use super::mail::{Bell, Jack, Mail, Note};
 
-/// An I/O thread sleeps once it has had nothing to carry for this long.
-const SPIN: Duration = Duration::from_micros(100);
-/// After a long rush it waits for this share of the rush's length, up to a limit. A lull is then
-/// more likely someone's stall, and waking up would only add to it.
-const RUSH_PER_SPIN: u32 = 16;
-const MAX_SPIN: Duration = Duration::from_millis(30);
 /// A write that takes this long has had to wake its worker. Replies would wait behind a round of
 /// those for longer than the workers take, so the I/O thread looks for them after each.
 const SLOW_WRITE: Duration = Duration::from_micros(8);
@@ -82,10 +76,9 @@ impl IoThread {
     }
 
     pub fn run(mut self) {
-        let (mut events, mut busy_at) = (Vec::new(), Instant::now());
-        let (mut lull_at, mut spin) = (busy_at, SPIN);
+        let (mut events, clock, mut polling) = (Vec::new(), Clock::new(), PollingPolicy::default());
         loop {
-            let may_sleep = busy_at.elapsed() > spin;
+            let may_sleep = !polling.should_poll(clock.now().time);
             if may_sleep {
                 self.bell.lie_down();
             }
@@ -98,13 +91,7 @@ impl IoThread {
             let timeout = (has_requests || !is_flushed || !may_sleep).then_some(Duration::ZERO);
             self.hub.poll(&mut self.links, timeout, &mut events).expect("the poller is our own");
             self.bell.get_up();
-            if has_requests || !events.is_empty() {
-                let now = Instant::now();
-                if now - std::mem::replace(&mut busy_at, now) > SPIN {
-                    lull_at = now;
-                }
-                spin = ((now - lull_at) / RUSH_PER_SPIN).clamp(SPIN, MAX_SPIN);
-            }
+            let has_work = has_requests || !events.is_empty();
             for event in events.drain(..) {
                 match event {
                     Event::Received(link, bytes) => self.take_replies(link, &bytes),
@@ -112,7 +99,14 @@ impl IoThread {
                 }
             }
             self.post_replies();
+            if has_work {
+                polling.note_work(clock.now().time, self.is_owed_replies());
+            }
         }
+    }
+
+    fn is_owed_replies(&self) -> bool {
+        self.trunks.iter().flatten().any(|trunk| self.links.is_owed_replies(trunk.link))
     }
 
     /// Returns whether it has written all that it can.

@@ -1,20 +1,17 @@
 //! A thread's end of the switchboard.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use mio::Waker;
 use tidemark_dpr::Now;
 use tidemark_proto::trunk::entry;
 use tidemark_proto::{Event, Link, Links};
+use tidemark_runtime::{Clock, PollingPolicy};
 
 use super::Switchboard;
 use super::mail::{Bell, Jack, MAX_IDLE_BYTES, Mail, Mailbox, Note};
 use crate::Core;
-
-/// A thread that is owed replies waits this long for one before it sleeps. Waking it would cost a
-/// I/O thread as much as a write to a worker.
-const SPIN: Duration = Duration::from_micros(30);
 
 pub(crate) struct Line {
     multiplexer: Switchboard,
@@ -24,6 +21,7 @@ pub(crate) struct Line {
     /// The desk of each link, by index.
     desks: Vec<Option<usize>>,
     kept: Vec<(Link, usize)>,
+    polling: PollingPolicy,
 }
 
 struct Cord {
@@ -42,7 +40,14 @@ impl Line {
             Cord { jack, outgoing: Mail::default(), incoming: Mail::default() }
         };
         let cords = multiplexer.0.desks.iter().map(plug_in).collect();
-        Line { multiplexer: multiplexer.clone(), bell, cords, desks: Vec::new(), kept: Vec::new() }
+        Line {
+            multiplexer: multiplexer.clone(),
+            bell,
+            cords,
+            desks: Vec::new(),
+            kept: Vec::new(),
+            polling: PollingPolicy::default(),
+        }
     }
 
     /// Hands the I/O threads all that has been done to the carried links.
@@ -92,19 +97,32 @@ impl Line {
         }
     }
 
-    /// Gets ready to wait for at most `timeout`, and returns how long the hub may sleep.
-    pub fn settle(&self, timeout: Option<Duration>, is_owed: bool) -> Option<Duration> {
-        let has_mail = || self.cords.iter().any(|cord| cord.jack.replies.has_mail());
-        let spin = if is_owed { timeout.map_or(SPIN, |it| it.min(SPIN)) } else { Duration::ZERO };
-        let began = Instant::now();
-        while !has_mail() && began.elapsed() < spin {
+    /// Polls for replies for a while, since waking this thread would cost an I/O thread as much as a
+    /// write to a worker. Returns what is left of `timeout`.
+    pub fn poll_replies(&mut self, clock: &Clock, timeout: Option<Duration>) -> Option<Duration> {
+        let began = clock.now().time;
+        self.polling.note_work(began, true);
+        loop {
+            let now = clock.now().time;
+            let left = timeout.map(|timeout| timeout.saturating_sub(now - began));
+            if self.has_mail() || left == Some(Duration::ZERO) || !self.polling.should_poll(now) {
+                return left;
+            }
             std::hint::spin_loop();
         }
-        let left = timeout.map(|timeout| timeout - spin);
-        if left != Some(Duration::ZERO) && !has_mail() {
+    }
+
+    /// Gets ready to wait for at most `timeout`, and returns how long the hub may sleep.
+    pub fn settle(&self, timeout: Option<Duration>) -> Option<Duration> {
+        if timeout != Some(Duration::ZERO) && !self.has_mail() {
             self.bell.lie_down();
         }
-        if has_mail() { Some(Duration::ZERO) } else { left }
+        if self.has_mail() { Some(Duration::ZERO) } else { timeout }
+    }
+
+    #[inline]
+    fn has_mail(&self) -> bool {
+        self.cords.iter().any(|cord| cord.jack.replies.has_mail())
     }
 
     /// Gives the core what the I/O threads have brought.

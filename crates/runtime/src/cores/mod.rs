@@ -1,118 +1,221 @@
-//! Gives each event loop that never sleeps a core of its own, and keeps background work off it.
+//! Pins busy event loops to cores, and keeps background threads off those cores.
 //!
-//! On a nearly full machine Linux stops looking for an idle core, and queues a thread that wakes
-//! behind a running one. The disk's threads then hold an event loop up for a millisecond at a time,
-//! which is the whole budget for a reply. And a loop that has been pushed off its core lands on
-//! another's, which is pushed off in turn. So the last sixteenth of a large machine's cores is the
-//! *background*, by a rule that every process follows without asking the others, and a busy loop
-//! takes a [`PinnedCore`] on one of the rest.
+//! On a busy machine Linux often queues a thread that wakes behind a running one, although other
+//! cores are idle. That wait can take milliseconds, and a reply should take under one. A loop that
+//! moves also leaves its caches behind. So one thread, the [`Pinner`], measures every loop of a
+//! node ten times a second and sets their affinities. It also tells a worker when to poll and not
+//! sleep, which is safe only on a core of its own.
+//!
+//! `placement` decides, `usage` reads the kernel's accounts, `claim` keeps two pinners on one machine
+//! from choosing the same core, and `permit` reaches the worker.
 
-mod pinned_core;
-mod pinner;
-mod pinning;
+mod claim;
+mod permit;
+mod placement;
 mod slice;
+mod usage;
 
-use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::Duration;
-use std::{fs, io, thread};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::num::NonZero;
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
+use rand::seq::SliceRandom;
+use rustix::thread::{CpuSet, sched_getaffinity};
 
-pub use self::pinned_core::PinnedCore;
-pub use self::pinner::Affinity;
-pub use self::pinning::Pinning;
-pub use self::slice::Slice;
+use self::claim::Claim;
+pub use self::permit::PollingPermit;
+use self::placement::{Core, CoreId, Loop, Placement};
+pub use self::slice::{mark_as_background, shorten_time_slice};
+use self::usage::{CoreTimes, Thread, ThreadTimes};
 
-/// A smaller machine has no cores to set apart.
+/// A smaller machine, or a smaller CPU quota, has no cores to set apart.
 const MIN_CORES: usize = 16;
-const CORES_PER_BACKGROUND_CORE: usize = 16;
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(300);
+/// How often to look for threads that have started.
+const LIST_EVERY: Duration = Duration::from_secs(1);
 
-/// The cores that this process may use, divided.
-#[derive(Clone, Copy, Debug)]
-pub struct Cores {
-    all: CpuSet,
-    foreground: CpuSet,
+/// Which of a process's threads are event loops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loops {
+    /// A worker's, which polls only with a permit.
+    MainThread,
+    /// Those whose names begin in one of these ways.
+    Named(&'static [&'static str]),
+}
+
+/// It unpins everything when it is dropped.
+pub struct Pinner {
+    _stop: Sender<()>,
+}
+
+impl Pinner {
+    /// `processes` gives the pids to look after, as they are at that moment.
+    pub fn start(processes: impl Fn() -> Vec<(u32, Loops)> + Send + 'static) -> io::Result<Pinner> {
+        let (_stop, stopped) = channel();
+        // This counts a container's quota as well as its cores.
+        let quota = thread::available_parallelism().map_or(1, NonZero::get);
+        if quota >= MIN_CORES {
+            let mut state = State::new(sched_getaffinity(None)?, quota);
+            thread::Builder::new().name("pinner".to_owned()).spawn(move || {
+                while stopped.recv_timeout(state.pause()) == Err(RecvTimeoutError::Timeout) {
+                    state.review(processes());
+                }
+                state.review(Vec::new());
+            })?;
+        }
+        Ok(Pinner { _stop })
+    }
+}
+
+struct State {
+    allowed: CpuSet,
+    /// In an order of its own, so that pinners which cannot see each other's claims choose differently.
+    cores: Vec<CoreId>,
+    processes: Vec<(u32, Loops)>,
+    listed_at: Instant,
+    /// Whether `processes` had changed then.
+    had_changed: bool,
+    reviewed_at: Instant,
+    threads: Vec<(Thread, ThreadTimes)>,
+    /// One for each of `threads`.
+    loops: Vec<Loop>,
+    /// As of the last review, if any loop was active then.
+    core_times: Option<CoreTimes>,
+    process_times: Duration,
+    placement: Placement,
+    claims: BTreeMap<CoreId, Claim>,
     background: CpuSet,
 }
 
-impl Cores {
-    /// `None` unless the foreground would have a core for each of `loops`.
-    pub fn divided_for(loops: usize) -> Option<Cores> {
-        Cores::divide(sched_getaffinity(None).ok()?, loops)
-    }
-
-    fn divide(all: CpuSet, loops: usize) -> Option<Cores> {
-        let count = all.count() as usize;
-        let set_apart = (count + CORES_PER_BACKGROUND_CORE / 2) / CORES_PER_BACKGROUND_CORE;
-        let (mut foreground, mut background) = (all, CpuSet::new());
-        for core in members(&all).rev().take(set_apart) {
-            foreground.unset(core);
-            background.set(core);
+impl State {
+    fn new(allowed: CpuSet, quota: usize) -> State {
+        let mut cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        cores.shuffle(&mut rand::rng());
+        State {
+            allowed,
+            cores,
+            processes: Vec::new(),
+            listed_at: Instant::now(),
+            had_changed: false,
+            reviewed_at: Instant::now(),
+            threads: Vec::new(),
+            loops: Vec::new(),
+            core_times: None,
+            process_times: Duration::ZERO,
+            placement: Placement::within(quota),
+            claims: BTreeMap::new(),
+            background: allowed,
         }
-        (count >= MIN_CORES && loops <= count - set_apart).then_some(Cores {
-            all,
-            foreground,
-            background,
-        })
     }
 
-    pub fn pin_this_thread(&self) -> PinnedCore {
-        PinnedCore::take(*self, gettid())
+    fn pause(&self) -> Duration {
+        if self.core_times.is_some() { REVIEW_EVERY } else { IDLE_REVIEW_EVERY }
     }
 
-    /// Seats those of this process's threads whose names begin so, and looks after their seats until
-    /// the result is dropped.
-    pub fn pin_threads(&self, prefix: &str) -> io::Result<impl Sized + use<>> {
-        let named = threads().filter(|(_, name)| name.starts_with(prefix));
-        let mut seats: Vec<_> = named.map(|(thread, _)| PinnedCore::take(*self, thread)).collect();
-        let (wanted, dropped) = channel::<()>();
-        thread::Builder::new().name("pinner".to_owned()).spawn(move || {
-            while dropped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
-                seats.iter_mut().for_each(PinnedCore::review);
+    fn review(&mut self, processes: Vec<(u32, Loops)>) {
+        let now = Instant::now();
+        let window = now - std::mem::replace(&mut self.reviewed_at, now);
+        self.measure_loops(window);
+        let has_changed = processes != self.processes;
+        let mut has_new_threads = has_changed;
+        if has_changed || now - self.listed_at >= LIST_EVERY {
+            // A process that was new at the last listing may have started its threads since.
+            has_new_threads |= std::mem::replace(&mut self.had_changed, has_changed);
+            (self.processes, self.listed_at) = (processes, now);
+            self.list_loops();
+        }
+        let cores = self.measure_cores(window);
+        let before: Vec<_> = self.loops.iter().map(|it| it.core).collect();
+        let load = self.measure_background(window);
+        let background = self.placement.review(window, &cores, &mut self.loops, load);
+        self.pin(&before);
+        let polling = self.threads.iter().zip(&self.loops).filter(|(_, it)| it.may_poll);
+        polling.filter_map(|((thread, _), _)| thread.as_main()).for_each(permit::grant);
+        let background = background.map_or(self.allowed, set_of);
+        if std::mem::replace(&mut self.background, background) != background || has_new_threads {
+            let threads = self.processes.iter().flat_map(|&(pid, _)| Thread::all_of(pid));
+            let is_loop = |thread: &Thread| self.threads.iter().any(|(it, _)| it == thread);
+            threads
+                .filter(|it| it.is_background() && !is_loop(it))
+                .for_each(|it| it.set_affinity(&background));
+        }
+    }
+
+    fn measure_loops(&mut self, window: Duration) {
+        for ((thread, times), event_loop) in self.threads.iter_mut().zip(&mut self.loops) {
+            let before = std::mem::replace(times, thread.times().unwrap_or(*times));
+            event_loop.running = times.ran.saturating_sub(before.ran).div_duration_f32(window);
+            event_loop.waiting =
+                times.waited.saturating_sub(before.waited).div_duration_f32(window);
+            event_loop.last_core = event_loop.wants_a_core().then(|| thread.last_core()).flatten();
+        }
+    }
+
+    /// Keeps what is known of the loops that are still there, and unpins those that are not ours now.
+    fn list_loops(&mut self) {
+        let known = self.threads.drain(..).zip(self.loops.drain(..));
+        let mut known: BTreeMap<_, _> = known.map(|((id, times), it)| (id, (times, it))).collect();
+        for thread in self.processes.iter().flat_map(|&(pid, loops)| Thread::loops_of(pid, loops)) {
+            let new = || (thread.times().unwrap_or_default(), Loop::default());
+            let (times, event_loop) = known.remove(&thread).unwrap_or_else(new);
+            self.threads.push((thread, times));
+            self.loops.push(event_loop);
+        }
+        let gone = known.iter().filter(|(thread, (_, it))| it.core.is_some() && thread.exists());
+        gone.for_each(|(thread, _)| thread.set_affinity(&self.allowed));
+    }
+
+    /// Gives none while no loop is active, so that an idle node reads as little as it can.
+    fn measure_cores(&mut self, window: Duration) -> Vec<Core> {
+        let times = self.loops.iter().any(Loop::is_active).then(CoreTimes::read);
+        let before = std::mem::replace(&mut self.core_times, times);
+        let Some((before, times)) = before.as_ref().zip(self.core_times.as_ref()) else {
+            return Vec::new();
+        };
+        let others =
+            claim::held_among(self.cores.iter().filter(|it| !self.claims.contains_key(it)));
+        let core = |&id| {
+            let idle = times.idle(id).saturating_sub(before.idle(id)).div_duration_f32(window);
+            Core { id, busy: 1.0 - idle.min(1.0), is_anothers: others.contains(&id) }
+        };
+        self.cores.iter().map(core).collect()
+    }
+
+    /// The load of every thread but the loops.
+    fn measure_background(&mut self, window: Duration) -> f32 {
+        let total = self.processes.iter().filter_map(|&(pid, _)| usage::process_time(pid)).sum();
+        let used =
+            Duration::saturating_sub(total, std::mem::replace(&mut self.process_times, total));
+        (used.div_duration_f32(window) - self.loops.iter().map(|it| it.running).sum::<f32>())
+            .max(0.0)
+    }
+
+    /// Carries out the placement. A loop whose new core has just been claimed by another is unpinned.
+    fn pin(&mut self, before: &[Option<CoreId>]) {
+        for ((event_loop, (thread, _)), before) in
+            self.loops.iter_mut().zip(&self.threads).zip(before)
+        {
+            event_loop.core = event_loop.core.filter(|&core| match self.claims.entry(core) {
+                Entry::Occupied(_) => true,
+                Entry::Vacant(entry) => {
+                    Claim::make(core).map(|claim| entry.insert(claim)).is_some()
+                }
+            });
+            if event_loop.core != *before {
+                tracing::debug!(?thread, ?event_loop, "changing a thread's affinity");
+                thread.set_affinity(&event_loop.core.map_or(self.allowed, |core| set_of([core])));
             }
-        })?;
-        Ok(wanted)
+        }
+        self.claims.retain(|&core, _| self.loops.iter().any(|it| it.core == Some(core)));
     }
 }
 
-fn members(set: &CpuSet) -> impl DoubleEndedIterator<Item = usize> {
-    (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core))
-}
-
-/// This process's threads and their names. Without `/proc` there are none, and nothing is moved.
-fn threads() -> impl Iterator<Item = (Pid, String)> {
-    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(|task| {
-        let thread = Pid::from_raw(task.file_name().to_str()?.parse().ok()?)?;
-        Some((thread, about(thread, "comm")?.trim_end().to_owned()))
-    })
-}
-
-fn about(thread: Pid, file: &str) -> Option<String> {
-    fs::read_to_string(format!("/proc/self/task/{}/{file}", thread.as_raw_nonzero())).ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn background(cores: impl Iterator<Item = usize>, loops: usize) -> Option<Vec<usize>> {
-        let mut all = CpuSet::new();
-        cores.for_each(|core| all.set(core));
-        let Cores { foreground, background, .. } = Cores::divide(all, loops)?;
-        assert_eq!(foreground.count() + background.count(), all.count());
-        Some(members(&background).collect())
-    }
-
-    #[test]
-    fn the_background_is_the_last_sixteenth_of_the_cores_allowed() {
-        assert_eq!(background(0..32, 30), Some(vec![30, 31]));
-        assert_eq!(background((0..32).step_by(2), 7), Some(vec![30]));
-    }
-
-    #[test]
-    fn a_small_or_crowded_machine_is_not_divided() {
-        assert_eq!(background(0..8, 1), None);
-        assert_eq!(background(0..32, 31), None);
-    }
+fn set_of(cores: impl IntoIterator<Item = CoreId>) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.into_iter().for_each(|core| set.set(core));
+    set
 }

@@ -1,6 +1,6 @@
-//! Gets an event loop that sleeps between requests onto a core as soon as it wakes.
+//! Tells the scheduler which threads are urgent.
 //!
-//! Such a loop runs for some tens of microseconds at a time. If it wakes behind a busy thread, Linux
+//! A worker's event loop runs for some tens of microseconds at a time. If it wakes behind a busy thread, Linux
 //! may let that one finish a time slice of milliseconds, and soon every client is waiting for the one
 //! worker. Since Linux 6.12, a thread that asks for a shorter slice goes first. It needs no
 //! privilege and gets no larger share. Older kernels ignore the request.
@@ -8,43 +8,44 @@
 use std::num::NonZero;
 use std::thread;
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use super::claim;
+
 /// The shortest that Linux grants.
 const SHORT_NS: u64 = 100_000;
-/// Asks for the kernel's own choice.
-const USUAL_NS: u64 = 0;
 
-/// Made and used on the event loop's thread.
-pub struct Slice {
-    /// Among more loops than cores, short slices would only have them interrupt each other.
-    is_of_use: bool,
-    is_short: bool,
-}
-
-impl Slice {
-    /// For one of `loops` on this machine.
-    pub fn new(loops: usize) -> Slice {
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        Slice { is_of_use: loops <= cores, is_short: false }
-    }
-
-    /// A loop that is rushed never sleeps, so it has the usual slice.
-    #[inline]
-    pub fn review(&mut self, is_rushed: bool) {
-        let is_short = self.is_of_use && !is_rushed;
-        if std::mem::replace(&mut self.is_short, is_short) != is_short {
-            ask_for(if is_short { SHORT_NS } else { USUAL_NS });
-        }
-    }
-}
-
-/// Keeps the thread's priority. A refusal only costs time.
-fn ask_for(slice_ns: u64) {
+/// For an event loop that is one of `loops` on this machine. Among more loops than cores, short
+/// slices would only have them interrupt each other. It keeps its priority.
+pub fn shorten_time_slice(loops: usize) {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let Some(mut wanted) = attributes() else { return };
-    if wanted.sched_policy == libc::SCHED_OTHER as u32 {
-        wanted.sched_runtime = slice_ns;
-        // SAFETY: `wanted` outlives the call, and the kernel itself has filled in its size.
+    if loops <= cores && wanted.sched_policy == libc::SCHED_OTHER as u32 {
+        wanted.sched_runtime = SHORT_NS;
+        // SAFETY: `wanted` outlives the call, and the kernel itself has filled in its size. A refusal
+        // only costs time.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wanted, 0) };
     }
+}
+
+/// This thread, and those that it starts, keep their share of the processor but do not push an event
+/// loop off its core when they wake. The pinner keeps them away from pinned loops.
+/// It may not see a new process for a tenth of a second, so they first leave the claimed cores.
+pub fn mark_as_background() {
+    if let Ok(mut cores) = sched_getaffinity(None) {
+        let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect();
+        claim::held_among(allowed.iter()).into_iter().for_each(|core| cores.unset(core));
+        // It is refused if no core is left.
+        let _ = sched_setaffinity(None, &cores);
+    }
+    let priority = libc::sched_param { sched_priority: 0 };
+    // SAFETY: `priority` outlives the call. If it fails, scheduling is as it was.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
+}
+
+pub(super) fn is_background(thread: u32) -> bool {
+    // SAFETY: it takes and returns plain integers.
+    unsafe { libc::sched_getscheduler(thread as libc::pid_t) == libc::SCHED_BATCH }
 }
 
 fn attributes() -> Option<libc::sched_attr> {
@@ -60,32 +61,28 @@ fn attributes() -> Option<libc::sched_attr> {
 mod tests {
     use super::*;
 
-    /// A low-priority thread's slice and priority, at first and after each review.
-    fn reviewed(loops: usize, rushes: [bool; 2]) -> [(u64, i32); 3] {
+    /// A low-priority thread's slice and priority, before and after it asks.
+    fn asked(loops: usize) -> [(u64, i32); 2] {
         let story = move || {
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19).unwrap();
             let read = || attributes().map(|it| (it.sched_runtime, it.sched_nice)).unwrap();
-            let (mut slice, first) = (Slice::new(loops), read());
-            let [second, third] = rushes.map(|is_rushed| {
-                slice.review(is_rushed);
-                read()
-            });
-            [first, second, third]
+            let before = read();
+            shorten_time_slice(loops);
+            [before, read()]
         };
         thread::spawn(story).join().unwrap()
     }
 
     #[test]
-    fn a_loop_has_a_short_slice_only_while_it_sleeps_and_keeps_its_priority() {
-        let [usual, calm, rushed] = reviewed(1, [false, true]);
+    fn a_loop_gets_a_short_slice_and_keeps_its_priority() {
+        let [usual, short] = asked(1);
         // An older kernel tells of no slice at all.
-        assert_eq!(calm, (usual.0.min(SHORT_NS), 19));
-        assert_eq!(rushed, usual);
+        assert_eq!(short, (usual.0.min(SHORT_NS), 19));
     }
 
     #[test]
-    fn a_crowd_of_loops_keeps_the_usual_slice() {
-        let [usual, calm, _] = reviewed(usize::MAX, [false, true]);
-        assert_eq!(calm, usual);
+    fn more_loops_than_cores_keep_the_usual_slice() {
+        let [usual, after] = asked(usize::MAX);
+        assert_eq!(after, usual);
     }
 }

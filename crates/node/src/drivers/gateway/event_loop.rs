@@ -17,10 +17,9 @@ use slab::Slab;
 use tidemark_client::Reactor;
 use tidemark_dpr::{Now, Time};
 use tidemark_gateway::{ConnectionId, Gateway, Port, Tag};
-use tidemark_runtime::cores::Pinning;
-use tidemark_runtime::{Hub, Stream, Tls, unacknowledged_bytes};
+use tidemark_runtime::{Hub, PollingPolicy, Stream, Tls, unacknowledged_bytes};
 
-use super::polling_policy::PollingPolicy;
+use super::sharing::LinkSharing;
 
 /// The most that is read from one client in one turn.
 const READ_BYTES: usize = 32 << 10;
@@ -85,8 +84,8 @@ pub struct Driver {
     challenged: VecDeque<(usize, u64)>,
     max_strangers: usize,
     buffer: Box<[u8]>,
-    polling_policy: PollingPolicy,
-    pinning: Option<Pinning>,
+    polling: PollingPolicy,
+    sharing: LinkSharing,
 }
 
 impl Driver {
@@ -97,7 +96,7 @@ impl Driver {
         count: Arc<AtomicUsize>,
         tls: Option<Tls>,
         max_strangers: usize,
-        (polling_policy, pinning): (PollingPolicy, Option<Pinning>),
+        sharing: LinkSharing,
     ) -> Driver {
         let (clients, to_read, lingering, challenged) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
@@ -116,8 +115,8 @@ impl Driver {
             challenged,
             max_strangers,
             buffer,
-            polling_policy,
-            pinning,
+            polling: PollingPolicy::default(),
+            sharing,
         }
     }
 
@@ -150,9 +149,7 @@ impl Driver {
 
     fn turn(&mut self) -> io::Result<()> {
         let mut timeout = self.timeout();
-        if timeout != Some(Duration::ZERO)
-            && self.polling_policy.stays_awake(self.reactor.now().time)
-        {
+        if timeout != Some(Duration::ZERO) && self.polling.should_poll(self.reactor.now().time) {
             // Others may have the core between polls.
             std::thread::yield_now();
             timeout = Some(Duration::ZERO);
@@ -164,9 +161,6 @@ impl Driver {
             Some(_) => self.turn_arrivals_away(),
         }
         let now = self.run_commands();
-        if let Some(pinning) = &mut self.pinning {
-            pinning.review(now.time, self.gateway.completions());
-        }
         // The workers get to work while the replies are written.
         self.reactor.flush();
         while let Some(ConnectionId(key)) = self.gateway.poll_changed() {
@@ -191,14 +185,13 @@ impl Driver {
         let now = self.reactor.now_afresh();
         let has_work = senders > 0 || self.reactor.core().has_completions();
         if has_work {
-            self.polling_policy
-                .note_crowd(now.time, senders + self.reactor.core().awaiting_replies());
-            self.reactor.use_couriers(self.polling_policy.shares_links(now.time));
+            let commands = senders + self.reactor.core().awaiting_replies();
+            self.reactor.use_couriers(self.sharing.review(now.time, commands));
         }
         self.gateway.advance(now, self.reactor.core());
         if has_work {
             let requests = self.reactor.core().awaiting_replies();
-            self.polling_policy.note_work(now.time, requests);
+            self.polling.note_work(now.time, requests > 0);
             self.reactor.hub().set_coalescing(requests >= MIN_COALESCING_REQUESTS);
         }
         now
@@ -209,8 +202,7 @@ impl Driver {
             return Some(Duration::ZERO);
         }
         let linger = self.lingering.front().map(|&(until, _)| until);
-        let review = self.pinning.as_ref().and_then(Pinning::next_deadline);
-        let deadlines = [self.gateway.next_deadline(), linger, review, self.stop_review_at];
+        let deadlines = [self.gateway.next_deadline(), linger, self.stop_review_at];
         let soonest = deadlines.into_iter().flatten().min()?;
         Some(soonest - self.reactor.now().time)
     }
@@ -441,10 +433,8 @@ mod tests {
             ports: Ports::above(1),
             first_client_id: 1,
         });
-        (
-            Driver::new(reactor, gateway, inbox, count, None, MAX_STRANGERS, Default::default()),
-            callers,
-        )
+        let sharing = LinkSharing::for_threads(1).next().unwrap();
+        (Driver::new(reactor, gateway, inbox, count, None, MAX_STRANGERS, sharing), callers)
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //! the least busy of the threads that serve them.
 
 mod event_loop;
-mod polling_policy;
+mod sharing;
 mod stopping;
 
 use std::io::{self, ErrorKind, Write};
@@ -20,11 +20,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tidemark_client::{Options, Reactor, Switchboard};
 use tidemark_gateway::{Gateway, GatewayConfig, Port, Ports};
 use tidemark_proto::Trust;
-use tidemark_runtime::cores::Pinning;
 use tidemark_runtime::{Security, Tls};
 
 use self::event_loop::{Arrival, Driver};
-use self::polling_policy::PollingPolicy;
+use self::sharing::LinkSharing;
 use self::stopping::{Event, forward_signals, stop_on_signal};
 
 /// With many threads, each has about one request for a worker at a time, so they share links. Fewer
@@ -104,20 +103,10 @@ pub fn run(mut options: GatewayOptions) -> Result<(), GatewayError> {
         .filter(|_| options.threads >= MIN_SHARING_THREADS && options.has_remote_workers());
     let share = |io_threads| Switchboard::start(Trust::Peer, &options.for_client(), io_threads);
     let multiplexer = io_threads.map(share).transpose()?;
-    let pinning = Pinning::start("io")?;
-    // Only a gateway on a large machine has I/O threads.
-    let polling_policies =
-        PollingPolicy::for_threads(options.threads.max(1), options.threads >= MIN_SHARING_THREADS);
-    let doors = polling_policies.enumerate().map(|(index, polling_policy)| {
-        serve(
-            index,
-            &options,
-            multiplexer.as_ref(),
-            &tls,
-            (polling_policy, pinning.clone()),
-            &report,
-        )
-    });
+    let doors =
+        LinkSharing::for_threads(options.threads.max(1)).enumerate().map(|(index, sharing)| {
+            serve(index, &options, multiplexer.as_ref(), &tls, sharing, &report)
+        });
     let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
     let max_clients = max_clients();
     forward_signals(report)?;
@@ -157,7 +146,7 @@ fn serve(
     options: &GatewayOptions,
     multiplexer: Option<&Switchboard>,
     tls: &Option<Tls>,
-    scheduling: (PollingPolicy, Option<Pinning>),
+    sharing: LinkSharing,
     report: &mpsc::Sender<Event>,
 ) -> io::Result<Door> {
     let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
@@ -181,8 +170,7 @@ fn serve(
         is_stopping: Arc::default(),
     };
     let (count, max_strangers) = (door.clients.clone(), (places / 2).max(1));
-    let driver =
-        Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers, scheduling);
+    let driver = Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers, sharing);
     let (report, is_stopping) = (report.clone(), door.is_stopping.clone());
     thread::Builder::new()
         .name(format!("gateway-{index}"))

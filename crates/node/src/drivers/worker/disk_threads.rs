@@ -54,7 +54,7 @@ impl DiskThreads {
         let shared = Arc::new(Shared { pool, results: report, event_loop: AWAKE.into(), waker });
         let threads = DiskThreads { tasks, results, shared: shared.clone() };
         thread::Builder::new().name("disks".to_owned()).spawn(move || {
-            yield_to_requests();
+            tidemark_runtime::cores::mark_as_background();
             while let Ok(first) = batches.recv() {
                 let mut pool = shared.pool();
                 for task in first.into_iter().chain(batches.try_iter().flatten()) {
@@ -139,12 +139,4 @@ impl Shared {
             };
         }
     }
-}
-
-/// This thread, and those that it starts, keep their share of the processor but do not push an
-/// event loop off its core when they wake.
-fn yield_to_requests() {
-    let priority = libc::sched_param { sched_priority: 0 };
-    // SAFETY: `priority` outlives the call. If it fails, scheduling is as it was.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
 }

@@ -40,6 +40,7 @@ impl LogChecker {
         let reader = LogReader::new(self.volume.clone(), checks[0].1.cluster);
         let waker = self.waker.clone();
         thread::Builder::new().name("log-check".to_owned()).spawn(move || {
+            tidemark_runtime::cores::mark_as_background();
             for (link, check) in checks {
                 let outcome = reader.check(check).map_err(|error| error.to_string());
                 // It fails only if the event loop has ended.

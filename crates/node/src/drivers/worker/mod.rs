@@ -13,12 +13,12 @@ use std::time::Duration;
 use std::{io, thread};
 
 use mio::Waker;
-use tidemark_dpr::{Incarnation, Time};
+use tidemark_dpr::Incarnation;
 use tidemark_log::SharedMemory;
 use tidemark_membership::Heartbeats;
 use tidemark_proto::trunk::Trunks;
 use tidemark_proto::{Link, Member, Trust, Verdict, WorkerId};
-use tidemark_runtime::cores::{Affinity, Slice};
+use tidemark_runtime::cores::{PollingPermit, mark_as_background, shorten_time_slice};
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
 use tidemark_worker::{Disks, Exit, MarkFile, Question, Tuning, Worker, WorkerConfig};
@@ -116,11 +116,14 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         None => {}
     }
     let (dustbin, garbage) = channel::<Box<dyn Send>>();
-    thread::Builder::new().name("free".to_owned()).spawn(|| garbage.into_iter().for_each(drop))?;
-    let (mut events, mut pace) = (Vec::new(), Pace::default());
+    thread::Builder::new().name("free".to_owned()).spawn(|| {
+        mark_as_background();
+        garbage.into_iter().for_each(drop);
+    })?;
+    let mut events = Vec::new();
     let mut trunks = Trunks::default();
-    let mut affinity = Affinity::new(clock.now().time, node_workers.into())?;
-    let mut slice = Slice::new(node_workers.into());
+    shorten_time_slice(node_workers.into());
+    let mut polling = PollingPermit::listen()?;
     let mut watchdog = WatchdogFeeder::default();
     tidemark_store::time_scripts_by(script_clock::processor_time);
     loop {
@@ -167,19 +170,21 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         }
         trunks.send(worker.links());
         hub.flush(worker.links());
-        let is_rushed = pace.is_rushed(now.time, worker.requests());
-        affinity.review(now.time, is_rushed, || worker.backlog(now.time));
-        slice.review(is_rushed);
-        let timeout = match is_rushed || !disks.may_sleep() {
+        let polls = polling.should_poll(now.time, hub.has_coalescing_writers());
+        let timeout = match polls || !disks.may_sleep() {
             true => Some(Duration::ZERO),
             false => worker.next_deadline().map(|deadline| deadline - now.time),
         };
         hub.poll(worker.links(), timeout, &mut events)?;
         trunks.receive(worker.links(), &mut events);
-        worker.handle_events(clock.now_afresh(), &events);
+        let now = clock.now_afresh();
+        worker.handle_events(now, &events);
         // Replies leave before any checkpoint or snapshot step is made.
         trunks.send(worker.links());
         hub.flush(worker.links());
+        if !events.is_empty() {
+            polling.note_work(now.time, clock.now().time);
+        }
         events.clear();
     }
 }
@@ -219,37 +224,4 @@ fn answer_coordinators(
         }
     })?;
     Ok(ask)
-}
-
-/// Chooses between sleeping and spinning. When requests come microseconds apart, a sleep saves
-/// nothing, and costs the client a wake-up and the next request a delay. At any lower rate the core
-/// is better left to others, and an idle worker uses none of it.
-#[derive(Default)]
-struct Pace {
-    since: Time,
-    requests_then: u64,
-    /// How much longer to spin if requests stop coming. Their sender may only have been held up,
-    /// and would fall further behind if it then had to wake every worker.
-    timeout: Duration,
-}
-
-impl Pace {
-    const WINDOW: Duration = Duration::from_millis(2);
-    const RUSHED_GAP: Duration = Duration::from_micros(6);
-    /// Timeout is earned at one part in this many of the time spent rushed.
-    const EARNING: u32 = 4;
-    const MAX_TIMEOUT: Duration = Duration::from_millis(30);
-
-    fn is_rushed(&mut self, now: Time, requests: u64) -> bool {
-        let window = now - self.since;
-        if window >= Self::WINDOW {
-            let count = u32::try_from(requests - self.requests_then).unwrap_or(u32::MAX);
-            let timeout = match window < Self::RUSHED_GAP * count {
-                true => (self.timeout + window / Self::EARNING).min(Self::MAX_TIMEOUT),
-                false => self.timeout.saturating_sub(window),
-            };
-            *self = Pace { since: now, requests_then: requests, timeout };
-        }
-        !self.timeout.is_zero()
-    }
 }
