@@ -235,7 +235,7 @@ impl Default for Knobs {
             lease_ms: 600,
             evict_stalled_ms: 4000,
             on_crash: OnCrash::default(),
-            balance_above: 1_000_000,
+            balance_above: 3_500_000,
             relay_above: LARGE_CLUSTER_WORKERS,
             max_memory: None,
             max_uncommitted_bytes: None,
