@@ -34,7 +34,7 @@ def draw():
 
 
 def everything():
-    """all of the above but `baseline`, `without` and `stall`, in about an hour; writes latency.svg"""
+    """all of the above but `baseline`, `peaks`, `without` and `stall`, in about an hour; writes latency.svg"""
     machine()
     for_plot = io.StringIO()
     with contextlib.redirect_stdout(for_plot):
@@ -57,7 +57,7 @@ OTHERS = [
     *(recovery.realm_kill, recovery.realm_freeze),
     *(libraries.client, libraries.programs),
 ]
-PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.without, *OTHERS]
+PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.peaks, rates.without, *OTHERS]
 PARTS += [recovery.stall, draw, everything]
 
 

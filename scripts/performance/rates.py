@@ -42,6 +42,14 @@ def baseline(binary):
                     show(f"{name} {offered(rate)}", rig.bench(cluster, rate=rate * MILLION))
 
 
+def peaks(seconds: float = 6) -> None:
+    """[SECONDS]  the main job at 6M/s, and then each client's peak"""
+    with rig.tidemark() as cluster:
+        for client, rate in (("reactor", 6), ("reactor", 0), ("async", 0), ("resp", 0)):
+            report = rig.bench(cluster, rate=rate * MILLION, seconds=seconds, flags=["--client", client])
+            show(f"{client} {offered(rate)}", report)
+
+
 def without(rate=8):
     """[MILLIONS]  this build as it is, without shifts, and without couriers, in turn, three times"""
     ways = (
