@@ -6,6 +6,10 @@
 //! stream, and its peer never sees bytes that were half written. Each end keeps its own counts and
 //! checks the other's, so not even a corrupt peer can make it touch memory outside the rings.
 //!
+//! A ring is as long as a socket's buffer, since on a busy machine each filling of it waits for the
+//! scheduler twice. But a writer goes back to its start when it is empty, and a reader gives back the
+//! pages beyond that start. So only a little of it is resident, and that stays in the cache.
+//!
 //! A wake-up costs the two ends far more than a request does. So they coalesce their wake-ups, as a
 //! network card does its interrupts. A writer that has plenty else to do says that it is *coalescing*.
 //! After reading its bytes the reader *naps*: it sleeps briefly, and only *urgent* bytes wake it.
@@ -18,15 +22,22 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::BytesMut;
 use rustix::fs::{self, MemfdFlags, SealFlags};
-use rustix::mm::{self, MapFlags, ProtFlags};
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
 
 /// A node has two rings for each pair of a gateway thread and a worker. What does not fit waits in
 /// the writer's backlog, as it would for a socket.
-const RING_BYTES: usize = 64 << 10;
+const RING_BYTES: usize = 2 << 20;
+/// A reader gives back each segment that it has finished, but for the first few.
+const SEGMENT_BYTES: usize = 64 << 10;
+const KEPT_SEGMENTS: usize = 2;
+/// A writer stays out of the segment that is being read, since that will be given back.
+const CAPACITY_BYTES: usize = RING_BYTES - SEGMENT_BYTES;
+/// From this far into the ring, a writer looks whether it can go back to the start.
+const REWIND_BYTES: u64 = 32 << 10;
 /// More than this in a ring is urgent, or the ring would bound the rate of large values.
-const MAX_COALESCED_BYTES: usize = RING_BYTES / 2;
-const HEADER_BYTES: usize = 4096;
+const MAX_COALESCED_BYTES: usize = 32 << 10;
+const HEADER_BYTES: usize = SEGMENT_BYTES;
 const FILE_BYTES: usize = HEADER_BYTES + 2 * RING_BYTES;
 
 /// On cache lines of its own.
@@ -39,6 +50,8 @@ struct Published {
     written: AtomicU64,
     /// What `written` was after the last urgent write.
     urgent: AtomicU64,
+    /// The count of the byte that lies at the start of the ring. It changes only while that is empty.
+    origin: AtomicU64,
     read: Word,
     /// A [`Wanted`], or 0 while it is awake. Whoever wakes it clears this.
     wanted: Word,
@@ -63,6 +76,7 @@ pub(super) struct Rings {
     base: NonNull<u8>,
     end: End,
     written: u64,
+    origin: u64,
     read: u64,
     /// What the peer had read when that was last looked up.
     peer_read: u64,
@@ -108,22 +122,38 @@ impl Rings {
         let base =
             unsafe { mm::mmap(ptr::null_mut(), FILE_BYTES, access, MapFlags::SHARED, file, 0)? };
         let base = NonNull::new(base.cast()).expect("nothing is mapped at zero");
-        Ok(Rings { base, end, written: 0, read: 0, peer_read: 0, news: None, is_coalescing: false })
+        Ok(Rings {
+            base,
+            end,
+            written: 0,
+            origin: 0,
+            read: 0,
+            peer_read: 0,
+            news: None,
+            is_coalescing: false,
+        })
     }
 
     /// Copies in as much as there is room for, and returns how much that was.
     #[inline]
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let mut used = distance(self.peer_read, self.written)?;
-        if used + bytes.len() > MAX_COALESCED_BYTES {
+        let is_far = self.written - self.origin >= REWIND_BYTES;
+        if is_far || used + bytes.len() > MAX_COALESCED_BYTES {
             self.peer_read = self.theirs().read.0.load(Acquire);
             used = distance(self.peer_read, self.written)?;
         }
-        let count = bytes.len().min(RING_BYTES - used);
+        if is_far && used == 0 {
+            self.origin = self.written;
+            self.ours().origin.store(self.origin, Relaxed);
+        }
+        let count = bytes.len().min(CAPACITY_BYTES - used);
         if count == 0 {
             return Ok(0);
         }
-        for (place, start, length) in self.pieces(self.end as usize, self.written, count) {
+        for (place, start, length) in
+            self.pieces(self.end as usize, self.written - self.origin, count)
+        {
             // SAFETY: the piece is inside the ring, and no reference into the ring exists.
             unsafe { place.copy_from_nonoverlapping(bytes[start..].as_ptr(), length) };
         }
@@ -146,16 +176,43 @@ impl Rings {
         }
         buffer.reserve(count);
         let room = buffer.spare_capacity_mut()[..count].as_mut_ptr().cast::<u8>();
-        for (place, start, length) in self.pieces(1 - self.end as usize, self.read, count) {
+        let position = self.read_position();
+        for (place, start, length) in self.pieces(1 - self.end as usize, position, count) {
             // SAFETY: the piece is inside the ring, and the pieces together fill `room`.
             unsafe { place.copy_to_nonoverlapping(room.add(start), length) };
         }
         // SAFETY: those bytes have just been initialised.
         unsafe { buffer.set_len(buffer.len() + count) };
+        self.give_back(position, count);
         self.read += count as u64;
         self.ours().read.0.store(self.read, Release);
         self.news.get_or_insert(News::Room);
         Ok(count)
+    }
+
+    /// It means nothing unless there are bytes to read.
+    #[inline]
+    fn read_position(&self) -> u64 {
+        self.read.wrapping_sub(self.theirs().origin.load(Relaxed)) % RING_BYTES as u64
+    }
+
+    /// Frees the segments that a read has finished, before the writer may use them again.
+    #[inline]
+    fn give_back(&self, position: u64, count: usize) {
+        let start = position as usize;
+        for segment in start / SEGMENT_BYTES..(start + count) / SEGMENT_BYTES {
+            let at = segment * SEGMENT_BYTES % RING_BYTES;
+            if at >= KEPT_SEGMENTS * SEGMENT_BYTES {
+                let place = self.start_of(1 - self.end as usize).wrapping_add(at);
+                // SAFETY: the segment is inside the ring, and no reference into the ring exists.
+                let _ = unsafe { mm::madvise(place.cast(), SEGMENT_BYTES, Advice::LinuxRemove) };
+            }
+        }
+    }
+
+    #[inline]
+    fn start_of(&self, ring: usize) -> *mut u8 {
+        self.base.as_ptr().wrapping_add(HEADER_BYTES + ring * RING_BYTES)
     }
 
     #[inline]
@@ -177,14 +234,16 @@ impl Rings {
 
     #[inline]
     pub fn has_room(&self) -> bool {
-        self.written.wrapping_sub(self.theirs().read.0.load(Relaxed)) != RING_BYTES as u64
+        self.written.wrapping_sub(self.theirs().read.0.load(Relaxed)) != CAPACITY_BYTES as u64
     }
 
     /// Starts to fetch the bytes that have come, so that the waits for several rings overlap.
     #[inline]
     pub fn prefetch(&self) {
         let count = self.theirs().written.load(Relaxed).wrapping_sub(self.read).min(1024);
-        for (place, _, length) in self.pieces(1 - self.end as usize, self.read, count as usize) {
+        for (place, _, length) in
+            self.pieces(1 - self.end as usize, self.read_position(), count as usize)
+        {
             tidemark_dpr::cache::prefetch_bytes(place.cast_const(), length);
         }
     }
@@ -223,7 +282,7 @@ impl Rings {
         count: usize,
     ) -> impl Iterator<Item = (*mut u8, usize, usize)> + use<> {
         assert!(count <= RING_BYTES);
-        let start = self.base.as_ptr().wrapping_add(HEADER_BYTES + ring * RING_BYTES);
+        let start = self.start_of(ring);
         let at = (position % RING_BYTES as u64) as usize;
         let first = count.min(RING_BYTES - at);
         let pieces = [(start.wrapping_add(at), 0, first), (start, first, count - first)];
@@ -265,13 +324,16 @@ pub(super) fn fence() {
 #[inline]
 fn distance(read: u64, written: u64) -> io::Result<usize> {
     match written.wrapping_sub(read) {
-        bytes if bytes <= RING_BYTES as u64 => Ok(bytes as usize),
+        bytes if bytes <= CAPACITY_BYTES as u64 => Ok(bytes as usize),
         _ => Err(io::Error::new(ErrorKind::InvalidData, "it has damaged the shared memory")),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     fn pair() -> [Rings; 2] {
@@ -311,6 +373,35 @@ mod tests {
         assert_eq!(wakes(Wanted::UrgentBytes, true, 1), (false, true));
         assert!(far.has_urgent_bytes());
         assert_eq!(wakes(Wanted::UrgentBytes, true, MAX_COALESCED_BYTES), (true, false));
+    }
+
+    #[test]
+    fn bytes_come_out_as_they_went_in_however_the_ring_wraps_rewinds_and_is_given_back() {
+        let ([mut near, mut far], mut rng) = (pair(), StdRng::seed_from_u64(1));
+        let mut sent = vec![0; 20 * RING_BYTES];
+        rng.fill(&mut sent[..]);
+        let (mut unsent, mut received) = (&sent[..], BytesMut::new());
+        let mut size = || rng.random_range(0..2 * RING_BYTES) >> rng.random_range(0..12);
+        while received.len() < sent.len() {
+            unsent = &unsent[near.write(&unsent[..size().min(unsent.len())]).unwrap()..];
+            far.read_into(&mut received, size()).unwrap();
+        }
+        assert!(received == sent && near.origin > 0);
+    }
+
+    #[test]
+    fn a_large_value_takes_few_turns_and_leaves_little_memory_behind() {
+        let file = Rings::create_file().unwrap();
+        let [mut near, mut far] =
+            [End::Dialler, End::Listener].map(|end| Rings::map(&file, end).unwrap());
+        for size in [1 << 20].into_iter().chain([1000; 10_000]) {
+            assert_eq!(near.write(&vec![1; size]).unwrap(), size);
+            assert_eq!(far.read_into(&mut BytesMut::new(), size).unwrap(), size);
+        }
+        // What has been given back, or never touched, reads as zeros.
+        let mut all = vec![0; FILE_BYTES];
+        assert_eq!(rustix::io::pread(&file, &mut all[..], 0), Ok(FILE_BYTES));
+        assert!(all[HEADER_BYTES + KEPT_SEGMENTS * SEGMENT_BYTES..].iter().all(|&byte| byte == 0));
     }
 
     #[test]
