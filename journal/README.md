@@ -115,6 +115,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 156 | [Scripts are keys of a hidden database on every shard](156-where-scripts-are-kept.md) |
 | 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |
 | 160 | [Numbered databases are keyspaces inside shards](160-numbered-databases.md) |
+| 161 | [A blocked command is woken, and asks again](161-blocking-commands.md) |
 | 162 | [`WATCH` is a write that the shard remembers](162-watch.md) |
 | 150 | [Chains: the first shard drives, and the cut does the rest](150-chains.md) |
 | 151 | [A chain's arguments are checked by running them](151-a-chains-arguments.md) |

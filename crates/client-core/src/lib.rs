@@ -22,6 +22,7 @@ mod subscription;
 mod suspensions;
 mod table;
 mod token_age;
+mod waiters;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -48,6 +49,7 @@ use tidemark_proto::{
     Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
 };
 pub use token_age::TokenAge;
+use waiters::Waiters;
 
 /// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
 const DEADLINE_GRAIN_NS: u64 = 1_000_000;
@@ -86,6 +88,7 @@ pub struct Core<T> {
     latest: Time,
     refusal: Option<String>,
     meter: Meter,
+    waiters: Waiters,
 }
 
 impl<T> Core<T> {
@@ -116,6 +119,7 @@ impl<T> Core<T> {
             latest: Time(0),
             refusal: None,
             meter: Meter::default(),
+            waiters: Waiters::default(),
         }
     }
 
@@ -556,6 +560,7 @@ impl<T> Core<T> {
             {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
+                    WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
                     other => check_not_refused(other)?,
                 }
             }

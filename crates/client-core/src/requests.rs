@@ -199,7 +199,11 @@ impl<T> Core<T> {
         }
         lane.in_flight -= 1;
         // This answers the first attempt, and says nothing of a later one on the same link.
-        let is_unsure = outcome == Outcome::OutOfMemory && run.is_doubtful();
+        let is_unsure = match outcome {
+            Outcome::OutOfMemory => run.is_doubtful(),
+            Outcome::Blocked { was_first: true } => run.is_doubtful() && run.kind == Kind::Native,
+            _ => false,
+        };
         // A client that has slept for long stamps a request by an old view, until it has a new one.
         let is_behind = matches!(outcome, Outcome::Stale | Outcome::Doubted)
             && run.kind.is_ours()
@@ -250,6 +254,10 @@ impl<T> Core<T> {
             Outcome::Doubted => self.complete(key, Err(Failure::InDoubt)),
             Outcome::OutOfMemory | Outcome::Refused => {
                 self.complete(key, Err(Failure::OutOfMemory))
+            }
+            Outcome::Blocked { .. } => {
+                let failure = self.note_blocked(key, shard, body);
+                self.complete(key, Err(failure));
             }
             Outcome::TooLong(bytes) => self.hand_back(key, bytes as usize),
             Outcome::Invalid => {
@@ -368,6 +376,7 @@ impl<T> Core<T> {
 
     /// Gives up on the replies to all that is in flight to a shard.
     pub(super) fn recall(&mut self, now: Time, shard: ShardId) {
+        self.waiters.wake_all(shard);
         let lane = &mut self.lanes[shard.index()];
         for slot in lane.slots() {
             let Some(key) = lane.holder(slot) else { continue };

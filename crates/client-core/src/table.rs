@@ -225,6 +225,11 @@ impl<T> Table<T> {
         prefetch(&self.entries[key.index()]);
     }
 
+    /// Those of a free entry are empty.
+    pub fn all_commands(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        self.entries.iter_mut().map(|entry| &mut entry.commands[..])
+    }
+
     /// Makes entries until there are `count`, to be used only after those that there are.
     pub fn reserve(&mut self, count: usize) {
         let missing = count.saturating_sub(self.entries.len());

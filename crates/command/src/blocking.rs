@@ -11,6 +11,10 @@ use crate::{Command, Keys, Spec};
 /// A longer timeout is as good as none, and could overflow a clock.
 const LONGEST: Duration = Duration::from_secs(10 * 365 * 86_400);
 
+/// The most that [`Command::wait_bytes`] may be. That is about 30,000 short keys.
+pub const MAX_WAIT_BYTES: usize = 24 << 20;
+const AWAITED_KEY_BYTES: usize = 768;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timeout {
     After(Duration),
@@ -60,10 +64,22 @@ impl<'a> Command<'a> {
         Timeout::of_seconds(arg?).ok()
     }
 
+    /// About what a worker needs to remember its wait. Each look at its keys is about as much work.
+    pub fn wait_bytes(self) -> usize {
+        let group_bytes = self.stream_group().map_or(0, <[u8]>::len);
+        self.awaited_keys().map(|key| AWAITED_KEY_BYTES + 2 * (key.len() + group_bytes)).sum()
+    }
+
+    /// For `XREADGROUP`.
+    pub fn stream_group(self) -> Option<&'a [u8]> {
+        let mut options = self.stream_options().take_while(|_| self.spec().keys == Keys::Streams);
+        options.find(|(word, _)| word.get() == b"group")?.1.next()
+    }
+
     /// The keys whose change may end its wait.
-    pub fn awaited_keys(self) -> Vec<&'a [u8]> {
+    pub fn awaited_keys(self) -> impl Iterator<Item = &'a [u8]> {
         let count =
             if matches!(self.spec().name, "blmove" | "brpoplpush") { 1 } else { usize::MAX };
-        self.keys().take(count).collect()
+        self.keys().take(count)
     }
 }

@@ -24,7 +24,7 @@ mod unserved;
 pub mod varint;
 mod word;
 
-pub use blocking::Timeout;
+pub use blocking::{MAX_WAIT_BYTES, Timeout};
 pub use command::*;
 pub use database::Database;
 pub use integer::parse_int;

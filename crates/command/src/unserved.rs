@@ -10,10 +10,6 @@ impl Command<'_> {
         let name = self.spec().name;
         let feature = match (self.spec().keys, name) {
             (Keys::Nested, _) => return self.nested().try_for_each(Command::check_served),
-            (Keys::BeforeTimeout | Keys::AfterTimeout, _) | (_, "blmove" | "brpoplpush") => {
-                "blocking commands"
-            }
-            (Keys::Streams, _) if self.timeout().is_some() => "blocking commands",
             (Keys::Channel, _) | (_, "pubsub") => "pub/sub",
             _ => return Ok(()),
         };

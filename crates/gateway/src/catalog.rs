@@ -1,6 +1,7 @@
 //! The commands that the gateway knows itself, and how it describes them and the cluster to tools.
 
 use std::fmt::Write;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_command::reply::Item;
 use tidemark_command::{Database, SPECS, Spec};
@@ -21,6 +22,8 @@ pub enum Verb {
     Discard,
     Watch,
     Unwatch,
+    /// A data command that may wait.
+    Blocking,
     WaitAof,
     Ping,
     Echo,
@@ -44,7 +47,6 @@ pub enum Verb {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
-    Blocking,
     PubSub,
     Wait,
 }
@@ -60,6 +62,8 @@ impl Verb {
             b"DISCARD" => Verb::Discard,
             b"WATCH" => Verb::Watch,
             b"UNWATCH" => Verb::Unwatch,
+            b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
+            | b"BZPOPMAX" | b"BZMPOP" | b"XREAD" | b"XREADGROUP" => Verb::Blocking,
             b"WAITAOF" => Verb::WaitAof,
             b"PING" => Verb::Ping,
             b"ECHO" => Verb::Echo,
@@ -81,6 +85,11 @@ impl Verb {
         })
     }
 
+    /// Whether it still ends in a shard, as a command with no verb does.
+    pub fn is_data(self) -> bool {
+        matches!(self, Verb::Blocking)
+    }
+
     pub fn admits_strangers(self) -> bool {
         matches!(
             self,
@@ -94,8 +103,6 @@ impl Feature {
     fn of(name: &[u8]) -> Option<Feature> {
         Some(match name {
             b"WAIT" => Feature::Wait,
-            b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
-            | b"BZPOPMAX" | b"BZMPOP" => Feature::Blocking,
             b"SUBSCRIBE" | b"PSUBSCRIBE" | b"SSUBSCRIBE" | b"UNSUBSCRIBE" | b"PUNSUBSCRIBE"
             | b"SUNSUBSCRIBE" | b"PUBLISH" | b"SPUBLISH" | b"PUBSUB" => Feature::PubSub,
             _ => return None,
@@ -104,7 +111,6 @@ impl Feature {
 
     pub fn refusal(self, name: &[u8]) -> Refusal {
         let advice = match self {
-            Feature::Blocking => "Tidemark has no blocking commands; poll instead",
             Feature::PubSub => "Tidemark has no pub/sub",
             Feature::Wait => "use SESSION WAIT to wait for commit",
         };
@@ -235,8 +241,10 @@ pub fn info(reply: &mut Writer, turn: &Turn, wanted: &[&[u8]]) {
             view.layout.members().count(),
         )
     });
+    let clients = format!("blocked_clients:{}", turn.shared.blocked_clients.load(Relaxed));
     let sections = [
         ("Server", server.as_str()),
+        ("Clients", clients.as_str()),
         ("Persistence", "loading:0"),
         ("Replication", "role:master\r\nconnected_slaves:0"),
         ("Cluster", "cluster_enabled:0"),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidemark_client_core::{Answer, Failure};
 use tidemark_dpr::{Frontier, Session, Time};
 
+use super::blocking::Presence;
 use super::buffer::Buffer;
 use super::conversation::{Conversation, Purpose, Step, Turn};
 use super::data::Run;
@@ -104,6 +105,7 @@ impl Connection {
             if let Some(stopping) = &mut self.conversation.stopping {
                 stopping.note_input(bytes.len());
             }
+            self.conversation.blocked.iter_mut().for_each(|blocked| blocked.note_input());
             self.input.tail().extend_from_slice(bytes);
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
@@ -192,6 +194,10 @@ impl Connection {
         }
     }
 
+    pub fn wake_blocked(&mut self) {
+        self.conversation.blocked.iter_mut().for_each(|blocked| blocked.wake());
+    }
+
     pub fn catch_up(&mut self, frontier: &Frontier) {
         if let Some(session) = &mut self.conversation.session {
             session.catch_up(frontier);
@@ -250,9 +256,15 @@ impl Connection {
     }
 
     /// Whether some whole command is unanswered. A client that is still writing one is not yet waiting.
+    /// One whose command waits for data has asked for its silence.
     #[inline]
     fn is_owed(&self) -> bool {
-        !self.conversation.is_idle() || !self.is_starved
+        (!self.conversation.is_idle() || !self.is_starved) && !self.waits_for_data()
+    }
+
+    #[inline]
+    fn waits_for_data(&self) -> bool {
+        self.conversation.blocked.as_ref().is_some_and(|blocked| blocked.is_between_looks())
     }
 
     #[inline]
@@ -287,6 +299,9 @@ impl Connection {
                 self.conversation.restart_unsent_run(turn);
             }
         }
+        if self.waits_for_data() {
+            self.deadlines.restart();
+        }
         // The client has asked for the commands behind a chain to wait for its commit.
         if std::mem::take(&mut self.conversation.has_finished_chain)
             && !self.deadlines.next().is_some_and(|due| self.conversation.may_be_given_up(due))
@@ -319,6 +334,7 @@ impl Connection {
     fn review_intake(&mut self, turn: &Turn) {
         let why = Hindrance {
             is_backlogged: self.is_backlogged(),
+            is_blocked: self.conversation.blocked.is_some(),
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
             has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
             may_resend: self.conversation.may_resend,
@@ -391,6 +407,11 @@ impl Connection {
         while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
         let mut started = 0;
         while started < COMMANDS_PER_TURN {
+            if self.conversation.blocked.is_some()
+                && self.conversation.tend_blocked(turn, self.presence())
+            {
+                return true;
+            }
             let takes = self.conversation.takes_commands(turn) && !self.is_backlogged();
             if !takes || !self.run_next(turn) {
                 return false;
@@ -398,6 +419,14 @@ impl Connection {
             started += if self.conversation.is_idle() { LOCAL_COMMAND_WEIGHT } else { 1 };
         }
         true
+    }
+
+    fn presence(&self) -> Presence {
+        match self.wants_input() {
+            true => Presence::There,
+            false if self.has_input_ended => Presence::Gone,
+            false => Presence::Unknown,
+        }
     }
 
     #[inline]
@@ -573,7 +602,7 @@ impl Connection {
         let conversation = &self.conversation;
         let requests = || conversation.requests() + self.abandoned_requests.unwrap_or(0);
         let has_sent_all = || conversation.is_idle() && conversation.output.bytes().is_empty();
-        conversation.is_over && has_sent_all() && requests() == 0
+        conversation.is_over && has_sent_all() && requests() == 0 && conversation.blocked.is_none()
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -590,6 +619,7 @@ impl Connection {
             self.intake.alarm(),
             plain.alarm(),
             *stranger_until,
+            self.conversation.blocked_alarm(),
             self.conversation.stopping.as_ref().and_then(|stopping| stopping.alarm()),
         ];
         alarms.into_iter().flatten().min()

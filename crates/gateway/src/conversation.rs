@@ -13,6 +13,7 @@ use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::{Now, Session, ShardId, Time};
 use tidemark_proto::View;
 
+use super::blocking::Blocked;
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::data::{Run, SentRun, Transaction};
@@ -25,6 +26,7 @@ use super::resp::{Limits, Protocol, Writer};
 use super::scripts::{Sources, is_about_scripts};
 use super::session::{Confirming, Inquiry, TokenCall};
 use super::setup::{RefusedSetups, Setup};
+use super::shared::Shared;
 use super::silence::Silence;
 use super::stopping::Stopping;
 use super::sweep::Sweep;
@@ -64,6 +66,7 @@ pub struct Turn<'a> {
     pub id: ConnectionId,
     pub core: &'a mut Core<Tag>,
     pub config: &'a GatewayConfig,
+    pub shared: &'a Shared,
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,
     pub spare: &'a mut SpareBuffers,
@@ -187,6 +190,8 @@ pub struct Conversation {
     pub transaction: Option<Box<Transaction>>,
     /// Until the next `MULTI`, which takes them.
     pub watched: Option<Box<Watched>>,
+    /// Set while its one unanswered command may wait for data.
+    pub blocked: Option<Box<Blocked>>,
     pub refused_setups: RefusedSetups,
     pub confirming: Option<Confirming>,
     /// A chain that held up the commands behind it has just been answered.
@@ -244,6 +249,7 @@ impl Conversation {
             draft: Vec::new(),
             transaction: None,
             watched: None,
+            blocked: None,
             refused_setups: RefusedSetups::default(),
             confirming: None,
             has_finished_chain: false,
@@ -276,7 +282,11 @@ impl Conversation {
     #[inline]
     pub fn takes_commands(&self, turn: &Turn) -> bool {
         let has_room = self.outbox.has_room(turn.room) && self.plain.has_room(turn.room);
-        has_room && self.session.is_some() && !self.is_over && !self.must_await_commit(turn)
+        has_room
+            && self.blocked.is_none()
+            && self.session.is_some()
+            && !self.is_over
+            && !self.must_await_commit(turn)
     }
 
     #[inline]
@@ -310,6 +320,7 @@ impl Conversation {
             verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
             None if is_about_scripts(name) => self.start_script_command(turn, args),
             None => self.data_command(turn, args),
+            Some(Verb::Blocking) => self.start_blocking(turn, args),
             Some(Verb::Watch) if !rest.is_empty() => self.watch(turn, rest),
             Some(Verb::Session) => self.session_command(turn, rest),
             Some(verb) => self.local_command(turn, verb, args),
@@ -360,6 +371,9 @@ impl Conversation {
         session: Session,
         result: Result<Answer, Failure>,
     ) {
+        if let (Err(Failure::Blocked(command)), Some(blocked)) = (&result, &mut self.blocked) {
+            blocked.wait(turn.now.time, command);
+        }
         match purpose {
             Purpose::Place(place) => self.resume(turn, place, session, result),
             Purpose::Batch(batch) => self.plain.complete(turn, batch, session.worldline(), result),
@@ -524,6 +538,9 @@ impl Conversation {
             _ => None,
         };
         let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
+        if let Some(blocked) = &self.blocked {
+            turn.scratch.splice(..0, blocked.head.to_bytes());
+        }
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
         turn.core.submit_within(turn.now, Lent { session, seen }, call, grant.limit, tag);
@@ -612,7 +629,8 @@ impl Conversation {
         let own = Holdings {
             early_input: 0,
             input: self.transaction_bytes() + self.watched.as_ref().map_or(0, |it| it.held_bytes()),
-            running: self.outbox.table_bytes(),
+            running: self.outbox.table_bytes()
+                + self.blocked.as_ref().map_or(0, |it| it.held_bytes()),
             replies: self.output.bytes().len() + self.withheld.held_bytes(),
         };
         own + self.outbox.holdings() + self.plain.holdings()

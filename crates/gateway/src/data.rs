@@ -317,6 +317,7 @@ impl Conversation {
                 self.withhold(turn, run.sent, run.deadline);
                 self.relay(&replies, run.sent);
             }
+            Err(Failure::Blocked(_)) => {}
             Err(Failure::Invalid(_) | Failure::OutOfMemory | Failure::TooLong(_))
                 if run.sent > 1 =>
             {
@@ -429,7 +430,8 @@ impl Conversation {
             (Some(Verb::Watch), _) => {
                 return Err(Refusal::other("WATCH inside MULTI is not allowed"));
             }
-            (None | Some(Verb::Ping | Verb::Echo), _) | (Some(Verb::Unwatch), [_]) => {
+            (None | Some(Verb::Ping | Verb::Echo | Verb::Time | Verb::Blocking), _)
+            | (Some(Verb::Unwatch), [_]) => {
                 let transaction = self.transaction.as_mut().expect("the caller checked");
                 transaction.queue(self.database, args)?;
                 self.reply().status("QUEUED");

@@ -61,6 +61,8 @@ pub struct Hindrance {
     pub is_backlogged: bool,
     /// The next command has waited for its whole timeout.
     pub is_overdue: bool,
+    /// A command waits for data.
+    pub is_blocked: bool,
     /// An earlier command has lately timed out.
     pub has_timed_out: bool,
     /// Its client may send them all again if it cannot soon finish writing them.
@@ -106,7 +108,7 @@ impl Intake {
         let is_slow = now >= self.progress.get_or_insert((now, 0)).0 + STALL;
         self.slowed_at = self.slowed_at.or((unread >= USUAL_READ_AHEAD_BYTES).then_some(now));
         self.may_give_up |= why.may_resend && self.slowed_at.is_some_and(|at| now >= at + STALL);
-        self.has_stalled |= is_slow || why.is_backlogged;
+        self.has_stalled |= is_slow || why.is_backlogged || why.is_blocked;
         self.reads_far_ahead = (self.has_stalled && turn.holdings.admits_read_ahead())
             || (self.reads_early() && turn.holdings.admits_early_input());
 
@@ -155,7 +157,7 @@ impl Shed {
     pub fn of(args: &[&[u8]], is_whole: bool, may_be_repeat: bool) -> Shed {
         let is_token = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
         let Some((name, rest)) = args.split_first() else { return Shed::Data };
-        match (Verb::named(name), rest) {
+        match (Verb::named(name).filter(|verb| !verb.is_data()), rest) {
             (Some(Verb::Multi), []) if is_whole => Shed::Multi,
             (Some(Verb::Multi), [word]) if is_whole && is_chain_word(word) => Shed::MultiChain,
             (Some(Verb::Discard), []) if is_whole => Shed::Discard,

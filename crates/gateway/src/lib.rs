@@ -15,11 +15,13 @@
 //! - Those of tokens run at the same time, one for each session (`session`, `outbox`).
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
 //!
+//! A command that waits for data holds up all behind it (`blocking`).
 //! No command runs behind a refused one that was to change its meaning (`setup`).
 //! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
 //! A client that has not sent `SESSION BEGIN` may send commands again by itself. So it is not kept
 //! waiting until it does (`deadlines`), nor told that a fault kept its write from running (`refusal`).
 
+mod blocking;
 mod buffer;
 mod catalog;
 mod chain;
@@ -39,6 +41,7 @@ pub mod resp;
 mod scripts;
 mod session;
 mod setup;
+mod shared;
 mod silence;
 mod stopping;
 mod sweep;
@@ -48,4 +51,5 @@ mod withheld;
 pub use conversation::Tag;
 pub use machine::{ConnectionId, Gateway, GatewayConfig};
 pub use port::{Port, Ports};
+pub use shared::Shared;
 pub use stopping::STOP_TIMEOUT;

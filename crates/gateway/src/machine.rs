@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
@@ -18,6 +19,7 @@ use super::limits::Holdings;
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
 use super::scripts::Sources;
+use super::shared::{Share, Shared};
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
 /// replies keep another's command waiting and it can ask for them again.
@@ -70,6 +72,8 @@ pub struct Gateway {
     worldline: Option<WorldLine>,
     scratch: Vec<u8>,
     spare: SpareBuffers,
+    shared: Arc<Shared>,
+    blocked: Share,
     sources: Sources,
 }
 
@@ -88,8 +92,16 @@ impl Gateway {
             worldline: None,
             scratch: Vec::new(),
             spare: SpareBuffers::default(),
+            shared: Arc::default(),
+            blocked: Share::default(),
             sources: Sources::default(),
         }
+    }
+
+    /// Makes it one of several threads that clients see as one server.
+    #[must_use]
+    pub fn sharing(self, shared: Arc<Shared>) -> Gateway {
+        Gateway { shared, ..self }
     }
 
     pub fn handle_accept(
@@ -161,12 +173,18 @@ impl Gateway {
             self.wake(id);
         }
         self.take_completions(now, core);
+        while let Some(id) = core.poll_woken().map(ConnectionId) {
+            self.slot(id).connection.wake_blocked();
+            self.wake(id);
+        }
         for _ in 0..self.ready.len() {
             let id = self.ready.pop_front().expect("counted");
             self.give_turn(now, core, id);
         }
         // Some requests are refused as they are submitted.
         self.take_completions(now, core);
+        core.apply_withdrawals();
+        self.blocked.set(&self.shared.blocked_clients, core.blocked());
         self.scratch.clear();
         self.scratch.shrink_to(KEPT_SCRATCH_BYTES);
     }
@@ -270,7 +288,7 @@ impl Gateway {
         core: &'a mut Core<Tag>,
         id: ConnectionId,
     ) -> (&'a mut Slot, Turn<'a>) {
-        let Gateway { config, slots, scratch, spare, sources, .. } = self;
+        let Gateway { config, shared, slots, scratch, spare, sources, .. } = self;
         let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
         let deadline = now.time + config.op_timeout;
         let holdings = self.holdings;
@@ -283,6 +301,7 @@ impl Gateway {
             id,
             core,
             config,
+            shared,
             scratch,
             spare,
             sources,

@@ -63,6 +63,9 @@ pub enum Refusal {
     NothingToAwait,
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
+    /// It is never sent, since the command goes on waiting.
+    #[error("TRYAGAIN there was nothing to take")]
+    Blocked,
     #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]
     NoRoom,
     #[error("TRYAGAIN the gateway is stopping; the command was not executed")]
@@ -167,6 +170,7 @@ impl Refusal {
             Failure::OtherHistory => BadToken::OtherHistory.into(),
             Failure::Stale => Refusal::Superseded,
             Failure::NotRun | Failure::Deferred => Refusal::NotRun,
+            Failure::Blocked(_) => Refusal::Blocked,
             Failure::TooLong(_) => Refusal::NoRoom,
             Failure::InDoubt => Refusal::InDoubt,
             Failure::OutOfMemory => Refusal::OutOfMemory,

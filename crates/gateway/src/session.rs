@@ -284,7 +284,7 @@ impl Conversation {
         Ok(Step::Taken)
     }
 
-    fn start_token_call(
+    pub fn start_token_call(
         &mut self,
         turn: &mut Turn,
         is_retry: bool,
@@ -317,9 +317,15 @@ impl Conversation {
         if is_chain_word(args[0]) {
             transaction = Some(Box::new(read_whole_chain(turn.now.time, database, &args[1..])?));
         }
+        let verb = Verb::named(args[0]);
+        if verb == Some(Verb::Blocking)
+            && let Some(step) = self.block(turn, Some((is_retry, text)), args)?
+        {
+            return Ok(step);
+        }
         let (shard, is_write) = match transaction {
             Some(chain) if chain.is_chain() => (chain.encode_chain(turn, database)?, true),
-            _ => encode_token_call(turn, database, transaction.as_deref(), args)?,
+            _ => encode_token_call(turn, database, transaction.as_deref(), (verb, args))?,
         };
         if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
             return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
@@ -378,6 +384,7 @@ impl Conversation {
                 write_token(turn, &mut session, receipt, token_call.basis, self.reply().array(2));
                 self.relay(&answer.replies, 1);
             }
+            Err(Failure::Blocked(_)) => {}
             Err(failure) => {
                 if matches!(failure, Failure::NotRun | Failure::InDoubt) {
                     self.plain.timeouts.note(turn, Some(token_call.shard));
@@ -473,15 +480,17 @@ fn encode_token_call(
     turn: &mut Turn,
     database: Database,
     transaction: Option<&Transaction>,
-    args: &[&[u8]],
+    (verb, args): (Option<Verb>, &[&[u8]]),
 ) -> Result<(ShardId, bool), Refusal> {
     turn.scratch.clear();
-    let command = match (transaction, Verb::named(args[0])) {
+    let command = match (transaction, verb) {
         (Some(transaction), _) if transaction.watched.is_some() => {
             return Err(Refusal::WatchedWithToken);
         }
         (Some(transaction), _) => transaction.encode(turn.scratch, database)?,
-        (None, None | Some(Verb::Ping | Verb::Echo)) => encode(turn.scratch, database, args)?,
+        (None, None | Some(Verb::Ping | Verb::Echo | Verb::Blocking)) => {
+            encode(turn.scratch, database, args)?
+        }
         (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
         // A stock client repeats only what was unanswered, so the whole may have run before.
         (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),

@@ -111,7 +111,7 @@ impl Conversation {
             _ => verb,
         };
         let refused = &mut self.refused_setups;
-        match verb {
+        match verb.filter(|verb| !verb.is_data()) {
             None => refused.0.iter().find_map(|setup| setup.refusal()).map_or(Ok(()), Err),
             Some(Verb::Exec) if refused.withdraw(Setup::Multi) => Err(Refusal::ExecAbort),
             Some(_) => Ok(()),

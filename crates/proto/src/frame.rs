@@ -160,6 +160,11 @@ pub enum Outcome {
     Stale,
     /// No attempt at it will ever run.
     Invalid,
+    /// A blocking command must wait. Unless this answers a first attempt, a write's slot records
+    /// that, so no attempt at it will ever run. Any body is the command to send from now on.
+    Blocked {
+        was_first: bool,
+    },
 }
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -303,6 +308,7 @@ impl<'a> RequestFrame<'a> {
             Outcome::Refused => (6, 0),
             Outcome::Doubted => (7, 0),
             Outcome::TooLong(bytes) => (8, bytes.into()),
+            Outcome::Blocked { was_first } => (12, was_first.into()),
         };
         let length = length_since(start, out);
         let (head, _) = Head::mut_from_prefix(&mut out[start..]).expect("it was appended");
@@ -325,6 +331,7 @@ impl<'a> Reply<'a> {
             6 => Outcome::Refused,
             7 => Outcome::Doubted,
             8 => Outcome::TooLong(head.version.get().try_into().ok()?),
+            12 => Outcome::Blocked { was_first: head.version.get() != 0 },
             _ => return None,
         };
         Some(Reply {

@@ -5,6 +5,7 @@
 //! so the same code runs over real sockets and in the simulator.
 
 mod backup;
+mod blocking;
 mod bundle;
 mod chains;
 pub mod copy;
@@ -28,6 +29,7 @@ mod uptime;
 mod view;
 
 pub use backup::{BackupAsk, BackupPart, RestoreStep};
+pub use blocking::{BlockingHead, Intent, WaiterId};
 pub use bundle::{Bundle, RelayChannel, RelayChannels};
 pub use chains::{
     ChainClosed, ChainCounts, ONE_CHAIN_CLAIM, StepRequest, StepResult, StepResults, Steps,

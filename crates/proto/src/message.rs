@@ -13,7 +13,7 @@ use crate::{
     Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed, Job,
     Join, LastReports, LogCheck, Lost, Message, Outline, ProgressReport, Readings, RenewalRequest,
     RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps, Survey, Term, Verdict,
-    WorkerId,
+    WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -74,6 +74,8 @@ pub enum TrustedToWorker {
     Restoring(RestoreId),
     /// To a shard's owner. One that cannot go on says `Refused`.
     BackupAsk(BackupAsk),
+    /// This blocked command is over. It is only a hint, and may be lost.
+    StopWaiting(WaiterId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +87,8 @@ pub enum WorkerToClient {
     /// Why this client will not be served, or why its backup cannot go on.
     Refused(String),
     ChainClosed(ChainClosed),
+    /// This blocked command should be sent again.
+    Wake(WaiterId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -329,6 +329,12 @@ impl<'s> Db<'s> {
         (&mut self.keyspace.observers, id)
     }
 
+    /// As [`Keyspace::review_promises`].
+    #[inline(always)]
+    pub fn review_promises(&mut self) -> bool {
+        self.keyspace.review_promises()
+    }
+
     pub fn audience(&self) -> &Audience {
         self.changes.audience()
     }

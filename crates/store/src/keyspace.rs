@@ -20,7 +20,8 @@ use crate::data::{
 };
 use crate::effect::Effect;
 use crate::limits::cost;
-use crate::observers::{KeyId, Observers};
+use crate::observers::{KeyId, Observers, Takers};
+use crate::wants::length_as;
 
 /// An entry up to this size is copied into the undo and freed at once, so that dropping an undo is
 /// nearly always one `free`. A larger one is moved there.
@@ -261,6 +262,27 @@ impl Keyspace {
             self.timers.move_hash(hash, alarm, None);
         }
         self.entries.lists_and_zsets -= usize::from(is_list_or_zset(entry));
+    }
+
+    /// Returns whether every element that was promised at the last call is still there.
+    #[inline(always)]
+    pub fn review_promises(&mut self) -> bool {
+        !self.observers.has_unreviewed() || self.count_promised()
+    }
+
+    #[cold]
+    fn count_promised(&mut self) -> bool {
+        let mut are_kept = true;
+        while let Some(id) = self.observers.pop_unreviewed() {
+            let table = self.databases().find(|it| it.0 == id.database).map(|it| it.1);
+            let entry = table.and_then(|table| {
+                let found = table.find_by(id.hash, |entry| table.key(entry.key()).hash == id.hash);
+                found.map(|(_, entry)| entry)
+            });
+            let [of_list, of_zset] = [Kind::List, Kind::Zset].map(|kind| length_as(kind, entry));
+            are_kept &= self.observers.promise(id, Takers { of_list, of_zset });
+        }
+        are_kept
     }
 
     /// Replaces the keys of the selected database.

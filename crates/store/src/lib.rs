@@ -33,6 +33,7 @@ mod snapshot;
 mod store;
 #[cfg(test)]
 mod tests;
+mod wants;
 
 pub use chain::StepRunner;
 pub use changes::{Changes, Undo};
@@ -42,6 +43,7 @@ pub use hint::{Hint, MAX_BATCH, set_bits};
 pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial, time_scripts_by};
 pub use loader::Loader;
 pub use messages::{Audience, ListenerId, Message};
-pub use observers::KeyId;
+pub use observers::{KeyId, Takers};
 pub use snapshot::{ExportedKey, SnapshotCursor};
 pub use store::Store;
+pub use wants::{Want, Wanted};

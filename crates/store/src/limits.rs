@@ -102,6 +102,8 @@ pub struct Limits {
     /// About how much the disks have room for. It refuses nothing, but a command that has a choice
     /// logs less than this.
     pub log_bytes: usize,
+    /// Whether it must leave the elements that are [promised](crate::Takers) to blocked commands.
+    pub keeps_promises: bool,
     /// Whether a command that [may grow](tidemark_command::Command::may_grow) would have been let in.
     /// A script shows only as it runs that it is one.
     pub allows_growth: bool,
@@ -113,6 +115,7 @@ impl Limits {
         memory_bytes: usize::MAX,
         reply_bytes: usize::MAX,
         log_bytes: usize::MAX,
+        keeps_promises: false,
         allows_growth: true,
     };
 }
@@ -139,6 +142,8 @@ pub enum Refusal {
          less at once"
     )]
     ScriptMemory,
+    #[error("TRYAGAIN a blocked client is about to take what this would remove")]
+    Promised,
 }
 
 /// What became of a request.

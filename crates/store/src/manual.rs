@@ -42,7 +42,6 @@ For all of them:
 Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`. The server also refuses these, though they are
 described below:
 
-- Blocking commands, and the option `BLOCK`.
 - Messages.
 
 ## Too much work

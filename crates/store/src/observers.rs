@@ -4,6 +4,7 @@
 //! on one fails, and blocked clients ask again. While nothing is observed, a write pays one comparison.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 
 use hashbrown::HashMap;
 use tidemark_command::Database;
@@ -23,6 +24,22 @@ pub struct KeyId {
 /// Drawn by the gateway for each `WATCH`.
 pub type WatchId = u64;
 
+/// How many blocked commands would take an element from a key.
+///
+/// Redis hands over an element right after the command that pushed it. Here its taker must come back
+/// for it, so as many elements as there are takers are *promised*, and no other command may remove them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Takers {
+    pub of_list: usize,
+    pub of_zset: usize,
+}
+
+impl Takers {
+    fn at_most(self, most: Takers) -> Takers {
+        Takers { of_list: self.of_list.min(most.of_list), of_zset: self.of_zset.min(most.of_zset) }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Watch {
     key: KeyId,
@@ -32,7 +49,12 @@ struct Watch {
 
 #[derive(Default)]
 struct Observed {
-    is_awaited: bool,
+    /// Set while it is awaited.
+    takers: Option<Takers>,
+    /// Those of them for whom there was an element at the last review.
+    promised: Takers,
+    /// Whether it is in `unreviewed`.
+    is_unreviewed: bool,
     /// Whether it is in `changed`.
     is_reported: bool,
     /// Each with its place in `by_age`.
@@ -44,6 +66,8 @@ pub struct Observers {
     keys: HashMap<KeyId, Observed>,
     /// The awaited keys that have changed.
     changed: Vec<KeyId>,
+    /// Those whose promises must be counted again.
+    unreviewed: Vec<KeyId>,
     by_age: BTreeMap<u64, Watch>,
     /// The watches that the current request has ended, with their places in `by_age`.
     ended: Vec<(u64, Watch)>,
@@ -62,8 +86,9 @@ impl Observers {
         let Some(observed) = self.keys.get_mut(&key) else { return };
         let places = std::mem::take(&mut observed.watches).into_values();
         self.ended.extend(places.filter_map(|place| self.by_age.remove_entry(&place)));
-        if observed.is_awaited && !std::mem::replace(&mut observed.is_reported, true) {
-            self.changed.push(key);
+        if observed.takers.is_some() {
+            self.changed.extend((!replace(&mut observed.is_reported, true)).then_some(key));
+            self.unreviewed.extend((!replace(&mut observed.is_unreviewed, true)).then_some(key));
         }
         self.forget_if_unobserved(key);
     }
@@ -125,9 +150,29 @@ impl Observers {
         self.by_age.remove_entry(&place)
     }
 
-    pub fn set_awaited(&mut self, key: KeyId, is_awaited: bool) {
-        self.keys.entry(key).or_default().is_awaited = is_awaited;
+    pub fn set_awaited(&mut self, key: KeyId, takers: Option<Takers>) {
+        let observed = self.keys.entry(key).or_default();
+        observed.takers = takers;
+        self.unreviewed.extend((!replace(&mut observed.is_unreviewed, true)).then_some(key));
         self.forget_if_unobserved(key);
+    }
+
+    #[inline(always)]
+    pub fn has_unreviewed(&self) -> bool {
+        !self.unreviewed.is_empty()
+    }
+
+    pub fn pop_unreviewed(&mut self) -> Option<KeyId> {
+        self.unreviewed.pop()
+    }
+
+    /// The key now has elements for so many. Returns whether all that were promised are among them.
+    pub fn promise(&mut self, key: KeyId, supplied: Takers) -> bool {
+        let Some(observed) = self.keys.get_mut(&key) else { return true };
+        let takers = observed.takers.unwrap_or_default();
+        let owed = replace(&mut observed.promised, takers.at_most(supplied)).at_most(takers);
+        observed.is_unreviewed = false;
+        owed.at_most(supplied) == owed
     }
 
     pub fn has_changed(&self) -> bool {
@@ -142,7 +187,7 @@ impl Observers {
     }
 
     fn forget_if_unobserved(&mut self, key: KeyId) {
-        if self.keys.get(&key).is_some_and(|it| !it.is_awaited && it.watches.is_empty()) {
+        if self.keys.get(&key).is_some_and(|it| it.takers.is_none() && it.watches.is_empty()) {
             self.keys.remove(&key);
         }
     }

@@ -14,9 +14,10 @@ use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, MAX_BATCH, Reach, prefetch_batch};
 use crate::keyspace::Keyspace;
 use crate::limits::{Execution, Limits, Refusal, Trial};
-use crate::observers::KeyId;
+use crate::observers::{KeyId, Takers};
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
+use crate::wants::Want;
 
 /// How many effects or expiring keys are prefetched together.
 pub(crate) const BATCH: usize = 32;
@@ -87,19 +88,25 @@ impl Store {
     ) -> Execution {
         let (savepoint, start) = (changes.savepoint(), reply.len());
         self.keyspace.observers.begin_request();
+        self.keyspace.review_promises();
         let mut db =
             Db::new(&mut self.keyspace, changes, &self.dice, &self.interpreter, hint, now, limits);
         let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
+        let mut breaks_promise = false;
         for command in std::iter::once(first).chain(others) {
             let run = || crate::commands::run_in_its_database(&mut db, command, reply, end);
             if let Some(first_roll) = self.dice.lend(self.undone_draws.take(command, now), run) {
                 draws.push((command, first_roll));
             }
-            if db.is_refused() {
+            breaks_promise = !db.review_promises() && limits.keeps_promises;
+            if db.is_refused() || breaks_promise {
                 break;
             }
         }
         let mut execution = db.finish(reply.len() - start);
+        if breaks_promise {
+            execution.refusal.get_or_insert(Refusal::Promised);
+        }
         if execution.refusal.is_some() {
             reply.truncate(start);
             long_turn::expect(execution.work);
@@ -276,13 +283,18 @@ impl Store {
     }
 
     /// Names a key for [`set_awaited`](Self::set_awaited).
-    pub fn key_id(&self, database: Database, name: &[u8]) -> KeyId {
-        KeyId { database, hash: self.keyspace.table().key(name).hash }
+    pub fn key_id(&self, want: &Want) -> KeyId {
+        KeyId { database: want.database, hash: self.keyspace.table().key(&want.name).hash }
     }
 
-    /// Says whether to report the key's changes, an undo's among them.
-    pub fn set_awaited(&mut self, key: KeyId, is_awaited: bool) {
-        self.keyspace.observers.set_awaited(key, is_awaited);
+    /// Says who waits for a key. If anyone does, its changes are reported, an undo's among them.
+    pub fn set_awaited(&mut self, key: KeyId, takers: Option<Takers>) {
+        self.keyspace.observers.set_awaited(key, takers);
+    }
+
+    /// Drops every watch and every awaited key, as a load would.
+    pub fn forget_observers(&mut self) {
+        self.keyspace.observers = Default::default();
     }
 
     #[inline]
@@ -294,16 +306,19 @@ impl Store {
         self.keyspace.observers.take_changed()
     }
 
-    /// How many commands like this blocking one could now be served from one of its keys. `None` if
-    /// there is no such key, and the command waits for there to be one.
-    pub fn supply(&self, command: Command, name: &[u8], now: WallTime) -> Option<usize> {
-        crate::commands::supply(command, name, self.peek(command.database(), name, now))
+    /// How many commands with this want could now be served. It need not count past `most`.
+    pub fn supply(&self, want: &Want, now: WallTime, most: usize) -> usize {
+        want.supply(self.peek(want.database, &want.name, now), most)
     }
 
     /// If a blocked command means "newer than now", appends one that will mean the same later.
     pub fn pin(&self, command: Command, now: WallTime, out: &mut Vec<u8>) {
         if command.spec().keys == Keys::Streams {
-            crate::commands::pin(command, |name| self.peek(command.database(), name, now), out);
+            crate::commands::waiting::pin(
+                command,
+                |name| self.peek(command.database(), name, now),
+                out,
+            );
         }
     }
 

@@ -346,6 +346,9 @@ impl Worker {
         if self.cx.timers.take(Timer::Tend, now.time) {
             self.tend(now);
         }
+        if !self.requests.waiters.is_empty() {
+            self.requests.waiters.review(&mut self.cx, now);
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

@@ -21,6 +21,7 @@ impl Worker {
         self.early_hellos.remove(&link);
         self.witness.forget(link);
         self.chains.handle_closed(&mut self.cx, now, link);
+        self.requests.waiters.forget_link(&mut self.cx, link);
         self.backups.forget(&mut self.cx, link);
         self.replication.handle_closed(&mut self.cx, now, link);
     }
@@ -108,6 +109,11 @@ impl Worker {
         match message {
             TrustedToWorker::Release(releases) => {
                 requests::release_receipts(cx, now, &releases);
+            }
+            TrustedToWorker::StopWaiting(waiter) => {
+                if let Some(client) = visitor.client {
+                    self.requests.waiters.remove(cx, link, (client, waiter));
+                }
             }
             TrustedToWorker::Restoring(id) => {
                 cx.set_visitor(link, Visitor { restore: Some(id), ..visitor });

@@ -2,7 +2,7 @@
 
 use tidemark_command::{Command, CommandError, Route, shard_of};
 use tidemark_dpr::{ClientId, ShardId};
-use tidemark_proto::{Link, RequestFrame};
+use tidemark_proto::{Intent, Link, RequestFrame};
 
 /// Every command gets a reply, if only an error, and one frame must hold them all.
 const MAX_RUN_COMMANDS: usize = 1 << 20;
@@ -18,14 +18,24 @@ pub(crate) struct Run<'a> {
     pub is_import: bool,
     /// It is a native client's write, and memory is limited, so its receipt needs room too.
     pub needs_slot_room: bool,
+    /// Set if its one command may wait for data.
+    pub blocking: Option<Blocking>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Blocking {
+    /// Whether it may look for something to take.
+    pub has_turn: bool,
+    pub is_woken: bool,
+    pub intent: Intent,
 }
 
 impl<'a> Run<'a> {
     #[inline(always)]
     pub fn of(first: Command<'a>) -> Run<'a> {
         let (is_write, may_grow) = (first.is_write(), first.may_grow());
-        let (is_import, needs_slot_room) = (false, false);
-        Run { first, rest: &[], is_write, may_grow, count: 1, is_import, needs_slot_room }
+        let (is_import, needs_slot_room, blocking) = (false, false, None);
+        Run { first, rest: &[], is_write, may_grow, count: 1, is_import, needs_slot_room, blocking }
     }
 
     #[inline(always)]

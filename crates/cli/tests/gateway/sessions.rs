@@ -107,7 +107,7 @@ fn a_transaction_on_one_slot_is_one_operation() {
         ("MULTI; INCR {a}2; FLUSHALL; EXEC", "-EXECABORT"),
         ("MULTI; INCR {a}2; INCR {b}; EXEC", "-CROSSSLOT"),
         ("EXEC", "-ERR EXEC without MULTI"),
-        ("WATCH {a}2", "-ERR 'watch' is not supported"),
+        ("WATCH {a}2 {b}", "-CROSSSLOT"),
         ("MULTI; INCR {a}2; EXEC", "-EXECABORT Transaction discarded because its WATCH"),
     ] {
         assert_starts(own.call(commands).rsplit("; ").next().unwrap().to_owned(), last);

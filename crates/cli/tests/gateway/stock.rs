@@ -27,7 +27,7 @@ fn the_commands_that_clients_send_unasked_are_understood() {
         ("INFO persistence", "# Persistence\r\nloading:0\r\n"),
         ("CLUSTER KEYSLOT foo", ":12182"),
         ("TIDEMARK SEEDS", "[127.0.0.10:"),
-        ("BLPOP q 0", "-ERR 'blpop' is not supported"),
+        ("WAIT 1 0", "-ERR 'wait' is not supported"),
         ("HELLO 4", "-NOPROTO"),
         ("ZADD z 1.5 m; ZRANGE z 0 -1 WITHSCORES; GET none", ":1; [m 1.5]; $-1"),
         ("HELLO 3", "{server tidemark version 7.0.0 proto :3 id :"),

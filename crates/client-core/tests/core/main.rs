@@ -1,5 +1,6 @@
 //! The core's rules, each as a short story against scripted workers.
 
+mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
 mod doubt;

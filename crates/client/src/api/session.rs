@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use tidemark_command::{Command, Database, Reply, Route, encode_command, shard_of};
+use tidemark_command::{Command, Database, Keys, Reply, Route, encode_command, shard_of};
 use tidemark_command::{CommandWriter, chain};
 use tidemark_dpr::{AckError, ShardId, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, Token};
@@ -477,6 +477,9 @@ impl Session {
     fn shard_for(&self, encoded: &[u8]) -> Result<ShardId, Error> {
         let invalid = |why: &dyn fmt::Display| Error::Invalid(why.to_string());
         let (command, _) = Command::parse(encoded).map_err(|error| invalid(&error))?;
+        if command.spec().keys != Keys::First(1) && command.timeout().is_some() {
+            return Err(invalid(&"ERR a blocking command needs a connection to a gateway"));
+        }
         match command.route().map_err(|error| invalid(&error))? {
             Route::Slot(slot) => Ok(shard_of(slot, self.pool.shards)),
             Route::Anywhere => Ok(ShardId(0)),
@@ -505,7 +508,7 @@ impl Session {
             }
             Failure::OutOfMemory => Error::OutOfMemory,
             Failure::NotRun | Failure::Deferred => Error::Unavailable,
-            Failure::Stale | Failure::TooLong(_) | Failure::Invalid(_) => {
+            Failure::Stale | Failure::TooLong(_) | Failure::Blocked(_) | Failure::Invalid(_) => {
                 Error::Invalid(failure.to_string())
             }
         }

@@ -15,6 +15,7 @@ use tidemark_client_core::{Answer, Call, Failure, Mode, OnDeferral, Replies};
 use tidemark_command::reply::Reader;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Edge, Frontier, Session, SessionId, ShardId, Time, Version, WorldLine};
+use tidemark_proto::BlockingHead;
 
 use super::queue::{EntryId, Part, Queue, State};
 use crate::conversation::{Purpose, Turn};
@@ -101,6 +102,8 @@ struct Batch {
 }
 
 pub struct Lanes {
+    /// Set while the only command is one that may wait for data.
+    pub blocking: Option<BlockingHead>,
     is_durable: bool,
     /// Unless it `needs_review`, every lane and reply is of this world-line or is committed.
     worldline: WorldLine,
@@ -121,6 +124,7 @@ pub struct Lanes {
 impl Lanes {
     pub fn new(is_durable: bool) -> Lanes {
         Lanes {
+            blocking: None,
             is_durable,
             worldline: WorldLine::default(),
             needs_review: false,
@@ -232,6 +236,9 @@ impl Lanes {
         let latest = leader.due.max(earliest) + turn.config.op_timeout / BATCH_SPREAD_DIVISOR;
         let (mut id, mut parts, mut has_write, mut reply_bytes) = (first, 0, false, 0);
         turn.scratch.clear();
+        if let Some(head) = self.blocking {
+            turn.scratch.extend(head.to_bytes());
+        }
         let deadline = loop {
             turn.scratch.extend_from_slice(queue.bytes_of(id));
             let part = queue.part(id);
@@ -358,9 +365,11 @@ impl Lanes {
             Failure::InDoubt | Failure::Stale | Failure::Expired | Failure::OtherHistory => {
                 part.in_doubt()
             }
-            Failure::NotRun | Failure::Deferred | Failure::OutOfMemory | Failure::Invalid(_) => {
-                State::Failed(Box::new(Refusal::of_token(failure.clone())))
-            }
+            Failure::NotRun
+            | Failure::Deferred
+            | Failure::Blocked(_)
+            | Failure::OutOfMemory
+            | Failure::Invalid(_) => State::Failed(Box::new(Refusal::of_token(failure.clone()))),
         });
     }
 

@@ -10,6 +10,7 @@ use tidemark_command::Command;
 use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Edge, ShardId, Time, WorldLine};
+use tidemark_proto::BlockingHead;
 
 use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, State};
@@ -123,6 +124,10 @@ impl Pipeline {
         for (shard, range) in parts {
             self.push_part(shard, &commands[range], is_write, due, protocol);
         }
+    }
+
+    pub fn set_blocking(&mut self, head: Option<BlockingHead>) {
+        self.lanes.blocking = head;
     }
 
     pub fn push_wait(&mut self, wait: Wait, protocol: Protocol) {
@@ -353,6 +358,7 @@ impl Pipeline {
     fn answer_part(&mut self, turn: &Turn, part: Part, out: &mut Writer) -> Result<(), Malformed> {
         match self.outcome(&part) {
             Ok(reply) => out.value(&mut Reader::new(reply))?,
+            Err(Refusal::Blocked) => {}
             Err(refusal) => self.refuse(refusal, &part, out),
         }
         self.retire(turn, part, true);

@@ -1,6 +1,7 @@
 //! The gateway's rules that turn on an exact order of events, against a scripted worker.
 //! `crates/cli/tests/gateway` tries the contract on real processes.
 
+mod blocking;
 mod bounds;
 mod chains;
 mod halt;

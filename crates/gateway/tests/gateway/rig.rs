@@ -12,8 +12,9 @@ use tidemark_dpr::{
 };
 use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_proto::{
-    ClientToWorker, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node, Outcome,
-    Phase, Placement, Release, Revision, Settings, TokenKey, TrustedToWorker, View, WorkerToClient,
+    BlockingHead, ClientToWorker, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node,
+    Outcome, Phase, Placement, Release, Revision, Settings, TokenKey, TrustedToWorker, View,
+    WorkerToClient,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -186,6 +187,9 @@ impl Rig {
         let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { unreachable!() };
         let mut reply = Vec::new();
         request.reply(&mut reply, |out| {
+            if let Outcome::Blocked { .. } = outcome {
+                return outcome;
+            }
             let start = out.len();
             for _ in names(request.commands) {
                 each.encode(out);
@@ -383,6 +387,7 @@ fn names(mut commands: &[u8]) -> Vec<&'static str> {
         return vec!["chain"];
     }
     let mut names = Vec::new();
+    commands = BlockingHead::split(commands).map_or(commands, |(_, command)| command);
     while let Ok((command, rest)) = Command::parse(commands) {
         names.push(command.spec().name);
         commands = rest;

@@ -23,7 +23,7 @@ fn work(rig: &mut Rig) {
 }
 
 /// The gateway reads its sockets once more before it believes a pause.
-fn pause(rig: &mut Rig, ms: u64) {
+pub fn pause(rig: &mut Rig, ms: u64) {
     rig.pass_ms(ms);
     rig.pass_ms(1);
 }

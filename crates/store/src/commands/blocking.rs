@@ -2,11 +2,10 @@
 //! a script. The worker takes a nil reply to mean that it must wait.
 
 use tidemark_command::reply::Item;
-use tidemark_command::{Args, Command, Keys, Timeout};
+use tidemark_command::{Args, Keys, Timeout};
 
 use super::lists::{self, ENDS, End};
-use super::{Fail, Family, Out, Outcome, grow, streams, write, zsets};
-use crate::data::{Collection, Entry, Kind};
+use super::{Fail, Family, Out, Outcome, grow, write, zsets};
 use crate::db::Db;
 
 pub const FAMILY: Family = Family {
@@ -40,15 +39,6 @@ pub const FAMILY: Family = Family {
         .doc("timeout numkeys key… MIN|MAX [COUNT n]", "`ZMPOP` that waits."),
     ],
 };
-
-/// See [`Store::supply`](crate::Store::supply). A key of another type ends nobody's wait.
-pub fn supply(command: Command, name: &[u8], entry: Option<&Entry>) -> Option<usize> {
-    if command.spec().keys == Keys::Streams {
-        return Some(streams::waiting::supply(command, name, entry));
-    }
-    let wanted = if command.spec().name.starts_with("bz") { Kind::Zset } else { Kind::List };
-    Some(entry?.collection().filter(|it| it.kind() == wanted).map_or(0, Collection::len))
-}
 
 fn before_timeout(args: Args) -> Result<Args, Fail> {
     Timeout::of_seconds(args.clone().last().unwrap_or_default()).map(|_| args)

@@ -40,10 +40,9 @@ use tidemark_command::args::{self, Fail, SYNTAX, fail};
 use tidemark_command::reply::Item;
 use tidemark_command::{Access, Args, Command, Database, Keys, SPECS, Spec};
 
-pub use self::blocking::supply;
 use self::out::{Done, Out};
 pub use self::scripts::Interpreter;
-pub use self::streams::waiting::pin;
+pub use self::streams::waiting;
 use crate::data::MAX_STRING_BYTES;
 use crate::db::Db;
 use crate::hint::Reach;

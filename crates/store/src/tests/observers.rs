@@ -1,6 +1,7 @@
-//! What a request that is taken back does to watches.
+//! Watches, and the elements that are promised to blocked commands.
 
 use super::*;
+use crate::{Hint, Refusal, Takers, Want};
 
 const WATCH: &str = "watch k \0id:1";
 const SHORT: Limits = Limits { work: 10_000, ..Limits::NONE };
@@ -53,4 +54,45 @@ fn a_watch_that_no_gateway_has_prepared_is_refused() {
     for watch in ["watch a", "watch a b"] {
         assert!(matches!(Shard::new(1).say(watch), Reply::Error(_)));
     }
+}
+
+/// Has so many blocked commands wait for the list `q`.
+fn set_takers(shard: &mut Shard, of_list: usize) {
+    let pop = words("blpop q 0");
+    let key = shard.store.key_id(&Want::all_of(Command::parse(&pop).unwrap().0)[0]);
+    shard.store.set_awaited(key, Some(Takers { of_list, of_zset: 0 }));
+}
+
+/// Whether one request with these commands may run.
+fn is_allowed(shard: &mut Shard, lines: &str) -> bool {
+    let encoded: Vec<_> = lines.split("; ").map(words).collect();
+    let mut commands = encoded.iter().map(|it| Command::parse(it).unwrap().0);
+    let (request, hint) = ((commands.next().unwrap(), commands), &Hint::NONE);
+    let (limits, out) = (Limits { keeps_promises: true, ..Limits::NONE }, &mut Vec::new());
+    let done =
+        shard.store.execute_within(request, hint, WallTime(1), &mut shard.changes, out, limits);
+    done.refusal.inspect(|&refusal| assert_eq!(refusal, Refusal::Promised)).is_none()
+}
+
+#[test]
+fn no_command_removes_an_element_that_a_blocked_command_would_have_had_in_redis() {
+    let shard = &mut Shard::new(1);
+    set_takers(shard, 2);
+    assert!(!is_allowed(shard, "lpush q a; ltrim q 0 0; lpush q b; ltrim q 0 0"));
+    assert_eq!(shard.say("llen q"), Reply::Int(0));
+    assert!(is_allowed(shard, "zadd q 1 other-type; del q; lpush q a b c; lpop q"));
+    for removal in ["lpop q", "ltrim q 0 0", "del q", "set q text", "rename q r", "flushall"] {
+        assert!(!is_allowed(shard, removal), "{removal}");
+    }
+    set_takers(shard, 1);
+    assert!(is_allowed(shard, "lpop q") && !is_allowed(shard, "lpop q"));
+}
+
+#[test]
+fn a_rollback_that_takes_a_promised_element_is_not_blamed_on_the_next_command() {
+    let shard = &mut Shard::new(1);
+    set_takers(shard, 1);
+    assert!(is_allowed(shard, "lpush q a"));
+    shard.store.undo(shard.changes.seal().1);
+    assert!(is_allowed(shard, "set other 1"));
 }

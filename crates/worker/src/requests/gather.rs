@@ -2,7 +2,7 @@
 
 use tidemark_command::{Command, chain};
 use tidemark_dpr::Now;
-use tidemark_proto::{Link, Outcome, RequestFrame, Trust};
+use tidemark_proto::{BlockingHead, Link, Outcome, RequestFrame, Trust};
 
 use super::{Batch, Requests};
 use crate::budget::Budget;
@@ -49,13 +49,13 @@ impl Requests {
         batch: &mut Batch<'a>,
     ) {
         if !Budget::is_long_to_read(frame.commands.len()) {
-            return self.gather(cx, link, frame, batch);
+            return self.gather(cx, now, link, frame, batch);
         }
         self.execute(cx, now, batch);
         if !self.budget.allows_long() {
             return frame.reply(cx.links.out(link), |_| Outcome::Deferred);
         }
-        self.gather(cx, link, frame, batch);
+        self.gather(cx, now, link, frame, batch);
         self.execute(cx, now, batch);
         self.budget.spend(frame.commands.len());
     }
@@ -100,6 +100,7 @@ impl Requests {
     fn gather<'a>(
         &mut self,
         cx: &mut Context,
+        now: Now,
         link: Link,
         frame: RequestFrame<'a>,
         batch: &mut Batch<'a>,
@@ -119,6 +120,13 @@ impl Requests {
         else {
             return frame.reply(cx.links.out(link), |_| Outcome::Busy);
         };
+        if let Some((head, command)) = BlockingHead::split(frame.commands)
+            && trust == Trust::Peer
+        {
+            let mut frame = frame;
+            frame.commands = command;
+            return self.run_blocking(cx, now, (link, client), (head, frame), batch);
+        }
         let is_import = restore.is_some() && is_import(request.commands);
         let run = match is_import {
             true => Ok(Run::import(is_too_full_to_import(cx))),
@@ -153,7 +161,7 @@ fn is_too_full_to_import(cx: &Context) -> bool {
 }
 
 #[cold]
-fn reject(cx: &mut Context, link: Link, frame: RequestFrame, reason: &str) {
+pub(super) fn reject(cx: &mut Context, link: Link, frame: RequestFrame, reason: &str) {
     frame.reply(cx.links.out(link), |out| {
         out.extend_from_slice(reason.as_bytes());
         Outcome::Invalid

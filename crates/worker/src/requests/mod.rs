@@ -4,7 +4,9 @@
 //! shard.
 
 mod batch;
+mod blocking;
 mod gather;
+mod waiters;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +18,7 @@ use tidemark_store::{Hint, MAX_BATCH};
 
 pub(super) use self::batch::Batch;
 use self::batch::touch_receipts;
+use self::waiters::Waiters;
 use super::budget::Budget;
 use super::context::{CHORES_EVERY, Context, Timer};
 use super::run::Pending;
@@ -36,6 +39,7 @@ const MAX_EXPIRING_SHARDS: usize = 128;
 #[derive(Default)]
 pub(super) struct Requests {
     pub budget: Budget,
+    pub waiters: Waiters,
     /// How many have been given to shards.
     pub count: u64,
     /// The bytes of large replies that each connection has been given in this turn.

@@ -43,6 +43,10 @@ impl Shard {
         let start = out.len();
         if run.is_import {
             self.import(now, frame.commands, out);
+        } else if let Some(blocking) = run.blocking {
+            if let Some(outcome) = self.run_blocking(now, (pending, hint), blocking, budget, out) {
+                return outcome;
+            }
         } else if let Some(refusal) = self.run_commands(now, (pending, hint), cost, budget, out) {
             return refusal;
         }
@@ -117,7 +121,7 @@ impl Shard {
     /// Runs a new request's commands within the budget. Returns its outcome if it was refused as a
     /// whole. Otherwise each command has a reply in `out`, which may be an error.
     #[inline(always)]
-    fn run_commands(
+    pub(super) fn run_commands(
         &mut self,
         now: Now,
         (pending, hint): (&Pending, &Hint),
@@ -133,6 +137,10 @@ impl Shard {
         let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
         let mut limits = budget.limits(is_final, || self.store.memory_bytes());
         limits.reply_bytes = limits.reply_bytes.min(frame.decode().reply_limit.bytes());
+        // A busy queue nearly always has a promise, so a write does not wait for those without end.
+        limits.keeps_promises = run.is_write
+            & (frame.decode().versions_waited < Request::MAX_VERSIONS_WAITED)
+            & run.blocking.is_none_or(|blocking| !blocking.is_woken);
         // A script is let in as a removal is, and is held to these limits once it adds.
         let room_left = self.files.room_bytes.checked_sub(frame.commands.len() as u64);
         limits.allows_growth = run.may_grow || (room_left.is_some() && !budget.is_out_of_memory());
@@ -295,7 +303,7 @@ fn cannot_record(budget: &Budget, cost: Option<SlotCost>) -> bool {
 }
 
 #[inline(always)]
-fn claim_of(&Pending { client, frame, .. }: &Pending) -> Claim {
+pub(super) fn claim_of(&Pending { client, frame, .. }: &Pending) -> Claim {
     let request @ Request { stamp, attempt, .. } = frame.decode();
     let (caller, number, fingerprint) = match request.token {
         None => (Caller::Slot(client, request.slot), request.serial, 0),

@@ -1,6 +1,7 @@
 //! A loaded shard: its data, and the versions, receipts and log that make the data recoverable.
 
 mod adoption;
+mod blocking;
 mod bound;
 mod execute;
 mod files;
@@ -135,10 +136,12 @@ impl Shard {
     pub fn new(
         id: ShardId,
         epoch: Epoch,
-        (store, receipts): (Store, Receipts),
+        (mut store, receipts): (Store, Receipts),
         versions: Versions<VersionUndo>,
         writer: Writer,
     ) -> Shard {
+        // It may have served in an earlier epoch.
+        store.forget_observers();
         let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
         Shard {
             id,

@@ -52,6 +52,9 @@ impl Shard {
                 self.refuse_run(now, claim, RunRefusal::TooLarge, out)
             }
             _ if lacks_disk => self.not_run(now, claim, Outcome::Deferred),
+            Refusal::Promised if cannot_record => Outcome::Deferred,
+            // The element may have come with the same run, whose commands must then be sent singly.
+            Refusal::Promised if run.count == 1 => self.not_run(now, claim, Outcome::Deferred),
             Refusal::Work | Refusal::Reply if cannot_record && !is_final => Outcome::Deferred,
             _ if cannot_record => Outcome::OutOfMemory,
             Refusal::Reply if (room_bytes + 1..=MAX_REPLY_BYTES).contains(&reply_bytes) => {
@@ -184,6 +187,8 @@ impl Shard {
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub(super) enum RunRefusal {
+    /// Its command must wait for data.
+    Blocked = 0xFC,
     /// Its replies would pass the limit that its sender gave.
     TooLong = 0xFD,
     OutOfMemory = 0xFE,
@@ -194,7 +199,7 @@ pub(super) enum RunRefusal {
 impl RunRefusal {
     #[inline]
     pub fn in_place_of(replies: &[u8]) -> Option<RunRefusal> {
-        [RunRefusal::TooLong, RunRefusal::OutOfMemory, RunRefusal::TooLarge]
+        [RunRefusal::Blocked, RunRefusal::TooLong, RunRefusal::OutOfMemory, RunRefusal::TooLarge]
             .into_iter()
             .find(|&it| replies == [it as u8])
     }
@@ -202,6 +207,7 @@ impl RunRefusal {
     #[cold]
     pub fn answer(self, out: &mut Vec<u8>) -> Outcome {
         match self {
+            RunRefusal::Blocked => Outcome::Blocked { was_first: false },
             RunRefusal::TooLong => Outcome::TooLong(0),
             RunRefusal::OutOfMemory => Outcome::Refused,
             RunRefusal::TooLarge => {

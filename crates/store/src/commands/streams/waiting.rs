@@ -6,28 +6,24 @@ use super::after;
 use super::id::Id;
 use super::layout::Stream;
 use crate::data::Entry;
+use crate::wants::Wanted;
 
-/// New entries are counted only this far.
-const MAX_SUPPLY: usize = 256;
+/// For each of its keys. A read of a consumer's own history never waits, and so has none.
+pub fn wanted(command: Command) -> Vec<Wanted> {
+    match command.stream_group() {
+        Some(_) if ids(command).any(|id| id != b">") => Vec::new(),
+        Some(group) => ids(command).map(|_| Wanted::NewTo(group.into())).collect(),
+        None => ids(command).map(|id| Wanted::After(Id::parse(id).unwrap_or(Id::MAX).0)).collect(),
+    }
+}
 
-/// How many readers like this one the stream with this name could serve. A reader of a group is also
-/// served, with an error, once the group is gone.
-pub fn supply(command: Command, name: &[u8], entry: Option<&Entry>) -> usize {
-    let stream = entry.and_then(Stream::of);
-    let start = match command.stream_options().find(|(word, _)| word.get() == b"group") {
-        Some((_, mut rest)) => {
-            let group = stream.and_then(|stream| stream.group(rest.next()?));
-            match group.filter(|_| ids(command).all(|id| id == b">")) {
-                Some(group) => Some(group.last_delivered),
-                None => return MAX_SUPPLY,
-            }
-        }
-        None => {
-            let own = command.keys().zip(ids(command)).filter(|&(key, _)| key == name);
-            own.filter_map(|(_, id)| Id::parse(id).ok()).min()
-        }
-    };
-    stream.zip(start).map_or(0, |(stream, id)| stream.entries(after(id)).take(MAX_SUPPLY).count())
+pub fn count_new_to(group: &[u8], entry: Option<&Entry>, most: usize) -> usize {
+    let group = entry.and_then(Stream::of).and_then(|stream| stream.group(group));
+    group.map_or(usize::MAX, |group| count_after(group.last_delivered.0, entry, most))
+}
+
+pub fn count_after(id: u128, entry: Option<&Entry>, most: usize) -> usize {
+    entry.and_then(Stream::of).map_or(0, |stream| stream.entries(after(Id(id))).take(most).count())
 }
 
 /// If the command has a `$`, appends it with the id that each `$` now stands for.

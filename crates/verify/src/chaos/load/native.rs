@@ -188,9 +188,13 @@ pub fn record(
             return;
         }
         Err(Failure::Lost(loss)) => Outcome::Rollback(*loss),
-        Err(Failure::NotRun | Failure::Deferred | Failure::OutOfMemory | Failure::TooLong(_)) => {
-            Outcome::NotRun
-        }
+        Err(
+            Failure::NotRun
+            | Failure::Deferred
+            | Failure::OutOfMemory
+            | Failure::TooLong(_)
+            | Failure::Blocked(_),
+        ) => Outcome::NotRun,
         Err(Failure::InDoubt) => Outcome::Unknown,
         Err(Failure::Expired | Failure::OtherHistory | Failure::Stale) => Outcome::Expired,
         Err(Failure::Invalid(why)) => Outcome::Error(why.as_str().into()),

@@ -128,9 +128,11 @@ fn outcome_of(failure: &Failure) -> Outcome {
     match failure {
         Failure::Lost(rollback) => Outcome::Rollback(*rollback),
         Failure::Expired | Failure::OtherHistory | Failure::Stale => Outcome::Expired,
-        Failure::NotRun | Failure::Deferred | Failure::OutOfMemory | Failure::TooLong(_) => {
-            Outcome::NotRun
-        }
+        Failure::NotRun
+        | Failure::Deferred
+        | Failure::OutOfMemory
+        | Failure::TooLong(_)
+        | Failure::Blocked(_) => Outcome::NotRun,
         Failure::InDoubt => Outcome::Unknown,
         Failure::Invalid(why) => Outcome::Error(why.as_str().into()),
     }

@@ -1,0 +1,102 @@
+//! The client's part in commands that wait for data.
+//!
+//! Each look for data is a request of its own, which may fail with [`Failure::Blocked`]. Between those,
+//! the client only says when to look again: the worker has said so, or may have forgotten the waiter.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidemark_dpr::ShardId;
+use tidemark_proto::{BlockingHead, Intent, Link, TrustedToWorker, WaiterId};
+
+use super::table::Key;
+use super::{Core, Failure};
+
+#[derive(Default)]
+pub(super) struct Waiters {
+    /// Each with its caller's number, and its shard once it has been blocked.
+    by_id: BTreeMap<WaiterId, (usize, Option<ShardId>)>,
+    blocked: BTreeSet<(ShardId, WaiterId)>,
+    woken: VecDeque<WaiterId>,
+    withdrawn: BTreeSet<WaiterId>,
+    made: u64,
+}
+
+impl Waiters {
+    /// Wakes a shard's waiters, oldest first.
+    pub fn wake_all(&mut self, shard: ShardId) {
+        let of_shard = self.blocked.range((shard, WaiterId(0))..=(shard, WaiterId(u64::MAX)));
+        self.woken.extend(of_shard.map(|&(_, id)| id));
+    }
+}
+
+impl<T> Core<T> {
+    /// [`poll_woken`](Self::poll_woken) gives `caller` for it.
+    pub fn add_waiter(&mut self, caller: usize) -> WaiterId {
+        self.waiters.made += 1;
+        self.waiters.by_id.insert(WaiterId(self.waiters.made), (caller, None));
+        WaiterId(self.waiters.made)
+    }
+
+    pub fn remove_waiter(&mut self, id: WaiterId) {
+        let Some((_, Some(shard))) = self.waiters.by_id.remove(&id) else { return };
+        self.waiters.blocked.remove(&(shard, id));
+        if let Some(route) = self.lanes[shard.index()].route {
+            let link = self.peers.link(self.latest, route.peer, &mut self.links);
+            self.links.send(link, &TrustedToWorker::StopWaiting(id));
+        }
+    }
+
+    /// How many waiters have found nothing to take.
+    pub fn blocked(&self) -> usize {
+        self.waiters.blocked.len()
+    }
+
+    #[inline]
+    pub fn poll_woken(&mut self) -> Option<usize> {
+        let Waiters { by_id, woken, .. } = &mut self.waiters;
+        std::iter::from_fn(|| woken.pop_front()).find_map(|id| Some(by_id.get(&id)?.0))
+    }
+
+    /// Keeps further attempts at the waiter's request from taking anything, from the next
+    /// [`apply_withdrawals`](Self::apply_withdrawals). One that is in flight still may.
+    pub fn withdraw(&mut self, id: WaiterId) {
+        self.waiters.withdrawn.insert(id);
+    }
+
+    /// If there are any, it looks at every request.
+    #[inline]
+    pub fn apply_withdrawals(&mut self) {
+        if self.waiters.withdrawn.is_empty() {
+            return;
+        }
+        let withdrawn = std::mem::take(&mut self.waiters.withdrawn);
+        for commands in self.table.all_commands() {
+            let waiter = BlockingHead::split(commands).map(|(head, _)| head.waiter);
+            if let Some(waiter) = waiter.filter(|waiter| withdrawn.contains(waiter)) {
+                let head = BlockingHead { waiter, intent: Intent::Withdraw }.to_bytes();
+                commands[..head.len()].copy_from_slice(&head);
+            }
+        }
+    }
+
+    /// Takes the outcome `Blocked` and its body.
+    #[cold]
+    pub(super) fn note_blocked(&mut self, key: Key, shard: ShardId, body: &[u8]) -> Failure {
+        if let Some((head, _)) = BlockingHead::split(self.table.with_commands(key).1)
+            && let Some((_, known)) = self.waiters.by_id.get_mut(&head.waiter)
+        {
+            *known = Some(shard);
+            self.waiters.blocked.insert((shard, head.waiter));
+        }
+        Failure::Blocked(body.into())
+    }
+
+    /// A worker may have a waiter whose command ended with a request still in flight.
+    #[cold]
+    pub(super) fn handle_wake(&mut self, link: Link, id: WaiterId) {
+        match self.waiters.by_id.contains_key(&id) {
+            true => self.waiters.woken.push_back(id),
+            false => self.links.send(link, &TrustedToWorker::StopWaiting(id)),
+        }
+    }
+}

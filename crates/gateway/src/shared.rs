@@ -1,0 +1,24 @@
+//! Counts that the threads of one gateway share. No guarantee depends on them.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+#[derive(Default)]
+pub struct Shared {
+    /// How many connections wait in a blocking command.
+    pub(super) blocked_clients: AtomicUsize,
+}
+
+/// What one thread has added to a shared count.
+#[derive(Default)]
+pub(super) struct Share(usize);
+
+impl Share {
+    #[inline]
+    pub fn set(&mut self, total: &AtomicUsize, share: usize) {
+        let before = std::mem::replace(&mut self.0, share);
+        if share != before {
+            total.fetch_add(share.wrapping_sub(before), Relaxed);
+        }
+    }
+}
