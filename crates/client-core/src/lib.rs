@@ -13,6 +13,7 @@ mod call;
 mod chains;
 mod lane;
 mod late_answers;
+mod listener;
 mod lists;
 mod meter;
 mod peers;
@@ -32,6 +33,7 @@ use std::time::Duration;
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
 use lane::{Lane, Route};
 use late_answers::LateAnswers;
+pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
 use peers::Peers;
@@ -89,6 +91,7 @@ pub struct Core<T> {
     refusal: Option<String>,
     meter: Meter,
     waiters: Waiters,
+    listener: Listener,
 }
 
 impl<T> Core<T> {
@@ -120,6 +123,7 @@ impl<T> Core<T> {
             refusal: None,
             meter: Meter::default(),
             waiters: Waiters::default(),
+            listener: Listener::default(),
         }
     }
 
@@ -462,6 +466,7 @@ impl<T> Core<T> {
             self.subscription.next_deadline(),
             self.peers.next_deadline(),
             self.probes.next_deadline(),
+            self.listener.next_deadline(),
         ];
         [deadline, pause, self.turn_at, self.tidy_at].into_iter().chain(links).flatten().min()
     }
@@ -490,6 +495,7 @@ impl<T> Core<T> {
             self.subscription.switch(now, &self.peers.hello(), &mut self.links);
         }
         self.peers.tick(now, &mut self.links);
+        self.tick_listener(now);
         if self.probes.next_deadline().is_some_and(|due| due <= now) {
             self.probes.call_again(now, &self.peers.hello(), &self.subscription, &mut self.links);
         }
@@ -510,6 +516,8 @@ impl<T> Core<T> {
         self.suspensions.watch(now, self.max_exposure);
         let handled = if self.subscription.is_on(link) {
             self.handle_feed(now, bytes)
+        } else if self.listener.is_on(link) {
+            self.handle_messages(now.time, link, bytes)
         } else {
             self.handle_replies(now.time, link, bytes)
         };
@@ -625,6 +633,7 @@ impl<T> Core<T> {
         self.late_answers.sweep(now, &view.frontier);
         if news.has_layout || news.has_worldline {
             self.reroute(now, news.has_worldline);
+            self.listener.note_new_layout();
         }
         self.probe_refused_lanes(now);
         let cut = &self.subscription.view.as_ref().expect("news is of a view").frontier.cut;
@@ -687,6 +696,9 @@ impl<T> Core<T> {
     fn lose(&mut self, now: Time, link: Link) {
         if self.subscription.is_on(link) {
             return self.subscription.abandon(now, &mut self.links);
+        }
+        if self.listener.is_on(link) {
+            return self.listener.lose(now, link, &mut self.links);
         }
         let Some(peer) = self.peers.at(link) else { return };
         if let Some(process) = self.peers.note_failure(now, peer) {

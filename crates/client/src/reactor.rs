@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rand::Rng;
@@ -11,6 +12,8 @@ use tidemark_runtime::{Clock, Hub, Security, os_rng};
 
 use crate::multiplexer::Line;
 use crate::{ConnectError, Core, Switchboard};
+
+static PROCESS: LazyLock<u32> = LazyLock::new(|| os_rng().random());
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -51,7 +54,10 @@ impl<T> Reactor<T> {
             return Err(ConnectError::NoSeeds);
         }
         Ok(Reactor {
-            core: Core::new(ClientId(os_rng().random()), options.seeds.clone()),
+            core: Core::new(
+                ClientId::in_process(*PROCESS, os_rng().random()),
+                options.seeds.clone(),
+            ),
             hub: Hub::new(options.source_ip, &options.security, trust)?,
             line: None,
             clock: Clock::new(),

@@ -112,8 +112,8 @@ pub enum Keys {
     FirstAndOthers,
     /// Position 2 says how many keys follow it. A script may also use any others in their slot.
     Script,
-    /// It has no key, and position 1 is a channel. Alone, it runs on that channel's slot whatever its
-    /// database. Inside a transaction or a script, it runs wherever that does.
+    /// It has no key, and position 1 is a channel. Alone in database 0, it runs on that channel's
+    /// slot. Inside a transaction or a script, it runs wherever that does.
     Channel,
     /// The command is about all of its database's keys.
     Shard,
@@ -177,8 +177,6 @@ pub enum CommandError {
     Nested,
     #[error("ERR a request may hold at most {0} commands; send them in several")]
     TooMany(usize),
-    #[error("ERR '{name}' is not supported: Tidemark has no {feature}")]
-    Unserved { name: &'static str, feature: &'static str },
 }
 
 /// Which shard must execute a command.
@@ -314,7 +312,7 @@ impl<'a> Command<'a> {
             (Keys::First(1), None) => {
                 Ok(Route::Slot(slot_of(self.args().next().unwrap_or_default())))
             }
-            (Keys::Everything | Keys::Channel, _) | (_, None) => self.route_many(),
+            (Keys::Everything, _) | (_, None) => self.route_many(),
             (_, Some(slot)) => Ok(Route::Slot(slot)),
         }
     }

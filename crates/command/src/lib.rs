@@ -20,7 +20,6 @@ mod slot;
 #[rustfmt::skip]
 mod specs;
 mod topic;
-mod unserved;
 pub mod varint;
 mod word;
 

@@ -81,6 +81,18 @@ impl fmt::Display for ClusterId {
     }
 }
 
+impl ClientId {
+    /// The threads of one process share their top bits, so that a worker can tell which are one gateway's.
+    pub fn in_process(process: u32, random: u128) -> ClientId {
+        ClientId(u128::from(process) << 96 | random >> 32)
+    }
+
+    #[inline]
+    pub fn process(self) -> u32 {
+        (self.0 >> 96) as u32
+    }
+}
+
 impl ShardId {
     pub fn index(self) -> usize {
         usize::from(self.0)

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_command::reply::Item;
-use tidemark_command::{Database, SPECS, Spec};
+use tidemark_command::{Database, SPECS, Spec, TopicKind};
 
 use super::conversation::{Keyword, Turn};
 use super::refusal::Refusal;
@@ -12,6 +12,10 @@ use super::resp::Writer;
 
 /// The release whose replies we give. Libraries choose their dialect by it.
 pub const REDIS_VERSION: &str = "7.0.0";
+
+pub const EVENTS: &str = "notify-keyspace-events";
+/// Expiries, on both kinds of channel.
+pub const PUBLISHED_EVENTS: &str = "xKE";
 
 /// A command that is not simply passed to a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +28,10 @@ pub enum Verb {
     Unwatch,
     /// A data command that may wait.
     Blocking,
+    Publish,
+    Subscribe(TopicKind),
+    Unsubscribe(TopicKind),
+    Wait,
     WaitAof,
     Ping,
     Echo,
@@ -42,13 +50,6 @@ pub enum Verb {
     ReadMode,
     Tidemark,
     Http,
-    Unsupported(Feature),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Feature {
-    PubSub,
-    Wait,
 }
 
 impl Verb {
@@ -64,6 +65,14 @@ impl Verb {
             b"UNWATCH" => Verb::Unwatch,
             b"BLPOP" | b"BRPOP" | b"BRPOPLPUSH" | b"BLMOVE" | b"BLMPOP" | b"BZPOPMIN"
             | b"BZPOPMAX" | b"BZMPOP" | b"XREAD" | b"XREADGROUP" => Verb::Blocking,
+            b"PUBLISH" | b"SPUBLISH" => Verb::Publish,
+            b"SUBSCRIBE" => Verb::Subscribe(TopicKind::Channel),
+            b"PSUBSCRIBE" => Verb::Subscribe(TopicKind::Pattern),
+            b"SSUBSCRIBE" => Verb::Subscribe(TopicKind::ShardChannel),
+            b"UNSUBSCRIBE" => Verb::Unsubscribe(TopicKind::Channel),
+            b"PUNSUBSCRIBE" => Verb::Unsubscribe(TopicKind::Pattern),
+            b"SUNSUBSCRIBE" => Verb::Unsubscribe(TopicKind::ShardChannel),
+            b"WAIT" => Verb::Wait,
             b"WAITAOF" => Verb::WaitAof,
             b"PING" => Verb::Ping,
             b"ECHO" => Verb::Echo,
@@ -81,13 +90,13 @@ impl Verb {
             b"READONLY" | b"READWRITE" => Verb::ReadMode,
             b"TIDEMARK" => Verb::Tidemark,
             b"POST" | b"HOST:" => Verb::Http,
-            other => Verb::Unsupported(Feature::of(other)?),
+            _ => return None,
         })
     }
 
     /// Whether it still ends in a shard, as a command with no verb does.
     pub fn is_data(self) -> bool {
-        matches!(self, Verb::Blocking)
+        matches!(self, Verb::Blocking | Verb::Publish)
     }
 
     pub fn admits_strangers(self) -> bool {
@@ -95,27 +104,6 @@ impl Verb {
             self,
             Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset | Verb::Http | Verb::Tidemark
         )
-    }
-}
-
-impl Feature {
-    #[inline]
-    fn of(name: &[u8]) -> Option<Feature> {
-        Some(match name {
-            b"WAIT" => Feature::Wait,
-            b"SUBSCRIBE" | b"PSUBSCRIBE" | b"SSUBSCRIBE" | b"UNSUBSCRIBE" | b"PUNSUBSCRIBE"
-            | b"SUNSUBSCRIBE" | b"PUBLISH" | b"SPUBLISH" | b"PUBSUB" => Feature::PubSub,
-            _ => return None,
-        })
-    }
-
-    pub fn refusal(self, name: &[u8]) -> Refusal {
-        let advice = match self {
-            Feature::PubSub => "Tidemark has no pub/sub",
-            Feature::Wait => "use SESSION WAIT to wait for commit",
-        };
-        let name = name.to_ascii_lowercase();
-        Refusal::Other(format!("'{}' is not supported: {advice}", name.escape_ascii()))
     }
 }
 
@@ -127,6 +115,12 @@ const OWN: &[(&str, i32, &str)] = &[
     ("discard", 1, "Drops the transaction"),
     ("watch", -2, "Makes the next transaction fail if one of these keys changes first"),
     ("unwatch", 1, "Forgets the watched keys"),
+    ("subscribe", -2, "Listens to channels"),
+    ("psubscribe", -2, "Listens to the channels that match patterns"),
+    ("ssubscribe", -2, "Listens to the channels of SPUBLISH"),
+    ("unsubscribe", -1, "Stops listening to channels"),
+    ("punsubscribe", -1, "Stops listening to patterns"),
+    ("sunsubscribe", -1, "Stops listening to the channels of SPUBLISH"),
     ("waitaof", 4, "On the fast and durable ports, waits for this connection's writes to commit"),
     ("ping", -1, "Checks that the gateway answers"),
     ("echo", 2, "Returns its argument"),
@@ -267,6 +261,7 @@ pub fn config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
         ("appendonly", "yes".to_owned()),
         ("databases", Database::COUNT.to_string()),
         ("maxmemory-policy", "noeviction".to_owned()),
+        (EVENTS, PUBLISHED_EVENTS.to_owned()),
         ("timeout", "0".to_owned()),
         ("port", turn.config.ports.session.to_string()),
         ("fast-port", turn.config.ports.fast.to_string()),

@@ -7,7 +7,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::{Answer, Failure};
+use tidemark_command::Topic;
 use tidemark_dpr::{Frontier, Session, Time};
+use tidemark_proto::Delivery;
 
 use super::blocking::Presence;
 use super::buffer::Buffer;
@@ -198,6 +200,16 @@ impl Connection {
         self.conversation.blocked.iter_mut().for_each(|blocked| blocked.wake());
     }
 
+    /// Returns false if the subscriber is too far behind to be sent the message.
+    pub fn deliver(&mut self, topic: &Topic, delivery: &Delivery, holdings: Holdings) -> bool {
+        self.conversation.deliver(topic, delivery, holdings)
+    }
+
+    /// Closes it once the commands that have started are answered.
+    pub fn end_subscriber(&mut self) {
+        (self.conversation.subscriber, self.conversation.is_over) = (None, true);
+    }
+
     pub fn catch_up(&mut self, frontier: &Frontier) {
         if let Some(session) = &mut self.conversation.session {
             session.catch_up(frontier);
@@ -210,6 +222,7 @@ impl Connection {
             self.expire_stranger(turn);
         }
         self.begin_turn(turn);
+        self.conversation.release_confirmed(turn);
         if self.conversation.stopping.is_some() {
             self.begin_stopping_turn(turn.now.time);
         }

@@ -30,6 +30,7 @@ use super::shared::Shared;
 use super::silence::Silence;
 use super::stopping::Stopping;
 use super::sweep::Sweep;
+use super::topics::{Subscriber, Topics};
 use super::watch::Watched;
 use super::withheld::Withheld;
 use super::{ConnectionId, GatewayConfig, Port, Ports};
@@ -67,6 +68,7 @@ pub struct Turn<'a> {
     pub core: &'a mut Core<Tag>,
     pub config: &'a GatewayConfig,
     pub shared: &'a Shared,
+    pub topics: &'a mut Topics,
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,
     pub spare: &'a mut SpareBuffers,
@@ -192,6 +194,8 @@ pub struct Conversation {
     pub watched: Option<Box<Watched>>,
     /// Set while its one unanswered command may wait for data.
     pub blocked: Option<Box<Blocked>>,
+    /// Set while it has subscriptions, or is about to be told that it has none.
+    pub subscriber: Option<Box<Subscriber>>,
     pub refused_setups: RefusedSetups,
     pub confirming: Option<Confirming>,
     /// A chain that held up the commands behind it has just been answered.
@@ -249,6 +253,7 @@ impl Conversation {
             draft: Vec::new(),
             transaction: None,
             watched: None,
+            subscriber: None,
             blocked: None,
             refused_setups: RefusedSetups::default(),
             confirming: None,
@@ -313,6 +318,11 @@ impl Conversation {
         if self.is_stranger() && !verb.is_some_and(Verb::admits_strangers) {
             return Err(Refusal::NoAuth);
         }
+        if self.subscriber.is_some()
+            && let Some(outcome) = self.as_subscriber(verb, args)
+        {
+            return outcome;
+        }
         if !self.refused_setups.is_empty() {
             self.check_setups(verb, args)?;
         }
@@ -321,6 +331,9 @@ impl Conversation {
             None if is_about_scripts(name) => self.start_script_command(turn, args),
             None => self.data_command(turn, args),
             Some(Verb::Blocking) => self.start_blocking(turn, args),
+            Some(Verb::Publish) => self.publish(turn, args),
+            Some(Verb::Subscribe(kind)) if !rest.is_empty() => self.subscribe(turn, kind, rest),
+            Some(Verb::Unsubscribe(kind)) => Ok(self.unsubscribe(turn, kind, rest)),
             Some(Verb::Watch) if !rest.is_empty() => self.watch(turn, rest),
             Some(Verb::Session) => self.session_command(turn, rest),
             Some(verb) => self.local_command(turn, verb, args),
@@ -549,7 +562,10 @@ impl Conversation {
     /// Writes the current command's reply.
     #[inline]
     pub fn reply(&mut self) -> Writer<'_> {
-        let is_first = self.is_first() && self.plain.is_empty() && self.withheld.is_empty();
+        let is_first = self.is_first()
+            && self.plain.is_empty()
+            && self.withheld.is_empty()
+            && self.held_replies().is_none();
         Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
             .for_go_redis(self.is_go_redis)
     }
@@ -561,7 +577,9 @@ impl Conversation {
             return;
         }
         let reply = std::mem::replace(&mut self.draft, turn.spare.take());
-        if !self.withheld.is_empty() {
+        if let Some(held) = self.held_replies() {
+            held.extend(reply);
+        } else if !self.withheld.is_empty() {
             self.withheld.push(reply);
         } else if self.plain.is_empty() {
             self.outbox.answer(self.place(), reply);
@@ -615,7 +633,7 @@ impl Conversation {
     pub fn abandon(&mut self) {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
-        (self.withheld, self.watched) = Default::default();
+        (self.withheld, self.watched, self.subscriber) = Default::default();
         (self.unsent_run, self.is_over) = (None, true);
     }
 
@@ -631,7 +649,9 @@ impl Conversation {
             input: self.transaction_bytes() + self.watched.as_ref().map_or(0, |it| it.held_bytes()),
             running: self.outbox.table_bytes()
                 + self.blocked.as_ref().map_or(0, |it| it.held_bytes()),
-            replies: self.output.bytes().len() + self.withheld.held_bytes(),
+            replies: self.output.bytes().len()
+                + self.withheld.held_bytes()
+                + self.subscriber.as_ref().map_or(0, |it| it.held_bytes()),
         };
         own + self.outbox.holdings() + self.plain.holdings()
     }

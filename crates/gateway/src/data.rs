@@ -424,13 +424,16 @@ impl Conversation {
                 // Redis refuses this without spoiling the transaction.
                 self.reply().error("ERR MULTI calls can not be nested");
             }
-            (Some(verb @ (Verb::Quit | Verb::Reset | Verb::Unsupported(_))), _) => {
+            (Some(verb @ (Verb::Quit | Verb::Reset | Verb::Wait)), _) => {
                 return self.local_command(turn, verb, args);
             }
             (Some(Verb::Watch), _) => {
                 return Err(Refusal::other("WATCH inside MULTI is not allowed"));
             }
-            (None | Some(Verb::Ping | Verb::Echo | Verb::Time | Verb::Blocking), _)
+            (
+                None | Some(Verb::Ping | Verb::Echo | Verb::Time | Verb::Blocking | Verb::Publish),
+                _,
+            )
             | (Some(Verb::Unwatch), [_]) => {
                 let transaction = self.transaction.as_mut().expect("the caller checked");
                 transaction.queue(self.database, args)?;

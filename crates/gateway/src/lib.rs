@@ -36,6 +36,7 @@ mod machine;
 mod outbox;
 mod plain;
 mod port;
+mod pubsub;
 mod refusal;
 pub mod resp;
 mod scripts;
@@ -45,6 +46,7 @@ mod shared;
 mod silence;
 mod stopping;
 mod sweep;
+mod topics;
 mod watch;
 mod withheld;
 

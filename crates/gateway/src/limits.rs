@@ -41,6 +41,9 @@ const SCARCE_FROM_BYTES: usize = 64 << 20;
 /// Free limits are not counted, so a flood of requests can overshoot. Past this much of replies, a
 /// connection gets only what fits its allowance.
 const MAX_OVERSHOT_REPLY_BYTES: usize = 4 * MAX_REPLY_BYTES;
+/// How far a subscriber may fall behind. The first is also the default of Redis.
+const MAX_UNSENT_MESSAGE_BYTES: usize = 32 << 20;
+const SCARCE_UNSENT_MESSAGE_BYTES: usize = 256 << 10;
 /// The free limit is this divided among the requests in flight, within the two bounds below.
 const FREE_REPLY_POOL_BYTES: usize = 32 << 20;
 const MIN_FREE_REPLY_BYTES: usize = 4 << 10;
@@ -97,6 +100,16 @@ impl Holdings {
     #[inline]
     pub fn has_too_much_input(&self) -> bool {
         self.input > MAX_INPUT_BYTES
+    }
+
+    /// Whether a subscriber with this much unsent may be given a message. Messages cannot wait for room,
+    /// so otherwise it is dropped, as in Redis.
+    pub fn admits_message(&self, unsent_bytes: usize, message_bytes: usize) -> bool {
+        match self.replies {
+            held if held < MAX_REPLY_BYTES / 2 => unsent_bytes <= MAX_UNSENT_MESSAGE_BYTES,
+            held if held < MAX_OVERSHOT_REPLY_BYTES => unsent_bytes <= SCARCE_UNSENT_MESSAGE_BYTES,
+            _ => unsent_bytes + message_bytes <= Holdings::ALLOWANCE.replies,
+        }
     }
 
     /// A longer reply must leave more room free, so that long ones never keep out shorter ones.

@@ -5,7 +5,7 @@ use tidemark_command::reply::Item;
 use tidemark_command::{Database, slot_of};
 use tidemark_proto::seeds_ticket;
 
-use super::catalog::{self, Feature, REDIS_VERSION, Verb};
+use super::catalog::{self, EVENTS, PUBLISHED_EVENTS, REDIS_VERSION, Verb};
 use super::chain::is_chain_word;
 use super::conversation::{Conversation, Keyword, Step, Turn, integer};
 use super::data::Transaction;
@@ -70,6 +70,13 @@ impl Conversation {
             (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
                 catalog::config(&mut self.reply(), turn, names);
             }
+            (Verb::Config, [set, name, classes]) if is(set, "SET") && is(name, EVENTS) => {
+                if !classes.iter().all(|class| PUBLISHED_EVENTS.as_bytes().contains(class)) {
+                    let why = "the only keyspace events are expiries; ask for Ex, Kx or KEx";
+                    return Err(Refusal::other(why));
+                }
+                self.reply().ok();
+            }
             (Verb::Config, [other, ..]) => return Err(Refusal::subcommand("CONFIG", other)),
             (Verb::Cluster, [slot, key]) if is(slot, "KEYSLOT") => {
                 self.reply().int(slot_of(key));
@@ -88,13 +95,14 @@ impl Conversation {
             (Verb::Tidemark, _) if self.is_stranger() => return Err(Refusal::NoAuth),
             (Verb::Tidemark, [seeds]) if is(seeds, "SEEDS") => return self.seeds(turn),
             (Verb::Tidemark, [other, ..]) => return Err(Refusal::subcommand("TIDEMARK", other)),
-            (Verb::WaitAof, _) if self.port == Port::Session => {
-                return Err(Feature::Wait.refusal(args[0]));
+            (Verb::Wait | Verb::WaitAof, _) if verb == Verb::Wait || self.port == Port::Session => {
+                let name = if verb == Verb::Wait { "wait" } else { "waitaof" };
+                let advice = "use SESSION WAIT to wait for commit";
+                return Err(Refusal::Other(format!("'{name}' is not supported: {advice}")));
             }
             (Verb::WaitAof, [local, replicas, timeout_ms]) => {
                 return self.start_wait(turn, Wait::of_waitaof(local, replicas, timeout_ms)?);
             }
-            (Verb::Unsupported(feature), _) => return Err(feature.refusal(args[0])),
             // A web page can make a browser post to a local port, with commands for a body.
             (Verb::Http, _) => (self.is_over, self.is_broken) = (true, true),
             _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
@@ -190,10 +198,11 @@ impl Conversation {
     }
 
     /// The session stays, or this would be a way round a rollback.
-    fn reset(&mut self, turn: &Turn) {
+    fn reset(&mut self, turn: &mut Turn) {
+        turn.topics.remove_all(turn.id);
         (self.transaction, self.refused_setups, self.client_name, self.protocol) =
             Default::default();
-        (self.watched, self.database) = Default::default();
+        (self.watched, self.database, self.subscriber) = Default::default();
         if !self.is_stranger() {
             self.require_password(turn.config, turn.now.time);
         }

@@ -5,6 +5,8 @@
 //! the connection [`wants_input`](Gateway::wants_input), and closes it if it
 //! [`is_finished`](Gateway::is_finished).
 
+mod messages;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
 use super::scripts::Sources;
 use super::shared::{Share, Shared};
+use super::topics::Topics;
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
 /// replies keep another's command waiting and it can ask for them again.
@@ -74,6 +77,10 @@ pub struct Gateway {
     spare: SpareBuffers,
     shared: Arc<Shared>,
     blocked: Share,
+    topics: Topics,
+    starting: Share,
+    /// Until when it asks all threads to hold `PUBLISH` back.
+    starting_until: Option<Time>,
     sources: Sources,
 }
 
@@ -94,6 +101,9 @@ impl Gateway {
             spare: SpareBuffers::default(),
             shared: Arc::default(),
             blocked: Share::default(),
+            topics: Topics::default(),
+            starting: Share::default(),
+            starting_until: None,
             sources: Sources::default(),
         }
     }
@@ -177,6 +187,7 @@ impl Gateway {
             self.slot(id).connection.wake_blocked();
             self.wake(id);
         }
+        self.take_messages(core);
         for _ in 0..self.ready.len() {
             let id = self.ready.pop_front().expect("counted");
             self.give_turn(now, core, id);
@@ -184,6 +195,7 @@ impl Gateway {
         // Some requests are refused as they are submitted.
         self.take_completions(now, core);
         core.apply_withdrawals();
+        self.send_subscriptions(now.time, core);
         self.blocked.set(&self.shared.blocked_clients, core.blocked());
         self.scratch.clear();
         self.scratch.shrink_to(KEPT_SCRATCH_BYTES);
@@ -191,7 +203,10 @@ impl Gateway {
 
     /// When to call [`advance`](Self::advance) again, if nothing happens sooner.
     pub fn next_deadline(&self) -> Option<Time> {
-        if self.ready.is_empty() { self.alarms.first().map(|&(at, _)| at) } else { Some(Time(0)) }
+        if !self.ready.is_empty() || self.topics.has_ended() {
+            return Some(Time(0));
+        }
+        self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.starting_until).min()
     }
 
     /// How many requests have come back so far.
@@ -240,6 +255,7 @@ impl Gateway {
         let slot = self.slots[id.0].take().filter(|slot| slot.connection.is_finished());
         let slot = slot.expect("only a finished connection is removed");
         self.holdings = self.holdings - slot.holdings;
+        self.topics.remove_all(id);
         if let Some(at) = slot.alarm {
             self.alarms.remove(&(at, id));
         }
@@ -288,7 +304,7 @@ impl Gateway {
         core: &'a mut Core<Tag>,
         id: ConnectionId,
     ) -> (&'a mut Slot, Turn<'a>) {
-        let Gateway { config, shared, slots, scratch, spare, sources, .. } = self;
+        let Gateway { config, shared, topics, slots, scratch, spare, sources, .. } = self;
         let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
         let deadline = now.time + config.op_timeout;
         let holdings = self.holdings;
@@ -302,6 +318,7 @@ impl Gateway {
             core,
             config,
             shared,
+            topics,
             scratch,
             spare,
             sources,

@@ -488,10 +488,9 @@ fn encode_token_call(
             return Err(Refusal::WatchedWithToken);
         }
         (Some(transaction), _) => transaction.encode(turn.scratch, database)?,
-        (None, None | Some(Verb::Ping | Verb::Echo | Verb::Blocking)) => {
+        (None, None | Some(Verb::Ping | Verb::Echo | Verb::Blocking | Verb::Publish)) => {
             encode(turn.scratch, database, args)?
         }
-        (None, Some(Verb::Unsupported(feature))) => return Err(feature.refusal(args[0])),
         // A stock client repeats only what was unanswered, so the whole may have run before.
         (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),
         (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),

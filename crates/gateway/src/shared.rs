@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 pub struct Shared {
     /// How many connections wait in a blocking command.
     pub(super) blocked_clients: AtomicUsize,
+    /// How many threads have just begun to connect to the workers for their first subscription.
+    pub(super) starting_listeners: AtomicUsize,
 }
 
 /// What one thread has added to a shared count.

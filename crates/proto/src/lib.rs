@@ -13,6 +13,7 @@ mod eras;
 mod frame;
 mod join;
 mod links;
+mod listening;
 mod mark;
 mod message;
 pub mod problems;
@@ -43,6 +44,7 @@ pub use frame::{
 };
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
+pub use listening::{Delivery, Listen, Published};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
     ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator,

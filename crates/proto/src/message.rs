@@ -11,9 +11,9 @@ use tidemark_dpr::{
 
 use crate::{
     Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed, Job,
-    Join, LastReports, LogCheck, Lost, Message, Outline, ProgressReport, Readings, RenewalRequest,
-    RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps, Survey, Term, Verdict,
-    WaiterId, WorkerId,
+    Join, LastReports, Listen, LogCheck, Lost, Message, Outline, ProgressReport, Published,
+    Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps,
+    Survey, Term, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -76,6 +76,10 @@ pub enum TrustedToWorker {
     BackupAsk(BackupAsk),
     /// This blocked command is over. It is only a hint, and may be lost.
     StopWaiting(WaiterId),
+    /// On a link for messages. It is answered by `Pong`.
+    Ping,
+    /// It is answered by `Listening`.
+    Listen(Listen),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +93,9 @@ pub enum WorkerToClient {
     ChainClosed(ChainClosed),
     /// This blocked command should be sent again.
     Wake(WaiterId),
+    Pong,
+    Listening,
+    Published(Vec<Published>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -75,6 +75,13 @@ impl Changes {
         self.undo.messages.push(message);
     }
 
+    pub(crate) fn note_unpublished_expiry(&mut self) {
+        let moment = self.audience.get().moment();
+        if !self.undo.messages.last().is_some_and(|last| last.marks_loss_at(moment)) {
+            self.publish(Message::of_unpublished_expiries(moment));
+        }
+    }
+
     #[inline]
     pub fn redo_len(&self) -> usize {
         self.redo.len()

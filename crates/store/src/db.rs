@@ -282,9 +282,7 @@ impl<'s> Db<'s> {
         if self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms) {
             // The key goes even if that is too much work. The next charge then fails too.
             _ = self.write(key, Effect::Delete);
-            if self.are_expiries_published() {
-                self.publish_expiry(key.name);
-            }
+            self.note_expiry(key.name, self.are_expiries_published());
         } else if !self.is_refused() && !planted("read a field past its deadline") {
             _ = self.expire_fields(key, field_expiry::REMOVED_IN_PASSING);
         }
@@ -351,6 +349,14 @@ impl<'s> Db<'s> {
         self.database() != Database::SCRIPTS && self.audience().get().wants_notifications()
     }
 
+    fn note_expiry(&mut self, name: &[u8], is_published: bool) {
+        if is_published {
+            self.publish_expiry(name)
+        } else {
+            self.changes.note_unpublished_expiry()
+        }
+    }
+
     /// The key has gone whatever this costs, so only the next charge can be refused.
     #[cold]
     fn publish_expiry(&mut self, name: &[u8]) {
@@ -362,6 +368,8 @@ impl<'s> Db<'s> {
             };
             if self.audience().get().publish(0, &mut message, charge).is_ok() {
                 self.changes.publish(message);
+            } else {
+                self.changes.note_unpublished_expiry();
             }
             self.count(spent.get());
         }
@@ -542,9 +550,7 @@ impl<'s> Db<'s> {
                 let (key, member) = (Key::hashed(&name, hash), &MemberKey::NONE);
                 let at = Located { key, place: Some(place), member };
                 changes.make(self.keyspace, at, Effect::Delete);
-                if are_published {
-                    self.publish_expiry(&name);
-                }
+                self.note_expiry(&name, are_published);
             }
             if self.charge(work).is_err() {
                 return;

@@ -39,10 +39,7 @@ For all of them:
   of `SCAN` or its relatives stays good across both, and across a move of its shard. It means
   nothing to a cluster that was restored, copied or rewound, or that has a new key for tokens.
 
-Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`. The server also refuses these, though they are
-described below:
-
-- Messages.
+Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`.
 
 ## Too much work
 

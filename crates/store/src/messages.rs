@@ -5,6 +5,8 @@
 //!
 //! The expiry of a key is published too, as by a Redis with `notify-keyspace-events KEx`. Nobody has
 //! turned that on, so only a subscription whose name begins with `__key` hears of it.
+//! An expiry that is not published leaves a mark among the messages, in case such a subscriber exists
+//! and the worker has yet to hear of it.
 //!
 //! A worker has one [`Audience`] for all of its shards, because a script on any shard may publish to any
 //! channel. A *listener* is one thread of a gateway.
@@ -35,21 +37,43 @@ pub struct Message {
     pub channel: Topic,
     pub payload: Vec<u8>,
     moment: Moment,
-    is_notification: bool,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    Client,
+    Expiry,
+    /// It stands for any number of them, and has no channel.
+    UnpublishedExpiries,
 }
 
 impl Message {
     pub(crate) fn new(channel: Topic, payload: Vec<u8>) -> Message {
-        Message { channel, payload, moment: 0, is_notification: false }
+        Message { channel, payload, moment: 0, origin: Origin::Client }
     }
 
     pub(crate) fn of_expiry(database: Database, key: &[u8]) -> [Message; 2] {
         let on = |class: &str, subject: &[u8], payload: &[u8]| {
             let name = [format!("__key{class}@{database}__:").as_bytes(), subject].concat();
             let message = Message::new(Topic { kind: TopicKind::Channel, name }, payload.to_vec());
-            Message { is_notification: true, ..message }
+            Message { origin: Origin::Expiry, ..message }
         };
         [on("space", key, b"expired"), on("event", b"expired", key)]
+    }
+
+    pub(crate) fn of_unpublished_expiries(moment: Moment) -> Message {
+        let empty = Message::new(Topic { kind: TopicKind::Channel, name: Vec::new() }, Vec::new());
+        Message { origin: Origin::UnpublishedExpiries, moment, ..empty }
+    }
+
+    /// Whether its recipients are those who may have missed something.
+    pub fn marks_loss(&self) -> bool {
+        self.origin == Origin::UnpublishedExpiries
+    }
+
+    pub(crate) fn marks_loss_at(&self, moment: Moment) -> bool {
+        self.marks_loss() && self.moment == moment
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
@@ -150,10 +174,19 @@ impl Subscriptions {
     }
 
     pub(crate) fn wants_notifications(&self) -> bool {
-        let from_prefix = (Bound::Included(NOTIFICATION_PREFIX), Bound::Unbounded);
-        self.topics.iter().any(|topics| {
-            let first = topics.range::<[u8], _>(from_prefix).next();
-            first.is_some_and(|(name, _)| name.starts_with(NOTIFICATION_PREFIX))
+        self.notification_topics().next().is_some()
+    }
+
+    pub(crate) fn moment(&self) -> Moment {
+        self.moment
+    }
+
+    fn notification_topics(&self) -> impl Iterator<Item = Match<'_>> {
+        [TopicKind::Channel, TopicKind::Pattern].into_iter().flat_map(|kind| {
+            let from_prefix = (Bound::Included(NOTIFICATION_PREFIX), Bound::Unbounded);
+            let topics = self.topics[kind as usize].range::<[u8], _>(from_prefix);
+            let topics = topics.take_while(|(name, _)| name.starts_with(NOTIFICATION_PREFIX));
+            topics.map(move |(name, listeners)| (kind, &name[..], listeners))
         })
     }
 
@@ -167,17 +200,20 @@ impl Subscriptions {
 
     fn matching(
         &self,
-        Message { channel, is_notification, .. }: &Message,
+        Message { channel, origin, .. }: &Message,
         is_wanted: impl Fn(&Listeners) -> bool,
         charge: impl Fn(usize) -> Result<(), Refusal>,
     ) -> Result<Vec<Match<'_>>, Refusal> {
+        if *origin == Origin::UnpublishedExpiries {
+            return Ok(self.notification_topics().collect());
+        }
         let exact = self.topics[channel.kind as usize].get_key_value(&channel.name);
         let mut found = Vec::from_iter(exact.map(|(name, it)| (channel.kind, &name[..], it)));
         if channel.kind == TopicKind::Channel {
             for (pattern, listeners) in &self.topics[TopicKind::Pattern as usize] {
                 charge(cost::VISIT)?;
                 if is_wanted(listeners)
-                    && (!is_notification || pattern.starts_with(NOTIFICATION_PREFIX))
+                    && (*origin == Origin::Client || pattern.starts_with(NOTIFICATION_PREFIX))
                     && matches_within(pattern, &channel.name, |steps| {
                         charge(steps * cost::MATCH_STEP)
                     })?

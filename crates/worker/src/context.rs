@@ -10,6 +10,7 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClientId, ClusterId, ShardId, Time, Timers, Version};
 use tidemark_membership::Uplink;
 use tidemark_proto::{Ack, Job, Link, Links, RestoreId, Trust, View};
+use tidemark_store::Audience;
 
 use super::WorkerConfig;
 use super::disk::{DiskTask, Inventory, Work};
@@ -58,6 +59,8 @@ pub(super) struct Context {
     pub uplink: Uplink,
     pub disk: DiskQueue,
     pub garbage: Garbage,
+    /// Who is subscribed to what.
+    pub audience: Audience,
     pub timers: Timers<Timer>,
 }
 
@@ -96,6 +99,7 @@ impl Context {
             uplink: Uplink::new(&config.coordinators, config.relays.clone(), config.disk.cluster),
             disk: DiskQueue { tasks: VecDeque::new(), files, bytes_read: 0, progress: (0, None) },
             garbage: Vec::new(),
+            audience: Audience::default(),
             timers,
             config,
         }

@@ -16,6 +16,7 @@
 //! | [`Compactor`], [`Space`], [`Scrubber`] | Keep the files short and the disks from filling, and have the files read back |
 //! | [`Reporter`] | Tell the leader what is persisted, and how the shards are doing |
 //! | [`Subscribers`] | Pass the view on to clients |
+//! | [`Publisher`] | Hands committed messages to the gateways that have subscribers |
 //! | [`Witness`], [`Backups`], [`Shutdown`] | Keep the leader's record, feed backups, and stop cleanly |
 
 mod backlog;
@@ -34,6 +35,7 @@ mod messages;
 mod ownership;
 pub mod payload;
 mod preloads;
+mod publisher;
 mod remote_preloads;
 mod reporting;
 mod requests;
@@ -66,6 +68,7 @@ use self::disk::Done;
 pub use self::disk::{DiskDone, DiskJob, DiskTask, Disks, Finished, ShardDisk};
 pub use self::log_checks::LogReader;
 use self::ownership::Ownership;
+use self::publisher::Publisher;
 use self::reporting::{Reporter, Sources};
 use self::requests::{Batch, Requests};
 use self::shard::Shard;
@@ -99,6 +102,7 @@ pub struct Worker {
     scrubber: Scrubber,
     reporter: Reporter,
     subscribers: Subscribers,
+    publisher: Publisher,
     witness: Witness,
     backups: Backups,
     shutdown: Shutdown,
@@ -122,6 +126,7 @@ impl Worker {
             scrubber: Scrubber::new(now.time + config.tuning.scrub_every),
             reporter: Reporter::default(),
             subscribers: Subscribers::default(),
+            publisher: Publisher::default(),
             witness: Witness::default(),
             backups: Backups::default(),
             shutdown: Shutdown::default(),
@@ -340,6 +345,9 @@ impl Worker {
         if self.cx.timers.take(Timer::Chains, now.time) {
             self.chains.tick(&mut self.cx, now, &mut self.requests);
         }
+        if self.publisher.take_news(&self.cx.audience) {
+            self.hasten_messages(now.time);
+        }
         if self.cx.timers.take(Timer::SnapshotStep, now.time) {
             self.compactor.step(&mut self.cx, now.time);
         }
@@ -371,6 +379,16 @@ impl Worker {
         self.reporter.report(cx, both_clocks, sources);
         self.backups.drain_taps(cx, now);
         self.cut_off_slow_backup(now);
+    }
+
+    /// Asks for an early commit of versions that hold messages, as a waiting session would.
+    fn hasten_messages(&mut self, now: Time) {
+        let cx = &mut self.cx;
+        if planted("publish before the commit") {
+            self.publisher.send_early(cx);
+        } else if let Some(worldline) = cx.view.as_ref().map(|view| view.frontier.worldline) {
+            self.reporter.handle_awaited(cx, now, worldline, cx.highest);
+        }
     }
 
     fn serve_uplink(&mut self, now: Time) {
@@ -408,6 +426,9 @@ impl Worker {
     }
 
     fn do_chores(&mut self, now: Now) {
+        while let Some(link) = self.publisher.too_far_behind(now.time) {
+            self.close(now.time, link);
+        }
         let cx = &mut self.cx;
         cx.uplink.tick(now.time, cx.view.as_ref(), cx.is_stopping, &mut cx.links);
         self.serve_uplink(now.time);

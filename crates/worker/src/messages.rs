@@ -21,6 +21,7 @@ impl Worker {
         self.early_hellos.remove(&link);
         self.witness.forget(link);
         self.chains.handle_closed(&mut self.cx, now, link);
+        self.publisher.forget(&self.cx.audience, link);
         self.requests.waiters.forget_link(&mut self.cx, link);
         self.backups.forget(&mut self.cx, link);
         self.replication.handle_closed(&mut self.cx, now, link);
@@ -113,6 +114,12 @@ impl Worker {
             TrustedToWorker::StopWaiting(waiter) => {
                 if let Some(client) = visitor.client {
                     self.requests.waiters.remove(cx, link, (client, waiter));
+                }
+            }
+            TrustedToWorker::Ping => self.publisher.handle_ping(cx, now, link),
+            TrustedToWorker::Listen(listen) => {
+                if let Some(client) = visitor.client {
+                    self.publisher.handle_listen(cx, now, link, client, listen);
                 }
             }
             TrustedToWorker::Restoring(id) => {
@@ -261,6 +268,7 @@ impl Worker {
             self.reporter.handle_new_worldline();
         }
         self.ownership.follow_cut(cx, now, is_new_worldline);
+        self.publisher.send(cx);
         if is_new_worldline {
             self.compactor.handle_rollback(cx);
         }

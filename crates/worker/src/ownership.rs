@@ -182,7 +182,8 @@ impl Ownership {
         }
         loaded.store.seed_draws(view.token_key.draw_seed(id, cx.config.member.incarnation, now));
         let data = (loaded.store, loaded.receipts);
-        let mut shard = Shard::new(id, placement.epoch, data, versions, writer);
+        let mut shard =
+            Shard::new(id, placement.epoch, data, versions, writer).with_audience(&cx.audience);
         shard.losses = Losses::since(view.frontier.worldline);
         shard.tail = self.tail.is_some().then(Default::default);
         place(&mut shard, placement, now);

@@ -45,7 +45,6 @@ impl<'a> Run<'a> {
 
     pub fn parse(commands: &'a [u8]) -> Result<Run<'a>, CommandError> {
         let (first, mut unread) = Command::parse(commands)?;
-        first.check_served()?;
         let mut run = Run { rest: unread, ..Run::of(first) };
         while !unread.is_empty() {
             run.count += 1;
@@ -53,7 +52,6 @@ impl<'a> Run<'a> {
                 return Err(CommandError::TooMany(MAX_RUN_COMMANDS));
             }
             let (command, after) = Command::parse(unread)?;
-            command.check_served()?;
             run.is_write |= command.is_write();
             run.may_grow |= command.may_grow();
             unread = after;

@@ -679,15 +679,6 @@ fn a_run_that_is_too_much_together_is_undone_whole() {
 }
 
 #[test]
-fn a_command_that_the_server_cannot_serve_is_refused_with_its_run() {
-    let mut rig = Rig::serving(usize::MAX);
-    let (outcome, why) = rig.turn(Time(0), &[rig.request(1, "incr a;publish news x")]).remove(0);
-    assert_eq!(outcome, Outcome::Invalid);
-    assert!(why.starts_with(b"ERR 'publish' is not supported"));
-    assert_eq!(rig.ask(2, "dbsize"), Some(Reply::Int(0)));
-}
-
-#[test]
 fn neither_one_request_nor_one_turn_goes_far_past_the_memory_limit() {
     const LIMIT: usize = 8 << 20;
     let mut rig = Rig::serving(usize::MAX);

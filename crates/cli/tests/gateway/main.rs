@@ -9,6 +9,7 @@ mod common;
 mod databases;
 mod faults;
 mod limits;
+mod messages;
 mod ports;
 mod raw;
 mod receipts;

@@ -53,7 +53,7 @@ impl<S: Read + Write> Raw<S> {
             |count: usize| (0..count).map(|_| self.read()).collect::<Vec<_>>().join(" ");
         match (&line[..1], line[1..].parse()) {
             ("*", Ok(count)) => format!("[{}]", several(count)),
-            ("~", Ok(count)) => format!("~[{}]", several(count)),
+            (kind @ ("~" | ">"), Ok(count)) => format!("{kind}[{}]", several(count)),
             ("%", Ok(count)) => format!("{{{}}}", several(2 * count)),
             ("$" | "=", Ok(length)) => {
                 let mut bytes = vec![0; length + 2];

@@ -121,6 +121,11 @@ impl<'a> Writer<'a> {
         self.count(b'*', count)
     }
 
+    /// Begins something that no command asked for.
+    pub fn push(&mut self, count: usize) -> &mut Self {
+        self.count(if self.protocol == Protocol::Resp3 { b'>' } else { b'*' }, count)
+    }
+
     pub fn map(&mut self, count: usize) -> &mut Self {
         self.item(Item::Map(count))
     }

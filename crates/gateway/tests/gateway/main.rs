@@ -6,6 +6,7 @@ mod bounds;
 mod chains;
 mod halt;
 mod intake;
+mod messages;
 mod order;
 mod overlap;
 mod plain;

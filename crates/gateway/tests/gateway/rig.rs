@@ -8,13 +8,13 @@ use std::time::Duration;
 use tidemark_client_core::Core;
 use tidemark_command::{Command, Reply, chain};
 use tidemark_dpr::{
-    ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, Time, WallTime,
+    ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, ShardId, Time, WallTime,
 };
 use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_proto::{
     BlockingHead, ClientToWorker, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node,
-    Outcome, Phase, Placement, Release, Revision, Settings, TokenKey, TrustedToWorker, View,
-    WorkerToClient,
+    Outcome, Phase, Placement, Published, Release, Revision, Settings, TokenKey, TrustedToWorker,
+    View, WorkerToClient,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -30,6 +30,8 @@ pub struct Rig {
     view: View,
     feed: Option<Link>,
     asked: u64,
+    /// The link on which the gateway has last asked for messages, and the answers that it is owed.
+    listener: Option<(Link, Vec<WorkerToClient>)>,
     /// Frames that the worker has not answered.
     requests: VecDeque<(Link, Vec<u8>)>,
     pub releases: Vec<Release>,
@@ -70,6 +72,7 @@ impl Rig {
             view: first_view(),
             feed: None,
             asked: 0,
+            listener: None,
             requests: VecDeque::new(),
             releases: Vec::new(),
             ran: 0,
@@ -359,6 +362,21 @@ impl Rig {
         }
     }
 
+    /// The worker answers all that the gateway has asked about messages.
+    pub fn answer_listener(&mut self) {
+        while let Some((link, answers)) = self.listener.take() {
+            for answer in answers {
+                self.core.handle_event(self.now, Event::Received(link, answer.to_frame()));
+            }
+            self.settle();
+        }
+    }
+
+    fn owe(&mut self, link: Link, answer: WorkerToClient) {
+        self.listener.take_if(|(earlier, _)| *earlier != link);
+        self.listener.get_or_insert((link, Vec::new())).1.push(answer);
+    }
+
     fn tell(&mut self, message: &WorkerToClient) {
         self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), message.to_frame()));
         self.settle();
@@ -375,6 +393,14 @@ impl Rig {
                 (Some(ClientToWorker::Subscribe), _) => self.feed = Some(link),
                 (Some(ClientToWorker::Confirm(number)), _) => self.asked = number,
                 (_, Some(TrustedToWorker::Release(releases))) => self.releases.extend(releases),
+                (_, Some(TrustedToWorker::Ping)) => self.owe(link, WorkerToClient::Pong),
+                (_, Some(TrustedToWorker::Listen(_))) => {
+                    let quiet =
+                        |shard| Published { shard, after: 0, through: 0, deliveries: Vec::new() };
+                    let stretches = ShardId::all(SHARDS).map(quiet).collect();
+                    self.owe(link, WorkerToClient::Published(stretches));
+                    self.owe(link, WorkerToClient::Listening);
+                }
                 _ => {}
             },
             Frame::Reply(_) => unreachable!("a client sends no replies"),

@@ -180,9 +180,8 @@ fn what_stock_clients_try_as_they_connect_may_be_refused_and_stops_nothing() {
         "CLIENT CAPA redirect",
         "CLUSTER NODES",
         "SENTINEL MASTERS",
-        "CONFIG SET notify-keyspace-events Ex",
+        "CONFIG SET notify-keyspace-events KEA",
         "ASKING",
-        "SUBSCRIBE __Booksleeve_MasterChanged",
     ] {
         on_each_port(|rig, id| {
             assert!(rig.say(id, probe).starts_with('-'), "{probe}");

@@ -86,7 +86,6 @@ impl Requests {
             && (frame.decode().token.is_none() || trust == Trust::Peer)
             && let Some(shard) = cx.shards.get(frame.decode().shard)
             && let Some(command) = Command::parse_lone(frame.commands)
-            && command.check_served().is_ok()
             && !is_misrouted(command, shard.id, view.settings.shards)
         {
             let run = Run::of(command).with_slot_limit(limits_slots);

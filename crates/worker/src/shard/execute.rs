@@ -135,6 +135,7 @@ impl Shard {
             || self.bound.is_raised()
             || (run.may_grow && budget.shard_share_bytes.is_some() && !is_spared);
         let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
+        self.changes.publisher = pending.client.process();
         let mut limits = budget.limits(is_final, || self.store.memory_bytes());
         limits.reply_bytes = limits.reply_bytes.min(frame.decode().reply_limit.bytes());
         // A busy queue nearly always has a promise, so a write does not wait for those without end.
@@ -282,7 +283,8 @@ impl Shard {
     pub fn begin_unlogged(&mut self, now: Time, after: Option<Edge>) -> Box<Changes> {
         // First, so that no version is sealed while its changes are set aside.
         after.into_iter().for_each(|after| self.advance_to(after.version, now));
-        Box::new(std::mem::take(&mut self.changes))
+        let empty = Changes::with_audience(self.changes.audience().clone());
+        Box::new(std::mem::replace(&mut self.changes, empty))
     }
 
     /// Says whether the read changed nothing. One that did, as by finding a key past its deadline,

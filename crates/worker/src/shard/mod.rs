@@ -20,7 +20,7 @@ use tidemark_dpr::{
 };
 use tidemark_log::{Footprint, RunningHash, Writer};
 use tidemark_proto::{CopyState, Revision, ShardState, Stage};
-use tidemark_store::{Changes, Store, Undo};
+use tidemark_store::{Audience, Changes, Store, Undo};
 
 use self::adoption::Adoption;
 use self::bound::Bound;
@@ -33,6 +33,7 @@ use super::disk::Recovered;
 use super::import::Import;
 use super::load_meter::LoadMeter;
 use super::payload::pack;
+use super::publisher::Outbox;
 use super::run::Run;
 use super::tail::shard_tail::{OpenVersion, ShardTail};
 use super::tail::{Base, SavedVersion};
@@ -103,6 +104,7 @@ pub(super) struct Shard {
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,
     pub import: Option<Import>,
+    pub outbox: Outbox,
     pub load_meter: LoadMeter,
     pub bound: Bound,
     /// Shares out the room for new chains in the same way.
@@ -159,6 +161,7 @@ impl Shard {
             retiring: None,
             tap: None,
             import: None,
+            outbox: Outbox::default(),
             load_meter: LoadMeter::default(),
             bound: Bound::default(),
             chain_bound: Bound::default(),
@@ -170,6 +173,10 @@ impl Shard {
             receipt_bytes: 0,
             counts: Counts::default(),
         }
+    }
+
+    pub fn with_audience(self, audience: &Audience) -> Shard {
+        Shard { changes: Changes::with_audience(audience.clone()), ..self }
     }
 
     /// A shard with a dead process's versions and no data, unless its blocks are not the ones that
@@ -382,7 +389,8 @@ impl Shard {
 
     pub fn commit(&mut self, version: Version, garbage: &mut Garbage) {
         let (held_bytes, floor) = (self.versions.sealed_bytes(), self.receipts.chains().floor());
-        self.versions.commit(version, |undo| {
+        self.versions.commit(version, |mut undo| {
+            self.outbox.messages.extend(undo.store.take_messages());
             long_turn::expect(undo.store.bytes() + undo.receipts.bytes());
             self.receipts.commit(&undo.receipts);
             if undo.store.is_heavy() {
@@ -401,6 +409,14 @@ impl Shard {
             }
         }
         self.writer.commit(self.versions.committed_position());
+    }
+
+    /// Lets the messages that are not committed be sent too.
+    pub fn release_messages(&mut self) {
+        let sealed: Vec<_> =
+            self.versions.undos().map(|(_, it)| it.store.take_messages()).collect();
+        let oldest_first = sealed.into_iter().rev().chain([self.changes.take_messages()]);
+        self.outbox.messages.extend(oldest_first.flatten());
     }
 
     /// How many of its answers a rollback to `version` takes back.

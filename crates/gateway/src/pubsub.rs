@@ -1,0 +1,154 @@
+//! A connection's part in publishing and subscribing.
+//!
+//! The replies to `SUBSCRIBE` and its relatives are held until the workers have confirmed the change. So
+//! whatever is published after a client has read one is counted and delivered accordingly.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidemark_command::reply::Item;
+use tidemark_command::{SHOWN_BYTES, Topic, TopicKind, shown};
+use tidemark_proto::Delivery;
+
+use super::catalog::Verb;
+use super::conversation::{Conversation, Step, Turn};
+use super::limits::Holdings;
+use super::refusal::Refusal;
+use super::resp::{Protocol, Writer};
+
+/// Further changes wait while this much is held.
+const MAX_HELD_BYTES: usize = 64 << 10;
+
+impl Conversation {
+    /// Gives the outcome of any command from a subscriber that does not go the usual way.
+    #[cold]
+    pub fn as_subscriber(
+        &mut self,
+        verb: Option<Verb>,
+        args: &[&[u8]],
+    ) -> Option<Result<Step, Refusal>> {
+        let subscriber = self.subscriber.as_ref()?;
+        let is_unconfirmed = subscriber.is_unconfirmed();
+        match (verb, args) {
+            _ if subscriber.held_bytes() > MAX_HELD_BYTES => Some(Ok(Step::Later)),
+            (Some(Verb::Subscribe(_)), [_, _, ..]) | (Some(Verb::Unsubscribe(_)), _) => None,
+            _ if is_unconfirmed => Some(Ok(Step::Later)),
+            _ if self.protocol == Protocol::Resp3 => None,
+            (Some(Verb::Ping), [_] | [_, _]) => {
+                self.reply().array(2).bulk("pong").bulk(args.get(1).copied().unwrap_or_default());
+                Some(Ok(Step::Taken))
+            }
+            (Some(Verb::Subscribe(_) | Verb::Ping | Verb::Quit | Verb::Reset), _) => None,
+            _ => Some(Err(Refusal::Other(format!(
+                "Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are \
+                 allowed in this context",
+                shown(args[0], SHOWN_BYTES).to_ascii_lowercase()
+            )))),
+        }
+    }
+
+    pub fn subscribe(
+        &mut self,
+        turn: &mut Turn,
+        kind: TopicKind,
+        names: &[&[u8]],
+    ) -> Result<Step, Refusal> {
+        let is_held = self.subscriber.as_ref().is_some_and(|it| it.is_unconfirmed());
+        if !self.is_idle() {
+            return Ok(Step::Later);
+        }
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        if let Err(refusal) = turn.topics.check_room(names) {
+            return if is_held { Ok(Step::Later) } else { Err(refusal) };
+        }
+        let (subscriber, mut replies) = (self.subscriber.get_or_insert_default(), Vec::new());
+        for &name in names {
+            let is_new =
+                turn.topics.add(turn.id, Topic { kind, name: name.to_vec() }, turn.core.listener());
+            subscriber.counts[kind as usize] += usize::from(is_new);
+            let mut reply = Writer::new(&mut replies, self.protocol);
+            reply.push(3).bulk(word(kind, "subscribe")).bulk(name).int(subscriber.count(kind));
+        }
+        Ok(self.hold(turn, &replies))
+    }
+
+    /// With no names, it ends all of that kind.
+    pub fn unsubscribe(&mut self, turn: &mut Turn, kind: TopicKind, names: &[&[u8]]) -> Step {
+        if !self.is_idle() {
+            return Step::Later;
+        }
+        let topics: Vec<_> = match names {
+            [] => turn.topics.of(turn.id).filter(|it| it.kind == kind).cloned().collect(),
+            _ => names.iter().map(|name| Topic { kind, name: name.to_vec() }).collect(),
+        };
+        let (subscriber, mut replies) = (self.subscriber.get_or_insert_default(), Vec::new());
+        let (mut reply, word) =
+            (Writer::new(&mut replies, self.protocol), word(kind, "unsubscribe"));
+        if topics.is_empty() {
+            reply.push(3).bulk(&word).item(Item::Nil).int(subscriber.count(kind));
+        }
+        for topic in topics {
+            subscriber.counts[kind as usize] -= usize::from(turn.topics.remove(turn.id, &topic));
+            reply.push(3).bulk(&word).bulk(topic.name).int(subscriber.count(kind));
+        }
+        self.hold(turn, &replies)
+    }
+
+    fn hold(&mut self, turn: &mut Turn, replies: &[u8]) -> Step {
+        let held = self.subscriber.get_or_insert_default().held.get_or_insert_default();
+        held.0 = turn.topics.await_changes(turn.id, turn.core.listener());
+        held.1.extend_from_slice(replies);
+        Step::Taken
+    }
+
+    /// Set while any reply must wait behind those that are held.
+    #[inline]
+    pub fn held_replies(&mut self) -> Option<&mut Vec<u8>> {
+        Some(&mut self.subscriber.as_mut()?.held.as_mut()?.1)
+    }
+
+    /// Sends the replies that were held, if their change has been confirmed.
+    #[inline]
+    pub fn release_confirmed(&mut self, turn: &mut Turn) {
+        let Some(subscriber) = &mut self.subscriber else { return };
+        let confirmed = turn.core.listener().confirmed();
+        if let Some((_, bytes)) = subscriber.held.take_if(|(change, _)| *change <= confirmed) {
+            self.output.tail().extend_from_slice(&bytes);
+        }
+        self.subscriber.take_if(|it| it.counts == [0; 3] && it.held.is_none());
+    }
+
+    /// Returns false if the subscriber is too far behind to be sent the message.
+    pub fn deliver(&mut self, topic: &Topic, delivery: &Delivery, holdings: Holdings) -> bool {
+        let Some(subscriber) = self.subscriber.as_mut().filter(|_| !self.is_over) else {
+            return true;
+        };
+        let unsent_bytes = self.output.bytes().len() + subscriber.held_bytes();
+        if !holdings.admits_message(unsent_bytes, delivery.bytes()) {
+            return false;
+        }
+        let out = subscriber.held.as_mut().map_or(self.output.tail(), |(_, bytes)| bytes);
+        let mut message = Writer::new(out, self.protocol);
+        match topic.kind {
+            TopicKind::Channel => message.push(3).bulk("message"),
+            TopicKind::Pattern => message.push(4).bulk("pmessage").bulk(&topic.name),
+            TopicKind::ShardChannel => message.push(3).bulk("smessage"),
+        };
+        message.bulk(&delivery.channel).bulk(&delivery.payload);
+        true
+    }
+
+    pub fn publish(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        // Many clients publish without waiting for the reply to a `SUBSCRIBE` on another connection.
+        // The subscription usually arrives first, but not if its thread has yet to connect to workers.
+        if turn.shared.starting_listeners.load(Relaxed) > 0 && !turn.is_overdue {
+            return Ok(Step::NeedsView);
+        }
+        self.data_command(turn, args)
+    }
+}
+
+fn word(kind: TopicKind, stem: &str) -> String {
+    ["", "p", "s"][kind as usize].to_owned() + stem
+}
