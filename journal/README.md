@@ -123,6 +123,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 153 | [Chains in the libraries](153-chains-in-the-libraries.md) |
 | 154 | [Half a million chains a second](154-half-a-million-chains.md) |
 | 163 | [Messages: delivered at commit, and a loss is noticed](163-messages.md) |
+| 164 | [Job queues through faults](164-job-queues-through-faults.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
 | 190 | [Redis and Valkey, as an expert would run them](190-redis-and-valkey-again.md) |
 | 191 | [One rule for failure](191-one-rule-for-failure.md) |

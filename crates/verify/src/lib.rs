@@ -3,4 +3,5 @@
 pub mod chaos;
 pub mod checker;
 pub mod history;
+pub mod queues;
 pub mod sim;

@@ -95,6 +95,11 @@ pub struct Args {
     /// Have a third of the keys be used through Lua scripts, some as streams or bitmaps
     #[arg(long)]
     scripts: bool,
+    // It is off because it takes processor time from the other clients. Turn it on after a change to
+    // those features (journal/164-job-queues-through-faults.md).
+    /// Add job queues on the fast and durable ports, with blocking commands, messages, scripts and WATCH
+    #[arg(long)]
+    queues: bool,
     // This puts shared connections under faults, and five such runs found no violation
     // (journal/28-bugs-found-on-real-processes.md). No gain was measured, and no reason is recorded
     // for leaving it off. Use it after changing I/O threads or trunks.
@@ -218,6 +223,7 @@ fn mix(args: &Args) -> Mix {
         is_flood: false,
         has_scripts: args.scripts,
         has_chains: args.chains,
+        has_queues: args.queues,
     };
     args.flood.map_or(mix, |requests| Mix {
         // A margin, for the sessions that are between requests at any instant.

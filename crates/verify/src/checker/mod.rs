@@ -27,6 +27,7 @@ use tidemark_dpr::{ShardId, Time};
 use crate::history::{
     Action, Ask, Disconnection, Event, Fault, History, Key, OpId, SessionKind, Value,
 };
+use crate::queues::{self, QueueTally};
 
 /// One broken promise tends to break thousands of operations. The rest are only counted.
 const MAX_SHOWN_PER_RULE: usize = 3;
@@ -43,6 +44,8 @@ pub enum Rule {
     LinearizableKeys,
     AnswerIsFinal,
     WholeOrNotAtAll,
+    /// The contract's section of that name.
+    Messages,
     /// An operation takes effect once in all, and a write's retry gives its original reply.
     ExactlyOnce,
     /// What got `TRYAGAIN` never runs.
@@ -94,6 +97,7 @@ pub struct Tally {
     pub whole_chains_unanswered: u64,
     /// Answered with a failed condition.
     pub refused_chains: u64,
+    pub queues: QueueTally,
     /// The most time between the first reply and the last send that one rollback cost a session.
     pub longest_loss_ms: u64,
 }
@@ -138,6 +142,7 @@ impl fmt::Display for Report {
                  {refused_chains} refused by a condition"
             )?;
         }
+        write!(f, "{}", self.tally.queues)?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
         match self.violations.len() as u64 + self.violations_not_shown {
             0 => f.write_str("no violation"),
@@ -166,7 +171,12 @@ pub fn check(history: &History) -> Report {
     keys.iter().for_each(|key| checker.check_key(key));
     checker.check_every_shard_commits();
     history.disconnections.iter().for_each(|it| checker.check_disconnection(it));
+    let (violations, queues) = queues::check(history);
+    checker.report.violations_not_shown +=
+        violations.len().saturating_sub(MAX_SHOWN_PER_RULE) as u64;
+    checker.report.violations.extend(violations.into_iter().take(MAX_SHOWN_PER_RULE));
     let tally = &mut checker.report.tally;
+    tally.queues = queues;
     (tally.operations, tally.keys) = (checker.ops.len() as u64, keys.len() as u64);
     checker.report
 }

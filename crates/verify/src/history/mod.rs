@@ -54,6 +54,8 @@ pub struct History {
     /// The faults that may break or stall a connection between a client and a gateway.
     pub outages: Vec<(Time, Time)>,
     pub disconnections: Vec<Disconnection>,
+    #[serde(default)]
+    pub queues: crate::queues::Ledger,
     /// How long after a fault's end it may still cause a rollback, or a request to time out.
     pub recovery: Duration,
     /// Whether sessions may have been idle, or clocks wrong, by more than the session TTL.
@@ -76,6 +78,7 @@ impl History {
             faults: Vec::new(),
             outages: Vec::new(),
             disconnections: Vec::new(),
+            queues: Default::default(),
             recovery: Duration::from_secs(5),
             may_expire: false,
             may_forget: false,

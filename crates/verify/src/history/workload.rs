@@ -215,6 +215,9 @@ pub struct Extras {
     #[serde(default)]
     pub has_scripts: bool,
     pub has_chains: bool,
+    /// Whether the [queue workload](crate::queues) runs beside this one.
+    #[serde(default)]
+    pub has_queues: bool,
 }
 
 /// One run's operations. Threads may share it.

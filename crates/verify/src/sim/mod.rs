@@ -36,6 +36,7 @@ use tidemark_dpr::probe::{self, Paths};
 use tidemark_node::OnCrash;
 
 pub use self::run::Summary;
+use crate::queues::QueueTally;
 
 thread_local! {
     /// The seed that this thread runs.
@@ -67,6 +68,11 @@ pub struct Args {
     /// Have a share of the operations be chains. A seed then tells a different story
     #[arg(long)]
     chains: bool,
+    // It is off because it takes processor time from the other clients. Turn it on after a change to
+    // those features (journal/164-job-queues-through-faults.md).
+    /// Add job queues, with blocking commands, messages, scripts and WATCH. That changes the story too
+    #[arg(long)]
+    queues: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -107,6 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         on_crash: args.on_crash,
         has_scripts: args.scripts,
         has_chains: args.chains,
+        has_queues: args.queues,
     };
     let started = Instant::now();
     let results = campaign.run(first..first.saturating_add(count));
@@ -163,6 +170,7 @@ pub struct Campaign {
     pub on_crash: OnCrash,
     pub has_scripts: bool,
     pub has_chains: bool,
+    pub has_queues: bool,
 }
 
 impl Default for Campaign {
@@ -175,6 +183,7 @@ impl Default for Campaign {
             on_crash: OnCrash::Rollback,
             has_scripts: false,
             has_chains: false,
+            has_queues: false,
         }
     }
 }
@@ -277,6 +286,8 @@ impl fmt::Display for Results {
                 "{whole} chains whole ({unanswered} unanswered), {refused} refused by a condition"
             )?;
         }
+        let queues = self.clean.values().map(|run| run.tally.queues);
+        write!(f, "{}", queues.fold(QueueTally::default(), |sum, run| sum + run))?;
         let mut healing: Vec<(Duration, u64)> =
             self.clean.iter().map(|(&seed, run)| (run.healed_in, seed)).collect();
         healing.sort_unstable();

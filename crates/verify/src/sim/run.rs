@@ -16,12 +16,14 @@ use super::players::auditor::Auditor;
 use super::players::native::GameServer;
 use super::players::operator::Operator;
 use super::players::plain::PlainClient;
+use super::players::queues::QueueClient;
 use super::players::redis::RedisClient;
 use super::players::shared::SharedConnection;
 use super::shape::{Shape, Weather};
 use super::world::{Role, World};
 use crate::checker::{Tally, check};
 use crate::history::{Fault, SessionKind};
+use crate::queues::{self, Actor};
 
 /// How long the cluster may take over each step, once no fault is left.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,6 +63,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
     };
     shape.extras.has_other_types = seed.is_multiple_of(5) && !campaign.has_scripts;
     shape.extras.has_scripts = campaign.has_scripts;
+    shape.extras.has_queues = campaign.has_queues;
     shape.has_brittle_store = seed % BRITTLE_STORE_EVERY == 2
         && shape.weather == Weather::Storm
         && shape.coordinators > 1
@@ -108,6 +111,7 @@ pub fn finish(world: &mut World) -> Result<Summary, String> {
     await_health(world)?;
     await_end_of_chains(world)?;
     audit(world, true)?;
+    audit_queues(world)?;
 
     let report = check(&world.env.history);
     if !report.is_clean() {
@@ -159,6 +163,24 @@ pub fn add_plain_players(world: &mut World) {
     world.spawn(first, |env, _, _| PlainClient::new(env, Port::Fast));
     world.spawn(second, |env, _, _| PlainClient::new(env, Port::Durable));
     world.spawn(first, |env, _, _| SharedConnection::new(env, 3));
+    if world.env.shape.extras.has_queues {
+        let pause_ms = world.env.dice.pick(&[100, 300, 1000]);
+        for actor in Actor::cast(pause_ms) {
+            let client = world.env.dice.pick(&[first, second]);
+            world.spawn(client, |_, _, _| QueueClient::new(actor));
+        }
+    }
+}
+
+fn audit_queues(world: &mut World) -> Result<(), String> {
+    if world.env.shape.extras.has_queues {
+        let auditor = Actor::new(queues::Role::Auditor, false, 0, 100);
+        world.spawn((OPERATOR_HOST, Role::Client, Trust::Client), |_, _, _| {
+            QueueClient::new(auditor)
+        });
+        wait(world, "the queues have been read", World::are_clients_done)?;
+    }
+    Ok(())
 }
 
 fn play_through_faults(world: &mut World) -> Result<(), String> {

@@ -140,6 +140,7 @@ impl Shape {
                 has_transactions: dice.chance(0.5),
                 has_other_types: false,
                 has_scripts: false,
+                has_queues: false,
             },
             has_memory_limits: is_storm && dice.chance(0.25),
             has_late_attempts: false,

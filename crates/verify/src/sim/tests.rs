@@ -47,6 +47,7 @@ mod long_jobs;
 mod named_disks;
 mod old_store;
 mod ports;
+mod queues;
 mod relays;
 mod repairs;
 mod scripts;

@@ -4,6 +4,7 @@
 mod connection;
 mod final_read;
 mod native;
+mod queues;
 pub(super) mod resp;
 mod stock;
 mod token;
@@ -12,7 +13,7 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,7 @@ use self::stock::Library;
 pub use self::stock::LibraryName;
 use super::skip;
 use crate::history::{Disconnection, Extras, History, OpId, SessionLog, Workload};
+use crate::queues::{Actor, Ledger, Role};
 
 /// How long the cluster has, once the load stops, to settle every session. Then again to be read.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -84,6 +86,7 @@ pub struct Mix {
     pub is_flood: bool,
     pub has_scripts: bool,
     pub has_chains: bool,
+    pub has_queues: bool,
 }
 
 /// Starts the libraries that were asked for. If none was, it starts those that it can.
@@ -122,6 +125,7 @@ struct Shared {
     is_stopping: AtomicBool,
     give_up_at: OnceLock<Instant>,
     in_flight: AtomicI64,
+    queues: Mutex<Ledger>,
 }
 
 impl Shared {
@@ -199,6 +203,7 @@ impl Load {
             is_stopping: AtomicBool::new(false),
             give_up_at: OnceLock::new(),
             in_flight: AtomicI64::new(0),
+            queues: Mutex::default(),
         });
         let mut seeds = SmallRng::seed_from_u64(seed);
         let spawn = |n: usize| {
@@ -217,6 +222,13 @@ impl Load {
         for library in libraries {
             let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
             threads.push(thread::spawn(move || stock::run(&shared, &library, rng)));
+        }
+        for actor in Actor::cast(queues::PAUSE_MS).filter(|_| mix.has_queues) {
+            let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
+            threads.push(thread::spawn(move || {
+                queues::run(&shared, actor, rng, || shared.has_given_up());
+                Ok(Records::default())
+            }));
         }
         Ok(Load { shared, max_loss: settings.max_loss, threads })
     }
@@ -248,7 +260,15 @@ impl Load {
             Default::default()
         });
         sessions.extend(probes);
+        if shared.mix.has_queues {
+            let (auditor, began) =
+                (Actor::new(Role::Auditor, true, 0, queues::PAUSE_MS), Instant::now());
+            queues::run(&shared, auditor, SmallRng::seed_from_u64(0), || {
+                began.elapsed() > SETTLE_TIMEOUT
+            });
+        }
         Ok(History {
+            queues: shared.queues.into_inner().expect("no client has panicked"),
             sessions,
             disconnections,
             final_reads,

@@ -55,6 +55,13 @@ impl Redis {
         self.0.get_mut().write_all(&bytes)
     }
 
+    /// Returns once a reply has begun to come, or the connection has closed.
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        self.0.get_ref().set_read_timeout(Some(timeout))?;
+        self.0.fill_buf()?;
+        self.0.get_ref().set_read_timeout(Some(TIMEOUT))
+    }
+
     pub fn receive(&mut self, timeout: Duration) -> io::Result<Reply> {
         let queued = self.1.pop_front().unwrap_or(0);
         if self.0.buffer().is_empty() || queued > 0 {
@@ -82,7 +89,7 @@ pub fn read_value(input: &mut impl BufRead, raw: &mut Vec<u8>) -> io::Result<Rep
         ("+", _) => Reply::Status(rest.into()),
         ("-", _) => Reply::Error(rest.into()),
         (":", Ok(n)) => Reply::Int(n),
-        ("$", Ok(-1)) | ("_", _) => Reply::Nil,
+        ("$" | "*", Ok(-1)) | ("_", _) => Reply::Nil,
         ("$" | "=", Ok(length @ 0..)) => {
             let mut bytes = vec![0; length as usize + 2];
             input.read_exact(&mut bytes)?;

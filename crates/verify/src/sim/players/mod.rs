@@ -7,6 +7,7 @@ pub mod auditor;
 pub mod native;
 pub mod operator;
 pub mod plain;
+pub mod queues;
 pub mod redis;
 pub mod shared;
 

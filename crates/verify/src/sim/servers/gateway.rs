@@ -21,9 +21,9 @@ pub struct GatewayProcess {
     ids: BTreeMap<Socket, ConnectionId>,
     /// By id.
     sockets: Vec<Option<Socket>>,
-    /// Those whose clients have closed them.
-    left: BTreeSet<Socket>,
-    /// For the connections to the fast and durable ports.
+    /// Those that it may close: their clients have, or are subscribers.
+    may_close: BTreeSet<Socket>,
+    /// For the connections to the fast and durable ports, but for those that wait for data or messages.
     owed: BTreeMap<Socket, Owed>,
 }
 
@@ -71,7 +71,7 @@ impl GatewayProcess {
             wires: Wires::default(),
             ids: BTreeMap::new(),
             sockets: Vec::new(),
-            left: BTreeSet::new(),
+            may_close: BTreeSet::new(),
             owed: BTreeMap::new(),
         }
     }
@@ -100,7 +100,7 @@ impl GatewayProcess {
             }
             if self.gateway.is_finished(id) {
                 assert!(
-                    self.left.remove(&socket),
+                    self.may_close.remove(&socket),
                     "a gateway closed a connection of its own accord"
                 );
                 self.gateway.remove(id);
@@ -127,13 +127,21 @@ impl Program for GatewayProcess {
                     self.owed.extend((port != Port::Session).then(|| (socket, Owed::default())));
                 }
                 (Arrival::Data(bytes), Some(id)) => {
+                    let has = |word: &[u8]| {
+                        env.shape.extras.has_queues
+                            && bytes.windows(word.len()).any(|it| it == word)
+                    };
+                    self.may_close.extend(has(b"SUBSCRIBE").then_some(socket));
+                    if has(b"SUBSCRIBE") || has(b"BLMOVE") {
+                        self.owed.remove(&socket);
+                    }
                     if let Some(owed) = self.owed.get_mut(&socket) {
                         owed.arrivals.extend(std::iter::repeat_n(now.time, values_in(&bytes)));
                     }
                     self.gateway.handle_input(id, &bytes);
                 }
                 (Arrival::Closed, Some(id)) => {
-                    self.left.insert(socket);
+                    self.may_close.insert(socket);
                     self.owed.remove(&socket);
                     match env.dice.chance(0.5) {
                         true => self.gateway.handle_end(id),
