@@ -136,6 +136,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 203 | [The client says when it may be answered from memory](203-the-client-says.md) |
 | 204 | [Tokens age by how long the cluster has served](204-tokens-age-by-uptime.md) |
 | 205 | [Merging the store](205-merging-the-store.md) |
+| 209 | [Watches, blocking commands, messages and databases on main](209-queues-on-main.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 
