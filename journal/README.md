@@ -137,6 +137,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 204 | [Tokens age by how long the cluster has served](204-tokens-age-by-uptime.md) |
 | 205 | [Merging the store](205-merging-the-store.md) |
 | 209 | [Watches, blocking commands, messages and databases on main](209-queues-on-main.md) |
+| 208 | [Chains on top of the fixes, and actions](208-chains-on-top-of-the-fixes.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 

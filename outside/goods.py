@@ -1,7 +1,7 @@
 """Clients that keep what a game keeps: gold, bags, leaderboards, owned items and mail. They judge nothing.
 
 A *keeper* sends transactions that begin by pushing a name, so the list gives each its place and the checker can replay them.
-A *trader* sends plain commands, as the examples do: a debit on one shard, a credit on another, and a score.
+A *trader* sends plain commands: a debit on one shard, a credit on another, and a score.
 """
 
 import re

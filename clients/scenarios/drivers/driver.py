@@ -48,7 +48,7 @@ class Blocking:
 
     def __getattr__(self, name):
         found = getattr(self.inner, name)
-        if not inspect.iscoroutinefunction(found):
+        if not inspect.iscoroutinefunction(found) and not (IS_ASYNC and name == "chain"):
             return found
         return lambda *args: loop.run_until_complete(found(*args))
 

@@ -1,0 +1,53 @@
+# Chains on top of the fixes, and actions
+
+**The problem.** Our own `examples/trade.py` destroyed gold whenever it was killed between its debit and its credit. e20c5aa had [chains](150-chains.md), but it lacked about 300 later fixes,
+and its chains had three known bugs. The design is unchanged. This says what differs.
+
+## Memory
+
+Twelve `SETBIT`s that each got `OOM` alone all ran in a chain, to 768 MiB under a limit of 64 MiB. A home asked only whether a shard was full already, and steps ran with no limit.
+
+| Option | Trouble |
+| --- | --- |
+| Hold every step to the limit | A credit then fails behind its debit, just when a game is busiest |
+| A step that reserves room, and is paid back | One more kind of step and of receipt, and a trip for each large write |
+| The leader tells every worker of each one's room | e20c5aa told them who was full. Room changes all the time, so that is work for the leader that grows as the square of the workers |
+| Workers give their room with their steps' results | Chosen, and the only one built. The coordinator knows nothing of chains |
+
+The home adds up what a chain's words say that it may take on each worker, and refuses it if that does not fit. A worker's word stands for as long as it would take to fill at 1 GB/s, from 0.3 to 10 s.
+With no such word the home asks, and defers the chain, which costs the first chain after a quiet spell about 10 ms. With no limit, none of this runs. A home that has no limit learns of another's only from its first answer.
+
+No word of a `COPY` says how large it is. So a step is sure only of four times what it carries, 1 MiB of zeros and 64 KiB more. Past that it is held to the limit, and its `OOM` needs repair as any failed step does.
+
+## Arguments
+
+The trial refused only errors that began with `ERR`, so `SORT x STORE other` kept its debit. Now every error refuses, but for a list of those that depend on the data. `XGROUP`'s sample was named after the wrong argument.
+The random test had skipped other errors too. Made stricter, it found that a pattern of `SORT` can still give `CROSSSLOT` at its step. Those keys come from the data, so that stays.
+
+## Admission
+
+Chains that found a shard's window full raced for its room at each commit. The bound on uncommitted bytes had met the same race, so the window now has a `Bound` too: after a commit, three quarters of the room are kept
+for those that have waited longest. e20c5aa had tried keeping a quarter, and its simulator could not tell whether that helped. A test of the worker alone can.
+
+## What the fixes asked of chains
+
+- **Late attempts.** A token's chain is doubted as any token's write is, and its `OOM` takes a number and leaves a receipt. A chain with no token records a refusal once it has been sent twice.
+  So its name can no longer be made from its session's next number alone, which a refusal does not use up. An untrusted client's names are hashed, or one could hide a token's tombstone.
+- **Disks.** A step is admitted as a request is: by the disk's room, the throttle on removals and the worker's throttle. A pay-back or a closing may use the reserve.
+- **Replies.** A gateway grants each request room for its reply. A longer one is fetched again from the receipt.
+- **Backups** now outlive a rollback, so the chains' cursor goes back with the keys'.
+- **Formats.** A chain's entry is the twelfth among receipts, and not the tenth.
+
+## Actions
+
+Work that reads before it writes cannot be a chain, and every application wrote the same loop for it.
+
+| Option | Trouble |
+| --- | --- |
+| Run the action again | What the rollback kept runs twice |
+| Send the lost commands again | Their replies may differ now, and the application has acted on the old ones |
+| Run it again, and answer what was kept from a log | Chosen. The action must be deterministic, which the log checks |
+
+C has a begin and an end in place of a callback, since an exception of C++ or C# must not cross the library.
+
+The old examples paid the payer back if the payee's key had the wrong type or would overflow. A debit of 0 keeps the first. An overflow now needs repair.
