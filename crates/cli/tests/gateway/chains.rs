@@ -133,7 +133,7 @@ fn a_later_step_that_fails_on_the_data_stops_nothing_and_is_counted_and_logged()
 
 #[test]
 fn the_cluster_ends_a_chain_whose_gateway_and_workers_have_died() {
-    let patient = "--lease-ms 60000 --max-loss-ms 60000 --op-timeout-ms 60000";
+    let patient = "--op-timeout-ms 60000";
     // The third node is a witness, so that the first commits while the second is paused.
     let flags = format!("--shards 2 --nodes 3 --workers 3 {NO_RECOVERY} {patient}");
     let mut cluster = Cluster::up(&flags);

@@ -253,10 +253,11 @@ impl Drivers {
             let view = cx.view.as_ref().expect("a shard is loaded only under a view");
             let shard = driver.next_operation(chain.0, view).shard;
             driver.waits_since.get_or_insert(view.frontier.cut[shard]);
-            self.put_off.entry(shard).or_default().push_back(chain);
-            if self.probe_at <= now {
+            // A probe that is due must stay due, or a stream of new chains could keep putting it off.
+            if self.put_off.is_empty() {
                 self.probe_at = now + PROBE_EVERY;
             }
+            self.put_off.entry(shard).or_default().push_back(chain);
             cx.timers.set_by(Timer::Chains, self.probe_at);
         }
     }

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use tidemark_command::Reply;
 use tidemark_dpr::WorldLine;
 
-use super::resp::{CONNECT_TIMEOUT, Redis, TIMEOUT, outcome, session_command};
+use super::resp::{CONNECT_TIMEOUT, Redis, TIMEOUT, outcome, session_command, value};
 use super::{Habit, Shared};
 use crate::history::{Ask, Outcome, SessionKind, SessionLog};
 
@@ -111,7 +111,10 @@ impl Player<'_> {
             let reply = is_open.then(|| self.redis.receive(TIMEOUT).ok()).flatten();
             is_open = reply.is_some();
             let silence = if hangs_up { Outcome::Dropped } else { Outcome::Unknown };
-            let outcome = reply.map_or(silence, |reply| outcome(ask, &reply));
+            let outcome = reply.map_or(silence, |reply| match outcome(ask, &reply) {
+                Outcome::Value(_) => value(&self.shared.workload, ask, &reply),
+                other => other,
+            });
             match (ask, &outcome) {
                 (_, Outcome::Value(_)) => self.issued += 1,
                 (_, Outcome::Progress { committed, .. }) => self.committed = *committed,

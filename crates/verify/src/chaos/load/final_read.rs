@@ -56,7 +56,7 @@ impl Reader {
             let now = shared.now();
             for (op, (result, wait)) in ops.into_iter().zip(fates) {
                 let mut log = SessionLog::new(SessionKind::Native);
-                record(&mut log, sent, now, &[op], &result);
+                record(&shared.workload, &mut log, sent, now, &[op], &result);
                 if let Some(Ok(_)) = wait {
                     log.record(
                         sent,
@@ -65,7 +65,7 @@ impl Reader {
                         Outcome::Progress { committed: 1, issued: Some(1) },
                     );
                 } else {
-                    wait.inspect(|wait| record(&mut log, sent, now, &[], wait));
+                    wait.inspect(|wait| record(&shared.workload, &mut log, sent, now, &[], wait));
                     shards.push(op.shard);
                 }
                 logs.push(log);

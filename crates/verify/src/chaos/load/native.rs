@@ -14,7 +14,7 @@ use tidemark_command::Reply;
 use tidemark_dpr::{AckError, Session, Time, WorldLine};
 
 use super::{Habit, Shared};
-use crate::history::{Ask, OpId, Outcome, SessionKind, SessionLog, Value};
+use crate::history::{Ask, OpId, Outcome, SessionKind, SessionLog, Value, Workload};
 
 const MAX_OPS_PER_REQUEST: usize = 3;
 /// One request in ten has this deadline. The rest wait for as long as it takes.
@@ -43,7 +43,14 @@ pub fn run(shared: &Shared, rng: SmallRng) -> Result<Vec<SessionLog>> {
         }
     }
     for player in client.players.iter_mut().filter(|player| player.session.is_none()) {
-        record(&mut player.log, player.sent, shared.now(), &player.ops, &Err(Failure::InDoubt));
+        record(
+            &shared.workload,
+            &mut player.log,
+            player.sent,
+            shared.now(),
+            &player.ops,
+            &Err(Failure::InDoubt),
+        );
     }
     Ok(client.players.into_iter().map(|player| player.log).collect())
 }
@@ -125,7 +132,7 @@ impl Client<'_> {
         let (shared, player) = (self.shared, &mut self.players[index]);
         let (sent, now, is_wait) = (player.sent, shared.now(), player.ops.is_empty());
         shared.in_flight.fetch_sub(i64::from(!is_wait), Relaxed);
-        record(&mut player.log, sent, now, &player.ops, &result);
+        record(&self.shared.workload, &mut player.log, sent, now, &player.ops, &result);
         if result.is_ok() {
             player.is_settled = is_wait;
             if is_wait || self.rng.random_bool(0.1) {
@@ -172,6 +179,7 @@ impl Player {
 
 /// Records a request's operations one by one, or the failure of a wait.
 pub fn record(
+    workload: &Workload,
     log: &mut SessionLog,
     sent: Time,
     now: Time,
@@ -182,7 +190,8 @@ pub fn record(
         Ok(answer) => {
             let mut replies = replies(answer);
             for &op in ops {
-                let value = replies.next().map_or(Value::Garbled, |reply| Value::from(&reply));
+                let value =
+                    replies.next().map_or(Value::Garbled, |reply| workload.value(op, &reply));
                 log.record(sent, now, Ask::Do(op), Outcome::Value(value));
             }
             return;

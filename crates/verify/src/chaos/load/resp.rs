@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, WorldLine};
 
-use crate::history::{Ask, Outcome, Words};
+use crate::history::{Ask, Outcome, Words, Workload};
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 /// Longer than any pause that the runner injects and the gateway's own timeout together.
@@ -108,6 +108,14 @@ pub fn read_value(input: &mut impl BufRead, raw: &mut Vec<u8>) -> io::Result<Rep
 /// `SESSION`, then the rest.
 pub fn session_command<'a>(rest: impl IntoIterator<Item = &'a str>) -> Vec<String> {
     std::iter::once("SESSION").chain(rest).map(String::from).collect()
+}
+
+/// What the reply of an operation that has run means.
+pub fn value(workload: &Workload, ask: Ask, reply: &Reply) -> Outcome {
+    Outcome::Value(match ask {
+        Ask::Do(op) | Ask::Retry(op) | Ask::Stray(op) => workload.value(op, reply),
+        Ask::Info | Ask::Ack(_) => reply.into(),
+    })
 }
 
 /// What a reply means, once any token has been taken out of it.

@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use tidemark_command::Reply;
 use tidemark_dpr::{Time, WorldLine};
 
-use super::resp::{Redis, TIMEOUT, outcome, session_command};
+use super::resp::{Redis, TIMEOUT, outcome, session_command, value};
 use super::stock::Client;
 use super::{Habit, Shared};
 use crate::history::{Ask, Event, OpId, Outcome, SessionKind, SessionLog};
@@ -240,7 +240,9 @@ impl Player<'_, '_> {
             }
             (_, Ok(reply)) => match reply {
                 Reply::Array(pair) if pair.len() == 2 => match &pair[0] {
-                    Reply::Bulk(token) => (Some(token), Outcome::Value((&pair[1]).into())),
+                    Reply::Bulk(token) => {
+                        (Some(token), value(&self.pool.shared.workload, ask, &pair[1]))
+                    }
                     other => (None, Outcome::Error(format!("not a token: {other:?}").into())),
                 },
                 _ => (None, Outcome::Error(format!("no token: {reply:?}").into())),

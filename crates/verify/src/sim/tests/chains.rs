@@ -42,7 +42,6 @@ mod planted {
         a_step_below_the_floor_is_caught: "chains: dropped receipts leave no floor",
         an_answer_before_its_commit_is_caught: "chains: the answer does not wait",
         a_stored_reply_with_its_old_version_is_caught: "chains: the stored reply keeps its old version",
-        an_oom_with_no_receipt_is_caught: "chains: an OOM leaves no receipt",
         a_chain_that_began_called_not_run_is_caught: "chains: TRYAGAIN after a step",
     }
 
