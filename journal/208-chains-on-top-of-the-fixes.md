@@ -51,3 +51,16 @@ Work that reads before it writes cannot be a chain, and every application wrote 
 C has a begin and an end in place of a callback, since an exception of C++ or C# must not cross the library.
 
 The old examples paid the payer back if the payee's key had the wrong type or would overflow. A debit of 0 keeps the first. An overflow now needs repair.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| `sim --chains`, 550 seeds in each mode, 133,719 chains whole | No wrong answer. In one seed a copy was left behind as too slow, and the cluster was not healthy within 10 s. It looks like [E65](bug-E65-story-draws-limits-that-no-copy-can-meet.md), and was not traced |
+| Each of the six examples' trades, killed a hundred times (`KILLS=100`, the scenario `killed`) | No gold lost |
+| The C++ scenario of a trade through an outage | Once, on a machine ten times overloaded, it had no answer in 60 s. In 344 further runs it always had one. The cause is unknown |
+
+Reading for that found another fault of e20c5aa's: each chain that was put off could postpone a probe that was due.
+
+**A rough rate.** The machine was ten times overloaded, so this says only that the two are alike. With 16 shards, 4 workers and 40,000 sessions, a development build served 26,000 chains a second on 1.2 cores, and e20c5aa's release 24,500 on 0.9.
+The target is timed with the first command of [154](154-half-a-million-chains.md).
