@@ -57,6 +57,7 @@ The old examples paid the payer back if the payee's key had the wrong type or wo
 | Check | Result |
 | --- | --- |
 | `sim --chains`, 550 seeds in each mode, 133,719 chains whole | No wrong answer. In one seed a copy was left behind as too slow, and the cluster was not healthy within 10 s. It looks like [E65](bug-E65-story-draws-limits-that-no-copy-can-meet.md), and was not traced |
+| Twenty planted bugs | Nineteen are caught, all but one within 101 seeds and that one in 846. A pay-back with no dependency took e20c5aa 2,940 seeds. Two searches here ran out of time first, so it has no test |
 | Each of the six examples' trades, killed a hundred times (`KILLS=100`, the scenario `killed`) | No gold lost |
 | The C++ scenario of a trade through an outage | Once, on a machine ten times overloaded, it had no answer in 60 s. In 344 further runs it always had one. The cause is unknown |
 

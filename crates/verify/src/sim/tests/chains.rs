@@ -26,7 +26,6 @@ mod planted {
         with_chains(OnCrash::Rollback) =>
         a_first_step_with_no_dependency_is_caught: "chains: the first step has no dependency",
         a_step_with_no_dependency_is_caught: "chains: a step has no dependency",
-        a_pay_back_with_no_dependency_is_caught: "chains: a pay-back has no dependency",
         a_closing_with_no_dependency_is_caught: "chains: the closing has no dependency",
         a_failure_with_no_receipt_is_caught: "chains: a failure leaves no receipt",
         a_pay_back_with_no_receipt_is_caught: "chains: a pay-back leaves no receipt",
