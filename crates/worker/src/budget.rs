@@ -18,6 +18,7 @@ use tidemark_dpr::{LARGE_REPLIES_BYTES, SlotCost, Time, long_turn};
 use tidemark_proto::MAX_FRAME_BYTES;
 use tidemark_store::{Limits, MAX_WORK, Trial};
 
+use super::backpressure::Backpressure;
 use super::copies::Removals;
 
 /// A request that takes more work than this is long. A unit of work is about a nanosecond.
@@ -74,6 +75,7 @@ pub(super) struct Budget {
     /// Whether a removal has found its disks' reserve nearly spent since then.
     pub is_pressed_for_disk: bool,
     pub removals: Removals,
+    pub disks: Backpressure,
 }
 
 impl Budget {

@@ -7,6 +7,8 @@ use tidemark_dpr::{Incarnation, ShardId, TombstoneLimits};
 use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_proto::{DiskOrigin, Edition, Member, WorkerId};
 
+use crate::WindowLimits;
+
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// The longest that an operation waits for its version to be sealed.
@@ -33,6 +35,7 @@ pub struct Tuning {
     /// How often one of this worker's shards has some of its files read back, and how much.
     pub scrub_every: Duration,
     pub scrub_step_bytes: u64,
+    pub window: WindowLimits,
     pub log: Limits,
     pub shared_log: SharedLogLimits,
 }
@@ -53,6 +56,7 @@ impl Default for Tuning {
             snapshot_chunk_bytes: 512 << 10,
             scrub_every: Duration::from_secs(2),
             scrub_step_bytes: 1 << 20,
+            window: WindowLimits::default(),
             log: Limits::default(),
             shared_log: SharedLogLimits::default(),
         }

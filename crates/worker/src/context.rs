@@ -75,7 +75,7 @@ pub(super) struct DiskQueue {
 
 impl DiskQueue {
     pub fn push(&mut self, view: &View, shard: ShardId, work: Work) {
-        self.tasks.push_back(DiskTask { cluster: view.cluster, shard, work });
+        self.tasks.push_back(DiskTask { cluster: view.cluster, shard, work, arrival: 0 });
     }
 
     /// What the owner is told at once, since the job may have to wait long for the disk.

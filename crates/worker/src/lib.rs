@@ -20,6 +20,7 @@
 //! | [`Witness`], [`Backups`], [`Shutdown`] | Keep the leader's record, feed backups, and stop cleanly |
 
 mod backlog;
+mod backpressure;
 mod backups;
 mod budget;
 mod chains;
@@ -59,6 +60,7 @@ use tidemark_proto::{
     Event, Frame, Frames, Join, Link, Links, LogCheck, NodeToCoordinator, RequestFrame, Verdict,
 };
 
+pub use self::backpressure::WindowLimits;
 use self::backups::Backups;
 use self::chains::Chains;
 pub use self::config::{Tuning, WorkerConfig};
@@ -116,7 +118,7 @@ pub struct Worker {
 impl Worker {
     pub fn new(config: WorkerConfig, now: Now) -> Worker {
         Worker {
-            requests: Requests::default(),
+            requests: Requests::new(&config.tuning),
             chains: Chains::default(),
             ownership: Ownership::default(),
             replication: Replication::default(),
@@ -349,7 +351,8 @@ impl Worker {
             self.hasten_messages(now.time);
         }
         if self.cx.timers.take(Timer::SnapshotStep, now.time) {
-            self.compactor.step(&mut self.cx, now.time);
+            let is_log_waiting = self.requests.budget.disks.should_snapshots_yield();
+            self.compactor.step(&mut self.cx, now.time, is_log_waiting);
         }
         if self.cx.timers.take(Timer::Tend, now.time) {
             self.tend(now);
@@ -367,7 +370,7 @@ impl Worker {
     fn tend(&mut self, both_clocks: Now) {
         let (cx, now) = (&mut self.cx, both_clocks.time);
         cx.timers.set(Timer::Tend, now + IDLE_CHORES_EVERY);
-        seal_versions(cx, now);
+        seal_versions(cx, now, self.requests.budget.disks.wants_seal());
         self.replication.send_jobs(cx, now);
         ownership::update_stages(cx, now);
         let sources = Sources {
@@ -378,6 +381,7 @@ impl Worker {
         };
         self.reporter.report(cx, both_clocks, sources);
         self.backups.drain_taps(cx, now);
+        self.requests.review_backpressure(cx, now);
         self.cut_off_slow_backup(now);
     }
 
@@ -464,14 +468,14 @@ impl Worker {
     }
 }
 
-/// Opens the next version if any shard's is due to be sealed.
+/// Opens the next version if any shard's is due to be sealed, or if any can be and `is_urgent`.
 /// All of a worker's shards move together.
-fn seal_versions(cx: &mut Context, now: Time) {
+fn seal_versions(cx: &mut Context, now: Time, is_urgent: bool) {
     let checkpoint = cx.config.tuning.checkpoint;
     let is_due = |shard: &Shard| {
         // A shard that is being wound up has nothing to wait for.
         let is_working = cx.is_open_for_work() && shard.is_serving() && !shard.is_paused;
-        let interval = if is_working { checkpoint } else { Duration::ZERO };
+        let interval = if is_working && !is_urgent { checkpoint } else { Duration::ZERO };
         shard.versions.open() == cx.highest
             && shard.versions.seal_due(interval).is_some_and(|due| due <= now)
     };

@@ -28,6 +28,7 @@ mod scripts;
 #[expect(clippy::disallowed_types, reason = "a tail outlives its process in a real file")]
 mod tails;
 mod uplink;
+mod window;
 
 const SHARD: ShardId = ShardId(0);
 const SESSION: SessionId = SessionId(7);

@@ -221,7 +221,7 @@ impl Replica {
     }
 
     /// How much it has staged and not yet filed.
-    pub fn held_bytes(&self) -> u64 {
+    fn held_bytes(&self) -> u64 {
         self.directory.index.staged.iter().map(|(block, _)| HEADER_BYTES as u64 + block.len).sum()
     }
 

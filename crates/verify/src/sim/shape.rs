@@ -7,7 +7,7 @@ use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_node::OnCrash;
 use tidemark_proto::Settings;
-use tidemark_worker::Tuning;
+use tidemark_worker::{Tuning, WindowLimits};
 
 use super::dice::Dice;
 use super::run::LONGEST_COMMIT;
@@ -159,10 +159,14 @@ impl Shape {
     }
 
     /// Makes a worker of such a run forgetful, and gives it no reserve for refusals half the time.
+    /// In a storm, a third of the workers take most writes for large, and have a tiny window.
     pub fn tighten(&self, mut tuning: Tuning, dice: &mut Dice) -> Tuning {
         if self.forgets_tombstones() {
             tuning.tombstones = TombstoneLimits { min_life: dice.millis(1..100), spare_bytes: 0 };
             tuning.refusal_reserve_bytes *= dice.within(0..2);
+        }
+        if matches!(self.weather, Weather::Storm) && tuning.snapshot_chunk_bytes == 512 {
+            tuning.window = WindowLimits { large_write_bytes: 16, extra_bytes: 200 };
         }
         tuning
     }

@@ -92,6 +92,11 @@ impl Chains {
             let opened = match fit {
                 _ if home.lacks_memory_for_chain(with.budget, &run) => Err(Outcome::OutOfMemory),
                 Fit::OutOfMemory => Err(Outcome::OutOfMemory),
+                Fit::Fits(_)
+                    if with.budget.disks.defers(commands.len(), run.count, versions_waited) =>
+                {
+                    Err(Outcome::Deferred)
+                }
                 Fit::Fits(bytes) if home.admits_chain(now.time, versions_waited, window) => home
                     .open_chain(with, (chain, claim), after, &mut first_result)
                     .map(|it| (it, bytes)),

@@ -8,14 +8,17 @@
 //! A node's workers share a disk, and under one load they would all write snapshots and delete files
 //! at the same moments (journal 59). So each has its own trigger, and a snapshot goes little faster
 //! than it must.
-
-use std::time::Duration;
+//!
+//! The log has priority on the disk. While blocks are waiting a snapshot pauses, unless the files have
+//! reached their limit. At that limit it takes its share of the disk's queue, so it is large writes that
+//! slow down, and not the files that grow (journal 183).
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Epoch, ReceiptsCursor, ShardId, Time, Version};
 use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
+use super::pace::{BLOCKED_RETRY, Pace};
 use super::space::{Space, nodes_of};
 use crate::Tuning;
 use crate::context::{Context, Timer};
@@ -24,18 +27,18 @@ use crate::shard::Shard;
 
 /// Compaction starts by the time that the files are this many times the size of the live data.
 const MAX_AMPLIFICATION: f64 = 2.5;
-/// The most by which a worker's [`trigger`] is lower than that.
+/// Snapshots give way to the log until the files are this many times that size.
+const YIELD_AMPLIFICATION: f64 = 2.75;
+/// The most by which a worker's [`trigger`] is lower than [`MAX_AMPLIFICATION`].
 const MAX_STAGGER: f64 = 0.3;
 /// The most that is spent to spare a load one effect, so a large shard keeps a longer log.
 const SNAPSHOT_BYTES_AN_EFFECT: f64 = 32.0;
 /// A snapshot is read at this pace, plus a [share](share_of_growth) of that of the worker's logs.
 const BYTES_PER_S: u64 = 8 << 20;
 /// The same when it also crosses the network twice, where replies and blocks queue behind it.
-const COPIED_BYTES_PER_S: u64 = 2 << 20;
+pub(super) const COPIED_BYTES_PER_S: u64 = 2 << 20;
 /// A snapshot should free this many times what is logged while it is being read.
 const HEADWAY: f64 = 1.5;
-/// Growth of the logs is worked off over about this long, not in one burst after each seal.
-const WORK_OFF_S: f64 = 0.25;
 /// While a disk is short of space, a shard is due once a snapshot would free this share of its size.
 const SHORT_GAIN: f64 = 0.25;
 /// However short it is, no snapshot is taken to free less than this.
@@ -47,18 +50,14 @@ const MIN_THROTTLED_GAIN_BYTES: f64 = 4e3;
 const SHORT_BYTES_PER_S: u64 = 64 << 20;
 /// The pace while a copy is missing, or writes wait for space.
 const REFILL_BYTES_PER_S: u64 = 512 << 20;
-/// The most steps taken between two batches of requests, however far behind the snapshot is.
-const MAX_STEPS: u64 = 8;
-/// But a long batch may be followed by a step for each this much of its time, or a worker whose
-/// batches are all long would log many times its data before a snapshot ended.
-const BATCH_TIME_A_STEP: Duration = Duration::from_micros(200);
-const BLOCKED_RETRY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Compactor {
     current: Option<Snapshot>,
     /// Whether the last snapshot to begin was only a refill.
     was_refill: bool,
+    /// Whether a snapshot can wait, as of the last planning.
+    may_yield: bool,
 }
 
 struct Snapshot {
@@ -74,30 +73,6 @@ struct Snapshot {
     /// Set once all has been read: the version that was open then.
     read_in: Option<Version>,
     pace: Pace,
-}
-
-struct Pace {
-    bytes_per_s: u64,
-    /// How much is read for each byte that is logged.
-    share: f64,
-    stepped_at: Time,
-    step_at: Time,
-    /// How much of the sum of the worker's log offsets has been worked off.
-    logged: u64,
-}
-
-impl Pace {
-    /// How many steps are due, now that the logs have reached `logged`.
-    fn take_steps(&mut self, now: Time, logged: u64, step_bytes: usize) -> u64 {
-        let growth_per_s = logged.saturating_sub(self.logged) as f64 / WORK_OFF_S;
-        let step_s = step_bytes as f64 / (self.bytes_per_s as f64 + self.share * growth_per_s);
-        let elapsed = now - self.stepped_at;
-        let most = MAX_STEPS.max(elapsed.div_duration_f64(BATCH_TIME_A_STEP) as u64);
-        let steps = ((elapsed.as_secs_f64() / step_s) as u64).clamp(1, most);
-        self.logged = logged.min(self.logged + (steps as f64 * step_s * growth_per_s) as u64);
-        (self.stepped_at, self.step_at) = (now, now + Duration::from_secs_f64(step_s));
-        steps
-    }
 }
 
 impl Snapshot {
@@ -151,6 +126,9 @@ impl Compactor {
             Some(view) if view.settings.copies > 1 => COPIED_BYTES_PER_S,
             _ => BYTES_PER_S,
         };
+        let (files, live) = total_files_and_live_bytes(cx);
+        self.may_yield =
+            !is_refill_wanted && !space.is_any_short() && files < live * YIELD_AMPLIFICATION;
         if let Some(snapshot) = &mut self.current {
             let haste = cx.shards.get(snapshot.shard).map_or(0, |it| haste(it, space));
             snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s).max(haste);
@@ -176,7 +154,7 @@ impl Compactor {
             hash: RunningHash::default(),
             padded_bytes: if is_refill { 0 } else { shard.files.padded_bytes },
             read_in: None,
-            pace: Pace { bytes_per_s, share, stepped_at: now, step_at, logged },
+            pace: Pace::new(bytes_per_s, share, now, logged),
         });
     }
 
@@ -198,15 +176,27 @@ impl Compactor {
         overdue.map(|id| (id, false)).or(refill.map(|shard| (shard.id, true)))
     }
 
-    /// Takes the steps that are due.
-    pub fn step(&mut self, cx: &mut Context, now: Time) {
+    /// Takes the steps that are due, unless the snapshot should give way to a log that is waiting.
+    pub fn step(&mut self, cx: &mut Context, now: Time, is_log_waiting: bool) {
         let Some(mut snapshot) = self.current.take() else { return };
         let (logged, tuning) = (logged_bytes(cx), &cx.config.tuning);
+        // A window of fixed size would get ever less of a disk as the logs' queue for it grew.
+        let queued = cx.shards.iter().filter(|_| !self.may_yield).map(Shard::unpersisted_bytes);
+        let window_bytes = queued.sum();
         let Some(shard) = cx.shards.get_mut(snapshot.shard).filter(|s| s.epoch == snapshot.epoch)
         else {
             return;
         };
-        let steps = snapshot.pace.take_steps(now, logged, tuning.snapshot_step_bytes);
+        let is_refill = snapshot.pace.bytes_per_s == REFILL_BYTES_PER_S;
+        shard.writer.widen_snapshot_window(if is_refill { 0 } else { window_bytes });
+        let steps = if self.may_yield && is_log_waiting && !is_refill && snapshot.read_in.is_none()
+        {
+            reached("worker: a snapshot gives way to the log");
+            snapshot.pace.pause(now, logged);
+            0
+        } else {
+            snapshot.pace.take_steps(now, logged, tuning.snapshot_step_bytes)
+        };
         for _ in 0..steps {
             match (shard.writer.snapshot_phase(), snapshot.read_in) {
                 (SnapshotPhase::Idle | SnapshotPhase::Finishing, _) => return,
@@ -222,7 +212,7 @@ impl Compactor {
                     return cx.timers.set_by(Timer::Chores, now);
                 }
                 // Every shard in the cluster follows a seal, so only a missing copy is worth one.
-                (_, Some(_)) if snapshot.pace.bytes_per_s == REFILL_BYTES_PER_S => {
+                (_, Some(_)) if is_refill => {
                     shard.seal(now);
                     cx.highest = cx.highest.max(shard.versions.open());
                     cx.timers.set_by(Timer::Tend, now);
@@ -253,8 +243,7 @@ fn shards_with_data(cx: &Context) -> impl Iterator<Item = &Shard> + Clone {
 /// so no shard is passed over for ever, however much more another has to gain.
 fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
     let tuning = &cx.config.tuning;
-    let sizes = cx.shards.iter().map(files_and_live_bytes);
-    let (files, live) = sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+    let (files, live) = total_files_and_live_bytes(cx);
     let trigger = trigger(cx.config.worker.index, cx.config.node_workers);
     let (is_triggered, shards) = (files > live * trigger, cx.shards.iter().count());
     let mut first = None;
@@ -285,6 +274,11 @@ fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
         reached("worker: cuts a log only for its effects");
     }
     Some(id)
+}
+
+fn total_files_and_live_bytes(cx: &Context) -> (f64, f64) {
+    let sizes = cx.shards.iter().map(files_and_live_bytes);
+    sizes.fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1))
 }
 
 fn logged_bytes(cx: &Context) -> u64 {
@@ -383,35 +377,5 @@ mod tests {
             assert!(files - live >= HEADWAY * live / share_of_growth((files, live)));
         }
         assert_eq!(share_of_growth((4e9, 1e9)), 0.5, "the usual case with many shards");
-    }
-
-    #[test]
-    fn a_snapshot_keeps_up_with_the_logs_although_every_batch_is_long() {
-        let (step_bytes, batch, logged_a_batch) = (16 << 10, Duration::from_millis(50), 4 << 20);
-        let (bytes_per_s, zero) = (COPIED_BYTES_PER_S, Time(0));
-        let mut pace = Pace { bytes_per_s, share: 0.5, stepped_at: zero, step_at: zero, logged: 0 };
-        let steps =
-            |n| pace.take_steps(zero + batch * n, logged_a_batch * u64::from(n), step_bytes);
-        let read = (1..=200).map(steps).sum::<u64>() * step_bytes as u64;
-        assert!(read >= 90 * logged_a_batch, "{read} bytes");
-    }
-
-    #[test]
-    fn a_snapshot_keeps_up_with_the_logs_and_never_runs_far_ahead_of_them() {
-        const STEP_BYTES: usize = 16 << 10;
-        for (growth_per_s, share) in [(0, 1.0), (8 << 20, 1.0), (200 << 20, 1.0), (200 << 20, 0.5)]
-        {
-            let (bytes_per_s, zero) = (COPIED_BYTES_PER_S, Time(0));
-            let mut pace = Pace { bytes_per_s, share, stepped_at: zero, step_at: zero, logged: 0 };
-            let mut read_in_each_10_ms = [0; 1000];
-            while let ms @ ..10_000 = (pace.step_at - zero).as_millis() as u64 {
-                let steps = pace.take_steps(pace.step_at, ms / 50 * growth_per_s / 20, STEP_BYTES);
-                read_in_each_10_ms[ms as usize / 10] += steps * STEP_BYTES as u64;
-            }
-            let due_per_s = bytes_per_s + (share * growth_per_s as f64) as u64;
-            assert!(read_in_each_10_ms.iter().sum::<u64>() >= 9 * due_per_s);
-            let most = read_in_each_10_ms.into_iter().max().unwrap();
-            assert!(most * 100 <= 2 * due_per_s, "{most} bytes in 10 ms");
-        }
     }
 }

@@ -5,6 +5,7 @@
 
 mod compaction;
 mod host;
+mod pace;
 mod replication;
 mod scrubbing;
 mod space;

@@ -20,6 +20,8 @@ pub struct DiskTask {
     pub(super) cluster: ClusterId,
     pub shard: ShardId,
     pub(super) work: Work,
+    /// Its number among all of a worker's tasks, once [`Disks`] has queued it.
+    pub(super) arrival: u64,
 }
 
 pub(super) enum Work {
@@ -68,6 +70,10 @@ pub(super) enum Work {
 }
 
 impl DiskTask {
+    fn bytes(&self) -> usize {
+        self.job().map_or(0, |(_, job)| job.bytes())
+    }
+
     fn job(&self) -> Option<(Option<Link>, &Job)> {
         if let Work::Job { origin, job } = &self.work { Some((*origin, job)) } else { None }
     }
@@ -137,7 +143,7 @@ impl ShardDisk {
     pub fn run(&mut self, tasks: Vec<DiskTask>) -> Vec<DiskDone> {
         let mut done = Vec::new();
         let mut tasks = tasks.into_iter().peekable();
-        while let Some(DiskTask { cluster, shard, work }) = tasks.next() {
+        while let Some(DiskTask { cluster, shard, work, .. }) = tasks.next() {
             let replica = self.replica.get_or_insert_with(|| {
                 let replica = Replica::new(self.fs.take().expect("taken once"), cluster, shard)
                     .with_meter(self.meter.clone());

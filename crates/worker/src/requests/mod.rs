@@ -13,12 +13,14 @@ use std::collections::BTreeMap;
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, Now, ShardId, Sweep, Time, Version};
-use tidemark_proto::{Link, Outcome, Release};
+use tidemark_proto::{Link, Outcome, Release, View};
 use tidemark_store::{Hint, MAX_BATCH};
 
 pub(super) use self::batch::Batch;
 use self::batch::touch_receipts;
 use self::waiters::Waiters;
+use super::Tuning;
+use super::backpressure::Logs;
 use super::budget::Budget;
 use super::context::{CHORES_EVERY, Context, Timer};
 use super::run::Pending;
@@ -49,6 +51,12 @@ pub(super) struct Requests {
 }
 
 impl Requests {
+    pub fn new(tuning: &Tuning) -> Requests {
+        let mut requests = Requests::default();
+        requests.budget.disks.limits = tuning.window;
+        requests
+    }
+
     pub fn begin_turn(&mut self, cx: &mut Context, now: Time) {
         self.large_replies.clear();
         self.budget.begin_turn(now);
@@ -233,6 +241,14 @@ impl Requests {
     fn has_reply_backlog(&self, cx: &Context, link: Link) -> bool {
         let bytes = self.large_replies.get(&cx.links.connection_of(link));
         bytes.is_some_and(|&bytes| bytes >= MAX_UNSENT_BYTES)
+    }
+
+    /// Holds large writes to what the disks can take.
+    pub fn review_backpressure(&mut self, cx: &Context, now: Time) {
+        let Some(View { settings, .. }) = &cx.view else { return };
+        let logs = Logs::of(&cx.shards, now, settings.max_loss);
+        let sharers = usize::from(cx.config.node_workers) * settings.full_copies();
+        self.budget.disks.review(now, logs, settings.max_loss, sharers);
     }
 
     /// Returns whether more keys or receipts may be due.

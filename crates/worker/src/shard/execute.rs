@@ -61,7 +61,7 @@ impl Shard {
         Outcome::Ran(open)
     }
 
-    /// The outcome of a write that must not run: it has run before, or may have, or finds no memory.
+    /// The outcome of a write that must not run: it has run before, or may have, or finds no room.
     #[inline(always)]
     fn check_write(
         &mut self,
@@ -108,14 +108,16 @@ impl Shard {
         }
         // It is spent as work, so that a turn of new clients is weighed.
         cost.inspect(|cost| budget.spend(cost.table_bytes));
-        if !(budget.is_out_of_memory() && self.needs_memory(&frame.decode(), run)) {
-            None
-        } else if cannot_record(budget, cost) {
-            Some(Outcome::OutOfMemory)
-        } else {
-            let claim = Some(claim_of(pending));
-            Some(self.refuse_at_limit(now, claim, &frame.decode(), run, budget, out))
+        let claim = || Some(claim_of(pending));
+        if budget.is_out_of_memory() && self.needs_memory(&frame.decode(), run) {
+            return Some(match cannot_record(budget, cost) {
+                true => Outcome::OutOfMemory,
+                false => self.refuse_at_limit(now, claim(), &frame.decode(), run, budget, out),
+            });
         }
+        let is_deferred =
+            budget.disks.defers(frame.commands.len(), run.count, frame.decode().versions_waited);
+        is_deferred.then(|| self.not_run(now, claim(), Outcome::Deferred))
     }
 
     /// Runs a new request's commands within the budget. Returns its outcome if it was refused as a

@@ -36,7 +36,7 @@ fn one_large_write_takes_no_more_than_the_memory_limit() {
 
 impl Rig {
     /// With this many shards, no token, and the memory limit.
-    fn limited(shards: usize) -> Rig {
+    pub(super) fn limited(shards: usize) -> Rig {
         let mut rig = Rig::without_a_view(Tuning::default().max_uncommitted_bytes);
         (rig.view.settings.shards, rig.view.frontier) = (shards, Frontier::new(shards));
         rig.view.settings.lease = Duration::from_secs(60);
@@ -65,7 +65,7 @@ impl Rig {
     }
 
     /// Sends a command to the shard of its key, and says whether it ran.
-    fn runs(&mut self, now: Time, number: u64, line: &str) -> bool {
+    pub(super) fn runs(&mut self, now: Time, number: u64, line: &str) -> bool {
         let (frame, mut routed) = (self.request(number, line), Vec::new());
         let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { panic!() };
         let slot = tidemark_command::slot_of(line.split(' ').nth(1).unwrap().as_bytes());

@@ -20,6 +20,7 @@ fn open(file: &File) -> Tail {
 fn a_shard_that_cannot_commit_keeps_no_other_shards_committed_writes_in_the_tail() {
     let file = SharedMemory::create_file().unwrap();
     let mut rig = Rig::without_a_view(usize::MAX);
+    rig.worker.requests.budget.disks.limits.extra_bytes = 1 << 30;
     rig.worker.ownership.tail = Some(open(&file));
     rig.serve();
     rig.tell(rig.visitor, ClientToWorker::Hello { client: ClientId(1), cluster: None });

@@ -114,9 +114,11 @@ impl Shared {
         let (me, (sender, disk_jobs)) = (thread::current().id(), channel());
         let retire_at = Instant::now() + LIFETIME;
         loop {
+            let began = Instant::now();
             let finished = disk_job.run();
+            let took = began.elapsed();
             let mut pool = self.pool();
-            let results = pool.disks.handle_finished(finished);
+            let results = pool.disks.handle_finished(finished, took);
             // Sent under the lock, so that a shard's results keep their order. It cannot fail unless
             // the event loop has ended.
             let has_news = !results.is_empty() && self.results.send(results).is_ok();

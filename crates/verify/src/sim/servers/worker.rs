@@ -176,7 +176,8 @@ impl WorkerProcess {
                 }
                 DiskThread::Judged(link, verdict) => self.worker.handle_verdict(link, verdict),
                 DiskThread::Returning(finished) => {
-                    for (shard, done) in self.disks.handle_finished(finished) {
+                    let took = env.machines[me.host].disk_delay;
+                    for (shard, done) in self.disks.handle_finished(finished, took) {
                         self.worker.handle_disk(env.clock(me), shard, done);
                     }
                 }

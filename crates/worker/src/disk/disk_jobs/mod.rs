@@ -1,14 +1,17 @@
 //! Shares out a worker's disk work, so that neither syncs nor threads grow with its shards.
 //!
-//! [`Disks`] is a state machine. It queues each shard's tasks and hands out [`DiskJob`]s, which block
-//! and may run on any thread. A disk job takes with it the state that it works on and brings it back,
+//! [`Disks`] is a state machine. It queues each shard's tasks and hands out [`DiskJob`]s, which
+//! block and may run on any thread. A disk job owns the state that it works on until it finishes,
 //! so a shard's tasks are done in order with no lock. All the small blocks that are waiting go in
 //! one disk job, through the shared log. Anything else is a disk job for one shard, and so is every block
 //! from when the shared log fails a write until it takes a trial one.
 
-use std::collections::{BTreeMap, VecDeque};
+mod queue;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_dpr::ShardId;
 use tidemark_dpr::probe::reached;
@@ -16,11 +19,19 @@ use tidemark_log::{
     DiskProgress, ReadMeter, SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying, Volume,
 };
 
+use self::queue::ShardQueue;
 use super::{DiskDone, DiskTask, ShardDisk, Work, run_staged};
 use crate::WorkerConfig;
 
 /// Disk jobs out at once in each [`Lane`]. With the shared log's, a tidying and a few preloads, this bounds the threads.
 const MAX_DISK_JOBS: usize = 32;
+/// No more writes start while a node's workers have this much under way. More would gain no speed,
+/// and each sync of the coordinator's store and of a witness's mark would queue behind it all.
+const MAX_NODE_WRITING_BYTES: usize = 16 << 20;
+/// On a slow disk that is a long queue, so the limit falls towards this while writes take longer than
+/// [`SLOW_WRITE`].
+const MIN_NODE_WRITING_BYTES: usize = 6 << 20;
+const SLOW_WRITE: Duration = Duration::from_millis(20);
 
 pub struct Disks {
     volume: Arc<dyn Volume>,
@@ -31,10 +42,16 @@ pub struct Disks {
     shared_log_dir: Option<SharedLogDir>,
     /// `None` while it is out on a disk job.
     shared_log: Option<Box<SharedLog>>,
-    slots: BTreeMap<ShardId, Slot>,
-    /// The shards that are at home and have something to do, by the lane that they wait in.
-    waiting: [VecDeque<ShardId>; 3],
+    shard_queues: BTreeMap<ShardId, ShardQueue>,
+    /// The shards that have tasks and no disk job running, by the lane that they wait in. The one
+    /// with the oldest task goes first, since the oldest version is what a commit waits for.
+    waiting: [BTreeSet<(u64, ShardId)>; 3],
+    /// How many tasks there have been.
+    arrivals: u64,
     out: [usize; 3],
+    /// The sum of the shards' `writing_bytes`.
+    writing_bytes: usize,
+    node_limit_bytes: usize,
     /// Each has a replica of its own, which only reads, so that no job waits for it.
     remote_preloads: VecDeque<(Box<ShardDisk>, DiskTask)>,
     tidy: Option<Tidy>,
@@ -43,40 +60,17 @@ pub struct Disks {
     is_shared_log_failing: bool,
     /// A shared log that is failing is tried once for each periodic tidying.
     is_trial_due: bool,
-    /// The shared log's size when it last came home.
+    /// The shared log's size when its last disk job finished.
     shared_log_bytes: u64,
 }
 
-/// A load may take seconds, and no block waits for one.
+/// Disk jobs wait in separate queues, because a load may take seconds and no block should wait for
+/// one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lane {
     SharedLog,
     Write,
     Read,
-}
-
-/// Its queue is bounded by the log's windows.
-struct Slot {
-    /// `None` while it is out on a disk job.
-    disk: Option<Box<ShardDisk>>,
-    tasks: Vec<DiskTask>,
-    /// The oldest shared log file that it needed when it last came home.
-    pin: Option<u64>,
-    must_file: bool,
-    is_waiting: bool,
-}
-
-impl Slot {
-    /// A disk job's jobs are acknowledged together, and a commit waits for its blocks. So whatever
-    /// follows the last block, such as the sync that ends a snapshot, is left for the next disk job.
-    fn take_tasks(&mut self, lane: Lane) -> Vec<DiskTask> {
-        let is_block = |task: &DiskTask| task.job().is_some_and(|(_, job)| job.is_block());
-        let later = match self.tasks.iter().rposition(is_block) {
-            Some(last) if lane == Lane::Write => self.tasks.split_off(last + 1),
-            _ => Vec::new(),
-        };
-        mem::replace(&mut self.tasks, later)
-    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -87,9 +81,9 @@ struct Tidy {
 }
 
 /// Blocking work. Give what it returns to [`Disks::handle_finished`].
-pub struct DiskJob(Task);
+pub struct DiskJob(Kind);
 
-enum Task {
+enum Kind {
     Shard {
         lane: Lane,
         shard: ShardId,
@@ -113,41 +107,42 @@ enum Task {
 pub struct Finished(Outcome);
 
 enum Outcome {
-    Shard { lane: Lane, home: Homecoming },
-    SharedLog { shared_log: Box<SharedLog>, homes: Vec<Homecoming> },
+    Shard { lane: Lane, returned: Returned },
+    SharedLog { shared_log: Box<SharedLog>, disks: Vec<Returned> },
     Tidy { is_whole: bool },
     RemotePreload(ShardId, Vec<DiskDone>),
 }
 
-type Homecoming = (ShardId, Box<ShardDisk>, Vec<DiskDone>);
+/// A shard's disk state, which a disk job gives back with its results.
+type Returned = (ShardId, Box<ShardDisk>, Vec<DiskDone>);
 
 impl DiskJob {
     pub fn run(self) -> Finished {
         Finished(match self.0 {
-            Task::Shard { lane, shard, mut disk, tasks, must_file } => {
+            Kind::Shard { lane, shard, mut disk, tasks, must_file } => {
                 let done = disk.run(tasks);
                 if must_file {
                     disk.file_staged();
                 }
-                Outcome::Shard { lane, home: (shard, disk, done) }
+                Outcome::Shard { lane, returned: (shard, disk, done) }
             }
-            Task::SharedLog { mut shared_log, mut batches } => {
+            Kind::SharedLog { mut shared_log, mut batches } => {
                 let work =
                     batches.iter_mut().map(|(_, disk, tasks)| (&mut **disk, mem::take(tasks)));
                 let done = run_staged(&mut shared_log, work);
-                let homes = batches.into_iter().zip(done);
-                let homes =
-                    homes.map(|((shard, disk, _), done)| (shard, disk, vec![done])).collect();
-                Outcome::SharedLog { shared_log, homes }
+                let disks = batches.into_iter().zip(done);
+                let disks =
+                    disks.map(|((shard, disk, _), done)| (shard, disk, vec![done])).collect();
+                Outcome::SharedLog { shared_log, disks }
             }
-            Task::SharedLogTrial(mut shared_log) => {
+            Kind::SharedLogTrial(mut shared_log) => {
                 shared_log.try_write();
-                Outcome::SharedLog { shared_log, homes: Vec::new() }
+                Outcome::SharedLog { shared_log, disks: Vec::new() }
             }
-            Task::RemotePreload(mut disk, task) => {
+            Kind::RemotePreload(mut disk, task) => {
                 Outcome::RemotePreload(task.shard, disk.run(vec![task]))
             }
-            Task::Tidy { tidying, tidy, node_workers } => {
+            Kind::Tidy { tidying, tidy, node_workers } => {
                 if tidy.is_periodic {
                     tidying.drop_cache();
                 }
@@ -173,10 +168,13 @@ impl Disks {
             meter: ReadMeter::default(),
             shared_log_dir: None,
             shared_log: None,
-            slots: BTreeMap::new(),
+            shard_queues: BTreeMap::new(),
             waiting: Default::default(),
+            arrivals: 0,
             out: [0; 3],
             remote_preloads: VecDeque::new(),
+            writing_bytes: 0,
+            node_limit_bytes: MAX_NODE_WRITING_BYTES,
             tidy: None,
             is_tidying: false,
             is_shared_log_damaged: false,
@@ -221,14 +219,16 @@ impl Disks {
         if let Work::RemotePreload { .. } = task.work {
             return self.remote_preloads.push_back((new_disk(), task));
         }
-        let slot = self.slots.entry(shard).or_insert_with(|| Slot {
+        let queue = self.shard_queues.entry(shard).or_insert_with(|| ShardQueue {
             disk: Some(new_disk()),
             tasks: Vec::new(),
             pin: None,
             must_file: false,
             is_waiting: false,
+            writing_bytes: 0,
         });
-        slot.tasks.push(task);
+        self.arrivals += 1;
+        queue.push(DiskTask { arrival: self.arrivals, ..task });
         self.enqueue(shard);
     }
 
@@ -238,22 +238,31 @@ impl Disks {
         task.or_else(|| self.poll_lane(Lane::Write))
             .or_else(|| self.poll_lane(Lane::Read))
             .or_else(|| {
-                self.remote_preloads.pop_front().map(|(disk, task)| Task::RemotePreload(disk, task))
+                self.remote_preloads.pop_front().map(|(disk, task)| Kind::RemotePreload(disk, task))
             })
             .map(DiskJob)
     }
 
-    /// Returns what the worker is to be told.
-    pub fn handle_finished(&mut self, finished: Finished) -> Vec<(ShardId, DiskDone)> {
+    /// `took` is how long the disk job ran. Returns what the worker is to be told.
+    pub fn handle_finished(
+        &mut self,
+        finished: Finished,
+        took: Duration,
+    ) -> Vec<(ShardId, DiskDone)> {
         let mut results = Vec::new();
         match finished.0 {
-            Outcome::Shard { lane, home } => {
+            Outcome::Shard { lane, returned } => {
                 self.out[lane as usize] -= 1;
-                self.welcome(home, &mut results);
+                let written_bytes = mem::take(&mut self.shard_queue(returned.0).writing_bytes);
+                self.writing_bytes -= written_bytes;
+                if written_bytes > 0 {
+                    self.adjust_limit(took);
+                }
+                self.take_back(returned, &mut results);
             }
-            Outcome::SharedLog { shared_log, homes } => {
+            Outcome::SharedLog { shared_log, disks } => {
                 self.is_shared_log_failing = shared_log.is_failing();
-                homes.into_iter().for_each(|home| self.welcome(home, &mut results));
+                disks.into_iter().for_each(|returned| self.take_back(returned, &mut results));
                 let grown_bytes = shared_log.bytes().saturating_sub(self.shared_log_bytes);
                 self.shared_log = Some(shared_log);
                 self.release_shared_log();
@@ -282,30 +291,32 @@ impl Disks {
         results
     }
 
-    fn welcome(&mut self, (shard, disk, done): Homecoming, results: &mut Vec<(ShardId, DiskDone)>) {
-        let slot = self.slot(shard);
-        (slot.pin, slot.disk) = (disk.pin(), Some(disk));
+    fn take_back(&mut self, (shard, disk, done): Returned, results: &mut Vec<(ShardId, DiskDone)>) {
+        let queue = self.shard_queue(shard);
+        (queue.pin, queue.disk) = (disk.pin(), Some(disk));
         results.extend(done.into_iter().map(|done| (shard, done)));
         self.enqueue(shard);
     }
 
     fn enqueue(&mut self, shard: ShardId) {
         if let Some(lane) = self.lane_for(shard)
-            && !mem::replace(&mut self.slot(shard).is_waiting, true)
+            && !mem::replace(&mut self.shard_queue(shard).is_waiting, true)
         {
-            self.waiting[lane as usize].push_back(shard);
+            let number =
+                self.shard_queues[&shard].tasks.first().map_or(self.arrivals, |it| it.arrival);
+            self.waiting[lane as usize].insert((number, shard));
         }
     }
 
     fn lane_for(&self, shard: ShardId) -> Option<Lane> {
-        let slot = &self.slots[&shard];
-        let disk = slot.disk.as_ref().filter(|_| slot.must_file || !slot.tasks.is_empty())?;
+        let queue = &self.shard_queues[&shard];
+        let disk = queue.disk.as_ref().filter(|_| queue.must_file || !queue.tasks.is_empty())?;
         // A lone shard has nobody to share a sync with.
-        let is_worthwhile = self.slots.len() > 1
+        let is_worthwhile = self.shard_queues.len() > 1
             && !self.is_shared_log_failing
             && self.shared_log_bytes < 2 * self.shared_log_budget_bytes();
-        Some(match &slot.tasks {
-            tasks if is_worthwhile && !slot.must_file && disk.can_stage(tasks) => Lane::SharedLog,
+        Some(match &queue.tasks {
+            tasks if is_worthwhile && !queue.must_file && disk.can_stage(tasks) => Lane::SharedLog,
             tasks if tasks.iter().any(|task| disk.may_read(task)) => Lane::Read,
             _ => Lane::Write,
         })
@@ -314,59 +325,78 @@ impl Disks {
     /// The next shard in a lane. One that has since been given other work changes lanes.
     fn next_in(&mut self, lane: Lane) -> Option<(ShardId, Box<ShardDisk>, Vec<DiskTask>)> {
         loop {
-            let shard = self.waiting[lane as usize].pop_front()?;
-            self.slot(shard).is_waiting = false;
+            let (_, shard) = self.waiting[lane as usize].pop_first()?;
+            self.shard_queue(shard).is_waiting = false;
             let is_misplaced = match lane {
                 Lane::SharedLog => self.lane_for(shard) != Some(Lane::SharedLog),
                 Lane::Write => self.lane_for(shard) == Some(Lane::Read),
                 Lane::Read => false,
             };
             if !is_misplaced {
-                let slot = self.slot(shard);
-                let disk = slot.disk.take().expect("only a shard that is at home waits");
-                return Some((shard, disk, slot.take_tasks(lane)));
+                let most_bytes = self.max_writing_bytes() / 2;
+                let queue = self.shard_queue(shard);
+                let disk = queue.disk.take().expect("only a shard with no disk job running waits");
+                return Some((shard, disk, queue.take_tasks(lane, most_bytes)));
             }
             self.enqueue(shard);
         }
     }
 
-    fn poll_shared_log(&mut self) -> Option<Task> {
+    fn poll_shared_log(&mut self) -> Option<Kind> {
         self.shared_log.as_ref()?;
         let batches: Vec<_> = std::iter::from_fn(|| self.next_in(Lane::SharedLog)).collect();
         if mem::take(&mut self.is_trial_due) && self.is_shared_log_failing {
-            return self.shared_log.take().map(Task::SharedLogTrial);
+            return self.shared_log.take().map(Kind::SharedLogTrial);
         }
         let shared_log = self.shared_log.take_if(|_| !batches.is_empty())?;
-        Some(Task::SharedLog { shared_log, batches })
+        Some(Kind::SharedLog { shared_log, batches })
     }
 
-    fn poll_lane(&mut self, lane: Lane) -> Option<Task> {
-        if self.out[lane as usize] == MAX_DISK_JOBS {
+    fn poll_lane(&mut self, lane: Lane) -> Option<Kind> {
+        let is_queue_full = lane == Lane::Write && self.writing_bytes >= self.max_writing_bytes();
+        if self.out[lane as usize] == MAX_DISK_JOBS || is_queue_full {
             return None;
         }
         let (shard, disk, tasks) = self.next_in(lane)?;
         self.out[lane as usize] += 1;
-        let must_file = mem::take(&mut self.slot(shard).must_file);
-        Some(Task::Shard { lane, shard, disk, tasks, must_file })
+        if lane == Lane::Write {
+            let bytes = tasks.iter().map(DiskTask::bytes).sum();
+            self.shard_queue(shard).writing_bytes = bytes;
+            self.writing_bytes += bytes;
+        }
+        let must_file = mem::take(&mut self.shard_queue(shard).must_file);
+        Some(Kind::Shard { lane, shard, disk, tasks, must_file })
     }
 
-    fn poll_tidy(&mut self) -> Option<Task> {
+    fn max_writing_bytes(&self) -> usize {
+        self.node_limit_bytes / usize::from(self.config.node_workers.max(1))
+    }
+
+    /// The limit falls faster than it rises, since a version's first writes always find the disk idle.
+    fn adjust_limit(&mut self, took: Duration) {
+        let limit = self.node_limit_bytes;
+        let limit = if took > SLOW_WRITE { limit - limit / 8 } else { limit + limit / 32 };
+        self.node_limit_bytes = limit.clamp(MIN_NODE_WRITING_BYTES, MAX_NODE_WRITING_BYTES);
+    }
+
+    fn poll_tidy(&mut self) -> Option<Kind> {
         if self.is_tidying || self.tidy.is_none() || self.shared_log.is_none() {
             return None;
         }
         self.release_shared_log();
         self.is_tidying = true;
         let (tidying, tidy) = (self.shared_log.as_ref()?.tidying(), self.tidy.take()?);
-        Some(Task::Tidy { tidying, tidy, node_workers: self.config.node_workers })
+        Some(Kind::Tidy { tidying, tidy, node_workers: self.config.node_workers })
     }
 
-    /// Only the shared log's own disk job can add a pin, so while it is at home none is missed.
+    /// Releases the shared log's files that no shard pins. Only the shared log's own disk job can
+    /// add a pin, so none is missed while that job is not running.
     fn release_shared_log(&mut self) {
-        let shared_log = self.shared_log.as_mut().expect("it is at home");
+        let shared_log = self.shared_log.as_mut().expect("it has no disk job running");
         if mem::take(&mut self.is_shared_log_damaged) {
             shared_log.end_file();
         }
-        if shared_log.release(self.slots.values().filter_map(|slot| slot.pin).min()) {
+        if shared_log.release(self.shard_queues.values().filter_map(|queue| queue.pin).min()) {
             self.tidy.get_or_insert_default();
         }
         self.shared_log_bytes = shared_log.bytes();
@@ -375,28 +405,28 @@ impl Disks {
     /// Has `count` more of the shards with the oldest staged blocks file them.
     fn file_oldest(&mut self, count: usize) {
         let is_wanted =
-            |slot: &Slot| !slot.must_file && (slot.disk.is_some() || count == usize::MAX);
-        let slots = self.slots.iter().filter(|(_, slot)| is_wanted(slot));
+            |queue: &ShardQueue| !queue.must_file && (queue.disk.is_some() || count == usize::MAX);
+        let queues = self.shard_queues.iter().filter(|(_, queue)| is_wanted(queue));
         let mut pins: Vec<_> =
-            slots.filter_map(|(&shard, slot)| Some((slot.pin?, shard))).collect();
+            queues.filter_map(|(&shard, queue)| Some((queue.pin?, shard))).collect();
         pins.sort_unstable();
         for (_, shard) in pins.into_iter().take(count) {
             reached("shared log: a shard is made to file its blocks");
-            self.slot(shard).must_file = true;
+            self.shard_queue(shard).must_file = true;
             self.enqueue(shard);
         }
     }
 
     fn shared_log_budget_bytes(&self) -> u64 {
-        self.limits().allowance_bytes(self.slots.len() as u64)
+        self.limits().allowance_bytes(self.shard_queues.len() as u64)
     }
 
     fn limits(&self) -> SharedLogLimits {
         self.config.tuning.shared_log
     }
 
-    fn slot(&mut self, shard: ShardId) -> &mut Slot {
-        self.slots.get_mut(&shard).expect("a shard's slot is made with its first task")
+    fn shard_queue(&mut self, shard: ShardId) -> &mut ShardQueue {
+        self.shard_queues.get_mut(&shard).expect("a shard's queue is made with its first task")
     }
 }
 

@@ -16,6 +16,7 @@ struct Rig {
     disks: Disks,
     writers: Vec<Writer>,
     most_disk_jobs: usize,
+    write_time: Duration,
     now: Time,
 }
 
@@ -42,7 +43,8 @@ impl Rig {
         };
         let (disk, writers) = (MemDisk::new(), (0..shards).map(|_| new_writer()).collect());
         let disks = Disks::new(Arc::new(disk.clone()), &config);
-        let mut rig = Rig { disk, disks, writers, most_disk_jobs: 0, now: Time(0) };
+        let (now, write_time) = (Time(0), Duration::ZERO);
+        let mut rig = Rig { disk, disks, writers, most_disk_jobs: 0, now, write_time };
         rig.checkpoint(shards);
         rig
     }
@@ -59,22 +61,26 @@ impl Rig {
 
     fn tidy(&mut self) {
         let (shard, work) = (ShardId(0), Work::Tidy { collect: None });
-        self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
+        self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work, arrival: 0 });
         self.checkpoint(0);
     }
 
-    fn turn(&mut self) -> bool {
+    fn give_tasks(&mut self) {
         for (shard, writer) in (0..).map(ShardId).zip(&mut self.writers) {
             while let Some((_, job)) = writer.poll_job() {
                 let work = Work::Job { origin: None, job };
-                self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work });
+                self.disks.handle_task(DiskTask { cluster: ClusterId(1), shard, work, arrival: 0 });
             }
         }
+    }
+
+    fn turn(&mut self) -> bool {
+        self.give_tasks();
         let disk_jobs: Vec<_> = std::iter::from_fn(|| self.disks.poll_disk_job()).collect();
         let count = disk_jobs.len();
         self.most_disk_jobs = self.most_disk_jobs.max(count);
         for disk_job in disk_jobs {
-            for (shard, done) in self.disks.handle_finished(disk_job.run()) {
+            for (shard, done) in self.disks.handle_finished(disk_job.run(), self.write_time) {
                 let (Done::Acks { acks, .. }, writer) = (done.0, &mut self.writers[shard.index()])
                 else {
                     panic!("only jobs were given");
@@ -102,6 +108,30 @@ fn neither_syncs_nor_threads_grow_with_the_shards() {
 }
 
 #[test]
+fn a_frozen_disk_keeps_no_blocks_of_a_stream_that_its_owner_has_given_up() {
+    let mut rig = Rig::new(1, SharedLogLimits::default());
+    let queued_bytes = |rig: &mut Rig, now| {
+        rig.writers[0].tick(now);
+        while let Some((_, job)) = rig.writers[0].poll_job() {
+            let work = Work::Job { origin: None, job };
+            rig.disks.handle_task(DiskTask {
+                cluster: ClusterId(1),
+                shard: ShardId(0),
+                work,
+                arrival: 0,
+            });
+        }
+        let tasks = &rig.disks.shard_queue(ShardId(0)).tasks;
+        tasks.iter().filter_map(DiskTask::job).map(|(_, job)| job.bytes()).sum::<usize>()
+    };
+    rig.writers[0].append(vec![7; 1 << 20].into());
+    assert_eq!(queued_bytes(&mut rig, Time(0)), 1 << 20);
+    rig.writers[0].handle_link_down(NODE, Time(0));
+    assert_eq!(queued_bytes(&mut rig, Time(0) + std::time::Duration::from_secs(1)), 0);
+    rig.checkpoint(1);
+}
+
+#[test]
 fn a_block_is_acknowledged_before_the_snapshot_that_follows_it_is_synced() {
     let mut rig = Rig::new(1, SharedLogLimits::default());
     rig.writers[0].begin_snapshot(Time(0));
@@ -112,6 +142,45 @@ fn a_block_is_acknowledged_before_the_snapshot_that_follows_it_is_synced() {
     assert!(rig.writers[0].is_persisted(tip));
     assert_eq!(rig.disk.syncs() - syncs, 1);
     assert!(rig.turn() && rig.disk.syncs() - syncs > 1);
+}
+
+#[test]
+fn a_backlog_waits_in_the_worker_and_not_in_the_disks_queue() {
+    let mut rig = Rig::new(12, SharedLogLimits::default());
+    rig.most_disk_jobs = 0;
+    rig.writers.iter_mut().for_each(|writer| _ = writer.append(vec![7; 4 << 20].into()));
+    rig.checkpoint(0);
+    assert_eq!(rig.most_disk_jobs, MAX_NODE_WRITING_BYTES / (4 << 20));
+}
+
+#[test]
+fn a_slow_disk_is_given_a_shorter_queue_until_it_is_quick_again() {
+    let mut rig = Rig::new(20, SharedLogLimits::default());
+    for (write_ms, limit_bytes) in [(30, MIN_NODE_WRITING_BYTES), (10, MAX_NODE_WRITING_BYTES)] {
+        rig.write_time = Duration::from_millis(write_ms);
+        for _ in 0..3 {
+            rig.most_disk_jobs = 0;
+            rig.writers.iter_mut().for_each(|writer| _ = writer.append(vec![7; 1 << 20].into()));
+            rig.checkpoint(0);
+        }
+        assert_eq!(rig.most_disk_jobs, limit_bytes >> 20);
+    }
+}
+
+#[test]
+fn a_backlog_is_written_oldest_first_and_a_little_at_a_time() {
+    let mut rig = Rig::new(2, SharedLogLimits::default());
+    rig.disks.config.node_workers = 16;
+    let mut ends = Vec::new();
+    for shard in [0, 0, 0, 1, 0, 1] {
+        ends.push((shard, rig.writers[shard].append(vec![7; 1 << 20].into())));
+        rig.give_tasks();
+    }
+    for written in 1..=ends.len() {
+        rig.turn();
+        let is_persisted = ends.iter().map(|&(shard, end)| rig.writers[shard].is_persisted(end));
+        assert!(is_persisted.eq((0..ends.len()).map(|index| index < written)), "{written}");
+    }
 }
 
 #[test]
@@ -149,10 +218,11 @@ fn a_block_does_not_wait_behind_other_shards_loads_because_its_open_was_repeated
     let mut rig = Rig::new(0, SharedLogLimits::default());
     let mut writer = Writer::new(Epoch(1), Position::default(), Footprint::default(), 1);
     writer.set_copies(&[NODE], Time(0));
-    let task = |shard, work| DiskTask { cluster: ClusterId(1), shard: ShardId(shard), work };
+    let task =
+        |shard, work| DiskTask { cluster: ClusterId(1), shard: ShardId(shard), work, arrival: 0 };
     let job = |job| task(0, Work::Job { origin: None, job });
     let finish = |disks: &mut Disks, writer: &mut Writer, disk_job: DiskJob| {
-        for (_, done) in disks.handle_finished(disk_job.run()) {
+        for (_, done) in disks.handle_finished(disk_job.run(), Duration::ZERO) {
             let Done::Acks { acks, .. } = done.0 else { panic!("no load is run") };
             acks.into_iter().for_each(|ack| writer.handle_ack(NODE, ack, Time(0)));
         }

@@ -1,0 +1,244 @@
+//! Backpressure: when a worker's disks fall behind, it first pauses snapshots, and then defers
+//! large writes.
+//!
+//! Once anything has been uncommitted for `--max-loss-ms`, every request is held, however small.
+//! Memory takes writes many times faster than a disk does, so by the time that a disk is seen to be
+//! late it may have been given seconds of work. Large writes therefore always keep to a *window*,
+//! as TCP's segments do: the log that is not yet persisted may hold what the disks have lately
+//! taken in a fraction of that time, and a little more. The rest are `Deferred`.
+//!
+//! The window follows what was written, and never a guess at what could be. So the windows of all
+//! the workers that share a disk add up to no more than that disk can take.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+use tidemark_dpr::probe::reached;
+
+use crate::shard::Shards;
+
+/// Snapshots pause once a sealed version has waited this long for the disks, which is most of the
+/// time until the next one.
+const SNAPSHOTS_YIELD_AFTER: Duration = Duration::from_millis(40);
+/// They stay paused until the next version has had its turn. If they filled the short gap before it,
+/// the disk would have none left in which to catch up, or to sync a commit.
+const SNAPSHOTS_YIELD_FOR: Duration = Duration::from_millis(60);
+/// Two fractions of `--max-loss-ms`: the length of the window, and the wait for the disks beyond
+/// which it shrinks in proportion. The rest is slack, for a disk that slows down.
+const WINDOW_SHARE: f64 = 0.3;
+const LATE_SHARE: f64 = 0.2;
+/// The extra bytes are too much for a disk that has lately kept a version waiting for longer than this
+/// fraction of `--max-loss-ms`, so they then shrink by the square of the wait.
+const EXTRA_LATE_SHARE: f64 = 0.1;
+/// The disks' speed is averaged, and their longest wait forgotten, over about this long.
+const AVERAGED_S: f64 = 1.0;
+/// This fraction of the window is kept for writes that have been deferred before, so that new ones
+/// cannot starve them.
+const RESERVED_SHARE_DIVISOR: u64 = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct WindowLimits {
+    /// A write request is large if it has this many bytes for each of its commands.
+    pub large_write_bytes: usize,
+    /// What the workers that share a disk may add to their windows, between them. It lets a burst
+    /// begin from rest, and a window grow.
+    pub extra_bytes: u64,
+}
+
+impl Default for WindowLimits {
+    fn default() -> WindowLimits {
+        WindowLimits { large_write_bytes: 1 << 10, extra_bytes: 32 << 20 }
+    }
+}
+
+/// The state of a worker's logs, summed over its shards.
+#[derive(Clone, Copy)]
+pub(super) struct Logs {
+    pub persisted_bytes: u64,
+    /// Includes the open version's bytes.
+    pub unpersisted_bytes: u64,
+    /// When the oldest version that is not persisted was sealed.
+    pub waiting_since: Option<Time>,
+}
+
+impl Logs {
+    /// A shard whose disks have stalled for `max_loss` takes no request, and is left out. It must not
+    /// keep large writes from the shards whose disks work.
+    pub fn of(shards: &Shards, now: Time, max_loss: Duration) -> Logs {
+        let mut logs = Logs { persisted_bytes: 0, unpersisted_bytes: 0, waiting_since: None };
+        for shard in shards.iter().filter(|shard| shard.is_serving()) {
+            logs.persisted_bytes +=
+                shard.counts.logged_bytes.saturating_sub(shard.unpersisted_bytes());
+            let since = shard.versions.oldest_unpersisted();
+            if since.is_none_or(|since| now - since < max_loss) {
+                logs.unpersisted_bytes += shard.unwritten_bytes();
+                logs.waiting_since = logs.waiting_since.into_iter().chain(since).min();
+            }
+        }
+        logs
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Backpressure {
+    pub limits: WindowLimits,
+    reviewed_at: Time,
+    persisted_bytes: u64,
+    persisted_per_s: f64,
+    longest_wait_s: f64,
+    /// Whether the disks had no sealed version to write.
+    is_idle: bool,
+    snapshots_from: Time,
+    /// There is none before the first review.
+    window_bytes: Option<u64>,
+    /// As of the last review, plus the large writes since.
+    unpersisted_bytes: u64,
+    has_large_writes: bool,
+    /// As of the review before it.
+    admitted_at: Time,
+    /// Whether no large write has run for so long that one may pass the window.
+    is_one_due: bool,
+}
+
+impl Backpressure {
+    /// `sharers` is about how many workers send their logs to each of this one's disks.
+    pub fn review(&mut self, now: Time, logs: Logs, max_loss: Duration, sharers: usize) {
+        let elapsed_s = (now - std::mem::replace(&mut self.reviewed_at, now)).as_secs_f64();
+        let before = std::mem::replace(&mut self.persisted_bytes, logs.persisted_bytes);
+        let new_bytes = logs.persisted_bytes.saturating_sub(before) as f64;
+        self.persisted_per_s =
+            (self.persisted_per_s * AVERAGED_S + new_bytes) / (AVERAGED_S + elapsed_s);
+        self.is_idle = logs.waiting_since.is_none();
+        let waited = logs.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        if waited > SNAPSHOTS_YIELD_AFTER {
+            self.snapshots_from = now + SNAPSHOTS_YIELD_FOR;
+        }
+        let (waited_s, max_loss_s) = (waited.as_secs_f64(), max_loss.as_secs_f64());
+        self.longest_wait_s =
+            waited_s.max(self.longest_wait_s * AVERAGED_S / (AVERAGED_S + elapsed_s));
+        let lateness = |wait_s: f64, share: f64| (wait_s / (share * max_loss_s)).max(1.0);
+        let usual =
+            self.persisted_per_s * max_loss_s * WINDOW_SHARE / lateness(waited_s, LATE_SHARE);
+        let extra = self.limits.extra_bytes as f64
+            / lateness(self.longest_wait_s, EXTRA_LATE_SHARE).powi(2);
+        self.window_bytes = Some((usual + extra / sharers.max(1) as f64) as u64);
+        self.is_one_due = now - self.admitted_at >= max_loss.mul_f64(WINDOW_SHARE);
+        (self.unpersisted_bytes, self.has_large_writes) = (logs.unpersisted_bytes, false);
+    }
+
+    pub fn should_snapshots_yield(&self) -> bool {
+        self.reviewed_at < self.snapshots_from
+    }
+
+    /// Whether large writes have filled half the window while the disks stand idle. The open version
+    /// should then be sealed at once, so that nothing is deferred only to wait for a timer.
+    pub fn wants_seal(&self) -> bool {
+        self.has_large_writes
+            && self.is_idle
+            && self.window_bytes.is_some_and(|window| 2 * self.unpersisted_bytes >= window)
+    }
+
+    /// Whether a new write request is large, and must wait.
+    #[inline(always)]
+    pub fn defers(&mut self, bytes: usize, commands: u32, versions_waited: u8) -> bool {
+        bytes >= self.limits.large_write_bytes * commands as usize
+            && !self.admit(bytes, versions_waited > 0)
+    }
+
+    /// Whether a large write may run now. If so, it is counted. The last may overshoot the window.
+    /// Small writes alone may keep the window full, so now and then one runs in spite of it.
+    fn admit(&mut self, bytes: usize, has_waited: bool) -> bool {
+        let Some(window_bytes) = self.window_bytes else { return true };
+        let reserved_bytes = if has_waited { 0 } else { window_bytes / RESERVED_SHARE_DIVISOR };
+        let is_admitted = self.unpersisted_bytes + reserved_bytes <= window_bytes
+            || (has_waited && self.is_one_due);
+        if is_admitted {
+            self.unpersisted_bytes += bytes as u64;
+            (self.admitted_at, self.is_one_due) = (self.reviewed_at, false);
+        } else {
+            reached("worker: defers a large write");
+        }
+        self.has_large_writes = true;
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const WRITE_BYTES: u64 = 4000;
+    /// One worker's share.
+    const DISK_BYTES_PER_MS: u64 = 15 * WRITE_BYTES;
+    const WORKERS: usize = 16;
+    const MAX_LOSS: Duration = Duration::from_secs(1);
+
+    /// Offers this many writes a millisecond for five seconds, to a disk that takes fifteen, and that
+    /// stops for `stall_ms` after three. Returns how many ran, and the longest wait for the disk.
+    fn offer(per_ms: u64, stall_ms: u64) -> (u64, Duration) {
+        let (mut pressure, mut sealed) = (Backpressure::default(), VecDeque::new());
+        let (mut logged, mut persisted, mut longest) = (0, 0, Duration::ZERO);
+        for ms in 0..5000 {
+            let now = Time(0) + Duration::from_millis(ms);
+            sealed.extend((ms % 50 == 0 || pressure.wants_seal()).then_some((now, logged)));
+            if !(3000..3000 + stall_ms).contains(&ms) {
+                let end = sealed.back().map_or(persisted, |&(_, end)| end);
+                persisted = end.min(persisted + DISK_BYTES_PER_MS);
+            }
+            sealed.retain(|&(_, end)| end > persisted);
+            let waiting_since = sealed.front().map(|&(at, _)| at);
+            let unpersisted_bytes = logged - persisted;
+            let logs = Logs { persisted_bytes: persisted, unpersisted_bytes, waiting_since };
+            pressure.review(now, logs, MAX_LOSS, WORKERS);
+            longest = longest.max(now - waiting_since.unwrap_or(now));
+            let admitted = (0..per_ms).filter(|_| pressure.admit(WRITE_BYTES as usize, true));
+            logged += admitted.count() as u64 * WRITE_BYTES;
+        }
+        (logged / WRITE_BYTES, longest)
+    }
+
+    #[test]
+    fn nothing_is_deferred_that_the_disk_can_take_even_if_it_pauses() {
+        assert_eq!(offer(14, 0).0, 14 * 5000);
+        assert_eq!(offer(8, 150).0, 8 * 5000);
+    }
+
+    #[test]
+    fn an_overload_keeps_the_disk_busy_and_the_backlog_short_of_holding_every_request() {
+        for per_ms in [18, 30, 40, 150, 1000] {
+            let (ran, longest) = offer(per_ms, 0);
+            assert!(ran >= 15 * 4800 && longest.as_millis() < 400, "{per_ms}: {ran}, {longest:?}");
+        }
+    }
+
+    #[test]
+    fn small_writes_that_fill_the_window_do_not_keep_a_large_one_out_for_ever() {
+        let mut pressure = Backpressure::default();
+        let runs = |&ms: &u64| {
+            let at = |ms| Time(0) + Duration::from_millis(ms);
+            let (persisted_bytes, waiting_since) = (ms * DISK_BYTES_PER_MS, Some(at(ms)));
+            let logs =
+                Logs { persisted_bytes, unpersisted_bytes: 900 * DISK_BYTES_PER_MS, waiting_since };
+            pressure.review(at(ms + 900), logs, MAX_LOSS, WORKERS);
+            pressure.admit(WRITE_BYTES as usize, true)
+        };
+        assert_eq!((0..3000).filter(runs).count(), 10);
+    }
+
+    #[test]
+    fn snapshots_leave_the_gaps_between_versions_that_nearly_fill_the_disk() {
+        for (writing_ms, share_of_time) in [(25, 1000..=1000), (47, 0..=50)] {
+            let mut pressure = Backpressure::default();
+            let may_run = |&ms: &u64| {
+                let at = |ms| Time(0) + Duration::from_millis(ms);
+                let waiting_since = (ms % 50 < writing_ms).then(|| at(ms - ms % 50));
+                let logs = Logs { persisted_bytes: 0, unpersisted_bytes: 0, waiting_since };
+                pressure.review(at(ms), logs, MAX_LOSS, WORKERS);
+                !pressure.should_snapshots_yield()
+            };
+            assert!(share_of_time.contains(&(0..1000).filter(may_run).count()), "{writing_ms}");
+        }
+    }
+}
