@@ -95,8 +95,10 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    let is_server =
+        |command: std::ffi::OsString| ["serve", "up", "node"].iter().any(|it| command == *it);
+    heap::keep_warm(std::env::args_os().nth(1).is_some_and(is_server));
     let cli = Cli::parse();
-    heap::keep_warm(matches!(cli.command, Command::Serve { .. }));
     process::raise_file_limit();
     let logs = process::start_logging();
     let result = run(cli.command);

@@ -29,7 +29,7 @@ mod writer;
 pub use format::Footprint;
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
-    SharedMemory, Stamp, Stat, TailMemory, Volume, WriteFile, is_media_error,
+    SharedMemory, Stamp, Stat, TailMemory, Volume, WriteFile, give_back_buffers, is_media_error,
 };
 pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replica, room_for};

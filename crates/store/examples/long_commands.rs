@@ -18,6 +18,9 @@ mod allocator;
 #[allow(dead_code, reason = "no thread keeps a stock here")]
 #[path = "../../cli/src/heap/slabs.rs"]
 mod slabs;
+#[allow(dead_code, reason = "no thread trims the heap here")]
+#[path = "../../cli/src/heap/trim.rs"]
+mod trim;
 
 /// In a line, `N*a,b` is those arguments `N` times with `#` counting up, and `N^a` is one argument
 /// of `N` letters. A line that starts `N@` is a transaction of `N` rounds of the commands after it.

@@ -20,6 +20,9 @@ mod allocator;
 #[allow(dead_code, reason = "no thread keeps a stock here")]
 #[path = "../../cli/src/heap/slabs.rs"]
 mod slabs;
+#[allow(dead_code, reason = "no thread trims the heap here")]
+#[path = "../../cli/src/heap/trim.rs"]
+mod trim;
 
 const SHARDS: usize = 8;
 const WORKERS: usize = 16;

@@ -50,6 +50,7 @@ mod tests;
 mod witness;
 
 use std::collections::BTreeMap;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
@@ -213,6 +214,11 @@ impl Worker {
     /// How many requests its shards have been given.
     pub fn requests(&self) -> u64 {
         self.requests.count
+    }
+
+    /// Lends the memory that its shards hold for future keys, which may be given back to the system.
+    pub fn visit_spare_memory(&self, mut visit: impl FnMut(&mut [MaybeUninit<u8>])) {
+        self.cx.shards.iter().for_each(|shard| shard.store.visit_spare_memory(&mut visit));
     }
 
     /// Replaces [`Tuning::max_memory_bytes`], from the next chores on.

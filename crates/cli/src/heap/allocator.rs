@@ -4,17 +4,19 @@
 //! the alignment to it, and a block of exactly one size class takes the next: a fifth more.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ffi::c_void;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libmimalloc_sys::{
-    mi_free, mi_malloc, mi_malloc_aligned, mi_realloc, mi_realloc_aligned, mi_zalloc,
+    mi_collect, mi_free, mi_malloc, mi_malloc_aligned, mi_realloc, mi_realloc_aligned, mi_zalloc,
     mi_zalloc_aligned,
 };
 use tidemark_dpr::long_turn;
 
 use super::slabs::{self, HUGE_PAGE_BYTES, is_slab};
+use super::trim::trim_own_pages;
 
 /// Every block is aligned to a word.
 const NATURAL_ALIGN: usize = size_of::<usize>();
@@ -27,6 +29,23 @@ const LARGE_BYTES: usize = 256 << 10;
 
 /// The numbers of the huge pages that large blocks have ended in, each at its remainder.
 pub static REACHED: [AtomicUsize; 1024] = [const { AtomicUsize::new(0) }; _];
+
+/// While this is not zero, each thread that allocates first gives up its empty pages, once for each
+/// value. Only a page's own thread can, and it would otherwise wait until it had allocated much more.
+pub static COLLECTION: AtomicUsize = AtomicUsize::new(0);
+
+#[cold]
+fn collect_once() {
+    thread_local!(static LAST: Cell<usize> = const { Cell::new(0) });
+    let collection = COLLECTION.load(Relaxed);
+    if LAST.replace(collection) != collection {
+        // SAFETY: they may be called from any thread that is not inside mimalloc.
+        unsafe {
+            mi_collect(true);
+            trim_own_pages();
+        }
+    }
+}
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -80,6 +99,9 @@ impl Allocator {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if COLLECTION.load(Relaxed) != 0 {
+            collect_once();
+        }
         // SAFETY: any size, and any power of two, may be asked for.
         let block = unsafe {
             match layout.align() {

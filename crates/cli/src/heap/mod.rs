@@ -10,6 +10,7 @@
 
 mod allocator;
 mod slabs;
+mod trim;
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,7 +22,7 @@ use rustix::mm::{Advice, madvise};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
-use self::allocator::REACHED;
+use self::allocator::{COLLECTION, REACHED};
 use self::slabs::{HUGE_PAGE_BYTES, Restocker};
 
 /// `mi_option_purge_delay`, which the bindings do not name.
@@ -44,7 +45,10 @@ const IDLE_LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A process is busy if it uses more than one part in this many of a core.
 const BUSY_SHARE: u32 = 20;
 const GIVE_BACK_AFTER: Duration = Duration::from_secs(5);
+/// Long enough for every thread that wakes by itself to allocate something.
+const COLLECT_FOR: Duration = Duration::from_secs(1);
 
+/// Call it first of all. Each huge page that the heap has reached by then is resident whole.
 pub fn keep_warm(is_server: bool) {
     // SAFETY: options are plain integers, and no other thread has started.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
@@ -56,7 +60,11 @@ pub fn keep_warm(is_server: bool) {
 /// Returns the numbers of the huge pages that this replaces.
 fn start_in_small_pages() -> Range<usize> {
     let first = std::ptr::from_ref(&*Box::new(0u8)).addr() / HUGE_PAGE_BYTES;
-    advise(first * HUGE_PAGE_BYTES, SMALL_PAGES_BYTES, Advice::LinuxNoHugepage);
+    // mimalloc has its tables in the huge page before that, and has touched little of it. Advice about
+    // a part of a huge page splits it, and since Linux 6.12 that frees the parts that are all zeros.
+    let tables = (first - 1) * HUGE_PAGE_BYTES;
+    advise(tables, HUGE_PAGE_BYTES + SMALL_PAGES_BYTES, Advice::LinuxNoHugepage);
+    advise(tables, page_size(), Advice::LinuxCold);
     first..first + SMALL_PAGES_BYTES / HUGE_PAGE_BYTES
 }
 
@@ -64,11 +72,13 @@ fn tend(small: Range<usize>) {
     tidemark_runtime::cores::mark_as_background();
     let (mut pause, mut idle_for, mut steady_for) = (LOOK_EVERY, Duration::ZERO, Duration::ZERO);
     let (mut seen, mut restocker) = (vec![0; REACHED.len()], Restocker::default());
-    let (mut has_huge_pages, mut turnover, mut trimmed_at) = (false, 0, 0);
+    let (mut has_huge_pages, mut turnover, mut trimmed_at, mut collections) = (false, 0, 0, 0);
+    // From when an idle process gives back its memory, until it is busy again.
+    let mut is_resting = false;
     loop {
         let before = cpu_time();
         thread::sleep(pause);
-        restocker.look();
+        restocker.look(is_resting);
         let has_changed = std::mem::replace(&mut turnover, slabs::turnover()) != turnover;
         steady_for = if has_changed { Duration::ZERO } else { steady_for + pause };
         if cpu_time() - before > pause / BUSY_SHARE {
@@ -78,12 +88,21 @@ fn tend(small: Range<usize>) {
                 has_huge_pages = true;
                 touch_ahead(&reached);
             }
-            (pause, idle_for) = (LOOK_EVERY, Duration::ZERO);
+            (pause, idle_for, is_resting) = (LOOK_EVERY, Duration::ZERO, false);
         } else {
             idle_for += pause;
             pause = (2 * pause).min(IDLE_LOOK_EVERY);
         }
         let is_littered = turnover - trimmed_at >= TRIM_AFTER_SLABS && !has_huge_pages;
+        // Threads are asked to collect only in the last idle moments before the heap is trimmed.
+        let is_collecting = idle_for > GIVE_BACK_AFTER - COLLECT_FOR;
+        collections += usize::from(!is_collecting);
+        COLLECTION.store(if is_collecting { collections } else { 0 }, Relaxed);
+        if idle_for > GIVE_BACK_AFTER && !std::mem::replace(&mut is_resting, true) {
+            trim::adopt_pages();
+            // SAFETY: this is not the allocator.
+            unsafe { trim::trim_own_pages() };
+        }
         if idle_for > GIVE_BACK_AFTER || (is_littered && steady_for > TRIM_AFTER) {
             (idle_for, trimmed_at, has_huge_pages) = (Duration::ZERO, turnover, false);
             // SAFETY: it may be called from any thread at any time.

@@ -1,7 +1,8 @@
 //! Blocks that are exactly one huge page, which is how a shard asks for most of its memory.
 //!
-//! Each is a mapping of its own, so one that is freed goes back to the system even while the process
-//! is busy. A few are kept in stock, already touched, so that an event loop need not wait for one.
+//! Each is a mapping of its own, so one that is freed goes back to the system even while the
+//! process is busy. A few are kept in stock, already touched, so that an event loop need not wait
+//! for one.
 
 use std::alloc::Layout;
 use std::ptr::null_mut;
@@ -65,11 +66,12 @@ pub struct Restocker {
 }
 
 impl Restocker {
-    /// Stocks as many more than the least as have lately been taken between two looks.
-    pub fn look(&mut self) {
+    /// Stocks as many more than the least as have lately been taken between two looks. For a process
+    /// that is resting, the least is none.
+    pub fn look(&mut self, is_resting: bool) {
         let taken = TAKEN.load(Relaxed);
         let lately = taken - std::mem::replace(&mut self.taken, taken);
-        let least = if taken == 0 { 0 } else { MIN_STOCK };
+        let least = if taken == 0 || is_resting { 0 } else { MIN_STOCK };
         self.wanted = self.wanted.saturating_sub(1).max(least + lately).min(MAX_STOCK);
         let stocked = || STOCK.iter().filter(|place| !place.load(Relaxed).is_null());
         for _ in stocked().count()..self.wanted {
@@ -138,7 +140,9 @@ mod tests {
             assert_eq!(*zeroed.add(slab - 1), 0);
             dealloc(zeroed, layout(slab));
         }
-        (0..=MAX_STOCK).for_each(|_| restocker.look());
-        assert_eq!(STOCK.iter().filter(|place| !place.load(Relaxed).is_null()).count(), MIN_STOCK);
+        for (is_resting, stock) in [(false, MIN_STOCK), (true, 0)] {
+            (0..=MAX_STOCK).for_each(|_| restocker.look(is_resting));
+            assert_eq!(STOCK.iter().filter(|place| !place.load(Relaxed).is_null()).count(), stock);
+        }
     }
 }

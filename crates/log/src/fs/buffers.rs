@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::sync::{Mutex, MutexGuard};
 
 use memmap2::MmapMut;
+use rustix::mm::{Advice, madvise};
 
 use super::SECTOR_BYTES;
 
@@ -14,43 +15,80 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 pub(super) const LARGE_BYTES: usize = 1 << 20;
 const SMALL_BYTES: usize = 256 << 10;
 
-static SMALL: Pool = Pool { bytes: SMALL_BYTES, spare: Mutex::new(Vec::new()) };
-static LARGE: Pool = Pool { bytes: LARGE_BYTES, spare: Mutex::new(Vec::new()) };
+static SMALL: Pool = Pool::of(SMALL_BYTES);
+static LARGE: Pool = Pool::of(LARGE_BYTES);
 /// The memory of the last large buffer that was read through. A scrub wants one every two seconds,
 /// ahead of a shard's next block, and the first touch of a huge page can take 30 ms (journal 59).
 static KEPT: Mutex<Option<MmapMut>> = Mutex::new(None);
 
 /// Lends a buffer for a write of `bytes`, which may have to be made in several parts. So an open file
-/// holds no memory, and a process keeps as many buffers as it has ever had writes under way.
+/// holds no memory, and a busy process keeps as many buffers as it has had writes under way.
 pub(super) fn lend<T>(
     bytes: usize,
     write: impl FnOnce(&mut [u8]) -> io::Result<T>,
 ) -> io::Result<T> {
-    let pool = if bytes <= SMALL_BYTES { &SMALL } else { &LARGE };
-    let buffer = pool.take()?;
-    let result = write(buffer);
-    pool.spare().push(buffer);
-    result
+    if bytes <= SMALL_BYTES { &SMALL } else { &LARGE }.lend(write)
+}
+
+/// Gives back the memory of the write buffers, unless they have been used since the last call. One
+/// huge page of small ones stays, so that the first commit after a quiet spell touches no fresh memory.
+pub fn give_back_buffers() {
+    SMALL.give_back(1);
+    LARGE.give_back(0);
 }
 
 struct Pool {
     bytes: usize,
-    spare: Mutex<Vec<&'static mut [u8]>>,
+    buffers: Mutex<Buffers>,
+}
+
+struct Buffers {
+    spare: Vec<&'static mut [u8]>,
+    lent: usize,
+    was_used: bool,
 }
 
 impl Pool {
-    fn spare(&self) -> MutexGuard<'_, Vec<&'static mut [u8]>> {
-        self.spare.lock().expect("no thread panics while it holds the pool")
+    const fn of(bytes: usize) -> Pool {
+        Pool { bytes, buffers: Mutex::new(Buffers { spare: Vec::new(), lent: 0, was_used: false }) }
+    }
+
+    fn buffers(&self) -> MutexGuard<'_, Buffers> {
+        self.buffers.lock().expect("no thread panics while it holds the pool")
+    }
+
+    fn lend<T>(&self, write: impl FnOnce(&mut [u8]) -> io::Result<T>) -> io::Result<T> {
+        let buffer = self.take()?;
+        let result = write(buffer);
+        let mut buffers = self.buffers();
+        buffers.spare.push(buffer);
+        (buffers.lent, buffers.was_used) = (buffers.lent - 1, true);
+        result
     }
 
     fn take(&self) -> io::Result<&'static mut [u8]> {
-        let mut spare = self.spare();
-        if spare.is_empty() {
-            spare.extend(
-                Box::leak(Box::new(Mapping::huge(None, HUGE_PAGE_BYTES)?)).chunks_mut(self.bytes),
-            );
+        let mut buffers = self.buffers();
+        if buffers.spare.is_empty() {
+            let page = Box::leak(Box::new(Mapping::huge(None, HUGE_PAGE_BYTES)?));
+            buffers.spare.extend(page.chunks_mut(self.bytes));
         }
-        Ok(spare.pop().expect("it has just been filled"))
+        buffers.lent += 1;
+        Ok(buffers.spare.pop().expect("it has just been filled"))
+    }
+
+    /// Each page goes whole, so that it is a huge one again when it is next touched.
+    fn give_back(&self, kept_pages: usize) {
+        let mut buffers = self.buffers();
+        if std::mem::take(&mut buffers.was_used) || buffers.lent > 0 {
+            return;
+        }
+        // The buffers that are kept come last, and so are lent first.
+        buffers.spare.sort_unstable_by_key(|buffer| buffer.as_ptr().addr());
+        for page in buffers.spare.chunks_mut(HUGE_PAGE_BYTES / self.bytes).rev().skip(kept_pages) {
+            let start = page[0].as_mut_ptr().cast();
+            // SAFETY: with none lent, these are the buffers of one page, and their contents are spent.
+            let _ = unsafe { madvise(start, HUGE_PAGE_BYTES, Advice::LinuxDontNeed) };
+        }
     }
 }
 
@@ -113,5 +151,34 @@ impl Deref for Mapping {
 impl DerefMut for Mapping {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.memory.as_deref_mut().unwrap_or_default()[self.used.clone()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has `count` buffers out at once, and marks them. Returns how many were marked already.
+    fn mark(pool: &Pool, count: usize) -> usize {
+        let write = |buffer: &mut [u8]| {
+            let was_marked = std::mem::replace(&mut buffer[0], 1);
+            Ok(usize::from(was_marked) + mark(pool, count - 1))
+        };
+        if count == 0 { 0 } else { pool.lend(write).unwrap() }
+    }
+
+    #[test]
+    fn buffers_are_given_back_only_once_none_has_been_used_for_a_while() {
+        let pool = Pool::of(LARGE_BYTES);
+        mark(&pool, 6);
+        pool.give_back(1);
+        assert_eq!(mark(&pool, 6), 6);
+        let while_lent = |buffer: &mut [u8]| {
+            (0..2).for_each(|_| pool.give_back(0));
+            Ok(buffer[0])
+        };
+        assert_eq!(pool.lend(while_lent).unwrap(), 1);
+        (0..2).for_each(|_| pool.give_back(1));
+        assert_eq!((mark(&pool, 2), mark(&pool, 6)), (2, 2));
     }
 }

@@ -10,6 +10,7 @@ mod shared_memory;
 
 use std::io;
 
+pub use buffers::give_back_buffers;
 pub use disk::{DiskFs, DiskVolume};
 pub use memory::{DiskImage, MemDisk};
 pub use meter::ReadMeter;

@@ -4,6 +4,7 @@
 mod disk_threads;
 mod log_checker;
 mod script_clock;
+mod spare_memory;
 
 use std::fs::File;
 use std::net::{IpAddr, SocketAddr};
@@ -25,6 +26,7 @@ use tidemark_worker::{Disks, Exit, MarkFile, Question, Tuning, Worker, WorkerCon
 
 use self::disk_threads::DiskThreads;
 use self::log_checker::LogChecker;
+use self::spare_memory::SpareMemory;
 use crate::data_dir::{DataDir, DataDirError};
 use crate::membership::spawn_heartbeats;
 use crate::watchdog::{Condition, WatchdogFeeder};
@@ -126,6 +128,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut polling = PollingPermit::listen()?;
     let mut watchdog = WatchdogFeeder::default();
     tidemark_store::time_scripts_by(script_clock::processor_time);
+    let mut spare_memory = SpareMemory::default();
     loop {
         let now = clock.now();
         watchdog.tick(now.time, || condition(&worker));
@@ -138,6 +141,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             worker.stop(now);
         }
         worker.tick(now);
+        spare_memory.tick(now.time, &worker);
         disks.submit(std::iter::from_fn(|| worker.poll_disk()).collect())?;
         while let Some(thing) = worker.take_garbage() {
             dustbin.send(thing).expect("the freeing thread lives as long as the process");
