@@ -34,6 +34,8 @@ pub struct Footprint {
     pub snapshot_bytes: u64,
     /// Counted from the newest snapshot's begin.
     pub log_bytes: u64,
+    /// What that log leaves out by its short forms, and a snapshot would not. Only the owner knows.
+    pub omitted_bytes: u64,
 }
 
 /// The space that a record takes when it is written alone.

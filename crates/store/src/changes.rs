@@ -1,12 +1,13 @@
 //! What a run of commands changed, both ways: redo for the log, and undo for a rollback.
 
+use bumpalo::Bump;
 use tidemark_command::{Command, Database};
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::probe::planted;
 
 use crate::changed_keys::ChangedKeys;
 use crate::data::Key;
-use crate::effect::{Corrupt, Effect, Reader, Writer, check_effects};
+use crate::effect::{CompactWriter, Corrupt, Effect, Reader, Writer, check_effects};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
 use crate::messages::{Audience, Message};
 use crate::replay::Replay;
@@ -30,7 +31,8 @@ const AHEAD_BYTES: usize = 128;
 #[derive(Default)]
 pub struct Changes {
     redo: Vec<u8>,
-    writer: Writer,
+    writer: CompactWriter,
+    omitted_bytes: usize,
     undo: Undo,
     effects: u64,
     audience: Audience,
@@ -42,6 +44,7 @@ pub struct Changes {
 #[derive(Clone, Copy)]
 pub(crate) struct Savepoint {
     redo_len: usize,
+    omitted_bytes: usize,
     inverses_len: usize,
     messages: usize,
     effects: u64,
@@ -82,9 +85,15 @@ impl Changes {
         }
     }
 
+    /// How much longer the redo would be with its keys in full, as a snapshot has them.
+    pub fn omitted_bytes(&self) -> usize {
+        self.omitted_bytes
+    }
+
+    /// With its keys in full, so that no limit depends on which patterns happen to be known.
     #[inline]
     pub fn redo_len(&self) -> usize {
-        self.redo.len()
+        self.redo.len() + self.omitted_bytes
     }
 
     /// How many the redo holds, as a measure of how long it takes to replay. One that is short to
@@ -109,10 +118,10 @@ impl Changes {
     pub(crate) fn import(&mut self, keyspace: &mut Keyspace, bytes: &[u8]) -> Result<(), Corrupt> {
         self.effects += check_effects(bytes)? as u64;
         self.redo.extend_from_slice(bytes);
-        self.writer = Writer::default();
-        let mut replay = Replay::default();
+        self.writer.restart();
+        let (names, mut replay) = (Bump::new(), Replay::default());
         let mut past = ImportUndo { undo: &mut self.undo, name: &[], is_named: false };
-        for (name, effect) in Reader::new(bytes).flatten() {
+        for (name, effect) in Reader::with_names(bytes, &names).flatten() {
             past.is_named &= std::ptr::eq(past.name, name);
             past.name = name;
             let key = replay.key(keyspace, name);
@@ -132,8 +141,8 @@ impl Changes {
         let like = |old: &[u8]| Vec::with_capacity((old.len() * 5 / 4).min(MAX_RESERVED_BYTES));
         let undo = Undo { inverses: like(&self.undo.inverses), ..Undo::default() };
         let redo = like(&self.redo);
-        self.writer = Writer::default();
-        self.effects = 0;
+        self.writer.restart();
+        (self.effects, self.omitted_bytes) = (0, 0);
         (std::mem::replace(&mut self.redo, redo), std::mem::replace(&mut self.undo, undo))
     }
 
@@ -150,6 +159,7 @@ impl Changes {
         let (redo_len, inverses_len) = (self.redo.len(), self.undo.inverses.len());
         Savepoint {
             redo_len,
+            omitted_bytes: self.omitted_bytes,
             inverses_len,
             messages: self.undo.messages.len(),
             effects: self.effects,
@@ -175,12 +185,13 @@ impl Changes {
     ) -> bool {
         self.undo.reverse_from(to.inverses_len, keyspace, garbage);
         self.redo.truncate(to.redo_len);
+        self.omitted_bytes = to.omitted_bytes;
         let unsaid = self.undo.messages.drain(to.messages..);
         self.undo.message_bytes -= unsaid.map(|it| it.memory_bytes()).sum::<usize>();
         for buffer in [&mut self.redo, &mut self.undo.inverses] {
             buffer.shrink_to(MAX_RESERVED_BYTES.max(2 * buffer.len()));
         }
-        self.writer = Writer::default();
+        self.writer.restart();
         std::mem::replace(&mut self.effects, to.effects) != to.effects
     }
 
@@ -202,9 +213,7 @@ impl Changes {
 
     fn select(&mut self, keyspace: &mut Keyspace, database: Database) -> Database {
         let previous = keyspace.select(database);
-        // Nothing that follows refers to it, so it may be cut off again.
-        Writer::default().write(&mut self.redo, &[], Effect::Select(database));
-        self.writer = Writer::default();
+        self.writer.select(&mut self.redo, database);
         self.undo.record(&[], Effect::Select(previous));
         self.undo.writer = Writer::default();
         previous
@@ -214,17 +223,17 @@ impl Changes {
     /// the redo has each of its cells, since "what that key holds" would not be idempotent.
     /// Returns how many bytes that took.
     pub(crate) fn rename(&mut self, keyspace: &mut Keyspace, from: Key, to: Key) -> usize {
-        let start = self.redo.len();
-        self.writer.write(&mut self.redo, to.name, Effect::Delete);
+        let start = self.redo_len();
+        self.omitted_bytes += self.writer.write(&mut self.redo, to.name, Effect::Delete);
         snapshot::describe(keyspace.table().get(from).expect("it exists"), |effect| {
             self.effects += 1;
             if !planted("log no cell of a renamed key") {
                 self.writer.write_for_same_key(&mut self.redo, effect);
             }
         });
-        self.writer.write(&mut self.redo, from.name, Effect::Delete);
+        self.omitted_bytes += self.writer.write(&mut self.redo, from.name, Effect::Delete);
         keyspace.rename(from.name, to.name, &mut self.undo);
-        self.redo.len() - start
+        self.redo_len() - start
     }
 
     /// Counts the next effect as this many more.
@@ -236,10 +245,10 @@ impl Changes {
     /// redo's bytes, as many again for the data, and the inverse's.
     #[inline(always)]
     pub(crate) fn make(&mut self, keyspace: &mut Keyspace, at: Located, effect: Effect) -> usize {
-        let taken = |changes: &Changes| 2 * changes.redo.len() + changes.undo.inverses.len();
+        let taken = |changes: &Changes| 2 * changes.redo_len() + changes.undo.inverses.len();
         let before = taken(self);
         self.effects += 1;
-        self.writer.write(&mut self.redo, at.key.name, effect);
+        self.omitted_bytes += self.writer.write(&mut self.redo, at.key.name, effect);
         keyspace.apply(at, effect, &mut self.undo);
         // Both buffers are new with each version, so every line of them is a miss.
         for buffer in [&self.redo, &self.undo.inverses] {

@@ -7,13 +7,19 @@
 //! Encoded, it is an opcode, a key, and operands. The opcode's top bit says that the key is left
 //! out because it is the previous effect's. Every [`Writer`] starts by naming a key, so the
 //! outputs of writers can be joined in any way.
+//!
+//! Redo is written by a [`CompactWriter`], which shortens keys by their [patterns](crate::patterns).
+//! It defines each pattern before using it, so its outputs can be joined too.
 
 use std::ops::Range;
 
+use bumpalo::Bump;
 use thiserror::Error;
 use tidemark_command::{Database, varint};
+use tidemark_dpr::append::{append, append_first};
 
 use crate::data::{Deadline, Entry, Kind, MAX_STRING_BYTES, Packed, Scalar, Score, Value, same};
+use crate::patterns::{Form, Patterns, Speller, omitted_bytes};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Effect<'a> {
@@ -96,6 +102,10 @@ mod op {
     pub const NO_CELLS: u8 = 30;
     pub const SELECT: u8 = 31;
     pub const FIELD_DEADLINE: u8 = 32;
+    /// An index follows, and then an effect in full. Its opcode and pattern now have that index.
+    pub const DEFINE: u8 = 0x3F;
+    /// Added to the index of a pattern, in place of an opcode. The key's digits follow.
+    pub const PATTERN: u8 = 0x40;
     pub const SAME_KEY: u8 = 0x80;
 }
 
@@ -294,13 +304,23 @@ pub struct Writer {
 impl Writer {
     #[inline(always)]
     pub fn write(&mut self, out: &mut Vec<u8>, key: &[u8], effect: Effect) {
-        if self.last_key.clone().is_some_and(|last| same(&out[last], key)) {
+        if self.is_last(out, key) {
             out.push(effect.opcode() | op::SAME_KEY);
         } else {
-            varint::put_tagged_bytes(out, effect.opcode(), key);
-            self.last_key = Some(out.len() - key.len()..out.len());
+            self.put_head(out, effect.opcode(), key);
         }
         effect.put_operands(out);
+    }
+
+    #[inline(always)]
+    fn is_last(&self, out: &[u8], key: &[u8]) -> bool {
+        self.last_key.clone().is_some_and(|last| same(&out[last], key))
+    }
+
+    #[inline(always)]
+    fn put_head(&mut self, out: &mut Vec<u8>, opcode: u8, key: &[u8]) {
+        varint::put_tagged_bytes(out, opcode, key);
+        self.last_key = Some(out.len() - key.len()..out.len());
     }
 
     /// For a caller that knows the key to be the last effect's, which spares comparing the names.
@@ -312,9 +332,74 @@ impl Writer {
     }
 }
 
+/// Like a [`Writer`], but for a reader that has [room for names](Reader::with_names).
+#[derive(Default)]
+pub struct CompactWriter {
+    full: Writer,
+    patterns: Patterns,
+    /// The last key if it was written in short, or else empty.
+    last_short: Vec<u8>,
+}
+
+impl CompactWriter {
+    /// From here on, the buffer can be read without what came before.
+    pub fn restart(&mut self) {
+        self.forget_last_key();
+        self.patterns.clear();
+    }
+
+    /// Writes an [`Effect::Select`]. Nothing that follows refers to it, so it may be cut off again.
+    pub fn select(&mut self, out: &mut Vec<u8>, database: Database) {
+        self.forget_last_key();
+        Writer::default().write(out, &[], Effect::Select(database));
+    }
+
+    /// Returns how many bytes it has omitted that a [`Writer`] would have written.
+    #[inline(always)]
+    pub fn write(&mut self, out: &mut Vec<u8>, key: &[u8], effect: Effect) -> usize {
+        let omitted_bytes = self.put_head(out, effect.opcode(), key);
+        effect.put_operands(out);
+        omitted_bytes
+    }
+
+    /// As [`Writer::write_for_same_key`].
+    pub fn write_for_same_key(&mut self, out: &mut Vec<u8>, effect: Effect) {
+        out.push(effect.opcode() | op::SAME_KEY);
+        effect.put_operands(out);
+    }
+
+    #[inline]
+    fn put_head(&mut self, out: &mut Vec<u8>, opcode: u8, key: &[u8]) -> usize {
+        if (!key.is_empty() && same(&self.last_short, key)) || self.full.is_last(out, key) {
+            out.push(opcode | op::SAME_KEY);
+            return 0;
+        }
+        self.forget_last_key();
+        match self.patterns.form_of(opcode, key) {
+            Form::Short { index, number, width } => {
+                append(&mut self.last_short, key);
+                let head = u128::from(number) << 8 | u128::from(op::PATTERN | index);
+                append_first(out, head.to_le_bytes(), 1 + usize::from(width));
+                return omitted_bytes(key, width);
+            }
+            Form::First { index } => out.extend_from_slice(&[op::DEFINE, index]),
+            Form::Full => {}
+        }
+        self.full.put_head(out, opcode, key);
+        0
+    }
+
+    #[inline(always)]
+    fn forget_last_key(&mut self) {
+        self.full = Writer::default();
+        self.last_short.clear();
+    }
+}
+
 /// Whether a store would take all of these effects. Returns how many there are.
 pub fn check_effects(bytes: &[u8]) -> Result<usize, Corrupt> {
-    let (mut reader, mut count) = (Reader::new(bytes), 0);
+    let names = Bump::new();
+    let (mut reader, mut count) = (Reader::with_names(bytes, &names), 0);
     let mut selected = Database::SHARDED;
     loop {
         let offset = reader.offset();
@@ -334,11 +419,23 @@ pub struct Reader<'a> {
     rest: &'a [u8],
     len: usize,
     last_key: Option<&'a [u8]>,
+    speller: Option<Speller<'a>>,
 }
 
 impl<'a> Reader<'a> {
+    /// For the output of a [`Writer`].
     pub fn new(bytes: &'a [u8]) -> Self {
-        Reader { rest: bytes, len: bytes.len(), last_key: None }
+        Reader { rest: bytes, len: bytes.len(), last_key: None, speller: None }
+    }
+
+    /// For that of a [`CompactWriter`] too. Short forms are spelled out in `names`.
+    pub fn with_names(bytes: &'a [u8], names: &'a Bump) -> Self {
+        Reader { speller: Some(Speller::new(names)), ..Reader::new(bytes) }
+    }
+
+    /// How much longer the effects so far would be with their keys in full.
+    pub fn omitted_bytes(&self) -> u64 {
+        self.speller.as_ref().map_or(0, |speller| speller.omitted_bytes)
     }
 
     pub fn offset(&self) -> usize {
@@ -346,11 +443,21 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn take(&mut self, opcode: u8) -> Option<(&'a [u8], Effect<'a>)> {
-        if opcode & op::SAME_KEY == 0 {
-            self.last_key = take_string(&mut self.rest);
-        }
-        Some((self.last_key?, Effect::take_operands(opcode & !op::SAME_KEY, &mut self.rest)?))
+    fn take(&mut self, first: u8) -> Option<(&'a [u8], Effect<'a>)> {
+        let rest = &mut self.rest;
+        let (opcode, key) = match first {
+            op::SAME_KEY.. => (first & !op::SAME_KEY, self.last_key?),
+            op::PATTERN.. => self.speller.as_mut()?.take_key(first & !op::PATTERN, rest)?,
+            op::DEFINE => {
+                let (index, opcode) = (varint::take_byte(rest)?, varint::take_byte(rest)?);
+                let key = take_string(rest)?;
+                self.speller.as_mut()?.learn(index, opcode, key)?;
+                (opcode, key)
+            }
+            _ => (first, take_string(rest)?),
+        };
+        self.last_key = Some(key);
+        Some((key, Effect::take_operands(opcode, rest)?))
     }
 }
 

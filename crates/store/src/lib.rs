@@ -7,8 +7,8 @@
 //!
 //! In reading order: `commands` has a file for each family; `db` is what a command sees, and
 //! `limits` what it may take; `effect` and `keyspace` define and apply effects; `changes` and
-//! `snapshot` record them; `loader` builds a store from them; and `data` has the structures
-//! underneath.
+//! `snapshot` record them, and `patterns` shortens their keys; `loader` builds a store from them;
+//! and `data` has the structures underneath.
 
 #![deny(unsafe_code)]
 
@@ -28,6 +28,7 @@ mod loader;
 mod manual;
 mod messages;
 mod observers;
+mod patterns;
 mod replay;
 mod snapshot;
 mod store;

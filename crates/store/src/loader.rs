@@ -1,5 +1,6 @@
 //! Building a store from a snapshot and redo, while nobody reads it yet.
 
+use bumpalo::Bump;
 use tidemark_command::Database;
 
 use crate::changes::Forgotten;
@@ -16,6 +17,7 @@ const MAX_SCORES: usize = if cfg!(test) { 7 } else { 256 };
 /// members moved.
 pub struct Loader {
     keyspace: Keyspace,
+    omitted_bytes: u64,
 }
 
 enum Step<'a> {
@@ -27,12 +29,13 @@ enum Step<'a> {
 impl Loader {
     /// The seed is as for [`Store::new`].
     pub fn new(seed: u64) -> Loader {
-        Loader { keyspace: Keyspace::new(seed) }
+        Loader { keyspace: Keyspace::new(seed), omitted_bytes: 0 }
     }
 
     /// Takes what [`Store::apply`] does, and frees at once whatever an effect displaces.
     pub fn apply(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let mut reader = Reader::new(bytes);
+        let names = Bump::new();
+        let mut reader = Reader::with_names(bytes, &names);
         let (mut steps, mut scores) = (Vec::with_capacity(BATCH), Vec::new());
         let mut replay = Replay::default();
         while self.read_batch(&mut reader, &mut replay, &mut steps, &mut scores)? {
@@ -52,6 +55,7 @@ impl Loader {
             }
             scores.clear();
         }
+        self.omitted_bytes += reader.omitted_bytes();
         Ok(())
     }
 
@@ -91,6 +95,6 @@ impl Loader {
     pub fn finish(mut self) -> Store {
         self.keyspace.select(Database::SHARDED);
         self.keyspace.sort();
-        Store::holding(self.keyspace)
+        Store::holding(self.keyspace, self.omitted_bytes)
     }
 }

@@ -1,6 +1,7 @@
 //! [`Store`], the crate's entry point.
 
 use arrayvec::ArrayVec;
+use bumpalo::Bump;
 use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::{WallTime, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -30,6 +31,7 @@ pub struct Store {
     garbage: Garbage,
     dice: Dice,
     undone_draws: UndoneDraws,
+    omitted_bytes: u64,
     interpreter: Interpreter,
 }
 
@@ -38,13 +40,20 @@ impl Store {
     /// on it, but cursors do. So give a shard the same one wherever it is loaded, and keep it from
     /// clients, who could otherwise choose names that collide.
     pub fn new(seed: u64) -> Self {
-        Store::holding(Keyspace::new(seed))
+        Store::holding(Keyspace::new(seed), 0)
     }
 
-    pub(crate) fn holding(keyspace: Keyspace) -> Self {
+    pub(crate) fn holding(keyspace: Keyspace, omitted_bytes: u64) -> Self {
         let (garbage, undone_draws) = Default::default();
         let dice = Dice::new(keyspace.table().seed());
-        Store { keyspace, garbage, dice, undone_draws, interpreter: Interpreter::default() }
+        Store {
+            keyspace,
+            garbage,
+            dice,
+            undone_draws,
+            omitted_bytes,
+            interpreter: Interpreter::default(),
+        }
     }
 
     /// Has its scripts run there. Otherwise it has an interpreter of its own.
@@ -181,8 +190,14 @@ impl Store {
         result
     }
 
+    /// As [`Changes::omitted_bytes`], for all the redo that has been loaded or applied.
+    pub fn omitted_bytes(&self) -> u64 {
+        self.omitted_bytes
+    }
+
     fn replay(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
-        let (mut reader, mut replay) = (Reader::new(bytes), Replay::default());
+        let names = Bump::new();
+        let (mut reader, mut replay) = (Reader::with_names(bytes, &names), Replay::default());
         let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         loop {
             let seed = self.keyspace.table().seed();
@@ -203,6 +218,7 @@ impl Store {
                 batch.push((key, effect));
             }
             if batch.is_empty() {
+                self.omitted_bytes += reader.omitted_bytes();
                 return Ok(());
             }
             prefetch_batch(&[self.keyspace.table(); BATCH], &mut hints);

@@ -100,6 +100,7 @@ impl Index {
         let since = |name: FileName| name.kind == FileKind::Segment && Some(name) > snapshot;
         let segments = self.files.iter().filter(|&(&name, _)| since(name));
         Footprint {
+            omitted_bytes: 0,
             snapshot_bytes: snapshot.map_or(0, |name| self.files[&name].size),
             log_bytes: segments.map(|(_, file)| file.size).sum(),
         }

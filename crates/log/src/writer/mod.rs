@@ -91,6 +91,7 @@ struct Compaction {
     is_refill: bool,
     snapshot_bytes: u64,
     log_bytes_since: u64,
+    omitted_bytes_since: u64,
     /// See [`Writer::widen_snapshot_window`].
     window_bytes: u64,
 }
@@ -174,13 +175,21 @@ impl Writer {
         if !payload.bytes.is_empty() {
             let bytes = padded(payload.bytes.len() as u64);
             self.footprint.log_bytes += bytes;
-            let finishing = self.finishing.as_mut().map(|finishing| &mut finishing.compaction);
-            for compaction in self.producing.iter_mut().chain(finishing) {
-                compaction.log_bytes_since += bytes;
-            }
+            self.compactions().for_each(|compaction| compaction.log_bytes_since += bytes);
             self.retained.push(payload);
         }
         self.tip()
+    }
+
+    /// Adds to [`Footprint::omitted_bytes`], for the block that is about to be appended.
+    pub fn note_omitted(&mut self, bytes: u64) {
+        self.footprint.omitted_bytes += bytes;
+        self.compactions().for_each(|compaction| compaction.omitted_bytes_since += bytes);
+    }
+
+    fn compactions(&mut self) -> impl Iterator<Item = &mut Compaction> {
+        let finishing = self.finishing.as_mut().map(|finishing| &mut finishing.compaction);
+        self.producing.iter_mut().chain(finishing)
     }
 
     /// What [`append`](Self::append) would return.
@@ -484,6 +493,7 @@ impl Writer {
             is_refill: !for_all,
             snapshot_bytes: padded(0),
             log_bytes_since: 0,
+            omitted_bytes_since: 0,
             window_bytes: 0,
         });
         self.settle();
@@ -530,7 +540,11 @@ impl Writer {
         if let Some(done) = self.finishing.take_if(|finishing| finishing.end <= committed) {
             let Compaction { is_refill, snapshot_bytes, log_bytes_since, .. } = done.compaction;
             if !is_refill {
-                self.footprint = Footprint { snapshot_bytes, log_bytes: log_bytes_since };
+                self.footprint = Footprint {
+                    snapshot_bytes,
+                    log_bytes: log_bytes_since,
+                    omitted_bytes: done.compaction.omitted_bytes_since,
+                };
             }
             for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
                 stream.prune(committed);

@@ -156,6 +156,7 @@ impl Generator {
                     [first @ (b'h' | b'l' | b's' | b'x' | b'z'), ..] => *first,
                     _ => b'k',
                 };
+                // Only a longer key is logged by its pattern.
                 let number = rng.random_range(0..self.keys);
                 format!("{}{number}{}", family as char, ["", ":longer", ":longer"][number % 3])
             }

@@ -9,6 +9,7 @@ mod large_values;
 mod limits;
 mod model;
 mod observers;
+mod patterns;
 mod recovery;
 mod scripts;
 mod shrinking;

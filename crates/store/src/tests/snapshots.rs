@@ -260,7 +260,7 @@ fn a_snapshot_is_no_larger_than_the_log_that_it_replaces() {
     for kind in ('a'..='z').flat_map(|first| ('a'..='z').map(move |second| [first, second])) {
         let kind = String::from_iter(kind);
         (0..50).for_each(|n| _ = shard.say(&format!("set season:achievement:{kind}:{{{n:06}}} 1")));
-        log_bytes += shard.changes.seal().0.len();
+        log_bytes += shard.changes.omitted_bytes() + shard.changes.seal().0.len();
     }
     let mut snapshot = Vec::new();
     assert!(shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, usize::MAX));

@@ -73,6 +73,7 @@ pub(super) fn load(
     recent_bytes: u64,
 ) -> Result<Box<Recovered>, String> {
     let mut recovered = finished.map_or_else(|| recover(replica, position, seed), Ok)?;
+    recovered.footprint.omitted_bytes = recovered.store.omitted_bytes();
     recovered.recent = replica.recent(position, recent_bytes);
     Ok(recovered)
 }

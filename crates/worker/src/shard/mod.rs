@@ -355,6 +355,7 @@ impl Shard {
         versions.advance_to(floor, now, || {
             long_turn::expect(changes.bytes() + self.receipt_bytes);
             counts.logged_effects += changes.effects();
+            writer.note_omitted(changes.omitted_bytes() as u64);
             let (effects, undo) = changes.seal();
             self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects, receipts.chains()));
             let (block, receipts_undo) = pack(effects, |out| receipts.seal(out));

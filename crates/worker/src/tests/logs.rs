@@ -336,6 +336,24 @@ fn padding_counts_against_the_disk_before_a_snapshot_writes_it_out() {
     bench.assert_takes_writes("setrange");
 }
 
+#[test]
+fn keys_that_are_logged_in_short_keep_room_for_a_snapshot_that_has_them_in_full() {
+    let mut bench = Bench::new(1, Tuning { min_log_bytes: u64::MAX, ..Tuning::default() });
+    bench.disk.set_capacity(Some(24 * MIB));
+    let is_taken = |batch: &usize| {
+        let key = |n| format!("{{0}}season:achievement:the-tidewater-lighthouse:{batch:04}{n:04}");
+        let keys: Vec<_> = (0..2000).map(key).collect();
+        let pairs = keys.iter().flat_map(|key| [key.as_bytes(), b"1"]);
+        bench.step();
+        bench.run(0, &[&b"mset"[..]].into_iter().chain(pairs).collect::<Vec<_>>())
+    };
+    assert!((0..400).take_while(is_taken).count() < 400);
+    let (store, mut snapshot) = (&bench.rig.worker.cx.shards.get(SHARD).unwrap().store, Vec::new());
+    assert!(store.snapshot_step(&mut Default::default(), &mut snapshot, usize::MAX));
+    let bytes = bench.file_bytes(0) + snapshot.len() as u64;
+    assert!((12 * MIB..24 * MIB).contains(&bytes), "{bytes} bytes with the next snapshot");
+}
+
 /// One of sixteen workers that write to a disk of `mib`. The others are idle.
 fn one_of_sixteen(mib: u64) -> Bench {
     let mut bench = Bench::new(16, Tuning::default());
