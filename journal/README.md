@@ -111,6 +111,12 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |
 | 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
 | 113 | [Testers](113-testers.md) |
+| 125 | [Fewer bytes for each operation](125-fewer-bytes.md) |
+| 126 | [Commit on demand, and what the disk does meanwhile](126-commit-on-demand-and-the-disk.md) |
+| 127 | [The log comes first](127-the-log-comes-first.md) |
+| 129 | [The worker's components](129-the-workers-components.md) |
+| 130 | [A worker's waits and instructions](130-a-workers-instructions.md) |
+| 141 | [Bytes for each player: 434, then 415](141-bytes-for-each-player.md) |
 | 155 | [Lua: the stock interpreter, in a sandbox that can always stop it](155-lua.md) |
 | 156 | [Scripts are keys of a hidden database on every shard](156-where-scripts-are-kept.md) |
 | 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |
@@ -125,6 +131,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 163 | [Messages: delivered at commit, and a loss is noticed](163-messages.md) |
 | 164 | [Job queues through faults](164-job-queues-through-faults.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
+| 180 | [A hunt in storage, repair and backup](180-a-hunt-in-storage.md) |
+| 183 | [A window for large writes](183-a-window-for-large-writes.md) |
+| 184 | [What an idle worker keeps](184-what-an-idle-worker-keeps.md) |
 | 190 | [Redis and Valkey, as an expert would run them](190-redis-and-valkey-again.md) |
 | 191 | [One rule for failure](191-one-rule-for-failure.md) |
 | 192 | [The leader's components, and one `Timing`](192-the-leaders-components.md) |
@@ -138,6 +147,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 205 | [Merging the store](205-merging-the-store.md) |
 | 209 | [Watches, blocking commands, messages and databases on main](209-queues-on-main.md) |
 | 208 | [Chains on top of the fixes, and actions](208-chains-on-top-of-the-fixes.md) |
+| 207 | [Merging the worker, the log and the receipts](207-merging-the-worker.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 
