@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidemark_command::reply::Item;
 use tidemark_command::{Database, SPECS, Spec, TopicKind};
 
-use super::conversation::{Keyword, Turn};
+use super::conversation::Turn;
+use super::keyword::Keyword;
 use super::refusal::Refusal;
 use super::resp::Writer;
 

@@ -74,6 +74,14 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Starts to fetch what [`complete`](Self::complete) will touch.
+    #[inline]
+    pub fn prefetch(&self, purpose: Purpose) {
+        if let Purpose::Place(place) = purpose {
+            self.conversation.outbox.prefetch(place);
+        }
+    }
+
     pub fn new(conversation: Conversation) -> Connection {
         Connection {
             input: Buffer::default(),

@@ -656,29 +656,3 @@ impl Conversation {
         own + self.outbox.holdings() + self.plain.holdings()
     }
 }
-
-/// A word of a command in upper case, to match on. One too long to be a keyword is empty.
-pub struct Keyword {
-    bytes: [u8; 16],
-    length: usize,
-}
-
-impl Keyword {
-    #[inline]
-    pub fn of(word: &[u8]) -> Keyword {
-        let mut bytes = [0; 16];
-        let length = if word.len() <= bytes.len() { word.len() } else { 0 };
-        bytes.iter_mut().zip(word).for_each(|(upper, byte)| *upper = byte.to_ascii_uppercase());
-        Keyword { bytes, length }
-    }
-
-    #[inline]
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes[..self.length]
-    }
-}
-
-pub fn integer<N: std::str::FromStr>(arg: &[u8]) -> Result<N, Refusal> {
-    let number = str::from_utf8(arg).ok().and_then(|text| text.parse().ok());
-    number.ok_or_else(|| Refusal::other("value is not an integer or out of range"))
-}

@@ -19,8 +19,9 @@ use tidemark_dpr::{ShardId, Time};
 
 use super::catalog::Verb;
 use super::chain::is_chain_word;
-use super::conversation::{Conversation, Keyword, Turn};
+use super::conversation::{Conversation, Turn};
 use super::deadlines::with_grace;
+use super::keyword::Keyword;
 use super::limits::KEPT_DEPTH;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};

@@ -30,6 +30,7 @@ mod conversation;
 mod data;
 mod deadlines;
 mod intake;
+mod keyword;
 mod limits;
 mod local;
 mod machine;

@@ -7,8 +7,9 @@ use tidemark_proto::seeds_ticket;
 
 use super::catalog::{self, EVENTS, PUBLISHED_EVENTS, REDIS_VERSION, Verb};
 use super::chain::is_chain_word;
-use super::conversation::{Conversation, Keyword, Step, Turn, integer};
+use super::conversation::{Conversation, Step, Turn};
 use super::data::Transaction;
+use super::keyword::{Keyword, integer};
 use super::plain::Wait;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};

@@ -31,6 +31,8 @@ const MAX_NEGLECT: Duration = Duration::from_secs(60);
 const NEGLECT_REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A reply of up to this size is counted in its connection's next turn, and not at once.
 const SMALL_REPLY_BYTES: usize = 512;
+/// How many completions ahead their places are prefetched.
+const LOOKAHEAD: usize = 2;
 /// What the shared encoding buffer keeps allocated after a large command.
 const KEPT_SCRATCH_BYTES: usize = 256 << 10;
 
@@ -284,6 +286,12 @@ impl Gateway {
 
     fn take_completions(&mut self, now: Now, core: &mut Core<Tag>) {
         while let Some(completion) = core.poll_completion() {
+            // A deep pipeline's places leave the cache before their replies come.
+            if let Some(ahead) = core.peek_tag(LOOKAHEAD)
+                && let Some(slot) = &self.slots[ahead.connection.0]
+            {
+                slot.connection.prefetch(ahead.purpose);
+            }
             let Tag { connection: id, purpose } = completion.tag;
             let is_large =
                 completion.result.as_ref().is_ok_and(|it| it.replies.len() > SMALL_REPLY_BYTES);

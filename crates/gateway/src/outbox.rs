@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use hashbrown::HashSet;
 use tidemark_client_core::Returned;
+use tidemark_dpr::cache::{prefetch, prefetch_bytes};
 use tidemark_dpr::{Session, SessionId, Time};
 
 use super::conversation::Pending;
@@ -64,6 +65,9 @@ pub struct SpareBuffers(Vec<Vec<u8>>);
 impl SpareBuffers {
     #[inline]
     pub fn take(&mut self) -> Vec<u8> {
+        if let [.., next, _] = &self.0[..] {
+            prefetch_bytes(next.as_ptr(), next.capacity());
+        }
         self.0.pop().unwrap_or_default()
     }
 
@@ -97,6 +101,11 @@ impl Default for Outbox {
 }
 
 impl Outbox {
+    #[inline]
+    pub fn prefetch(&self, place: PlaceId) {
+        self.places.get(self.index(place)).map(prefetch);
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.places.is_empty()

@@ -17,9 +17,10 @@ use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
 use super::chain::{is_chain_word, read_whole_chain};
-use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
+use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::data::{Transaction, encode, shard_for};
 use super::deadlines::with_grace;
+use super::keyword::{Keyword, integer};
 use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;

@@ -10,7 +10,8 @@
 //! their commit.
 
 use super::catalog::Verb;
-use super::conversation::{Conversation, Keyword, integer};
+use super::conversation::Conversation;
+use super::keyword::{Keyword, integer};
 use super::port::Port;
 use super::refusal::Refusal;
 

@@ -9,8 +9,9 @@ use tidemark_command::encode_command;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_dpr::{Session, ShardId, Time};
 
-use super::conversation::{Conversation, Dispatch, Keyword, Pending, Step, Turn, integer};
+use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::deadlines::with_grace;
+use super::keyword::{Keyword, integer};
 use super::port::Port;
 use super::refusal::Refusal;
 use super::scripts::{Sources, changes_code};

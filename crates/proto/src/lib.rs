@@ -12,6 +12,7 @@ pub mod copy;
 mod eras;
 mod frame;
 mod join;
+mod leb128;
 mod links;
 mod listening;
 mod mark;

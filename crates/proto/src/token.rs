@@ -1,6 +1,16 @@
 //! A session written out as printable text, with a MAC so that any gateway can trust it.
 //!
-//! A gateway reads one and writes one for every command, so neither allocates for an ordinary session.
+//! ```text
+//! token   = base64 of: format u8 | session's id u128 | head | span… | end | MAC
+//! head    = world-line | issued | when it was made | receipt | how many spans
+//! receipt = 0, or 1 | shard | number
+//! span    = operations from here on | shard | version's step up | its reply's age when it was made
+//! end     = stamp | era u32 | progress | date, zigzagged | database, unless that is 0
+//! ```
+//!
+//! Numbers are LEB128, and times are in milliseconds. The layout is postcard's, and the tests hold it
+//! to that. But a gateway reads one and writes one for every command, so this is done by hand, and
+//! allocates nothing for an ordinary session.
 
 use std::fmt;
 use std::time::Duration;
@@ -13,11 +23,12 @@ use tidemark_dpr::{
     Edge, Incarnation, Now, Session, SessionId, ShardId, Stamp, Time, Version, WallTime, WorldLine,
 };
 
+use crate::leb128::{Reader, Writer};
 use crate::{Date, Made, Point};
 
-/// A [`Head`], its spans, a stamp, a point, a date, its database unless that is 0, and a SipHash of them all.
+/// Its MAC is SipHash.
 const FORMAT: u8 = 5;
-/// It has a [`ClockReading`] in place of the date.
+/// In place of the date it may have three numbers, which add up to the nodes' middle wall clock.
 const CLOCKED_FORMAT: u8 = 4;
 /// It has neither.
 const UNTIMED_FORMAT: u8 = 3;
@@ -137,24 +148,6 @@ pub struct Token {
     pub basis: Basis,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Head {
-    format: u8,
-    id: SessionId,
-    worldline: WorldLine,
-    issued: u64,
-    made: WallTime,
-    receipt: Option<(ShardId, u64)>,
-    /// How many spans follow.
-    spans: usize,
-}
-
-/// Operations from here on, shard, version's step up, and the age of its reply at `made`.
-type Span = (u64, ShardId, u64, u64);
-
-/// Its parts add up, in two's complement, to the middle one of the nodes' wall clocks.
-type ClockReading = [u64; 3];
-
 impl Token {
     /// Writes out `session` as of `now`.
     pub fn encode(
@@ -180,21 +173,29 @@ impl Token {
         now: Now,
         reader: impl FnOnce(&[u8]) -> R,
     ) -> R {
-        let (id, worldline, issued) = (session.id(), session.worldline(), session.issued());
         let spans = session.spans(now.time);
-        let (count, made) = (spans.len(), basis.wall(now));
-        let head = Head { format: FORMAT, id, worldline, issued, made, receipt, spans: count };
-        with_buffer(MAX_OTHER_BYTES + count * MAX_SPAN_BYTES, |bytes| {
-            let (mut length, mut previous) = (put(&head, bytes), 0);
+        with_buffer(MAX_OTHER_BYTES + spans.len() * MAX_SPAN_BYTES, |bytes| {
+            let mut out = Writer { bytes, at: 0 };
+            out.put_bytes([FORMAT]).put_bytes(session.id().0.to_le_bytes());
+            out.put(session.worldline().0.into()).put(session.issued()).put(basis.wall(now).0);
+            match receipt {
+                None => out.put(0),
+                Some((shard, number)) => out.put(1).put(shard.0.into()).put(number),
+            };
+            out.put(spans.len() as u64);
+            let mut previous = 0;
             for (first, Edge { shard, version }, age) in spans {
                 let step = version.0.wrapping_sub(std::mem::replace(&mut previous, version.0));
-                let span: Span = (issued - first, shard, step, age.as_millis() as u64);
-                length += put(&span, &mut bytes[length..]);
+                let age_ms = age.as_secs() * 1000 + u64::from(age.subsec_millis());
+                out.put(session.issued() - first).put(shard.0.into()).put(step).put(age_ms);
             }
-            length += put(&(stamp.max(basis.stamp), basis.point, date), &mut bytes[length..]);
+
+            out.put(stamp.max(basis.stamp).0).put_bytes(basis.point.era.0.to_le_bytes());
+            out.put(basis.point.progress).put_signed(date.0);
             if !basis.database.is_sharded() {
-                length += put(&basis.database.number(), &mut bytes[length..]);
+                out.put_bytes([basis.database.number()]);
             }
+            let length = out.at;
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
             let signed = &bytes[..length + MAC_BYTES];
@@ -214,48 +215,61 @@ impl Token {
             if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(body)) {
                 return Err(BadToken::Invalid);
             }
-            Token::read(body, now)
+            Token::read(body, now).ok_or(BadToken::Invalid)
         })
     }
 
     /// Native clients sign tokens too, so a good MAC does not show that the numbers are honest.
-    #[inline]
-    fn read(mut body: &[u8], now: Now) -> Result<Token, BadToken> {
-        let head: Head = take(&mut body).ok_or(BadToken::Invalid)?;
-        let wall = near(head.made.0, now.wall).max(now.wall);
-        let idle = Duration::from_millis(wall.0.saturating_sub(head.made.0));
-        let (mut version, mut missing) = (Version(0), head.spans);
-        let spans = (0..head.spans).map_while(|_| {
-            let (later, shard, step, age_ms): Span = take(&mut body)?;
-            (later < head.issued.min(u32::MAX.into())).then(|| {
-                (version.0, missing) = (version.0.wrapping_add(step), missing - 1);
-                (head.issued - later, Edge { shard, version }, Duration::from_millis(age_ms) + idle)
-            })
-        });
-        let session = Session::restore(head.id, head.worldline, head.issued, spans, now.time);
-        let undated = Made::Earlier(head.made);
-        let end = match head.format {
-            FORMAT => take(&mut body).map(|(stamp, point, date)| (stamp, point, Made::At(date))),
-            CLOCKED_FORMAT => {
-                take(&mut body).map(|(stamp, point, reading): (_, _, Option<ClockReading>)| {
-                    let wall =
-                        reading.map(|parts| WallTime(parts.into_iter().fold(0, u64::wrapping_add)));
-                    (stamp, point, wall.map_or(undated, Made::Earlier))
-                })
-            }
-            UNTIMED_FORMAT => take(&mut body).map(|(stamp, point)| (stamp, point, undated)),
-            UNPLACED_FORMAT => take(&mut body).map(|stamp| (stamp, Point::default(), undated)),
-            UNSTAMPED_FORMAT => {
-                Some((Stamp::of_first_release(head.made), Point::default(), undated))
-            }
-            _ => None,
+    #[inline(always)]
+    fn read(body: &[u8], now: Now) -> Option<Token> {
+        let mut input = Reader(body);
+        let ([format], id) =
+            (input.take_bytes()?, SessionId(u128::from_le_bytes(input.take_bytes()?)));
+        let worldline = WorldLine(input.take()?.try_into().ok()?);
+        let issued = input.take().filter(|&issued| issued < u64::MAX / 2)?;
+        let made = WallTime(input.take()?);
+        let receipt = match input.take()? {
+            0 => None,
+            1 => Some((input.take_shard()?, input.take()?)),
+            _ => return None,
         };
-        let is_possible = missing == 0 && head.issued < u64::MAX / 2;
-        let (stamp, point, made) = end.filter(|_| is_possible).ok_or(BadToken::Invalid)?;
-        let database = Database::new(take(&mut body).unwrap_or(0)).ok_or(BadToken::Invalid)?;
+        let wall = near(made.0, now.wall).max(now.wall);
+        let idle_ms = wall.0.saturating_sub(made.0);
+        let (mut missing, mut version) = (input.take()?, Version(0));
+        let spans = std::iter::from_fn(|| {
+            let rest = missing.checked_sub(1)?;
+            let later = input.take().filter(|&later| later < issued.min(u32::MAX.into()))?;
+            let shard = input.take_shard()?;
+            version.0 = version.0.wrapping_add(input.take()?);
+            let age = Duration::from_millis(input.take()?.saturating_add(idle_ms));
+            missing = rest;
+            Some((issued - later, Edge { shard, version }, age))
+        });
+
+        let session = Session::restore(id, worldline, issued, spans, now.time);
+        let stamp = match format {
+            _ if missing > 0 => return None,
+            UNPLACED_FORMAT..=FORMAT => Stamp(input.take()?),
+            UNSTAMPED_FORMAT => Stamp::of_first_release(made),
+            _ => return None,
+        };
+        let mut point = Point::default();
+        if format >= UNTIMED_FORMAT {
+            (point.era.0, point.progress) =
+                (u32::from_le_bytes(input.take_bytes()?), input.take()?);
+        }
+        let made = match format {
+            FORMAT => Made::At(Date(input.take_signed()?)),
+            CLOCKED_FORMAT if input.take()? == 1 => {
+                let parts = [input.take()?, input.take()?, input.take()?];
+                Made::Earlier(WallTime(parts.into_iter().fold(0, u64::wrapping_add)))
+            }
+            _ => Made::Earlier(made),
+        };
+        let database = Database::new(input.0.first().copied().unwrap_or(0))?;
         let clock_offset_ms = wall.0.wrapping_sub(monotonic_ms(now));
         let basis = Basis { point, database, stamp, clock_offset_ms };
-        Ok(Token { session, stamp, made, receipt: head.receipt, basis })
+        Some(Token { session, stamp, made, receipt, basis })
     }
 }
 
@@ -271,51 +285,49 @@ fn with_buffer<R>(length: usize, borrower: impl FnOnce(&mut [u8]) -> R) -> R {
     })
 }
 
-/// Returns how many bytes the value took.
-#[inline]
-fn put(value: &impl Serialize, bytes: &mut [u8]) -> usize {
-    postcard::serialize_with_flavor(value, Cursor { bytes, at: 0 }).expect("it has room")
-}
-
-/// Postcard's own writer makes a call to copy each number.
-struct Cursor<'a> {
-    bytes: &'a mut [u8],
-    at: usize,
-}
-
-impl postcard::ser_flavors::Flavor for Cursor<'_> {
-    type Output = usize;
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        *self.bytes.get_mut(self.at).ok_or(postcard::Error::SerializeBufferFull)? = byte;
-        self.at += 1;
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        bytes.iter().try_for_each(|&byte| self.try_push(byte))
-    }
-
-    #[inline(always)]
-    fn finalize(self) -> postcard::Result<usize> {
-        Ok(self.at)
-    }
-}
-
-#[inline]
-fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-    Some(value)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const KEY: TokenKey = TokenKey([3; 32]);
+
+    #[derive(Serialize, Deserialize)]
+    struct Head {
+        format: u8,
+        id: SessionId,
+        worldline: WorldLine,
+        issued: u64,
+        made: WallTime,
+        receipt: Option<(ShardId, u64)>,
+        /// How many spans follow.
+        spans: usize,
+    }
+
+    /// Operations from here on, shard, version's step up, and the age of its reply at `made`.
+    type Span = (u64, ShardId, u64, u64);
+
+    fn put(value: &impl Serialize, bytes: &mut [u8]) -> usize {
+        postcard::to_slice(value, bytes).unwrap().len()
+    }
+
+    #[test]
+    fn a_token_is_written_as_postcard_would_write_it_and_is_read_back() {
+        let (now, edge) = (Now::default(), Edge { shard: ShardId(300), version: Version(70_000) });
+        let spans = [(190, edge, Duration::ZERO)];
+        let session = Session::restore(SessionId(1), WorldLine(1), 200, spans, now.time);
+        let point = Point { era: crate::EraId(0x0102_0304), progress: 1 << 40 };
+        let basis = Basis { point, database: Database::new(7).unwrap(), ..Basis::default() };
+        let (receipt, stamp) = (Some((edge.shard, 200)), Stamp(u64::MAX));
+        for date in [i64::MIN, -1, 0, 1 << 33, i64::MAX].map(Date) {
+            let text = Token::encode(&session, receipt, (stamp, date), basis, &KEY, now);
+            let (head, span) = (Head { receipt, ..head(FORMAT, 200, 1) }, (10u64, edge, 0u64));
+            let body = postcard::to_stdvec(&(head, span, stamp, point, date, 7u8)).unwrap();
+            assert_eq!(text, BASE64.encode_to_string([&body[..], &KEY.mac(&body)].concat()));
+            let (made, basis) = (Made::At(date), Basis { stamp, ..basis });
+            let expected = Token { session: session.clone(), stamp, made, receipt, basis };
+            assert_eq!(Token::decode(text.as_bytes(), &KEY, now), Ok(expected));
+        }
+    }
 
     fn head(format: u8, issued: u64, spans: usize) -> Head {
         let (id, worldline) = (SessionId(1), WorldLine(1));

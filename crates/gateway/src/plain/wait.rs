@@ -7,7 +7,8 @@ use hashbrown::HashMap;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Cut, Edge, Frontier, ShardId, Time, Version, WorldLine};
 
-use crate::conversation::{Turn, integer};
+use crate::conversation::Turn;
+use crate::keyword::integer;
 use crate::limits::KEPT_DEPTH;
 use crate::refusal::Refusal;
 use crate::resp::Writer;

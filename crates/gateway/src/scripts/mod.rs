@@ -11,7 +11,8 @@ pub use sources::Sources;
 use tidemark_client_core::Failure;
 use tidemark_dpr::Session;
 
-use super::conversation::{Conversation, Keyword, Pending, Step, Turn};
+use super::conversation::{Conversation, Pending, Step, Turn};
+use super::keyword::Keyword;
 use super::port::Port;
 use super::refusal::Refusal;
 
