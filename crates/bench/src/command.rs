@@ -172,7 +172,7 @@ impl Args {
             ClientKind::Reactor => (cores * 5 + 8) / 16,
             ClientKind::Async => (cores + 1) / 3,
             // Each thread that speaks to a gateway keeps one of the gateway's busy too.
-            ClientKind::Resp => (cores + 1) / 5,
+            ClientKind::Resp => (cores + 1) * 2 / 9,
         };
         let threads = self.threads.map_or(default.max(1), |threads| threads.get().into());
         Ok(Settings {
