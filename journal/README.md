@@ -116,7 +116,17 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 127 | [The log comes first](127-the-log-comes-first.md) |
 | 129 | [The worker's components](129-the-workers-components.md) |
 | 130 | [A worker's waits and instructions](130-a-workers-instructions.md) |
+| 131 | [The generator's and the client's share](131-the-generators-instructions.md) |
+| 134 | [Half as fast again: missed](134-half-as-fast-again.md) |
+| 135 | [Cores follow the load](135-cores-follow-the-load.md) |
+| 136 | [Shared memory to a node's own workers, and naps](136-shared-memory-and-naps.md) |
+| 137 | [Where token sessions stop](137-where-token-sessions-stop.md) |
+| 138 | [Fewer cores at low rates, and a container's quota](138-what-a-wake-up-costs.md) |
+| 139 | [One polling policy, one histogram, and no cycle in the gateway](139-one-polling-policy.md) |
+| 140 | [A migration is a stall](140-a-migration-is-a-stall.md) |
 | 141 | [Bytes for each player: 434, then 415](141-bytes-for-each-player.md) |
+| 145 | [The async client at six million](145-the-async-client-at-six-million.md) |
+| 146 | [A client beside its cluster](146-a-client-beside-its-cluster.md) |
 | 155 | [Lua: the stock interpreter, in a sandbox that can always stop it](155-lua.md) |
 | 156 | [Scripts are keys of a hidden database on every shard](156-where-scripts-are-kept.md) |
 | 157 | [A stream is one ordered map, and the other new types are not types](157-streams-and-other-types.md) |

@@ -49,7 +49,7 @@ pub struct Args {
     /// Scale the workload's sessions, and its players with them
     #[arg(long, value_name = "N")]
     sessions: Option<NonZero<u32>>,
-    /// Threads that generate load [default: a third of the cores, or a fifth with --client resp]
+    /// Threads that generate load [default: about a third of the cores, or two ninths with --client resp]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
     // At 7M operations a second on a quiet host, I/O threads cut reply p99 from 1,615 and 1,471 µs to
