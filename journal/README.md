@@ -424,6 +424,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D75 | [A restarted worker never rejoins once the coordinators' addresses have changed](bug-D75-worker-after-addresses-change.md) |
 | D78 | [The witnesses are sent the whole record](bug-D78-witnesses-get-the-whole-record.md) |
 | D82 | [A disk that was left out of a snapshot is never refilled](bug-D82-disk-left-out-of-a-snapshot.md) |
+| D83 | [Lua is slow with many similar strings](bug-D83-similar-strings-in-lua.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -2,7 +2,7 @@
 
 use mlua::{Error, Lua, LuaString, Result, Value};
 
-use crate::context::fail;
+use crate::context::{charge, fail};
 
 /// The function whose arguments they are.
 #[derive(Clone, Copy)]
@@ -22,10 +22,11 @@ impl Callee<'_> {
     pub fn number(self, position: usize, value: Value) -> Result<f64> {
         let found = type_name(&value);
         let wrong = || self.bad(position, format!("number expected, got {found}"));
-        match number(&value) {
-            Some(number) => Ok(number),
-            None => self.0.coerce_number(value)?.ok_or_else(wrong),
+        if let Some(number) = number(&value) {
+            return Ok(number);
         }
+        charge(value.as_string().map_or(0, |text| text.as_bytes().len()))?;
+        self.0.coerce_number(value)?.ok_or_else(wrong)
     }
 
     pub fn integer_or(self, position: usize, value: Value, default: i64) -> Result<i64> {

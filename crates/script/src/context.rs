@@ -92,8 +92,11 @@ impl Run {
     }
 }
 
+/// Pays for the time so far as well, since the hook cannot see inside a function. Making even one
+/// string can take a pass over the heap: Lua hashes at most 32 of its bytes, and compares it with
+/// every string that shares those.
 pub fn charge(work: usize) -> Result<()> {
-    with(|Context { host, run }| run.go_on(host.charge(work)))
+    with(|Context { host, run }| run.go_on(host.charge(work).and_then(|()| host.charge_for_time())))
 }
 
 /// An error, as a script or its caller will see it.
@@ -166,7 +169,7 @@ pub fn examine(error: &Value) -> Option<Raised> {
         }
         _ => return None,
     };
-    if matches!(&raised, Raised::Text(text) if text.ends_with(NO_MEMORY)) {
+    if matches!(&raised, Raised::Text(text) if text == NO_MEMORY) {
         with(|context| _ = context.run.stop.get_or_insert(Failure::OutOfMemory));
     }
     Some(raised)

@@ -20,9 +20,7 @@ pub fn tagged(lua: &Lua, tag: &str, value: impl IntoLua) -> Result<Value> {
 /// The next value of a command's reply, as a script that speaks this version sees it.
 pub fn to_lua(lua: &Lua, reply: &mut Reader, is_resp3: bool) -> Result<Value> {
     let item = reply.next().map_err(Error::external)?;
-    if item.children() > 0 {
-        charge(item.children() * cost::VALUE)?;
-    }
+    charge(item.children() * cost::VALUE)?;
     let mut next = || to_lua(lua, reply, is_resp3);
     match (item, is_resp3) {
         (Item::Nil | Item::NilArray, false) => Ok(Value::Boolean(false)),

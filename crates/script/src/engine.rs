@@ -2,17 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use mlua::chunk::ChunkMode;
 use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Value};
 use tidemark_command::Args;
 
-use crate::context::{self, Context, Raised, Run, charge, cost};
+use crate::context::{self, Context, Raised, Run, charge};
 use crate::libraries::{self, Registration};
 use crate::{Failure, Flags, Host, Sha, convert, header, hook, stack};
 
 /// What a script may add to Lua's heap, beyond its arguments. Garbage counts until it is collected.
 pub const MAX_MEMORY_BYTES: usize = 128 << 20;
-/// Lua's compiler cannot be interrupted.
 pub const MAX_SOURCE_BYTES: usize = 1 << 20;
 
 /// An engine that holds more than this between scripts should be dropped.
@@ -117,7 +115,6 @@ impl Engine {
         out: &mut Vec<u8>,
     ) -> Result<(), Failure> {
         self.metered(host, &mut Run::default(), bytes_of(&args), || {
-            charge(args.len() * cost::VALUE)?;
             let code = (&self.script_runner, &self.scripts[&sha].code);
             self.reply(stack::run(&self.lua, code, (keys, args))?, &sha, SCRIPT, out)
         })
@@ -176,7 +173,6 @@ impl Engine {
     ) -> Result<(), Failure> {
         let Registration { function, code } = &self.libraries[&library][index];
         self.metered(host, &mut Run::default(), bytes_of(&args), || {
-            charge(args.len() * cost::VALUE)?;
             let outcome = stack::run(&self.lua, (&self.function_runner, code), (keys, args))?;
             self.reply(outcome, &function.name, LIBRARY, out)
         })
@@ -250,10 +246,8 @@ pub fn compile(
     let count = |word: &&str| memchr::memmem::find_iter(code, word).count();
     let jumps: usize = ["or", "and", "elseif", "break"].iter().map(count).sum();
     charge(code.len() * BYTE_WORK + jumps * jumps)?;
-    match lua.load(code).set_name(name).set_mode(ChunkMode::Text).into_function() {
-        Err(mlua::Error::SyntaxError { message, .. }) => {
-            Ok(Err(context::text_of(message.as_bytes())))
-        }
-        compiled => compiled.map(Ok),
-    }
+    let compiled = stack::compile(lua, name, code)?;
+    // A source that was cut short must not be kept.
+    charge(0)?;
+    Ok(compiled.either(Ok, |message| Err(context::text_of(&message.as_bytes()))))
 }

@@ -8,7 +8,7 @@ local charge, caught = native.charge, native.caught
 local error, pairs, pcall, rawset, select, setmetatable, tonumber, type, unpack, xpcall =
   error, pairs, pcall, rawset, select, setmetatable, tonumber, type, unpack, xpcall
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
-local fmod, min, resume = math.fmod, math.min, coroutine.resume
+local fmod, min, create, resume = math.fmod, math.min, coroutine.create, coroutine.resume
 
 local function pick(from, names)
   local chosen = {}
@@ -24,10 +24,17 @@ end
 local globals = merge(native.libraries, pick(_G, [[
   _VERSION assert error gcinfo getmetatable ipairs next pairs rawequal rawget select tonumber
   tostring type]]))
-globals.table = pick(table, "foreach getn maxn")
+globals.table = pick(table, "getn maxn")
 globals.coroutine = pick(coroutine, "running status yield")
 globals.math = merge(merge({}, math), globals.math)
 merge(globals.string, pick(string, "byte char dump format len sub"))
+
+-- These can be given one long string thousands of times, and read it as a number each time.
+for library, names in pairs({ math = "max min", string = "char format" }) do
+  for name, own in pairs(pick(globals[library], names)) do
+    globals[library][name] = native.paying_for_arguments(own)
+  end
+end
 
 -- Lua 5.1 has no read-only tables, so a script gets an empty one that reads from the real one.
 local READ_ONLY = "Attempt to modify a readonly table"
@@ -69,11 +76,21 @@ end
 function globals.xpcall(body, handler) return handle(handler, pcall(body)) end
 
 -- Each coroutine counts its instructions from zero.
-for name, make in pairs(pick(coroutine, "create wrap")) do
-  globals.coroutine[name] = function(body)
-    charge(2000)
-    return make(body)
-  end
+function globals.coroutine.create(body)
+  charge(2000)
+  return create(body)
+end
+
+local function pass_on(succeeded, ...)
+  if succeeded then return ... end
+  caught((...), true)
+  error((...), 3)
+end
+
+-- Lua's own would add to an error's text before anyone had seen whether it is a lack of memory.
+function globals.coroutine.wrap(body)
+  local thread = globals.coroutine.create(body)
+  return function(...) return pass_on(resume(thread, ...)) end
 end
 
 function globals.collectgarbage(option)
@@ -139,6 +156,13 @@ end
 function globals.table.sort(t, precedes)
   if precedes == nil then return sort(t, function(a, b) return a < b end) end
   sort(t, function(a, b) return precedes(a, b) end)
+end
+
+function globals.table.foreach(t, visit)
+  for key, value in pairs(t) do
+    local result = visit(key, value)
+    if result ~= nil then return result end
+  end
 end
 
 function globals.table.foreachi(t, visit)

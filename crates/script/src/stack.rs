@@ -1,4 +1,4 @@
-//! What every script does, on Lua's own stack: taking its arguments, and calling commands.
+//! What every script does, on Lua's own stack: compiling, taking arguments, and calling commands.
 //!
 //! The binding guards each allocation in Lua's heap with a protected call of its own, which doubles
 //! the time of a short script (journal/216-scripts-and-streams.md). Here an error jumps straight out
@@ -6,10 +6,10 @@
 
 #![expect(unsafe_code, reason = "it uses Lua's C interface")]
 
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int, c_void};
 
 use mlua::ffi::{self, lua_State};
-use mlua::{Function, Lua, RegistryKey, Result, Value};
+use mlua::{Either, Function, Lua, LuaString, RegistryKey, Result, Value};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Args, CommandWriter, format_double};
 
@@ -29,6 +29,7 @@ pub fn run(
             for len in lengths {
                 ffi::lua_createtable(state, len as c_int, 0);
                 for (arg, index) in args.by_ref().take(len).zip(1..) {
+                    pay(state, cost::VALUE);
                     push_string(state, arg);
                     ffi::lua_rawseti(state, -2, index);
                 }
@@ -36,6 +37,37 @@ pub fn run(
             ffi::lua_call(state, 3, 2);
         })
     }
+}
+
+/// Gives the compiled function, or the compiler's message. The source is fed to it in pieces, and ends
+/// early if the script is stopped.
+pub fn compile(lua: &Lua, name: &str, mut source: &[u8]) -> Result<Either<Function, LuaString>> {
+    // Lua would take it for bytecode, which it does not check.
+    if source.starts_with(b"\x1b") {
+        return lua.create_string("attempt to load a binary chunk").map(Either::Right);
+    }
+    // SAFETY: `exec_raw` protects the closure, which owns nothing. The name and `source` outlive the load.
+    unsafe {
+        lua.exec_raw(name, |state| {
+            let (source, name) = ((&raw mut source).cast(), ffi::lua_tostring(state, -1));
+            if ffi::lua_load(state, next_piece, source, name) == ffi::LUA_ERRMEM {
+                ffi::lua_error(state);
+            }
+            ffi::lua_remove(state, -2);
+        })
+    }
+}
+
+unsafe extern "C-unwind" fn next_piece(
+    _: *mut lua_State,
+    rest: *mut c_void,
+    len: *mut usize,
+) -> *const c_char {
+    const PIECE_BYTES: usize = 512;
+    // SAFETY: `rest` is what `compile` passed, and Lua passes a place for the length.
+    let (rest, len) = unsafe { (&mut *rest.cast::<&[u8]>(), &mut *len) };
+    *len = context::charge(0).map_or(0, |()| rest.len().min(PIECE_BYTES));
+    rest.split_off(..*len).unwrap_or_default().as_ptr().cast()
 }
 
 /// Makes `redis.call` or `redis.pcall`. For any but the simplest replies, and for a script that has
@@ -84,6 +116,37 @@ unsafe extern "C-unwind" fn call_command(state: *mut lua_State) -> c_int {
         }
     }
     1
+}
+
+/// Wraps one of Lua's own functions, which must have no upvalues, so that it first pays for the bytes
+/// of its arguments. A wrapper in Lua would put its own name and line in the function's errors.
+pub fn paying_for_arguments(lua: &Lua, function: Function) -> Result<Function> {
+    // SAFETY: `exec_raw` protects the closure, and `function` is on the stack to become the upvalue.
+    unsafe { lua.exec_raw(function, |state| ffi::lua_pushcclosure(state, pay_and_call, 1)) }
+}
+
+unsafe extern "C-unwind" fn pay_and_call(state: *mut lua_State) -> c_int {
+    // SAFETY: Lua passes a live state, whose stack is left as it came. Nothing here needs dropping.
+    unsafe {
+        let lengths = (1..=ffi::lua_gettop(state)).map(|index| match argument(state, index) {
+            Argument::Text(text) => text.len(),
+            _ => 0,
+        });
+        pay(state, lengths.sum());
+        ffi::lua_tocfunction(state, ffi::lua_upvalueindex(1)).expect("it is Lua's own")(state)
+    }
+}
+
+/// # Safety
+/// The stack must have a free slot. It raises an error if the script has been stopped.
+unsafe fn pay(state: *mut lua_State, work: usize) {
+    if context::charge(work).is_err() {
+        // SAFETY: the charge's own error has been dropped.
+        unsafe {
+            ffi::lua_pushnil(state);
+            ffi::lua_error(state);
+        }
+    }
 }
 
 pub enum Argument<'a> {

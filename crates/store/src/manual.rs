@@ -59,7 +59,7 @@ own error: it takes one number in its session, and `SESSION RETRY` of a write gi
 | Combine sets or sorted sets | 1,000,000 members read, or half that if stored | Combine in the application, with `SSCAN` |
 | `KEYS` | 2,000,000 keys on a shard | `SCAN`, which looks at 262,144 keys at most, whatever its `COUNT` |
 | Match a pattern | 30,000,000 characters compared | Use a shorter pattern, or fewer `*` |
-| Add a stream's entries | 500,000, or 100,000 delivered or claimed, or 10,000,000 small ones trimmed | Use `COUNT` or `LIMIT` |
+| Add a stream's entries | 500,000, or 70,000 delivered or claimed, or 10,000,000 small ones trimmed | Use `COUNT` or `LIMIT` |
 | Run a script | 60,000,000 instructions, or 200,000 simple commands | Split it |
 | Run a transaction | 500,000 simple writes, or 100 MiB written | Split it |
 
@@ -85,6 +85,7 @@ operation: it commits or rolls back whole.
   a 256th of what is free, and at least 128 KiB.
 - `EVAL` stores nothing. Each thread of a gateway remembers the last 500 scripts that it was sent, up to 4 MiB, so
   `EVALSHA` finds them on the same connection. With a token or a native client, load the script or use `EVAL`.
+  Only the thread that gets `SCRIPT FLUSH` forgets them.
 - `pairs` finds nothing in `_G` or a library's table, and the settings of `cjson` last for one script.
   `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, and there is no debugger.
 - A reply nests at most 28 deep. RESP3's booleans, big numbers and verbatim strings become integers and strings.

@@ -14,7 +14,7 @@ pub use self::json::JsonSettings;
 pub use self::redis::Registration;
 use crate::arguments::Callee;
 use crate::context::{self, Raised, charge, cost};
-use crate::{convert, engine};
+use crate::{convert, engine, stack};
 
 /// A table of functions that is being filled.
 struct Library<'a> {
@@ -59,6 +59,8 @@ pub fn open(lua: &Lua) -> Result<Table> {
         libraries.raw_set(name, library.table)?;
     }
     native.table.raw_set("libraries", libraries)?;
+    let paying_for_arguments = lua.create_function(stack::paying_for_arguments)?;
+    native.table.raw_set("paying_for_arguments", paying_for_arguments)?;
     native.add("charge", |_, work: f64| charge(work as usize))?;
     native.add("heap_bytes", |Callee(lua, _), ()| Ok(lua.used_memory()))?;
     native.add("caught", caught)?;

@@ -26,7 +26,7 @@ pub const FAMILY: Family = Family {
         write("watch", -2, watch)
             .keys(Keys::Every(2))
             .doc("key…", "Makes the next `EXEC` fail if any of the keys changes first.")
-            .differs("It also fails if the shard restarts or moves, or after ten minutes."),
+            .differs("It also fails if the shard restarts or moves, if a stream's consumer groups change, or after ten minutes."),
         read("unwatch", -1, |_, _, out| Ok(out.ok()))
             .keys(Keys::Every(2))
             .doc("", "Forgets the watched keys."),

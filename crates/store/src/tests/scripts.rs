@@ -37,6 +37,7 @@ table.insert({}, -2^29, 1)
 local t = {} for n = 1, 2e4 do t[n] = 0.5 end for n = 1, 10 do table.concat(t) end
 local t = {} for n = 29, 0, -1 do t[2^n] = 1 end table.foreachi(t, type) while true do table.remove(t, 1) end
 local t = {} for n = 1, 2e4 do t[n] = -n end while true do table.sort(t, rawequal) end
+local t = {} for n = 1, 2e4 do t[n] = 9 end for n = 1, 50 do table.foreach(t, string.byte) end
 local t = {} for n = 1, 25 do t = {t, t} end return t
 local t = {} for n = 1, 99 do t = {t, t} end return cjson.encode(t)
 local t = {} for n = 1, 15 do t = {t, t, t, t} end return cmsgpack.pack(t)
@@ -183,6 +184,70 @@ fn a_script_with_long_strings_is_timed_after_every_instruction() {
         assert!(READINGS.get() > 980, "{} readings of {script}", READINGS.get());
     }
     crate::time_scripts_by(Duration::default);
+}
+
+/// Lua hashes only some bytes of a long string, so it compares each of these with all before it.
+#[test]
+fn a_script_is_timed_while_it_is_handed_many_similar_strings() {
+    thread_local!(static ELAPSED: Cell<Duration> = Cell::default());
+    let texts: Vec<_> = (0..2000).map(|n| format!("{n:<300}")).collect();
+    let (texts, json) = (texts.iter().map(String::as_str), format!("{texts:?}"));
+    let with_texts = |words: &[&str]| encode(&[words, &texts.clone().collect::<Vec<_>>()].concat());
+    let (mut shard, limits) = (Shard::new(0), Limits { work: MAX_WORK, ..Limits::NONE });
+    shard.execute(&with_texts(&["rpush", "{t}k"]));
+    crate::time_scripts_by(|| ELAPSED.replace(ELAPSED.get() + Duration::from_millis(1)));
+    let refusals = [
+        eval("redis.call('lrange', KEYS[1], 0, -1)"),
+        with_texts(&["eval", "", "0"]),
+        encode(&["eval", "cjson.decode(ARGV[1])", "0", &json]),
+        eval(&format!("local _ = {{{}}}", json.trim_matches(['[', ']']))),
+    ]
+    .map(|command| shard.execute_within(&command, limits).0.refusal);
+    crate::time_scripts_by(Duration::default);
+    assert_eq!(refusals, [Some(Refusal::Work); 4]);
+}
+
+/// A table's order comes from the hashes of its keys.
+#[test]
+#[should_panic(expected = "open bug D83:")]
+fn long_strings_that_differ_in_a_few_bytes_have_different_hashes() {
+    let [first, second] = [0, 50].map(|offset| {
+        Shard::new(0).execute(&eval(&format!(
+            "local t, order = {{}}, {{}} \
+             for n = 101, 150 do t[(n + {offset}) .. ('x'):rep(297)] = n end \
+             for _, n in pairs(t) do order[#order + 1] = n end return order"
+        )))
+    });
+    assert!(matches!(first, Reply::Array(_)));
+    assert_ne!(first, second, "open bug D83: all have one hash");
+}
+
+#[test]
+fn a_long_string_is_paid_for_each_time_that_one_call_reads_it_as_a_number() {
+    let fill = "local s, t = ('0'):rep(1e4) .. 99, {} for n = 1, 1000 do t[n] = s end";
+    for call in [
+        "math.max(unpack(t))",
+        "math.min(unpack(t))",
+        "string.char(unpack(t))",
+        "string.format(('%d'):rep(#t), unpack(t))",
+        "struct.pack(('b'):rep(#t), unpack(t))",
+        "bit.bor(unpack(t))",
+    ] {
+        let (execution, _) = Shard::new(0).execute_within(&eval(&format!("{fill} {call}")), TIGHT);
+        assert_eq!(execution.refusal, Some(Refusal::Work), "{call}");
+    }
+}
+
+#[test]
+fn a_scripts_own_error_is_not_taken_for_a_lack_of_memory() {
+    let fail = "function() error('not enough memory') end";
+    for script in ["(#)()", "coroutine.wrap(#)()", "error(select(2, pcall(#)), 0)"] {
+        let mut shard = Shard::new(0);
+        let script = format!("redis.call('set', KEYS[1], 1); {}", script.replace('#', fail));
+        let error = error_of(shard.execute(&eval(&script)));
+        assert!(error.contains("user_script:1: not enough memory"), "{error}");
+        assert_eq!(shard.say("get {t}k"), bulk("1"));
+    }
 }
 
 #[test]

@@ -80,3 +80,8 @@ return {select('#', table.remove({})), select('#', unpack({}, 1, 3)), table.fore
 local next = coroutine.wrap(function(a) local b = coroutine.yield(a + 1) return redis.call('echo', b) end) return {next(1), next('x')}
 return {coroutine.resume(coroutine.create(function() error('x', 0) end))}
 return {loadstring('return 1 + 1')(), loadstring(string.dump(function() end)) == nil}
+local f = coroutine.wrap(function(a, b) return coroutine.yield(b, a) end) return {{f(1, 2)}, {f(3, 4)}, select(2, pcall(f))}
+return select(2, pcall(function() coroutine.wrap(function() error('the card has not enough memory') end)() end))
+return select(2, pcall(function() coroutine.wrap(function() error({7}) end)() end))
+return table.foreach({5, 6, 7}, function(key, value) if value > 5 then return key end end)
+return select(2, pcall(function() math.max(1, 'x') end))
