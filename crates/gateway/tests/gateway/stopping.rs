@@ -42,7 +42,7 @@ fn a_connection_ends_only_once_it_has_read_the_replies_to_all_that_ran() {
     on_each_port(|rig, id| {
         rig.send(id, "INCR {a}; INCR {b}; INCR {a}");
         rig.stop_gateway();
-        rig.pass_ms(1000);
+        pause(rig, 1000);
         assert!(!rig.gateway.is_finished(id));
         work(rig);
         pause(rig, 8000);
@@ -75,7 +75,7 @@ fn a_pipeline_that_comes_in_pieces_runs_to_its_end_and_no_other_can_begin() {
         assert_eq!(rig.hear(id), ":1");
         rig.stop_gateway();
         for earlier in 0..20 {
-            rig.pass_ms(200);
+            pause(rig, 200);
             rig.send(id, &piece);
             work(rig);
             assert_eq!(rig.gateway.unsent(id), b":1\r\n".repeat(earlier));
@@ -103,7 +103,7 @@ fn an_open_transaction_may_be_finished_one_command_at_a_time() {
     on_each_port(|rig, id| {
         rig.send(id, "MULTI");
         rig.stop_gateway();
-        rig.pass_ms(1000);
+        pause(rig, 1000);
         assert_eq!(rig.hear(id), "+OK");
         for _ in 0..20 {
             assert_eq!(rig.say(id, "INCR k"), "+QUEUED");
@@ -135,7 +135,7 @@ fn the_rest_of_a_pipeline_that_takes_too_long_is_refused_and_not_left_unanswered
         rig.stop_gateway();
         for _ in 1..40 {
             work(rig);
-            rig.pass_ms(200);
+            pause(rig, 199);
             rig.send(id, &piece);
         }
         assert_eq!(finish(rig, id), [&[":1"; 25][..], &["-INDOUBT"; 15]].concat().join(" "));
