@@ -62,6 +62,7 @@ impl Engine {
         lua.set_named_registry_value("chunk names", [SCRIPT, LIBRARY, LOADED])?;
         let sandbox = lua.load(include_str!("sandbox.lua")).set_name("=sandbox");
         let (script_runner, function_runner) = sandbox.call(libraries::open(&lua)?)?;
+        hook::watch_growth(&lua)?;
         hook::install(&lua)?;
         let (scripts, libraries) = Default::default();
         Ok(Engine { lua, script_runner, function_runner, scripts, libraries })

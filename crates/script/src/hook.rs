@@ -13,7 +13,7 @@ use mlua::{Lua, Result, ffi};
 
 use crate::context::{self, Context};
 
-/// The heap is measured at least this often, and whenever a function returns.
+/// The heap is measured at least this often, whenever a function returns, and once it has doubled.
 const MAX_INTERVAL: usize = 10;
 /// The clock is read before the instructions since its last reading could have passed over more
 /// bytes than this.
@@ -26,9 +26,48 @@ pub fn install(lua: &Lua) -> Result<()> {
     unsafe { lua.exec_raw((), |state| _ = ffi::lua_sethook(state, Some(look), EVENTS, 1)) }
 }
 
-unsafe extern "C-unwind" fn look(state: *mut ffi::lua_State, event: *mut ffi::lua_Debug) {
-    // SAFETY: Lua passes a live state and event, and leaves a hook room on the stack. Nothing here
-    // needs dropping when `lua_error` jumps out.
+/// One `..` can multiply the heap. Lua begins a collection in the instruction that doubles it, so this
+/// has each collection run to its end at once, and find an object whose finalizer measures the heap.
+pub fn watch_growth(lua: &Lua) -> Result<()> {
+    const UNLIMITED: c_int = 0;
+    // SAFETY: `exec_raw` protects the closure, which owns nothing and needs three slots of the stack.
+    unsafe {
+        lua.exec_raw((), |state| {
+            ffi::lua_gc(state, ffi::LUA_GCSETSTEPMUL, UNLIMITED);
+            await_collection(state);
+        })
+    }
+}
+
+/// # Safety
+/// The stack must have three free slots. It raises an error if there is no memory.
+unsafe fn await_collection(state: *mut ffi::lua_State) {
+    // SAFETY: it pops what it pushes.
+    unsafe {
+        ffi::lua_newuserdata(state, 0);
+        ffi::lua_createtable(state, 0, 1);
+        ffi::lua_pushcfunction(state, after_collection);
+        ffi::lua_setfield(state, -2, c"__gc".as_ptr());
+        ffi::lua_setmetatable(state, -2);
+        ffi::lua_pop(state, 1);
+    }
+}
+
+unsafe extern "C-unwind" fn after_collection(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: Lua passes the running state with twenty free slots, and nothing here needs dropping.
+    unsafe {
+        fit_interval(state);
+        await_collection(state);
+    }
+    0
+}
+
+/// Returns the interval so far, and the heap's bytes.
+///
+/// # Safety
+/// The state must be live.
+unsafe fn fit_interval(state: *mut ffi::lua_State) -> (usize, usize) {
+    // SAFETY: these leave the stack alone, and raise no error.
     unsafe {
         let heap_bytes = (ffi::lua_gc(state, ffi::LUA_GCCOUNT, 0) as usize) << 10;
         let interval = ffi::lua_gethookcount(state) as usize;
@@ -36,6 +75,15 @@ unsafe extern "C-unwind" fn look(state: *mut ffi::lua_State, event: *mut ffi::lu
         if wanted != interval {
             ffi::lua_sethook(state, Some(look), EVENTS, wanted as c_int);
         }
+        (interval, heap_bytes)
+    }
+}
+
+unsafe extern "C-unwind" fn look(state: *mut ffi::lua_State, event: *mut ffi::lua_Debug) {
+    // SAFETY: Lua passes a live state and event, and leaves a hook room on the stack. Nothing here
+    // needs dropping when `lua_error` jumps out.
+    unsafe {
+        let (interval, heap_bytes) = fit_interval(state);
         // The binding's own functions return too, even while no script runs.
         if (*event).event == ffi::LUA_HOOKCOUNT
             && !context::with(|context| may_go_on(context, interval, heap_bytes))

@@ -75,10 +75,14 @@ end
 
 function globals.xpcall(body, handler) return handle(handler, pcall(body)) end
 
--- Each coroutine counts its instructions from zero.
+-- Each coroutine counts its instructions from zero. The hook sets its interval when a call first returns in it.
 function globals.coroutine.create(body)
   charge(2000)
-  return create(body)
+  if type(body) ~= "function" then return create(body) end
+  return create(function(...)
+    charge(0)
+    return body(...)
+  end)
 end
 
 local function pass_on(succeeded, ...)

@@ -186,6 +186,31 @@ fn a_script_with_long_strings_is_timed_after_every_instruction() {
     crate::time_scripts_by(Duration::default);
 }
 
+/// Any one instruction on a long string can take most of a second, so none may pass unseen.
+#[test]
+fn a_script_is_looked_at_as_soon_as_it_has_joined_a_long_string() {
+    thread_local!(static READINGS: Cell<usize> = Cell::default());
+    crate::time_scripts_by(|| {
+        READINGS.set(READINGS.get() + 1);
+        Duration::ZERO
+    });
+    let join = format!("local long = {} for n = 1, 20 do end", ["s"; 100].join(" .. "));
+    for wrap in ["", "coroutine.wrap"] {
+        let mut readings: [usize; 10] = std::array::from_fn(|padding| {
+            let padding = "local _ = 1 ".repeat(padding);
+            let script =
+                format!("local s = ('x'):rep(2e5); {wrap}(function() {padding} {join} end)()");
+            READINGS.set(0);
+            assert_eq!(Shard::new(0).execute(&eval(&script)), Reply::Nil);
+            READINGS.get()
+        });
+        readings.sort_unstable();
+        // The padding itself may earn one.
+        assert!(readings[0] > 20 && readings[9] <= readings[0] + 1, "{wrap} {readings:?}");
+    }
+    crate::time_scripts_by(Duration::default);
+}
+
 /// Lua hashes only some bytes of a long string, so it compares each of these with all before it.
 #[test]
 fn a_script_is_timed_while_it_is_handed_many_similar_strings() {
