@@ -16,7 +16,7 @@ A script was looked at every 100 instructions, and one instruction can take as l
 
 The heap is measured every ten instructions and at each return. From 16 MiB on, the clock is read after every instruction. Seven endless or huge scripts, such as one that compares 60 MB of zero bytes,
 were refused after 0.8 to 1.7 s on a machine with a load of 130, and no worker died. The cost is that a loop of pure arithmetic takes twice Valkey's time.
-What is left: one `..` can multiply the heap, and up to nine instructions then run before the next look.
+What is left: one `..` can multiply the heap, and up to nine instructions then run before the next look. [212](212-promises-and-new-commands.md) closes that.
 
 Each script also had 10 ms for free, so a transaction of thousands could run for minutes. The allowance was there because the clock moves in ticks of some milliseconds. But a tick that falls inside a short script
 is a fair sample of all of them, so it is now charged. 20,000 slow scripts in one transaction are refused after 0.8 s.
