@@ -181,6 +181,13 @@ enum tidemark_status tidemark_chain(struct tidemark_session session,
                                     size_t count,
                                     const struct tidemark_reply **reply);
 
+// Runs commands whose keys share a slot as one operation, like `MULTI` and `EXEC`. The reply has each
+// command's. A command's own error is among them, and does not stop the others.
+enum tidemark_status tidemark_transaction(struct tidemark_session session,
+                                          const struct tidemark_command *commands,
+                                          size_t count,
+                                          const struct tidemark_reply **reply);
+
 // Begins an action: commands that are seen through to their commit, whatever a rollback takes.
 // Until it ends, commands and chains wait out outages, whatever the timeout.
 enum tidemark_status tidemark_begin_action(struct tidemark_session session);
@@ -237,6 +244,13 @@ enum tidemark_status tidemark_start_chain(struct tidemark_queue queue,
                                           const struct tidemark_command *commands,
                                           size_t count,
                                           uint64_t tag);
+
+// Starts `tidemark_transaction`, in the same way.
+enum tidemark_status tidemark_start_transaction(struct tidemark_queue queue,
+                                                struct tidemark_session session,
+                                                const struct tidemark_command *commands,
+                                                size_t count,
+                                                uint64_t tag);
 
 // Starts `tidemark_wait_committed`, in the same way.
 enum tidemark_status tidemark_start_wait_committed(struct tidemark_queue queue,

@@ -128,11 +128,11 @@ inline std::vector<tidemark_bytes> view(const Command &command) {
     return args;
 }
 
-struct ChainView {
+struct CommandsView {
     std::vector<std::vector<tidemark_bytes>> args;
     std::vector<tidemark_command> commands;
 
-    explicit ChainView(const std::vector<Command> &chain) {
+    explicit CommandsView(const std::vector<Command> &chain) {
         for (const Command &command : chain) args.push_back(view(command));
         for (const auto &each : args) commands.push_back({each.data(), each.size()});
     }
@@ -192,7 +192,14 @@ class Session {
     std::vector<Reply> chain(const std::vector<Command> &commands) {
         detail::Use use(state_);
         const tidemark_reply *reply;
-        detail::check(tidemark_chain(use, detail::ChainView(commands).commands.data(), commands.size(), &reply), use);
+        detail::check(tidemark_chain(use, detail::CommandsView(commands).commands.data(), commands.size(), &reply), use);
+        return Reply(*reply).elements;
+    }
+
+    std::vector<Reply> transaction(const std::vector<Command> &commands) {
+        detail::Use use(state_);
+        const tidemark_reply *reply;
+        detail::check(tidemark_transaction(use, detail::CommandsView(commands).commands.data(), commands.size(), &reply), use);
         return Reply(*reply).elements;
     }
 
@@ -299,7 +306,10 @@ class Queue {
         start(session, std::move(done), tidemark_start_execute, detail::view(command).data(), command.size());
     }
     void chain(Session &session, const std::vector<Command> &commands, Callback done) {
-        start(session, std::move(done), tidemark_start_chain, detail::ChainView(commands).commands.data(), commands.size());
+        start(session, std::move(done), tidemark_start_chain, detail::CommandsView(commands).commands.data(), commands.size());
+    }
+    void transaction(Session &session, const std::vector<Command> &commands, Callback done) {
+        start(session, std::move(done), tidemark_start_transaction, detail::CommandsView(commands).commands.data(), commands.size());
     }
     void wait_committed(Session &session, Callback done) {
         start(session, std::move(done), tidemark_start_wait_committed);

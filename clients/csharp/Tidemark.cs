@@ -153,7 +153,15 @@ namespace Tidemark
         {
             CheckSeen();
             var reply = IntPtr.Zero;
-            var status = Native.WithChain(commands, (chain, count) => Native.tidemark_chain(it, chain, count, out reply));
+            var status = Native.WithCommands(commands, (chain, count) => Native.tidemark_chain(it, chain, count, out reply));
+            return new Outcome(status, it, reply);
+        });
+
+        public object[] Transaction(params object[][] commands) => (object[])Deliver(it =>
+        {
+            CheckSeen();
+            var reply = IntPtr.Zero;
+            var status = Native.WithCommands(commands, (all, count) => Native.tidemark_transaction(it, all, count, out reply));
             return new Outcome(status, it, reply);
         });
 
@@ -309,7 +317,9 @@ namespace Tidemark
         public Task<object> Execute(Session session, params object[] command) => Start(session, (it, tag) =>
             Native.WithArgs(command, (args, count) => Native.tidemark_start_execute(handle, it, args, count, tag)));
         public Task<object> Chain(Session session, params object[][] commands) => Start(session, (it, tag) =>
-            Native.WithChain(commands, (chain, count) => Native.tidemark_start_chain(handle, it, chain, count, tag)));
+            Native.WithCommands(commands, (chain, count) => Native.tidemark_start_chain(handle, it, chain, count, tag)));
+        public Task<object> Transaction(Session session, params object[][] commands) => Start(session, (it, tag) =>
+            Native.WithCommands(commands, (all, count) => Native.tidemark_start_transaction(handle, it, all, count, tag)));
         public Task WaitCommitted(Session session) => Start(session, (it, tag) => Native.tidemark_start_wait_committed(handle, it, tag));
         public Task<object> Resolve(Session session) => Start(session, (it, tag) => Native.tidemark_start_resolve(handle, it, tag), isResolve: true);
 
@@ -384,6 +394,7 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_set_timeout(ulong session, uint timeoutMs);
         [DllImport(Library)] internal static extern Status tidemark_execute(ulong session, Bytes[] args, UIntPtr count, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_chain(ulong session, Command[] commands, UIntPtr count, out IntPtr reply);
+        [DllImport(Library)] internal static extern Status tidemark_transaction(ulong session, Command[] commands, UIntPtr count, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_begin_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_end_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_wait_committed(ulong session);
@@ -397,6 +408,7 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_queue_free(ulong queue);
         [DllImport(Library)] internal static extern Status tidemark_start_execute(ulong queue, ulong session, Bytes[] args, UIntPtr count, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_chain(ulong queue, ulong session, Command[] commands, UIntPtr count, ulong tag);
+        [DllImport(Library)] internal static extern Status tidemark_start_transaction(ulong queue, ulong session, Command[] commands, UIntPtr count, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_wait_committed(ulong queue, ulong session, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_resolve(ulong queue, ulong session, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_poll(ulong queue, uint timeoutMs, out UIntPtr ready);
@@ -454,7 +466,7 @@ namespace Tidemark
             }
         }
 
-        internal static Status WithChain(object[][] commands, Func<Command[], UIntPtr, Status> call)
+        internal static Status WithCommands(object[][] commands, Func<Command[], UIntPtr, Status> call)
         {
             if (commands == null || commands.Contains(null)) throw new TidemarkException(Status.BadArgument, "a command is null");
             return WithArgs(commands.SelectMany(command => command).ToArray(), (args, _) =>

@@ -12,6 +12,7 @@ the driver overwrites them once the call has returned. The answer is a line of `
     resolve S                             `nothing` if no command is in doubt
     wait S | acknowledge S | token S | issued S
     trade S PAYER PAYEE AMOUNT            calls the language's example
+    transact S KEY OTHER                  increments both in one transaction; gives the second reply
     act S FROM TO AMOUNT                  runs a DEBIT and an INCRBY as one action; gives the first reply
     crowd SESSIONS COUNT                  at once, session i runs `INCR n:i` COUNT times, and waits
                                           for commit after every 100; gives all of their replies

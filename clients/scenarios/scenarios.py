@@ -356,6 +356,13 @@ class Scenarios(unittest.TestCase):
                 ann.execute(*command)
         self.assertEqual((ann.execute("INCR", "n"), ann("issued")), (1, 1))
 
+    def test_a_transaction_is_one_operation_and_one_across_slots_runs_no_part(self):
+        ann = self.start()
+        self.assertEqual((ann("transact", "n", "n"), ann("issued")), (2, 1))
+        with self.fails("refused"):
+            ann("transact", "n", "{elsewhere}")
+        self.assertEqual((ann("issued"), ann.execute("GET", "n")), (1, b"2"))
+
     @needs("gateways")
     def test_the_end_of_a_transaction_is_refused_and_not_sent(self):
         ann = self.start(patience_ms=200)

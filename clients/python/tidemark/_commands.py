@@ -57,9 +57,19 @@ class Commands:
         Any DEBITs and HDEBITs must come first. If one of them fails, those before it are paid back,
         and its CommandError is raised. If a later command fails on the data, NeedsRepairError is.
         """
+        return self._execute_whole("CHAIN", commands)
+
+    def transaction(self, *commands: Command) -> Any:
+        """Runs commands on one slot as one operation, like MULTI and EXEC.
+
+        It returns their replies. A command's own error is among them, and does not stop the others.
+        """
+        return self._execute_whole("TRANSACTION", commands)
+
+    def _execute_whole(self, name: str, commands: tuple[Command, ...]) -> Any:
         if any(isinstance(command, (str, bytes)) for command in commands):
-            raise DataError("give each of a chain's commands as a tuple")
-        return self._execute(("CHAIN", *(word for it in commands for word in (len(it), *it))), None)
+            raise DataError(f"give each of a {name.lower()}'s commands as a tuple")
+        return self._execute((name, *(word for it in commands for word in (len(it), *it))), None)
 
     def debit(self, name: str | bytes, amount: int) -> Any:
         """Subtracts and returns the new balance, or raises the CommandError INSUFFICIENT."""

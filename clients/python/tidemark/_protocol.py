@@ -62,7 +62,7 @@ ONE_AT_A_TIME = "a session runs one call at a time"
 _ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 # Refusals that depend on nothing but the command, so that no attempt at it can have run. A token's
 # command runs on one slot in every version.
-_NEVER_RUNS = re.compile(r"CROSSSLOT |ERR a cluster-wide command")
+_NEVER_RUNS = re.compile(r"CROSSSLOT |ERR a cluster-wide command|ERR the transaction is too large")
 # Those that depend on the gateway's version too, so that another may have run the command.
 _NEVER_RUNS_THERE = re.compile(
     r"ERR (unknown command (?!'SESSION')|wrong number of arguments"

@@ -100,6 +100,7 @@ static class Driver
             case "wait":
                 while (true)
                     try { session.WaitCommitted(); return true; } catch (UnavailableException) { }
+            case "transact": return session.Transaction(new object[] { "INCR", words[2] }, new object[] { "INCR", words[3] })[1];
             case "act":
                 return session.Run(action =>
                 {

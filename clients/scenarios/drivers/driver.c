@@ -179,6 +179,10 @@ static int obey(FILE *out, char **words) {
         if (!(status = tidemark_token(*session, &token))) fprintf(out, "\"%s\"", token);
     } else if (!strcmp(verb, "issued")) {
         if (!(status = tidemark_issued(*session, &issued))) fprintf(out, "%" PRIu64, issued);
+    } else if (!strcmp(verb, "transact")) {
+        tidemark_bytes first[] = {text("INCR"), text(words[2])}, second[] = {text("INCR"), text(words[3])};
+        status = tidemark_transaction(*session, (tidemark_command[]){{first, 2}, {second, 2}}, 2, &reply);
+        if (!status) print_reply(out, &reply->elements[1]);
     } else if (!strcmp(verb, "act")) {
         tidemark_status ending;
         int64_t left = 0;

@@ -146,6 +146,7 @@ static string obey(const Words &words) {
         try { return session.wait_committed(), "true"; }
         catch (const tidemark::UnavailableError &) {}
     }
+    if (verb == "transact") return json(session.transaction({{"INCR", words[2]}, {"INCR", words[3]}}).at(1));
     if (verb == "act") return to_string(session.run([&](Session &action) {
         int64_t left = action.execute("DEBIT", words[2], words[4]).integer;
         return action.execute("INCRBY", words[3], words[4]), left;

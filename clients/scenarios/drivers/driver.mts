@@ -84,6 +84,8 @@ async function obey([verb, first, ...rest]: string[]): Promise<unknown> {
       return session.issued;
     case "trade":
       return trade(session, rest[0], rest[1], Number(rest[2]));
+    case "transact":
+      return (await session.transaction(["INCR", rest[0]], ["INCR", rest[1]]))[1];
     case "act":
       return session.run(async (action) => {
         const left = await action.debit(rest[0], Number(rest[2]));

@@ -190,6 +190,9 @@ def obey(verb, *words):
             return getattr(session, verb)
         case "trade", _, payer, payee, amount:
             return trade(session, payer, payee, int(amount))
+        case "transact", _, key, other:
+            replies = session.transaction(("INCR", key), ("INCR", other))
+            return (loop.run_until_complete(replies) if IS_ASYNC else replies)[1]
         case "act", _, payer, payee, amount:
             return session.run((pay_async if IS_ASYNC else pay)(payer, payee, amount))
         case "crowd", size, count:

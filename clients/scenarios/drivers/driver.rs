@@ -169,6 +169,11 @@ impl Driver {
             (["trade", _, payer, payee, amount], _, Some(session)) => {
                 example::trade(session, payer, payee, amount.parse().unwrap()).await?.into()
             }
+            (["transact", _, key, other], _, Some(session)) => {
+                let commands: [&[&[u8]]; 2] =
+                    [&[b"INCR", key.as_bytes()], &[b"INCR", other.as_bytes()]];
+                to_json(session.transaction(&commands).await?.remove(1))
+            }
             (["act", _, payer, payee, amount], _, Some(session)) => {
                 let left = session.run(async |action| {
                     let left: i64 = action.execute(("DEBIT", payer, amount)).to().await?;

@@ -11,7 +11,7 @@ import { isDeepStrictEqual } from "node:util";
 
 import { ReplyError } from "ioredis";
 
-import { type Call, chainOf, type Commands, methods } from "./commands.js";
+import { type Call, type Commands, methods, wholeOf } from "./commands.js";
 import { type Command, InDoubtError, RollbackError, TidemarkError, UnavailableError } from "./errors.js";
 import type { Session } from "./session.js";
 import { copyOf } from "./values.js";
@@ -22,7 +22,7 @@ const DIVERGED =
   "it must send the same commands whenever it gets the same replies";
 
 /** A session's commands, as `Session.run` gives them to an action. They wait out outages. */
-export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "chain">;
+export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "chain" | "transaction">;
 
 interface Sender {
   send(call: Call): Promise<unknown>;
@@ -41,7 +41,8 @@ export async function runAction<T>(session: Session, sender: Sender, body: (acti
   const action: Record<string, unknown> = {
     execute: (...command: Command) => log.execute({ command, asBuffers: false }),
     executeBuffer: (...command: Command) => log.execute({ command, asBuffers: true }),
-    chain: (...commands: Command[]) => log.execute(chainOf(commands)),
+    chain: (...commands: Command[]) => log.execute(wholeOf("CHAIN", commands)),
+    transaction: (...commands: Command[]) => log.execute(wholeOf("TRANSACTION", commands)),
   };
   for (const [name, make] of methods()) action[name] = async (...args: unknown[]) => log.execute(make(args));
   for (;;) {

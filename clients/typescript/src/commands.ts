@@ -90,8 +90,8 @@ function toRecord(reply: unknown): Record<string, unknown> {
   return Object.fromEntries(pairs);
 }
 
-/** A chain as one request, in which each command follows its count of words. */
-export function chainOf(commands: readonly Readonly<Command>[]): Call {
+/** A chain or a transaction as one request, in which each command follows its count of words. */
+export function wholeOf(name: "CHAIN" | "TRANSACTION", commands: readonly Readonly<Command>[]): Call {
   const words = commands.flatMap((command) => [command.length, ...command]);
-  return { command: ["CHAIN", ...words], asBuffers: false };
+  return { command: [name, ...words], asBuffers: false };
 }

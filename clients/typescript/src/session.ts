@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { ReplyError } from "ioredis";
 
 import { type Action, runAction } from "./action.js";
-import { type Call, chainOf, type Commands, methods } from "./commands.js";
+import { type Call, type Commands, methods, wholeOf } from "./commands.js";
 import {
   type Argument,
   BadTokenError,
@@ -45,7 +45,7 @@ const MAX_REQUEST_ARGUMENTS = 1 << 20;
  * Refusals that depend on nothing but the command, so that no attempt at it can have run. A token's
  * command runs on one slot in every version.
  */
-const NEVER_RUNS = /^(CROSSSLOT |ERR a cluster-wide command)/;
+const NEVER_RUNS = /^(CROSSSLOT |ERR a cluster-wide command|ERR the transaction is too large)/;
 /** Those that depend on the gateway's version too, so that another may have run the command. */
 const NEVER_RUNS_THERE = new RegExp(
   "^ERR (unknown command (?!'SESSION')|wrong number of arguments" +
@@ -172,7 +172,17 @@ export class Session {
    * and its CommandError is thrown. If a later command fails on the data, NeedsRepairError is.
    */
   async chain<const Chain extends readonly Readonly<Command>[]>(...commands: Chain) {
-    return (await this.#exclusively(() => this.#execute(chainOf(commands)))) as ChainReplies<Chain>;
+    const call = wholeOf("CHAIN", commands);
+    return (await this.#exclusively(() => this.#execute(call))) as ChainReplies<Chain>;
+  }
+
+  /**
+   * Runs commands on one slot as one operation, like MULTI and EXEC, and returns their replies.
+   * A command's own error is among them, and does not stop the others.
+   */
+  async transaction(...commands: Readonly<Command>[]): Promise<unknown[]> {
+    const call = wholeOf("TRANSACTION", commands);
+    return (await this.#exclusively(() => this.#execute(call))) as unknown[];
   }
 
   /**

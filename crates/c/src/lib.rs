@@ -227,6 +227,19 @@ pub unsafe extern "C" fn tidemark_chain(
     block(unsafe { with_chain(session, commands, count) }, Call::Chain, reply)
 }
 
+/// Runs commands whose keys share a slot as one operation, like `MULTI` and `EXEC`. The reply has each
+/// command's. A command's own error is among them, and does not stop the others.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidemark_transaction(
+    session: tidemark_session,
+    commands: *const tidemark_command,
+    count: usize,
+    reply: Option<&mut MaybeUninit<*const tidemark_reply>>,
+) -> tidemark_status {
+    // SAFETY: the caller's promise.
+    block(unsafe { with_transaction(session, commands, count) }, Call::Execute, reply)
+}
+
 /// Begins an action: commands that are seen through to their commit, whatever a rollback takes.
 /// Until it ends, commands and chains wait out outages, whatever the timeout.
 #[unsafe(no_mangle)]
@@ -386,6 +399,19 @@ pub unsafe extern "C" fn tidemark_start_chain(
     start(queue, unsafe { with_chain(session, commands, count) }, Call::Chain, tag)
 }
 
+/// Starts `tidemark_transaction`, in the same way.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidemark_start_transaction(
+    queue: tidemark_queue,
+    session: tidemark_session,
+    commands: *const tidemark_command,
+    count: usize,
+    tag: u64,
+) -> tidemark_status {
+    // SAFETY: the caller's promise.
+    start(queue, unsafe { with_transaction(session, commands, count) }, Call::Execute, tag)
+}
+
 /// Starts `tidemark_wait_committed`, in the same way.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_start_wait_committed(
@@ -448,6 +474,17 @@ unsafe fn with_command(
     let mut lease = lease(session.id)?;
     // SAFETY: the caller's promise.
     unsafe { lease.command.copy(args, count) }?;
+    Ok(lease)
+}
+
+unsafe fn with_transaction(
+    session: tidemark_session,
+    commands: *const tidemark_command,
+    count: usize,
+) -> Checked<Lease> {
+    let mut lease = lease(session.id)?;
+    // SAFETY: the caller's promise.
+    unsafe { lease.command.copy_transaction(commands, count) }?;
     Ok(lease)
 }
 

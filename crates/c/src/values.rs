@@ -4,6 +4,7 @@ use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 use std::ptr::null;
 
+use ::tidemark_command::CommandWriter;
 use tidemark_client::{Args, Chain, Replies, ReplyItem, ReplyReader};
 use tidemark_type::*;
 
@@ -13,7 +14,7 @@ use crate::status::{Checked, fail};
 /// Far more than a shard accepts. A length beyond it is a mistake, and is not followed.
 const MAX_COMMAND_BYTES: usize = 1 << 30;
 /// Likewise.
-const MAX_CHAIN_COMMANDS: usize = 1 << 20;
+const MAX_COMMANDS: usize = 1 << 20;
 
 /// A command's name, then its arguments.
 #[repr(C)]
@@ -120,6 +121,29 @@ impl Command {
         Ok(())
     }
 
+    /// Becomes the one command `EXEC`, whose arguments are these commands, encoded.
+    ///
+    /// # Safety
+    /// As for [`copy`](Self::copy).
+    pub unsafe fn copy_transaction(
+        &mut self,
+        commands: *const tidemark_command,
+        count: usize,
+    ) -> Checked {
+        self.clear();
+        self.bytes.extend(b"EXEC");
+        self.lengths.push(self.bytes.len());
+        let append = |command: &Command| {
+            let start = self.bytes.len();
+            let mut writer = CommandWriter::new(&mut self.bytes);
+            command.for_each(&mut |arg| writer.push(arg));
+            writer.finish();
+            self.lengths.push(self.bytes.len() - start);
+        };
+        // SAFETY: the caller's promise.
+        unsafe { read_each(commands, count, append) }
+    }
+
     fn clear(&mut self) {
         reuse(&mut self.bytes);
         reuse(&mut self.lengths);
@@ -140,18 +164,31 @@ impl Args for Command {
 /// # Safety
 /// As for [`Command::copy`].
 pub unsafe fn copy_chain(commands: *const tidemark_command, count: usize) -> Checked<Chain> {
-    if commands.is_null() || count == 0 || count > MAX_CHAIN_COMMANDS {
-        return Err(bad_argument("give a chain's commands, and their count"));
+    let mut chain = Chain::new();
+    // SAFETY: the caller's promise.
+    unsafe { read_each(commands, count, |it| chain = std::mem::take(&mut chain).then(it)) }?;
+    Ok(chain)
+}
+
+/// # Safety
+/// As for [`Command::copy`].
+unsafe fn read_each(
+    commands: *const tidemark_command,
+    count: usize,
+    mut each: impl FnMut(&Command),
+) -> Checked {
+    if commands.is_null() || count == 0 || count > MAX_COMMANDS {
+        return Err(bad_argument("give the commands, and their count"));
     }
-    let (mut chain, mut command) = (Chain::new(), Command::default());
+    let mut command = Command::default();
     // SAFETY: the caller's promise, and it is not null.
     for &tidemark_command { args, count } in unsafe { std::slice::from_raw_parts(commands, count) }
     {
         // SAFETY: as above.
         unsafe { command.copy(args, count) }?;
-        chain = chain.then(&command);
+        each(&command);
     }
-    Ok(chain)
+    Ok(())
 }
 
 /// Empties a buffer. There are thousands of sessions, so none keeps a large one.

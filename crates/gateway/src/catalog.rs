@@ -100,6 +100,11 @@ impl Verb {
         matches!(self, Verb::Blocking | Verb::Publish)
     }
 
+    /// Whether a shard runs it inside a transaction.
+    pub fn is_queued(self) -> bool {
+        self.is_data() || matches!(self, Verb::Ping | Verb::Echo | Verb::Time)
+    }
+
     pub fn admits_strangers(self) -> bool {
         matches!(
             self,

@@ -7,6 +7,7 @@ use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::{Database, parse_int};
 use tidemark_dpr::{Session, Time};
 
+use super::catalog::Verb;
 use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::data::Transaction;
 use super::port::Port;
@@ -17,21 +18,31 @@ pub fn is_chain_word(word: &[u8]) -> bool {
     word.eq_ignore_ascii_case(b"CHAIN")
 }
 
-/// Reads a token's chain that came as one request. Each command follows its count of words.
-pub fn read_whole_chain(
-    now: Time,
-    database: Database,
-    mut words: &[&[u8]],
-) -> Result<Transaction, Refusal> {
-    let mut chain = Transaction::new(now, false).into_chain();
+/// Whether a token's command is a whole chain or transaction.
+#[inline]
+pub fn is_whole_word(word: &[u8]) -> bool {
+    is_chain_word(word) || word.eq_ignore_ascii_case(b"TRANSACTION")
+}
+
+/// Reads such a command. After its name, each of its own commands follows its count of words.
+pub fn read_whole(now: Time, database: Database, args: &[&[u8]]) -> Result<Transaction, Refusal> {
+    let (whole, mut words) = (Transaction::new(now, false), &args[1..]);
+    let mut whole = if is_chain_word(args[0]) { whole.into_chain() } else { whole };
     while let [count, rest @ ..] = words {
         let count = parse_int(count).and_then(|it| usize::try_from(it).ok()).filter(|&it| it > 0);
-        let malformed = || Refusal::other("a chain's commands each follow their count of words");
+        let malformed = || {
+            Refusal::other(
+                "a chain's commands each follow their count of words, as do a transaction's",
+            )
+        };
         let command;
         (command, words) = count.and_then(|it| rest.split_at_checked(it)).ok_or_else(malformed)?;
-        chain.queue(database, command)?;
+        if !whole.is_chain() && !Verb::named(command[0]).is_none_or(Verb::is_queued) {
+            return Err(Refusal::other("a session runs only data commands"));
+        }
+        whole.queue(database, command)?;
     }
-    Ok(chain)
+    Ok(whole)
 }
 
 impl Conversation {

@@ -430,11 +430,9 @@ impl Conversation {
             (Some(Verb::Watch), _) => {
                 return Err(Refusal::other("WATCH inside MULTI is not allowed"));
             }
-            (
-                None | Some(Verb::Ping | Verb::Echo | Verb::Time | Verb::Blocking | Verb::Publish),
-                _,
-            )
-            | (Some(Verb::Unwatch), [_]) => {
+            _ if verb.is_none_or(Verb::is_queued)
+                || (verb, args.len()) == (Some(Verb::Unwatch), 1) =>
+            {
                 let transaction = self.transaction.as_mut().expect("the caller checked");
                 transaction.queue(self.database, args)?;
                 self.reply().status("QUEUED");

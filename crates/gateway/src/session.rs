@@ -16,7 +16,7 @@ use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
-use super::chain::{is_chain_word, read_whole_chain};
+use super::chain::{is_whole_word, read_whole};
 use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::data::{Transaction, encode, shard_for};
 use super::deadlines::with_grace;
@@ -315,8 +315,8 @@ impl Conversation {
         let mut transaction = self.transaction.take();
         let token = token?;
         let database = token.basis.database;
-        if is_chain_word(args[0]) {
-            transaction = Some(Box::new(read_whole_chain(turn.now.time, database, &args[1..])?));
+        if is_whole_word(args[0]) {
+            transaction = Some(Box::new(read_whole(turn.now.time, database, args)?));
         }
         let verb = Verb::named(args[0]);
         if verb == Some(Verb::Blocking)
