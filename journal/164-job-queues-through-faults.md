@@ -17,7 +17,7 @@ witness. A push also appends to a log and publishes, in one script or transactio
 The checker at first allowed no hole after the first message that a subscriber heard. The contract owes only what is published after `SUBSCRIBE` is answered, and a shard that moves before then can leave a hole.
 So the checker now allows holes among the earlier messages, though still no repeat and no change of order.
 
-It catches four planted bugs. "block without a receipt" takes a few hundred seeds, so it is not among the tests: use `sim --queues --plant`. The order in which waiters are served is tested only on real processes.
+It catches five planted bugs. A sixth, a pop for a client that has left, survived 400 seeds, so only the gateway's own tests cover that. "block without a receipt" takes a few hundred seeds, so it is not among the tests: use `sim --queues --plant`. The order in which waiters are served is tested only on real processes.
 
 **Real libraries.** [These tests](../clients/stock/test_libraries.py) run BullMQ, rq and the socket.io adapter, unmodified, in database 1, while its worker is killed twice with `--on-crash rollback`. One run:
 

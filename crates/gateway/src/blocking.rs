@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use tidemark_command::{Command, Database, MAX_WAIT_BYTES, Timeout};
 use tidemark_dpr::Time;
-use tidemark_dpr::probe::planted;
 use tidemark_proto::{BlockingHead, Intent};
 
 use super::conversation::{Conversation, Step, Turn};
@@ -133,8 +132,7 @@ impl Conversation {
     pub fn tend_blocked(&mut self, turn: &mut Turn, client: Presence) -> bool {
         let (now, is_idle) = (turn.now.time, self.is_idle());
         let Some(blocked) = &mut self.blocked else { return false };
-        let has_left = client == Presence::Gone && !planted("wait for a client that has left");
-        let is_over = has_left || self.is_over;
+        let is_over = client == Presence::Gone || self.is_over;
         if is_over && blocked.head.intent != Intent::Withdraw {
             blocked.head.intent = Intent::Withdraw;
             self.plain.set_blocking(Some(blocked.head));

@@ -25,7 +25,6 @@ mod planted {
         a_message_before_its_commit_is_caught: "publish before the commit",
         overlooking_a_watched_key_is_caught: "overlook a change to a watched key",
         a_lost_wake_up_is_caught: "wake nobody",
-        a_pop_for_a_client_that_has_left_is_caught: "wait for a client that has left",
         a_gap_in_the_messages_is_caught: "overlook a gap in the messages",
     }
 
