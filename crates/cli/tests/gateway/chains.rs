@@ -222,3 +222,17 @@ fn a_reply_far_longer_than_its_chain_comes_whole_and_once() {
         assert_eq!(raw.call("LLEN {a}jobs"), ":1");
     }
 }
+
+#[test]
+fn a_step_wakes_a_blocked_client_and_reaches_subscribers() {
+    let cluster = Cluster::up(TWO_NODES);
+    let [mut raw, mut waiter, mut listener] = [0, 1, 1].map(|node| Raw::on(&cluster, node, Fast));
+    listener.call("SUBSCRIBE {a}sales");
+    waiter.send("BLPOP {a}mail 0");
+    eventually("a waiter", || {
+        Raw::on(&cluster, 1, Fast).call("INFO clients").contains("blocked_clients:1")
+    });
+    let sale = "INCR {b}n; RPUSH {a}mail sold; PUBLISH {a}sales one; XADD {a}log 1-1 n 1";
+    assert_starts(chain(&mut raw, sale), "[:1 :1 :");
+    assert_eq!([waiter.read(), listener.read()], ["[{a}mail sold]", "[message {a}sales one]"]);
+}
