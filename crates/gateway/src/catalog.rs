@@ -10,13 +10,10 @@ use super::conversation::Turn;
 use super::keyword::Keyword;
 use super::refusal::Refusal;
 use super::resp::Writer;
+use super::settings::{EVENTS, FIXED, PUBLISHED_EVENTS, tuning};
 
 /// The release whose replies we give. Libraries choose their dialect by it.
 pub const REDIS_VERSION: &str = "7.0.0";
-
-pub const EVENTS: &str = "notify-keyspace-events";
-/// Expiries, on both kinds of channel.
-pub const PUBLISHED_EVENTS: &str = "xKE";
 
 /// A command that is not simply passed to a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -262,22 +259,21 @@ pub fn info(reply: &mut Writer, turn: &Turn, wanted: &[&[u8]]) {
 
 /// A pattern is a whole name, or the start of one and a `*`.
 pub fn config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
-    let mut settings = vec![
-        ("save", String::new()),
-        ("appendonly", "yes".to_owned()),
+    let mut settings = FIXED.map(|(name, value)| (name, value.to_owned())).to_vec();
+    settings.extend([
         ("databases", Database::COUNT.to_string()),
-        ("maxmemory-policy", "noeviction".to_owned()),
         (EVENTS, PUBLISHED_EVENTS.to_owned()),
-        ("timeout", "0".to_owned()),
         ("port", turn.config.ports.session.to_string()),
         ("fast-port", turn.config.ports.fast.to_string()),
         ("durable-port", turn.config.ports.durable.to_string()),
         ("op-timeout-ms", turn.config.op_timeout.as_millis().to_string()),
-    ];
+    ]);
     if let Some(view) = turn.core.view() {
         settings.push(("max-loss-ms", view.settings.max_loss.as_millis().to_string()));
         settings.push(("session-ttl", view.settings.session_ttl.as_secs().to_string()));
     }
+    let tuning: Vec<_> = tuning().collect();
+    settings.extend(tuning.iter().map(|(name, value)| (name.as_str(), value.clone())));
     let matches = |name: &[u8], pattern: &[u8]| match pattern.strip_suffix(b"*") {
         Some(start) => name.get(..start.len()).is_some_and(|name| name.eq_ignore_ascii_case(start)),
         None => name.eq_ignore_ascii_case(pattern),

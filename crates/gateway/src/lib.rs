@@ -42,6 +42,7 @@ mod refusal;
 pub mod resp;
 mod scripts;
 mod session;
+mod settings;
 mod setup;
 mod shared;
 mod silence;

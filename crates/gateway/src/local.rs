@@ -5,7 +5,7 @@ use tidemark_command::reply::Item;
 use tidemark_command::{Database, slot_of};
 use tidemark_proto::seeds_ticket;
 
-use super::catalog::{self, EVENTS, PUBLISHED_EVENTS, REDIS_VERSION, Verb};
+use super::catalog::{self, REDIS_VERSION, Verb};
 use super::chain::is_chain_word;
 use super::conversation::{Conversation, Step, Turn};
 use super::data::Transaction;
@@ -14,6 +14,7 @@ use super::plain::Wait;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::resp::Protocol;
+use super::settings;
 use super::setup::Setup;
 
 const MAX_NAME_BYTES: usize = 1024;
@@ -71,11 +72,8 @@ impl Conversation {
             (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
                 catalog::config(&mut self.reply(), turn, names);
             }
-            (Verb::Config, [set, name, classes]) if is(set, "SET") && is(name, EVENTS) => {
-                if !classes.iter().all(|class| PUBLISHED_EVENTS.as_bytes().contains(class)) {
-                    let why = "the only keyspace events are expiries; ask for Ex, Kx or KEx";
-                    return Err(Refusal::other(why));
-                }
+            (Verb::Config, [set, pairs @ ..]) if is(set, "SET") => {
+                settings::set(pairs)?;
                 self.reply().ok();
             }
             (Verb::Config, [other, ..]) => return Err(Refusal::subcommand("CONFIG", other)),

@@ -22,6 +22,13 @@ fn the_commands_that_clients_send_unasked_are_understood() {
         ("SELECT 0; GET k", "+OK; $-1"),
         ("CLIENT SETINFO lib-name x; CLIENT SETNAME me; CLIENT GETNAME", "+OK; +OK; me"),
         ("CONFIG GET save appendonly nosuch", "[save  appendonly yes]"),
+        ("CONFIG SET list-max-ziplist-size 5 appendonly yes", "+OK"),
+        ("CONFIG GET list-max-listpack-size", "[list-max-listpack-size -2]"),
+        ("CONFIG SET lua-time-limit soon", "-ERR CONFIG SET needs an integer for that setting"),
+        (
+            "CONFIG SET maxmemory 1",
+            "-ERR CONFIG SET cannot change that; settings are in the cluster's config file",
+        ),
         ("COMMAND INFO get nosuch", "[[get :2 [+readonly] :1 :1 :1 [] [] [] []] $-1]"),
         ("COMMAND DOCS session", "[session [summary "),
         ("INFO persistence", "# Persistence\r\nloading:0\r\n"),
