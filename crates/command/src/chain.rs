@@ -7,6 +7,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::reply::{Item, Malformed, Reader};
@@ -126,7 +127,7 @@ fn commands_in(mut unread: &[u8]) -> impl Iterator<Item = Command<'_>> {
 }
 
 /// One operation of a chain. Its *result* is one reply. For a condition, the key's deadline follows,
-/// as `PEXPIRETIME` gives it.
+/// as `PEXPIRETIME` gives it, and then any field's, as `HPEXPIRETIME` does.
 #[derive(Clone, Copy, Debug)]
 pub struct Step<'a> {
     pub command: Command<'a>,
@@ -136,21 +137,34 @@ pub struct Step<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Forward,
-    /// The command is a condition that held, and its amount is to be given back. The deadline is the
-    /// one that it saw.
-    PayBack {
-        deadline: Option<i64>,
-    },
+    /// The command is a condition that held, and its amount is to be given back.
+    PayBack(Deadlines),
+}
+
+/// When what a condition took was to expire.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deadlines {
+    pub key: Option<i64>,
+    pub field: Option<i64>,
+}
+
+impl Deadlines {
+    /// Takes what follows a condition's reply in its result.
+    fn read(mut reader: Reader) -> Deadlines {
+        let mut next = || if let Ok(Item::Int(at @ 0..)) = reader.next() { Some(at) } else { None };
+        let (key, _array, field) = (next(), next(), next());
+        Deadlines { key, field }
+    }
 }
 
 impl Role {
     /// As messages carry it.
-    pub fn pays_back(self) -> Option<Option<i64>> {
-        if let Role::PayBack { deadline } = self { Some(deadline) } else { None }
+    pub fn pays_back(self) -> Option<Deadlines> {
+        if let Role::PayBack(deadlines) = self { Some(deadlines) } else { None }
     }
 
-    pub fn from_pays_back(pays_back: Option<Option<i64>>) -> Role {
-        pays_back.map_or(Role::Forward, |deadline| Role::PayBack { deadline })
+    pub fn from_pays_back(pays_back: Option<Deadlines>) -> Role {
+        pays_back.map_or(Role::Forward, Role::PayBack)
     }
 }
 
@@ -203,8 +217,8 @@ pub struct Course {
     steps: u8,
     /// The index of the condition that failed.
     refused_at: Option<u8>,
-    /// By index, for the conditions whose keys had one.
-    deadlines: Vec<(u8, i64)>,
+    /// By index, for the conditions that saw any.
+    deadlines: Vec<(u8, Deadlines)>,
     has_failure: bool,
 }
 
@@ -228,7 +242,7 @@ impl Course {
         let role = self.refused_at.map_or(Role::Forward, |refused_at| {
             let condition = self.steps - refused_at - 1;
             let seen = self.deadlines.iter().find(|&&(index, _)| index == condition);
-            Role::PayBack { deadline: seen.map(|&(_, deadline)| deadline) }
+            Role::PayBack(seen.map(|&(_, deadlines)| deadlines).unwrap_or_default())
         });
         Some(Step { command, role })
     }
@@ -247,8 +261,11 @@ impl Course {
             self.next += length;
             self.has_failure |= is_error;
         }
-        if is_condition && let Ok(Item::Int(deadline @ 0..)) = reader.next() {
-            self.deadlines.push((self.steps, deadline));
+        if is_condition
+            && let deadlines = Deadlines::read(reader)
+            && deadlines != Deadlines::default()
+        {
+            self.deadlines.push((self.steps, deadlines));
         }
         self.steps += 1;
         Ok(())
@@ -359,7 +376,8 @@ mod tests {
         let results: [&[Item]; 5] =
             [&[held, Item::Int(-1)], &[held, Item::Int(77)], &[refused], &[held], &[held]];
         let (course, steps) = follow(&commands, &results);
-        let [lasting, expiring] = [None, Some(77)].map(|deadline| Role::PayBack { deadline });
+        let [lasting, expiring] =
+            [None, Some(77)].map(|key| Role::PayBack(Deadlines { key, field: None }));
         assert_eq!(steps[3..], [("debit", lasting), ("hdebit", expiring)]);
         assert_eq!(reply(&course), Reply::Error("INSUFFICIENT".into()));
         assert_eq!(course.describe_failure(), None);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
+use tidemark_command::chain::Deadlines;
 use tidemark_dpr::{ChainNumber, Edge, ShardId, StepId, Version, WallTime, WorldLine};
 
 /// The number in a claim that is made for one chain, by a caller that has no token. A token's
@@ -39,8 +40,8 @@ pub struct StepRequest<'a> {
     pub after: Option<Edge>,
     /// As in a [`Request`](crate::Request).
     pub versions_waited: u8,
-    /// Set if the command is a debit to be paid back, with the deadline that it saw.
-    pub pays_back: Option<Option<i64>>,
+    /// Set if the command is a debit to be paid back, with the deadlines that it saw.
+    pub pays_back: Option<Deadlines>,
     #[serde(serialize_with = "as_bytes")]
     pub command: &'a [u8],
 }

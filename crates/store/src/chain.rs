@@ -40,7 +40,7 @@ fn on_key_of<'a>(like: Command, name: &str, rest: &[&[u8]], out: &'a mut Vec<u8>
 /// Buffers for running steps, and an empty store for trials.
 #[derive(Default)]
 pub struct StepRunner {
-    commands: [Vec<u8>; 2],
+    commands: [Vec<u8>; 3],
     trial: Option<Box<Trial>>,
 }
 
@@ -56,13 +56,18 @@ impl StepRunner {
         out: &mut Vec<u8>,
     ) -> Execution {
         let limits = Limits { reply_bytes: MAX_STEP_REPLY_BYTES, ..limits };
-        let mut run = |first: Command, second: Option<Command>, out: &mut Vec<u8>| {
-            store.execute_if((first, second), now, changes, out, limits, &mut accepts)
+        let mut run = |first: Command, later: [Option<Command>; 2], out: &mut Vec<u8>| {
+            let later = later.into_iter().flatten();
+            store.execute_if((first, later), now, changes, out, limits, &mut accepts)
         };
-        let (Step { command, role }, [first, second]) = (step, &mut self.commands);
-        let Role::PayBack { deadline } = role else {
-            let ask = is_condition(command).then(|| on_key_of(command, "pexpiretime", &[], first));
-            return run(command, ask, out);
+        let (Step { command, role }, [first, second, third]) = (step, &mut self.commands);
+        let field = command.args().nth(1).filter(|_| command.spec().name == "hdebit");
+        let Role::PayBack(deadlines) = role else {
+            let of_key =
+                is_condition(command).then(|| on_key_of(command, "pexpiretime", &[], first));
+            let of_field =
+                field.map(|it| on_key_of(command, "hpexpiretime", &[b"fields", b"1", it], second));
+            return run(command, [of_key, of_field], out);
         };
         let rest: Vec<_> = command.args().skip(1).collect();
         if rest.last().and_then(|amount| parse_int(amount)) == Some(0) {
@@ -70,17 +75,26 @@ impl StepRunner {
             Item::Int(0).encode(out);
             return Execution::default();
         }
-        let (start, mut expire) = (out.len(), None);
-        if let Some(deadline) = deadline {
-            run(on_key_of(command, "exists", &[], first), None, out);
-            if Reader::new(&out[start..]).next() == Ok(Item::Int(0)) {
-                let deadline = deadline.to_string();
-                expire = Some(on_key_of(command, "pexpireat", &[deadline.as_bytes()], second));
-            }
+        let start = out.len();
+        let mut is_gone = |name: &str, rest: &[&[u8]]| {
+            run(on_key_of(command, name, rest, first), [None; 2], out);
+            let is_gone = Reader::new(&out[start..]).next() == Ok(Item::Int(0));
             out.truncate(start);
-        }
-        let name = if command.spec().name == "debit" { "incrby" } else { "hincrby" };
-        let execution = run(on_key_of(command, name, &rest, first), expire, out);
+            is_gone
+        };
+        let of_key = (deadlines.key.filter(|_| is_gone("exists", &[])))
+            .map(|at| on_key_of(command, "pexpireat", &[at.to_string().as_bytes()], second));
+        let of_field = deadlines.field.zip(field).filter(|&(_, it)| is_gone("hexists", &[it]));
+        let of_field = of_field.map(|(at, it)| {
+            on_key_of(
+                command,
+                "hpexpireat",
+                &[at.to_string().as_bytes(), b"fields", b"1", it],
+                third,
+            )
+        });
+        let name = if field.is_some() { "hincrby" } else { "incrby" };
+        let execution = run(on_key_of(command, name, &rest, first), [of_key, of_field], out);
         let reply_bytes = Reader::new(&out[start..]).skip_value().map_or(0, <[u8]>::len);
         out.truncate(start + reply_bytes);
         execution
@@ -177,6 +191,7 @@ impl Trial {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_command::chain::{Course, Deadlines};
     use tidemark_command::{Reply, encode_command};
 
     use super::*;
@@ -257,7 +272,8 @@ mod tests {
 
     #[test]
     fn a_pay_back_makes_a_key_that_has_gone_with_the_deadline_that_its_debit_saw() {
-        let (store, back) = (&mut Store::new(0), Role::PayBack { deadline: Some(5000) });
+        let until = |at| Role::PayBack(Deadlines { key: Some(at), field: None });
+        let (store, back) = (&mut Store::new(0), until(5000));
         run(store, "SET gold 9 PXAT 5000", Role::Forward);
         assert_eq!(run(store, "DEBIT gold 4", Role::Forward), [5, 5000].map(Reply::Int));
         run(store, "PEXPIREAT gold 7000", Role::Forward);
@@ -266,8 +282,36 @@ mod tests {
 
         assert_eq!(run(store, "HDEBIT inv sword 2", back), [Reply::Int(2)]);
         assert_eq!(run(store, "PEXPIRETIME inv", Role::Forward), [Reply::Int(5000)]);
-        run(store, "DEBIT expired 1", Role::PayBack { deadline: Some(999) });
+        run(store, "DEBIT expired 1", until(999));
         run(store, "DEBIT untouched 0", back);
         assert_eq!(store.len(), 2);
+    }
+
+    #[test]
+    fn a_pay_back_makes_a_field_that_has_gone_with_the_deadline_that_its_debit_saw() {
+        for (meanwhile, paid_at, deadline) in [
+            ("HLEN inv", 6000, -2),
+            ("HDEL inv sword", 2000, 5000),
+            ("DEL inv", 2000, 5000),
+            ("HPERSIST inv FIELDS 1 sword", 6000, -1),
+        ] {
+            let store = &mut Store::new(0);
+            run(store, "HSET inv sword 1 shield 1", Role::Forward);
+            run(store, "HPEXPIREAT inv 5000 FIELDS 1 sword", Role::Forward);
+            let mut course =
+                Course::new(["HDEBIT inv sword 1", "DEBIT gold 1"].map(encoded).concat().into());
+            while let Some(step) = course.next_step() {
+                let (mut now, mut result) = (NOW, Vec::new());
+                if step.role != Role::Forward {
+                    run(store, meanwhile, Role::Forward);
+                    now = WallTime(paid_at);
+                }
+                let on = (&mut *store, &mut Changes::default());
+                StepRunner::default().run(step, on, (now, Limits::NONE), |_| true, &mut result);
+                course.advance(&result).unwrap();
+            }
+            let found = run(store, "HPEXPIRETIME inv FIELDS 1 sword", Role::Forward);
+            assert_eq!(found, [Reply::Array(vec![Reply::Int(deadline)])], "{meanwhile}");
+        }
     }
 }
