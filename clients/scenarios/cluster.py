@@ -101,7 +101,21 @@ class Cluster:
         assert self.call(*commands, ("SESSION", "WAIT", 50_000)) == len(commands)
 
     def get(self, key: str) -> bytes | None:
-        return self.call(("GET", key))
+        """Waits for the key's shard, which may not be back from a fault yet."""
+        values = []
+
+        def is_read() -> bool:
+            try:
+                values.append(self.call(("GET", key)))
+            except redis.exceptions.TryAgainError:
+                pass
+            except redis.ResponseError as error:
+                if not str(error).startswith("INDOUBT"):
+                    raise
+            return bool(values)
+
+        until(is_read)
+        return values[0]
 
     def replace(self) -> None:
         """Puts a new, empty cluster at the same addresses, as a restore begins by doing."""
