@@ -57,7 +57,7 @@ The old examples paid the payer back if the payee's key had the wrong type or wo
 | Check | Result |
 | --- | --- |
 | `sim --chains`, 550 seeds in each mode, 133,719 chains whole | No wrong answer. In one seed a copy was left behind as too slow, and the cluster was not healthy within 10 s. It looks like [E65](bug-E65-story-draws-limits-that-no-copy-can-meet.md), and was not traced |
-| Twenty planted bugs | Nineteen are caught, all but one within 101 seeds and that one in 846. A pay-back with no dependency took e20c5aa 2,940 seeds. Two searches here ran out of time first, so it has no test |
+| Twenty planted bugs | Nineteen are caught, all but one within 101 seeds and that one in 846. A pay-back with no dependency took e20c5aa 2,940 seeds. Two searches here ran out of time first, so a test of the worker alone catches it |
 | Each of the six examples' trades, killed a hundred times (`KILLS=100`, the scenario `killed`) | No gold lost |
 | The C++ scenario of a trade through an outage | Once, on a machine ten times overloaded, it had no answer in 60 s. In 344 further runs it always had one. The cause is unknown |
 
@@ -65,3 +65,28 @@ Reading for that found another fault of e20c5aa's: each chain that was put off c
 
 **A rough rate.** The machine was ten times overloaded, so this says only that the two are alike. With 16 shards, 4 workers and 40,000 sessions, a development build served 26,000 chains a second on 1.2 cores, and e20c5aa's release 24,500 on 0.9.
 The target is timed with the first command of [154](154-half-a-million-chains.md).
+
+## An independent check
+
+| Tried, on real processes | Result |
+| --- | --- |
+| 12,000 trades on every port and with tokens, through 32 kills and pauses in both modes, and 27 clean stops | The gold added up, and each answer matched what stood |
+| Three backups under that load, restored from six shards to five | The same. One had three unfinished chains |
+| A disk filled three times, once with its worker killed | Chains waited, and then all ended whole |
+| 184 cancelled actions in asyncio, and 18 odd commands as steps | No fault |
+| A hash's field that expires between its debit and the pay-back | **It came back for ever.** A pay-back knew only the key's deadline. It now has the field's too, which costs each `HDEBIT` one more lookup |
+| 480 large chains from five workers into a sixth with 32 MiB | It reached 38 MiB. Four chains kept their debits and had a failed step, as the manual allows for the half that added 3 MiB of zeros |
+
+**Repair.** A credit that overflows is among the replies, and the libraries raise it. A failed pay-back is only counted and logged: its caller sees the condition's error. The contract now says so.
+
+**The C++ scenario.** With random pauses of its processes, its last read failed in 47 of 289 runs. A trade that is refused leaves nothing to wait for, so that read gave the dead worker 500 ms to return.
+It now waits for its shard, and failed in none of 246. The hang showed in none of the 535, and reading the client and the drivers found no cause.
+
+**A pay-back with no dependency.** A story that stalls a disk and then cuts its power, six times, caught it in none of 80 seeds. It seems to need three conditions, and the failed one must hold when it runs again.
+
+**The tests that changed.**
+
+- Those of a lost credit and of an interrupted trade are as strict as before. The old form of the first lives on as a test of actions.
+- A trade between two full shards once waited after its debit. It is now refused before it, and that is tested in its place.
+- The test of an overflow asks for less, since the contract promises less: the payer was paid back, and now is not.
+- The test in which a chain outlives its whole cluster lost its lease of 60 s. It was wrong: such a restart waits out one lease (4.9 s for 4 s, and 9.5 s for 8 s), which was all the time that it had. Its assertions are unchanged.

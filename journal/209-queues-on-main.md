@@ -42,3 +42,15 @@ with its tag. Holding a `PUBLISH` until the last has committed would allow a con
 - My first rule for silence never fired, because a lost link forgot that its worker had shards. The outside script passed all the same, since its gateway also lost the view. A test with a scripted worker caught it.
 
 `--publish-early` stayed out: it is a second path, and breaks the one promise that messages make. A token's database is a last byte that database 0 omits, so the main job's tokens are no longer.
+
+## An independent check
+
+It found no bug.
+
+| Tried, on real processes | Result |
+| --- | --- |
+| 150 consumers that left before the push, some behind 200 KB of input, 22 as their worker was killed, paused or stopped | Every job stayed |
+| `BLPOP` and `XREADGROUP` through 27 clean stops of gateways or of the cluster | No job was lost or given twice |
+| The same, through 32 kills and pauses of workers and gateways | 2 of about 630 popped jobs were lost, in the run in which gateways' deaths broke 13 consumers' connections. That fits a death between the pop and its reply, which here waits for a commit. The manual now says so |
+| 54,000 messages and expiry events on 121 subscriptions, through all of those faults and six rollbacks | None was missed silently, repeated, or heard and then rolled back |
+| Values of 32 KB to 5 MB with checksums, over shared memory and TCP, through the same faults | None was damaged |
