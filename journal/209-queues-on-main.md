@@ -54,3 +54,13 @@ It found no bug.
 | The same, through 32 kills and pauses of workers and gateways | 2 of about 630 popped jobs were lost, in the run in which gateways' deaths broke 13 consumers' connections. That fits a death between the pop and its reply, which here waits for a commit. The manual now says so |
 | 54,000 messages and expiry events on 121 subscriptions, through all of those faults and six rollbacks | None was missed silently, repeated, or heard and then rolled back |
 | Values of 32 KB to 5 MB with checksums, over shared memory and TCP, through the same faults | None was damaged |
+
+## Checks
+
+`sim --queues` ran 700 seeds with rollbacks and 700 with recovery, all clean: 191,548 jobs and 317,107 messages. The main job's speed was not measured.
+
+Of [Redis's own tests](../docs/commands.md#rediss-own-tests), 628 of 1,473 passed at first. Whole files set `list-max-ziplist-size` or the like before their first test, and stop if that fails.
+No reply here depends on those settings, so `CONFIG SET` accepts and ignores them. Then 1,374 of 1,469 passed, against e20c5aa's 1,391 of 1,473.
+
+rq's test does not wait for its workers to stop, as e20c5aa's did. In 5 runs of 10, rq had its reply to `UNSUBSCRIBE`, and then joined a thread that slept for 60 s in redis-py.
+After a crash, a finished job can also stay in rq's registry of started jobs: when `EXEC` gives nil, rq's second attempt omits the removal. On the durable port no job was lost or run twice.
