@@ -5,7 +5,7 @@
 **How these were measured.** `scripts/measure.sh -- workloads/tidewater.toml --seconds 8` (or 10) on a 32-vCPU Xeon VM,
 with `perf record -a`, and with a temporary patch that timed each phase of the worker's loop. They are single runs, made to
 choose the next step. The VM's neighbours moved the same binary's cost per operation by half from one minute to the next, so
-only large differences mean anything. [docs/performance.md](../docs/performance.md) has the alternating runs.
+only large differences mean anything. [Entry 195](195-measurements-up-to-496776a.md) has the alternating runs.
 
 **The machine.** A dependent cache miss in 4 GiB costs 380 ns here, and independent ones 35 ns each. We had assumed a
 quarter of that. Nearly everything below follows from it.

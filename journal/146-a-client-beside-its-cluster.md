@@ -14,7 +14,7 @@
 So the balance is good, and the whole machine is full. The profile of a request is [flat](130-a-workers-instructions.md). The one large cost left was loopback TCP: a twentieth of each worker, and three I/O threads.
 It also took most of the time of a reply. The gateway [already avoids it](136-shared-memory-and-naps.md), so we gave a native client the same rings.
 
-**Measured** on 32-vCPU EPYC VMs, with every answer checked, in single runs of 4 or 5 s on one host for each row. Times are reply p50 / p99 in µs. [The final measurement](../docs/performance.md) has repeats.
+**Measured** on 32-vCPU EPYC VMs, with every answer checked, in single runs of 4 or 5 s on one host for each row. Times are reply p50 / p99 in µs. e20c5aa's `docs/performance.md` has repeats.
 
 | | Over TCP | Shared memory | The same, coalescing its wake-ups |
 | --- | --- | --- | --- |

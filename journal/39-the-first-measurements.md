@@ -1,6 +1,6 @@
 # The first full measurements
 
-These are of `4ce7253` and earlier, before shifts and shared connections. [docs/performance.md](../docs/performance.md) has the newer ones.
+These are of `4ce7253` and earlier, before shifts and shared connections. [Entry 195](195-measurements-up-to-496776a.md) has the newer ones.
 
     cargo build --release && python3 scripts/performance everything    # with no argument it lists its parts
 

@@ -6,7 +6,7 @@ give 113 ms and 10M 0.24 ms. [Journal 08](08-shifting-shards.md) had blamed the 
 **How we looked.** A temporary patch logged every phase of every loop that took over 300 µs, with its core and its number of requests.
 Every 10 ms it also timed a fixed run of additions, as a gauge of the core itself. `perf record -a -e sched:sched_switch` said who had
 the core meanwhile. All figures here are single runs of `scripts/measure.sh -- workloads/tidewater.toml --rate R` with that patch, on a
-32-vCPU Xeon VM with busy neighbours. [docs/performance.md](../docs/performance.md) has the alternating runs.
+32-vCPU Xeon VM with busy neighbours. [Entry 195](195-measurements-up-to-496776a.md) has the alternating runs.
 
 Five minutes at 6M had 85 bad seconds, then 170 at 0.2 ms, then 30 at about 1 ms, with nothing changing in the cluster. There was no one
 cause. The machine gave small shoves, and the system turned each into a fall.

@@ -149,6 +149,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 192 | [The leader's components, and one `Timing`](192-the-leaders-components.md) |
 | 193 | [What a kill does to the other shards](193-what-a-kill-does-to-the-others.md) |
 | 194 | [What Valkey 9 has](194-what-valkey-9-has.md) |
+| 195 | [The measurements up to 496776a](195-measurements-up-to-496776a.md) |
 | 200 | [Moving today's files into the crates of e20c5aa](200-moving-the-files.md) |
 | 201 | [The record names each node's disk](201-naming-each-disk.md) |
 | 202 | [Waiting instead of guessing](202-waiting-instead-of-guessing.md) |
