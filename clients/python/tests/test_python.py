@@ -13,7 +13,6 @@ import tracemalloc
 import unittest
 from pathlib import Path
 from unittest import mock
-from unittest import mock
 
 import redis
 from cluster import Cluster, paused
@@ -201,7 +200,11 @@ class Python(unittest.TestCase):
         with mock.patch.object(client, "_exchange", lambda *_: [NoAnswer("no")]):
             self.assertRaises(tidemark.InDoubtError, session.resolve)
         self.assertRaises(tidemark.TidemarkError, call.result)
-        self.assertEqual(runpy.run_path(str(EXAMPLE))["insist"](session.resolve), 1)
+        while True:
+            try:
+                return self.assertEqual(session.resolve(), 1)
+            except (tidemark.InDoubtError, tidemark.UnavailableError):
+                time.sleep(0.1)
 
     def test_large_commands_are_forgotten_once_they_are_committed(self):
         session = self.connect().session()
