@@ -320,6 +320,8 @@ impl Volume for MemDisk {
         } else if state.syncs_fail {
             return Err(io::Error::other("simulated fsync failure"));
         }
+        // The name is now durable, so a file that had it before cannot come back.
+        state.image.removed.remove(&at_top(name));
         let file = state.image.files.entry(at_top(name)).or_default();
         file.bytes.resize(end.max(size), 0);
         file.bytes[offset..end].copy_from_slice(bytes);
