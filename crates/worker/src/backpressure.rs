@@ -35,6 +35,9 @@ const AVERAGED_S: f64 = 1.0;
 /// This fraction of the window is kept for writes that have been deferred before, so that new ones
 /// cannot starve them.
 const RESERVED_SHARE_DIVISOR: u64 = 8;
+/// A window holds at least this many of the smallest large writes. A disk syncs that much as soon as
+/// it does one, so less would only starve the writers where every sync is slow.
+const MIN_WINDOW_WRITES: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WindowLimits {
@@ -121,7 +124,8 @@ impl Backpressure {
             self.persisted_per_s * max_loss_s * WINDOW_SHARE / lateness(waited_s, LATE_SHARE);
         let extra = self.limits.extra_bytes as f64
             / lateness(self.longest_wait_s, EXTRA_LATE_SHARE).powi(2);
-        self.window_bytes = Some((usual + extra / sharers.max(1) as f64) as u64);
+        let least = MIN_WINDOW_WRITES * self.limits.large_write_bytes as u64;
+        self.window_bytes = Some(least.max((usual + extra / sharers.max(1) as f64) as u64));
         self.is_one_due = now - self.admitted_at >= max_loss.mul_f64(WINDOW_SHARE);
         (self.unpersisted_bytes, self.has_large_writes) = (logs.unpersisted_bytes, false);
     }
@@ -225,6 +229,14 @@ mod tests {
             pressure.admit(WRITE_BYTES as usize, true)
         };
         assert_eq!((0..3000).filter(runs).count(), 10);
+    }
+
+    #[test]
+    fn slow_syncs_do_not_shrink_the_window_to_a_single_write() {
+        let mut pressure = Backpressure::default();
+        let logs = Logs { persisted_bytes: 0, unpersisted_bytes: 0, waiting_since: Some(Time(0)) };
+        pressure.review(Time(0) + Duration::from_millis(900), logs, MAX_LOSS, 128);
+        assert!((0..16).all(|_| pressure.admit(WRITE_BYTES as usize, true)));
     }
 
     #[test]
