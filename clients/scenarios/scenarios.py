@@ -351,7 +351,7 @@ class Scenarios(unittest.TestCase):
     def test_a_command_that_can_never_run_is_refused_even_after_a_cut(self):
         ann = self.start()
         commands = [("NOSUCH", "key"), ("GET", "key", "extra"), ("MGET", "key{a}", "key{b}")]
-        for command in [*commands, ("KEYS", "key"), ("XLEN", "key"), ("AUTH", "key")]:
+        for command in [*commands, ("KEYS", "key"), ("DUMP", "key"), ("AUTH", "key")]:
             with self.proxy.rule("key", cut_reply=0), self.fails("refused"):
                 ann.execute(*command)
         self.assertEqual((ann.execute("INCR", "n"), ann("issued")), (1, 1))
