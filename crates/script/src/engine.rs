@@ -197,6 +197,12 @@ impl Engine {
         let outcome = context::enter(Context { host, run }, || {
             body().map_err(|error| reply_for(&Value::Error(error.into())))
         });
+        if outcome.is_err() {
+            self.lua
+                .set_memory_limit(self.lua.used_memory() + MAX_MEMORY_BYTES)
+                .expect("the state is ours");
+            hook::watch_growth(&self.lua).expect("it has just been given memory");
+        }
         _ = run.go_on(host.charge_for_time());
         run.stop.take().map_or(outcome.map_err(Failure::Error), Err)
     }

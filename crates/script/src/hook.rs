@@ -7,7 +7,7 @@
 
 #![expect(unsafe_code, reason = "the hook is a C function")]
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 
 use mlua::{Lua, Result, ffi};
 
@@ -19,6 +19,8 @@ const MAX_INTERVAL: usize = 10;
 /// bytes than this.
 const MAX_UNTIMED_BYTES: usize = 32 << 20;
 const EVENTS: c_int = ffi::LUA_MASKCOUNT | ffi::LUA_MASKRET;
+/// Where the registry has the address of the newest object that awaits a collection.
+const NEWEST: &CStr = c"awaits collection";
 
 /// Has the next instruction looked at. Coroutines inherit the hook.
 pub fn install(lua: &Lua) -> Result<()> {
@@ -28,6 +30,8 @@ pub fn install(lua: &Lua) -> Result<()> {
 
 /// One `..` can multiply the heap. Lua begins a collection in the instruction that doubles it, so this
 /// has each collection run to its end at once, and find an object whose finalizer measures the heap.
+///
+/// Call it again after any error, since that may have kept the finalizer from leaving the next object.
 pub fn watch_growth(lua: &Lua) -> Result<()> {
     const UNLIMITED: c_int = 0;
     // SAFETY: `exec_raw` protects the closure, which owns nothing and needs three slots of the stack.
@@ -44,7 +48,8 @@ pub fn watch_growth(lua: &Lua) -> Result<()> {
 unsafe fn await_collection(state: *mut ffi::lua_State) {
     // SAFETY: it pops what it pushes.
     unsafe {
-        ffi::lua_newuserdata(state, 0);
+        ffi::lua_pushlightuserdata(state, ffi::lua_newuserdata(state, 0));
+        ffi::lua_setfield(state, ffi::LUA_REGISTRYINDEX, NEWEST.as_ptr());
         ffi::lua_createtable(state, 0, 1);
         ffi::lua_pushcfunction(state, after_collection);
         ffi::lua_setfield(state, -2, c"__gc".as_ptr());
@@ -57,7 +62,10 @@ unsafe extern "C-unwind" fn after_collection(state: *mut ffi::lua_State) -> c_in
     // SAFETY: Lua passes the running state with twenty free slots, and nothing here needs dropping.
     unsafe {
         fit_interval(state);
-        await_collection(state);
+        ffi::lua_getfield(state, ffi::LUA_REGISTRYINDEX, NEWEST.as_ptr());
+        if ffi::lua_touserdata(state, -1) == ffi::lua_touserdata(state, 1) {
+            await_collection(state);
+        }
     }
     0
 }

@@ -9,7 +9,9 @@
 use std::ffi::{c_char, c_int, c_void};
 
 use mlua::ffi::{self, lua_State};
-use mlua::{Either, Function, Lua, LuaString, RegistryKey, Result, Value};
+use mlua::{
+    Either, FromLuaMulti, Function, IntoLuaMulti, Lua, LuaString, RegistryKey, Result, Value,
+};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Args, CommandWriter, format_double};
 
@@ -135,6 +137,41 @@ unsafe extern "C-unwind" fn pay_and_call(state: *mut lua_State) -> c_int {
         pay(state, lengths.sum());
         ffi::lua_tocfunction(state, ffi::lua_upvalueindex(1)).expect("it is Lua's own")(state)
     }
+}
+
+/// Makes a function for scripts to call. It runs only where the stack has room for one more call.
+///
+/// The binding lets Lua collect garbage outside its protected calls. If a finalizer then overflowed the
+/// stack, the error would jump past the binding's guards, and leave it pointing at a dead coroutine.
+pub fn create_function<A: FromLuaMulti, R: IntoLuaMulti>(
+    lua: &Lua,
+    body: impl Fn(&Lua, A) -> Result<R> + Send + 'static,
+) -> Result<Function> {
+    // SAFETY: `exec_raw` protects the closure, which owns nothing and needs three slots of the stack.
+    unsafe {
+        lua.exec_raw(lua.create_function(body)?, |state| {
+            let has_upvalue = |index| !ffi::lua_getupvalue(state, 1, index).is_null();
+            assert!(has_upvalue(1) && !has_upvalue(2), "the binding's functions have one upvalue");
+            ffi::lua_insert(state, 1);
+            ffi::lua_pushcfunction(state, do_nothing);
+            ffi::lua_pushcclosure(state, check_room_and_call, 3);
+        })
+    }
+}
+
+/// Its upvalues are that of the binding's function, that function, and [`do_nothing`].
+unsafe extern "C-unwind" fn check_room_and_call(state: *mut lua_State) -> c_int {
+    // SAFETY: the binding's function finds the stack as it came, and its upvalue in the first place.
+    // Nothing here needs dropping.
+    unsafe {
+        ffi::lua_pushvalue(state, ffi::lua_upvalueindex(3));
+        ffi::lua_call(state, 0, 0);
+        ffi::lua_tocfunction(state, ffi::lua_upvalueindex(2)).expect("it is the binding's")(state)
+    }
+}
+
+extern "C-unwind" fn do_nothing(_: *mut lua_State) -> c_int {
+    0
 }
 
 /// # Safety

@@ -14,7 +14,7 @@ pub use self::json::JsonSettings;
 pub use self::redis::Registration;
 use crate::arguments::Callee;
 use crate::context::{self, Raised, charge, cost};
-use crate::{convert, engine, stack};
+use crate::{convert, engine, hook, stack};
 
 /// A table of functions that is being filled.
 struct Library<'a> {
@@ -32,7 +32,7 @@ impl<'a> Library<'a> {
         name: &'static str,
         body: impl Fn(Callee, A) -> Result<R> + Send + 'static,
     ) -> Result<()> {
-        let function = self.lua.create_function(move |lua, args| {
+        let function = stack::create_function(self.lua, move |lua, args| {
             charge(cost::CALL)?;
             body(Callee(lua, name), args)
         });
@@ -87,6 +87,7 @@ fn caught(Callee(lua, _): Callee, (error, keeps_table): (Value, bool)) -> Result
     const ERROR_WORK: usize = 5000;
     let raised = context::examine(&error);
     charge(ERROR_WORK)?;
+    hook::watch_growth(lua)?;
     match (raised, &error) {
         (Some(Raised::Reply(text)), Value::Error(_)) if keeps_table => {
             convert::tagged(lua, "err", text)

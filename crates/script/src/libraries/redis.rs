@@ -35,7 +35,7 @@ pub fn fill(redis: &Library) -> Result<()> {
     CONSTANTS.iter().try_for_each(|&(name, value)| redis.table.raw_set(name, value))?;
     redis.table.raw_set("REDIS_VERSION", "7.0.0")?;
     for (name, raises) in [("call", true), ("pcall", false)] {
-        let finish = redis.lua.create_function(move |lua, ()| finish_call(lua, raises))?;
+        let finish = stack::create_function(redis.lua, move |lua, ()| finish_call(lua, raises))?;
         redis.table.raw_set(name, stack::command_caller(redis.lua, finish)?)?;
     }
     redis.add("error_reply", |Callee(lua, _), text: Value| reply_table(lua, "err", &text))?;

@@ -195,13 +195,19 @@ fn a_script_is_looked_at_as_soon_as_it_has_joined_a_long_string() {
         Duration::ZERO
     });
     let join = format!("local long = {} for n = 1, 20 do end", ["s"; 100].join(" .. "));
+    // A collection that fails for lack of stack must not end the watch.
+    let overflow = eval(
+        "local left = 3e4 local function f() pcall(f) while left > 0 do left = left - #{1} end end f()",
+    );
     for wrap in ["", "coroutine.wrap"] {
         let mut readings: [usize; 10] = std::array::from_fn(|padding| {
             let padding = "local _ = 1 ".repeat(padding);
             let script =
                 format!("local s = ('x'):rep(2e5); {wrap}(function() {padding} {join} end)()");
+            let mut shard = Shard::new(0);
+            shard.execute(&overflow);
             READINGS.set(0);
-            assert_eq!(Shard::new(0).execute(&eval(&script)), Reply::Nil);
+            assert_eq!(shard.execute(&eval(&script)), Reply::Nil);
             READINGS.get()
         });
         readings.sort_unstable();
@@ -209,6 +215,23 @@ fn a_script_is_looked_at_as_soon_as_it_has_joined_a_long_string() {
         assert!(readings[0] > 20 && readings[9] <= readings[0] + 1, "{wrap} {readings:?}");
     }
     crate::time_scripts_by(Duration::default);
+}
+
+/// A growing table starts no collection, so `rep` does, at a depth where no finalizer can be called.
+#[test]
+fn a_script_that_fills_the_stack_does_no_harm_to_the_next() {
+    let collect = "local t = {} for n = 1, 1e5 do t[n] = n end ('x'):rep(9)";
+    let nested = (190..200).map(|depth| (depth, "pcall(down, n - 1)"));
+    let recursive = (16_374..16_384).map(|depth| (depth, "down(n - 1)"));
+    let next = eval("for n = 1, 3000 do cjson.encode({n}) end return coroutine.running() or 7");
+    for (depth, descend) in nested.chain(recursive) {
+        let mut shard = Shard::new(0);
+        shard.execute(&eval(&format!(
+            "local function down(n) if n > 0 then {descend} else {collect} end end \
+             coroutine.resume(coroutine.create(down), {depth})"
+        )));
+        assert_eq!(shard.execute(&next), Reply::Int(7), "{depth}");
+    }
 }
 
 /// Lua hashes only some bytes of a long string, so it compares each of these with all before it.
