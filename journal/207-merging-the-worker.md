@@ -71,3 +71,20 @@ with 184 and 176 ms. That shows no harm on a fast disk. **It was not measured ag
 
 Grouping a batch by command changed the simulator's draws, and seed 485 then never became healthy. With one copy, node 1 was drained while it was the only witness. The store's machine may not be
 the only one, so the leader made no change at all. It now adds that machine beside the drained one.
+
+## An independent check
+
+It ran real processes, on a machine with a load of 200 to 500, so its clusters had longer leases and mostly longer timeouts.
+
+| Tried | Found |
+| --- | --- |
+| 14,000 keys of 427 shapes in three databases, against a model: leading zeros, runs of 19 digits and more, bytes that resemble digits, renames. Through killed workers in both modes, snapshots, a killed cluster, two refills, and a backup under load that was restored into other shards | Every key was right |
+| 481,000 keys of 60 bytes filled a disk of 64 MiB. Then the cluster was killed, and three quarters were deleted | None was lost, and writes resumed |
+| Idle spells of 12 and 14 s after values of 5 to 70 KB, with reads, writes and a restart after them | Every value was right |
+| Eight sessions writing 8 bytes to 1 MiB, while one disk was frozen for 0.4 s in every 0.5, and then for seconds. With one copy and with two | No error, reordering or loss |
+| A burst of 60 MB to a disk of 12 MB/s | [E75](bug-E75-window-times-out-a-burst.md), which the window brought |
+
+**Reading the scripts' `unsafe` code found two bugs,** both now fixed. Lua calls a finalizer on top of whatever is running, so at the last level of its stack a collection raises an error.
+The binding collects outside its protected calls, so that error skipped its guards and left it on a dead coroutine. After one such script, every `EVAL` on the shard got `C stack overflow`.
+Each function in Rust now first makes an empty call, to see that there is room for one. Its cost was not measured. The same error also ended the chain of finalizers that watches the heap's growth, which is now begun again after every error.
+Our first tests passed without the fixes, because they left the moment of the collection to chance.

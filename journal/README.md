@@ -513,3 +513,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E72 | [A build by `cargo install --git` takes more memory](bug-E72-installed-build-takes-more-memory.md) |
 | E73 | [`ready` gives the config's number of shards](bug-E73-ready-gives-the-configs-shards.md) |
 | E74 | [Losing the leader's machine costs two waits](bug-E74-lost-leader-costs-two-waits.md) |
+| E75 | [The window times out part of a burst on a slow disk](bug-E75-window-times-out-a-burst.md) |

@@ -231,6 +231,29 @@ mod tests {
         assert_eq!((0..3000).filter(runs).count(), 10);
     }
 
+    /// Each write is for a shard of its own, so no shard's own limits hold any back.
+    #[test]
+    #[should_panic(expected = "open bug E75:")]
+    fn no_write_of_one_burst_is_deferred_until_it_times_out() {
+        let (write_bytes, disk_bytes_per_ms, writes) = (1_000_000, 12_000, 60);
+        let (mut pressure, mut ran_at) = (Backpressure::default(), Vec::new());
+        for ms in 0..3000 {
+            let now = Time(0) + Duration::from_millis(ms);
+            let written = ran_at.len().min((ms * disk_bytes_per_ms / write_bytes) as usize);
+            let counted = ran_at[written..].iter().copied().filter(|&at| now - at < MAX_LOSS);
+            let logs = Logs {
+                persisted_bytes: written as u64 * write_bytes,
+                unpersisted_bytes: counted.clone().count() as u64 * write_bytes,
+                waiting_since: counted.min(),
+            };
+            pressure.review(now, logs, MAX_LOSS, 1);
+            while ran_at.len() < writes && pressure.admit(write_bytes as usize, true) {
+                ran_at.push(now);
+            }
+        }
+        assert_eq!(ran_at.len(), writes, "open bug E75: some still wait after three seconds");
+    }
+
     #[test]
     fn slow_syncs_do_not_shrink_the_window_to_a_single_write() {
         let mut pressure = Backpressure::default();
