@@ -1,7 +1,7 @@
 # 210. Bringing back the clients' speed
 
 **The problem.** e20c5aa peaked at 1.4, 2.0 and 1.85 times 496776a with the low-level client, the async client and tokens. The targets were 1.3, 1.8 and 1.7.
-**The async client meets its target. Tokens meet theirs at the median only, and the low-level client is on the line.**
+**The async client meets its target. Tokens meet theirs at the median only, and the low-level client is on the line.** [Later runs](213-the-speed-of-the-merged-tree.md) gave lower ratios.
 
 All rates are millions a second on the main job, with every answer checked, in turn on 32-vCPU EPYC VMs. Each run measures 4 s after 2 s of warm-up.
 `python3 scripts/performance peaks 4` takes the same runs. They include [the worker's hot path](130-a-workers-instructions.md). Only the second host's include keys by pattern and the window for large writes.

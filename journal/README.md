@@ -161,6 +161,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 207 | [Merging the worker, the log and the receipts](207-merging-the-worker.md) |
 | 212 | [An independent check of the promises, and of the new commands](212-promises-and-new-commands.md) |
 | 210 | [Bringing back the clients' speed](210-the-clients-speed.md) |
+| 213 | [The speed of the merged tree](213-the-speed-of-the-merged-tree.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 
