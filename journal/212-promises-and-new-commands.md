@@ -45,3 +45,31 @@ The manual was corrected in three things. `XREADGROUP` ends a watch on its strea
 
 165b292e made a gateway believe a pause only in a second turn. Its edits to the tests were as strict, but it weakened three that still moved the clock in one step. All then passed with the pause cut from 250 to 150 ms,
 or from 5 s to 250 ms within a transaction. They now take both turns, and fail for each of those.
+
+## The promises again
+
+A second independent check ran the whole load check once more, unchanged, on a dev build of 07c7e7f7. The machine's load was 66 to 169, and the disks' images were in memory.
+
+Its 22 shapes met 492 faults and 140 rollbacks. 4,492,783 recorded operations were kept, the widest loss spanned 899 ms, and the longest recovery took 5.4 s. No shape timed out or was vacuous, and the checker failed all 25 doctored histories.
+
+**The check failed, again only on P12 with one copy,** which is [E3](bug-E3-one-stalled-disk.md). It broke in all three stalls of `stalled-disk-one-copy`, and in one of the 12 cases, where a commit on a healthy disk waited 2.5 s.
+53 promises held, and the check does not cover the other 18. It still sends none of the new commands. The build lacked a9138386, a later fix to scripts.
+
+## Three changes to the libraries' tests
+
+These were checked by reading, and were not run.
+
+| Commit | Change | As strict as before? |
+| --- | --- | --- |
+| 8d67fa5d | A Python test repeats `resolve` by itself | Yes. It is the example's former `insist`, with the same two errors, pause and expected result. Neither has a deadline |
+| 301a3028 | The scenarios' `Cluster.get` repeats a read after `TRYAGAIN` or `INDOUBT` | In values, yes: it returns the first that it reads, and raises any other error. In time, no |
+| 07c7e7f7 | A scenario expects `DUMP` to be refused, in place of `XLEN` | Its assertions are the same, but it covers one kind of refusal fewer |
+
+**301a3028** lets a read wait 60 s, where it had one `--op-timeout-ms`. That is right for the scenario of a long outage, which gave a killed worker 500 ms to return, and nothing promises that.
+But every other caller had 3 s and now waits too, even where there is no fault, so these reads no longer notice a needless `TRYAGAIN`. And 60 s is twice what P20 allows.
+To be as strict, only that scenario should wait, and for at most 30 s. P20 and P38 held in the run above.
+
+**07c7e7f7** had to drop `XLEN`, which now runs. But `XLEN` was refused as "not supported", and `DUMP` is an unknown command, like the `NOSUCH` already in that list.
+The Python and TypeScript libraries match those two texts separately, and no test now gives them the first. Only a gateway of an earlier release says it to a token's command, so a test needs the proxy to give that answer.
+
+Neither test was tightened here.
