@@ -72,4 +72,4 @@ To be as strict, only that scenario should wait, and for at most 30 s. P20 and P
 **07c7e7f7** had to drop `XLEN`, which now runs. But `XLEN` was refused as "not supported", and `DUMP` is an unknown command, like the `NOSUCH` already in that list.
 The Python and TypeScript libraries match those two texts separately, and no test now gives them the first. Only a gateway of an earlier release says it to a token's command, so a test needs the proxy to give that answer.
 
-Neither test was tightened here.
+Both tests were then tightened in those ways.

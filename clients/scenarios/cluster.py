@@ -30,8 +30,8 @@ def reserve_ports() -> tuple[int, socket.socket]:
                 raise
 
 
-def until(condition: Callable[[], Any]) -> None:
-    deadline = time.monotonic() + 60
+def until(condition: Callable[[], Any], limit_s: float = 60) -> None:
+    deadline = time.monotonic() + limit_s
     while not condition():
         assert time.monotonic() < deadline, "what the scenario waits for did not happen"
         time.sleep(0.005)
@@ -101,21 +101,23 @@ class Cluster:
         assert self.call(*commands, ("SESSION", "WAIT", 50_000)) == len(commands)
 
     def get(self, key: str) -> bytes | None:
-        """Waits for the key's shard, which may not be back from a fault yet."""
-        values = []
+        return self.call(("GET", key))
+
+    def await_shard(self, key: str) -> None:
+        """Waits for the key's shard to be back from a fault."""
 
         def is_read() -> bool:
             try:
-                values.append(self.call(("GET", key)))
+                self.get(key)
             except redis.exceptions.TryAgainError:
-                pass
+                return False
             except redis.ResponseError as error:
                 if not str(error).startswith("INDOUBT"):
                     raise
-            return bool(values)
+                return False
+            return True
 
-        until(is_read)
-        return values[0]
+        until(is_read, 30)
 
     def replace(self) -> None:
         """Puts a new, empty cluster at the same addresses, as a restore begins by doing."""

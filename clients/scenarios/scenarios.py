@@ -329,7 +329,8 @@ class Scenarios(unittest.TestCase):
     @needs("gateways")
     def test_one_gateway_that_refuses_a_retry_again_and_again_does_not_settle_it(self):
         ann = self.start(*QUICK_COMMITS, patience_ms=1000)
-        for count, refusal in enumerate([EXPIRED, b"-ERR unknown command 'INCR'\r\n"], 1):
+        refusals = [EXPIRED, b"-ERR unknown command 'INCR'\r\n", b"-ERR 'incr' is not supported: no\r\n"]
+        for count, refusal in enumerate(refusals, 1):
             with (
                 self.proxy.rule("RETRY", answer=refusal, node=0),
                 self.proxy.rule("RETRY", answer=b"-TRYAGAIN no\r\n", node=1),
@@ -588,6 +589,8 @@ class Scenarios(unittest.TestCase):
             self.assertEqual(failure.kind, "unavailable")
             purses = (100, 0)
         self.assertTrue(ann("wait"))
+        for key in ("gold:{a}", "gold:{b}"):
+            self.cluster.await_shard(key)
         self.assert_purses(*purses)
 
     def test_a_trade_outlasts_a_credit_that_is_not_answered_in_time(self):
