@@ -162,6 +162,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 212 | [An independent check of the promises, and of the new commands](212-promises-and-new-commands.md) |
 | 210 | [Bringing back the clients' speed](210-the-clients-speed.md) |
 | 213 | [The speed of the merged tree](213-the-speed-of-the-merged-tree.md) |
+| 214 | [What the full run found in the merged tree](214-what-the-full-run-found.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 
@@ -515,3 +516,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E73 | [`ready` gives the config's number of shards](bug-E73-ready-gives-the-configs-shards.md) |
 | E74 | [Losing the leader's machine costs two waits](bug-E74-lost-leader-costs-two-waits.md) |
 | E75 | [The window times out part of a burst on a slow disk](bug-E75-window-times-out-a-burst.md) |
+| E76 | [A chain that its shard doubts is given up before its timeout](bug-E76-doubted-chain-is-given-up.md) |

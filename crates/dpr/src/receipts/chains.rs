@@ -188,7 +188,7 @@ impl Chains {
 
     pub fn check(&self, id: StepId) -> StepVerdict<'_> {
         let Some(steps) = self.steps.get(&id.home) else { return StepVerdict::New };
-        if id.chain < steps.floor && !planted("chains: dropped receipts leave no floor") {
+        if id.chain < steps.floor {
             reached("chains: a step arrives below the floor");
             return StepVerdict::Stale;
         }

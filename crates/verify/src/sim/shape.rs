@@ -223,7 +223,10 @@ pub fn tune_for_chains(tuning: &mut Tuning, op_timeout: Duration, dice: &mut Dic
 /// Whether an owner with this tuning may outrun a sound copy for as long as the writes go on.
 ///
 /// The small window and the small retention are seven blocks, and a job may take four turns of a disk.
-pub fn may_outrun(tuning: &Tuning, max_disk_us: u64) -> bool {
+/// Some chain is always waiting for its commit, so with chains no version waits for the checkpoint.
+pub fn may_outrun(tuning: &Tuning, shape: &Shape) -> bool {
+    let version_lasts =
+        if shape.extras.has_chains { Duration::from_millis(10) } else { tuning.checkpoint };
     (tuning.log.log_window_bytes, tuning.log.retained_bytes) == (8192, 20_000)
-        && tuning.checkpoint * 7 < Duration::from_micros(4 * max_disk_us)
+        && version_lasts * 7 < Duration::from_micros(4 * shape.max_disk_us)
 }

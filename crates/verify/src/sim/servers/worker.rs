@@ -82,7 +82,7 @@ impl WorkerProcess {
         if env.shape.extras.has_chains {
             tune_for_chains(&mut config.tuning, env.shape.op_timeout, &mut env.dice);
         }
-        env.may_outrun.insert(config.worker, may_outrun(&config.tuning, env.shape.max_disk_us));
+        env.may_outrun.insert(config.worker, may_outrun(&config.tuning, &env.shape));
         env.network.listen(address, me.pid);
         let mut process = WorkerProcess {
             heartbeats: Heartbeats::new(

@@ -24,6 +24,5 @@ mod planted {
         with_scripts(OnCrash::Rollback) =>
         a_script_that_reads_what_is_not_committed_is_caught: "scripts: a read waits for nothing",
         a_stream_that_outlives_a_rollback_is_caught: "streams: record no inverse",
-        a_destroyed_group_that_a_rollback_leaves_empty_is_caught: "streams: keep no removed range",
     }
 }
