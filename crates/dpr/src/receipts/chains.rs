@@ -461,3 +461,20 @@ fn steps_of<'a>(
         Steps::default()
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_whose_receipt_has_been_dropped_is_never_taken_for_new() {
+        let step = |number| StepId { home: ShardId(1), chain: ChainNumber(number), index: 0 };
+        let mut chains = Chains::default();
+        chains.record_step(step(4), b"ran", None);
+        assert_eq!(chains.check(step(4)), StepVerdict::Repeat(b"ran"));
+        chains.raise_floor(ShardId(1), ChainNumber(5));
+        assert_eq!(chains.step_receipts(), 0);
+        assert_eq!(chains.check(step(4)), StepVerdict::Stale);
+        assert_eq!(chains.check(step(5)), StepVerdict::New);
+    }
+}

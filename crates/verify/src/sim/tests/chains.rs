@@ -11,9 +11,8 @@ fn with_chains(on_crash: OnCrash) -> Campaign {
 #[test]
 fn chains_are_whole_or_not_at_all_through_random_faults() {
     for on_crash in [OnCrash::Rollback, OnCrash::Recover] {
-        let results = Campaign { max_failures: usize::MAX, ..with_chains(on_crash) }
-            .run(0..SEEDS_PER_CORE * cores() as u64);
-        assert!(results.failures.values().all(|it| it.contains("open bug E76:")), "{results}");
+        let results = with_chains(on_crash).run(0..SEEDS_PER_CORE * cores() as u64);
+        assert!(results.failures.is_empty(), "{results}");
         let paths = results.reached.keys().filter(|path| path.starts_with("chains: "));
         assert!(paths.count() >= 5, "the runs have become too tame\n{results}");
     }
@@ -22,8 +21,11 @@ fn chains_are_whole_or_not_at_all_through_random_faults() {
 #[test]
 #[should_panic(expected = "open bug E76:")]
 fn a_chain_that_a_forgetful_shard_doubts_is_tried_until_its_timeout() {
-    let results = with_chains(OnCrash::Recover).run(900..10_000);
+    let results = with_chains(OnCrash::Recover).run(929..930);
     assert!(results.failures.is_empty(), "{results}");
+    let is_given_up =
+        results.reached.contains_key("player: a chain is given up before its timeout");
+    assert!(!is_given_up, "open bug E76: it got INDOUBT early");
 }
 
 #[cfg(debug_assertions)]
