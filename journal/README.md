@@ -169,7 +169,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 ## Bugs
 
 One entry for each bug that was found at 253b789 or since. Class A loses data that was confirmed as saved, B gives a wrong answer, C is a security hole, D crashes, hangs or stays
-out of service, and E breaks another promise. Those that are still open are also among [the known issues](../README.md#known-issues).
+out of service, and E breaks another promise. Those that are still open are also among [the known issues](../docs/known-issues.md).
 
 | | |
 | --- | --- |
