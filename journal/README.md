@@ -163,6 +163,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 210 | [Bringing back the clients' speed](210-the-clients-speed.md) |
 | 213 | [The speed of the merged tree](213-the-speed-of-the-merged-tree.md) |
 | 214 | [What the full run found in the merged tree](214-what-the-full-run-found.md) |
+| 215 | [A test that raced, and the time that the checks take](215-a-test-that-raced.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 

@@ -31,7 +31,11 @@ process.stdin.on("end", () => (isOver = true)).resume();
 const broadcast = () => near.server.to("lobby").emit("news", sent++);
 while (!isOver) broadcast(), await sleep(5);
 
-// A subscriber that may have missed a message is disconnected, and subscribes again by itself.
+// A subscriber that may have missed a message is disconnected, and subscribes again by itself. Each does
+// so after a delay of its own, and `fetchSockets` counts only those that have, so both must be heard from.
+let nearHears = false;
+near.client.on("hello", () => (nearHears = true));
+while (!nearHears) far.server.to("lobby").emit("hello"), await sleep(20);
 for (const since = sent; !(heard.at(-1) >= since); ) broadcast(), await sleep(20);
 const last = Array.from({ length: 20 }, () => (broadcast(), sent - 1));
 while (heard.at(-1) !== last.at(-1)) await sleep(20);

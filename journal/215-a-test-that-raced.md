@@ -1,0 +1,14 @@
+# 215. A test that raced, and the time that the checks take
+
+**The problem.** The full run failed once in `test_socket_io_keeps_broadcasting_on_the_fast_port`: `fetchSockets` found one socket of two. Run six at a time, it failed in 16 of 60 runs.
+
+**The cause was in the test.** A rollback disconnects both servers' subscribers, and ioredis reconnects each after a random delay. The test waited for the far one only.
+Each failure that we traced asked before the near one had connected again, so `PUBSUB NUMSUB` rightly said 1, and asking 1.5 s later gave two sockets.
+
+| Option | Verdict |
+| --- | --- |
+| Ask until the answer is 2 | It would hide a count that is wrong while both are subscribed |
+| Wait until each side hears the other, then ask once | Chosen. It also checks the second direction. 0 of 200 runs failed |
+
+**The sweep.** It ran 1,334 seeds a core in each mode. A seed now costs about 0.25 s, since it also draws chains and scripts, and the whole run had reached 30 minutes. It now runs the first 500 of them a core.
+None of the others was failing. Larger sweeps on fresh seeds are run by hand before a release.
