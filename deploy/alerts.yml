@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped as the job `tidemark`. docs/operations.md says what to
+# Prometheus rules for one cluster, scraped as the job `tidemark`. docs/monitoring.md says what to
 # do about each. Check them with `promtool test rules deploy/alerts.test.yml`.
 groups:
   - name: tidemark

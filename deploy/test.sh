@@ -1,5 +1,5 @@
 #!/bin/bash
-# Follows "On many machines" in docs/operations.md with the files in this directory, unchanged. Each of three machines is
+# Follows "Deploy a cluster" in docs/operations.md with the files in this directory, unchanged. Each of three machines is
 # a set of namespaces with a real systemd, on a throw-away overlay of this one's root. Needs root, etcd and redis-cli.
 #
 #     sudo deploy/test.sh target/release/tidemark

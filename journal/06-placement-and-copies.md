@@ -6,7 +6,7 @@ a lock for each directory, which a paused process holds for ever, or a fixed rul
 worker for a shard is a function of the shard's id. Placement then names only nodes.
 
 It cost something: a shard could not be moved to a quieter worker of the same node. The rule is now only where a shard starts, and
-the layout records those that have [shifted](../docs/mechanisms.md#moving-shards). One worker at a time still has the files.
+the layout records those that have [shifted](../crates/coordinator/src/leader/placement/moves.rs). One worker at a time still has the files.
 
 **Runs, not stripes.** Founders get runs of consecutive shards, and split them into runs among their workers. With
 `shard % nodes`, any realm of neighbouring shards would be spread over every disk, and dependency tracking could spare

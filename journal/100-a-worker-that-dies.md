@@ -3,7 +3,7 @@
 **The problem.** At 13c9553 one `kill -9` of a worker at 6M operations a second rolled the whole cluster back, and lost about 350,000
 answered operations. They were lost only because they were in that process's private memory. The machine still had every byte.
 
-[mechanisms.md](../docs/mechanisms.md#a-worker-that-dies) says what was built. This says why, and what it costs.
+[mechanisms.md](../crates/worker/src/tail/mod.rs) says what was built. This says why, and what it costs.
 
 ## What outlives the process
 

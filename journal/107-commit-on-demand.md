@@ -5,7 +5,7 @@ at 6M/s, with no fall in the highest rate. **The first is nearly met, and the se
 
 **Who decides.** These were argued. The plan was that a worker with a waiter seals. But every shard follows the highest version, so the idlest worker would set the pace of the
 busiest. A fixed short interval doubles the bytes, since small blocks go through the spool and are written twice. So the leader decides, from the highest load that any worker reports and
-from how long the disks took. That costs two more hops. [The design](../docs/mechanisms.md#commit-on-demand) has the rule.
+from how long the disks took. That costs two more hops. [The design](../crates/coordinator/src/leader/commits/demand.rs) has the rule.
 
 **A trial.** One binary on a quiet 32-vCPU EPYC, one run of 6 s each, with `python3 scripts/performance busy-wait`. A *round* is the time that the disks take over a version.
 In this build the gap grew with the cube of the load above 500,000 requests a second for a worker, or 600,000 in the rows with one round.

@@ -53,5 +53,5 @@ kills of two workers, and the checker gave 547 violations.
 On a release build of 577d340, all 20 shapes passed: the four `crashes-*` with `--on-crash recover`, and the other 16 in both modes. All 58 rules held. The load average reached 300 on 32 cores.
 A reviewer then noted that waiting clients now shorten the 200 ms checkpoints of three shapes, which leaves less uncommitted to lose. Those got `--min-checkpoint-ms 200`, and their four runs were made again.
 
-The 40 runs had 1,014 faults, 563 rollbacks, 15,337,198 surviving operations and no violation. No run failed. [docs/guarantees.md](../docs/guarantees.md#on-one-machine) has the table, and
+The 40 runs had 1,014 faults, 563 rollbacks, 15,337,198 surviving operations and no violation. No run failed. [docs/guarantees.md](266a-runs-of-the-checks.md#on-one-machine) has the table, and
 says where the check stops. It was not run on several machines, and it counted 0 cases of the exception for a late first attempt.

@@ -22,7 +22,7 @@
 - In `wrong_disks.rs`, fifty clusters share the cores. At a load average of 450, two workers of one were silent for over a lease at once. Starvation is likely, and was not shown.
 
 **Checks that could not fail.** `.ci/run` sets `TIDEMARK_RUN_EVERY_TEST`, and a test or a fault run that lacks root, etcd, Redis or a stock client then fails. Elsewhere it prints that it was skipped.
-The outside check's default is now `recover`. [Open bugs](../docs/architecture.md#open-bugs) have tests that are expected to fail, and `.ci/known-issues` holds the README to them.
+The outside check's default is now `recover`. [Open bugs](../docs/testing.md#open-bugs) have tests that are expected to fail, and `.ci/known-issues` holds the README to them.
 
 **Time.** The simulator's seeds alone take about six minutes on 32 idle cores, and over twice that on busy ones. The same seeds now run at idle priority beside the fault runner and the clients' tests, which mostly wait.
 

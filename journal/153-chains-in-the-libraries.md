@@ -2,7 +2,7 @@
 
 **One request, not `MULTI`.** The libraries pipeline many sessions on a connection. Had they sent `MULTI CHAIN`, the commands and `EXEC` together, a gateway that refused the first would run the
 rest one by one: an older build does, and so may a user's rights. Waiting for that reply would cost a round trip and hold the connection. So a token's chain may also be
-[one command](../docs/gateway.md#chains), and the rules for doubt and retry needed no change.
+[one command](../docs/clients.md#chains), and the rules for doubt and retry needed no change.
 
 For some minutes that form passed by users' rights, which let unknown commands through to get their ordinary error. Each of its commands is now checked.
 

@@ -34,7 +34,7 @@ Most runs used a model that is not kept: the files were in memory, and a preload
 - A fixed 32 MiB for starting a burst was a whole second of a slow disk that takes three nodes' logs, and small writes were held 0.8 s. It is now shared among the copies, and shrinks after a long wait.
 - We thought of estimating the disk's speed from its busy periods. Workers that share a disk would each find all of it, so the window follows only what was written.
 
-**The choice** (e986cc1) is in [mechanisms.md](../docs/mechanisms.md). The limit on writes under way falls to 6 MiB only while they take over 20 ms, so a fast disk keeps 16.
+**The choice** (e986cc1) is in [mechanisms.md](../docs/architecture.md#everything-else). The limit on writes under way falls to 6 MiB only while they take over 20 ms, so a fast disk keeps 16.
 
 | Commit p99, ms | 13c9553 | 2a5c600 | Now |
 | --- | --- | --- | --- |

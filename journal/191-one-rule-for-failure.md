@@ -23,7 +23,7 @@ with its lifeline alive held up every commit for 10 s. This entry was written af
 `bench-cut` all share. The watchdog grew too, and the whole commit added about 370 lines to the servers, unit tests included.
 
 **What it costs.** Every report reaches the leader twice. `tidemark bench-cut --shards 8192 --seconds 8` has 1,024 workers with real uplinks, heartbeats and relays.
-This is one run of 554cbe7 on a 32-vCPU EPYC. The older figures are from [real machines](../docs/scaling.md) under another load, so they are only a rough comparison.
+This is one run of 554cbe7 on a 32-vCPU EPYC. The older figures are from [real machines](266b-runs-on-many-machines.md) under another load, so they are only a rough comparison.
 
 | The leader of 1,024 workers | Before | Now |
 | --- | --- | --- |

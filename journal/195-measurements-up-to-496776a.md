@@ -113,7 +113,7 @@ It got 13,000 to 19,000 a second on the fast port, 4,300 to 6,500 on the durable
 
 ## Reply time against rate
 
-![Reply time against rate](../docs/latency.svg)
+![Reply time against rate](latency.svg)
 
 For 15 s each: `sweep 6 8 10 12 12 12 0` on one cluster, `sweep 14 14 14 15 15 15` on another, and `echo 6 12`. The plot has each rate's first run.
 

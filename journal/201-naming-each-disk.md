@@ -8,7 +8,7 @@ The record knew a witness only by its node's id. So disks that had been replaced
 
 ## The rule
 
-A disk has a *stamp*, which is a random id and a count of starts, and the record names one for each node. [The manual](../docs/mechanisms.md#the-coordinators-store) has the rules.
+A disk has a *stamp*, which is a random id and a count of starts, and the record names one for each node. [The manual](../crates/coordinator/src/witnesses/mod.rs) has the rules.
 `models/named_disks.py` searches eleven scenarios of two to four nodes, about 200,000 states, in 13 s on six cores. It rejected each of these simpler rules:
 
 | Simpler rule | What the search found |

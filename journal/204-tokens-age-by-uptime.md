@@ -11,7 +11,7 @@ The promise itself was at fault. B48's proof shows that no server knows how much
 ## The choice
 
 There is one count, the *uptime*. The leader adds to it at each review, at most 250 ms at a time, and stores and announces it in the view, with the oldest date that is still good.
-Tokens, receipts, recovery cuts and eras all age by it. [docs/mechanisms.md](../docs/mechanisms.md) has the rules.
+Tokens, receipts, recovery cuts and eras all age by it. [docs/mechanisms.md](../docs/architecture.md#everything-else) has the rules.
 
 Let *lead* be how far the leader may count past what it has announced, and *lag* how old a view may be and still date a token in full.
 

@@ -2,7 +2,7 @@
 
 **The problem.** [The clients' speed](210-the-clients-speed.md) was timed while features were still landing. Two copies had not been timed since, nor had [chains](208-chains-on-top-of-the-fixes.md) on an idle machine.
 
-`496776a` and `73c3a6d` ran in turn, three times each, on one 32-vCPU EPYC VM that ran nothing else. [docs/performance.md](../docs/performance.md#current-figures) has the commands. Each build used its own generator, with its default threads.
+`496776a` and `73c3a6d` ran in turn, three times each, on one 32-vCPU EPYC VM that ran nothing else. [docs/performance.md](266c-figures-of-earlier-builds.md#current-figures) has the commands. Each build used its own generator, with its default threads.
 These are all the runs that were made. None had a wrong answer, an error or a rollback.
 
 **The host was busy in the first round, which flatters the new build there.** The vCPUs waited 28 s for it in the old build's turn and 7 s in the new one's, against about 1 s in each later turn.

@@ -11,7 +11,7 @@ GATEWAYS --seconds S --seed N`. A power loss dropped all unsynced writes. Each r
 | 1 | 2 | 200 s. Power loss of one server, of all, of an etcd member, and of everything at once. Partitions: one node, each way alone, between two nodes, an etcd member, and a minority of both. A pause. Slow disks, once with a power loss. Clocks 90 s fast and slow, with a power loss. 10% packet loss | 4.3M | 107,208 | 0 |
 | 2 | 2 | 137 s. Three machines replaced by empty ones, in turn, healthy between. Then all five lost power | 2.3M | 26,397 | 0 |
 | 3 | 1 | 60 s. Power loss of one, of two, of all, and of one with a slow disk | 1.2M | 58,290 | 0 |
-| 4 | 2 | 60 s on 128 machines, as in [docs/scaling.md](../docs/scaling.md) | 1.4M | 84,000 | 0 |
+| 4 | 2 | 60 s on 128 machines, as in [docs/scaling.md](266b-runs-on-many-machines.md) | 1.4M | 84,000 | 0 |
 
 No session lost a stretch of over 899 ms. With `--cluster` the checker does not know when faults happen, so it judges neither how soon
 the cluster recovers nor whether a rollback had a cause. In the first run we polled `status` as well. It was healthy within 2 s of each fault's end, with one

@@ -1,7 +1,7 @@
 # 37. What a real network showed
 
 **Problem.** On 16 machines the main job kept its rate at once, but commit p99 was 377 ms against a target of 150. The machines and
-the command are in [docs/scaling.md](../docs/scaling.md). Each figure is from one run, on a noisy network.
+the command are in [docs/scaling.md](266b-runs-on-many-machines.md). Each figure is from one run, on a noisy network.
 
 **Too many packets.** The client wrote whenever it had anything. On loopback that is cheap, but here replies took 10 ms where an echo
 took 1.8. A link now keeps a bounded number of batches unanswered, so a slow path gets fuller ones. Five servers, 1M operations a

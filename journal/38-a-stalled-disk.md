@@ -20,7 +20,7 @@ Memory stayed far under its bound of 32 MiB a shard, and was the same after 30 s
 [Entry 59](59-compaction-and-the-commit-tail.md) has the same on a later build, and a job that reaches the bound on bytes.
 Commit times leave out operations that were lost. The 582 ms is mostly one stall of a second that began before the freeze, and that we
 did not explain. During the freeze, 24 of 30 seconds had a commit p99 under 90 ms, and the worst after that stall had 410. With one disk gone there is no spare
-copy to hide a lost packet. The full job on 16 machines is in [docs/scaling.md](../docs/scaling.md).
+copy to hide a lost packet. The full job on 16 machines is in [docs/scaling.md](266b-runs-on-many-machines.md).
 
 **What surprised us.**
 

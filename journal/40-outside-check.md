@@ -7,7 +7,7 @@ contract would be in all three. So someone who had read only the documents wrote
 that only grow need no search: the final list is the order, and each reply says how much of it was seen. That is exact and
 short enough to audit. It cannot test the undo of an overwrite, so each transaction now also swaps its name into a string.
 
-**Result, on one machine.** No history broke one of the six promises. [guarantees.md](../docs/guarantees.md) has the figures. Both bugs were
+**Result, on one machine.** No history broke one of the six promises. [guarantees.md](266a-runs-of-the-checks.md) has the figures. Both bugs were
 found on idle clusters, where the checks under load had not looked.
 
 1. **An idle copy never noticed that its files were deleted.** Kill a node, let the supervisor restart it, delete its
@@ -72,7 +72,7 @@ rebuilt them from their author's description, and ran each planted bug three tim
 
 At commit 2b5cb38, by someone who had written neither Tidemark nor this check. Both halves ran once, with the same seeds and limits,
 and found no violation: eight shapes and 24 rules on one machine, and six records on several. The shape with five nodes, which had lost
-data, passed. [guarantees.md](../docs/guarantees.md) has the figures.
+data, passed. [guarantees.md](266a-runs-of-the-checks.md) has the figures.
 
 Two things were new. No shape was busy enough to shift a shard between workers, and only the shape with one node had a gateway
 large enough to share connections, and then only on a machine with many cores. Two added shapes force both. A low `--balance-above`
@@ -150,7 +150,7 @@ network namespaces with a frozen disk, along with a fourth cluster that has rela
 ## Repeated at d199e7d
 
 After the last fix, by someone who had written neither Tidemark nor this check. Everything ran once, on one release build, with the same
-seeds and limits, and nothing failed. [guarantees.md](../docs/guarantees.md) has the figures.
+seeds and limits, and nothing failed. [guarantees.md](266a-runs-of-the-checks.md) has the figures.
 
 - **One machine.** `outside/run.py --jobs 6`: all eleven shapes and 33 rules passed, together for the first time.
 - **Several machines.** All 83 steps ran, and the eight records had no violation. The kill under slow disks, missed last time, struck all four
@@ -170,7 +170,7 @@ now: relays that cannot reach the coordinator, a removed node, and one rollback 
 throughout. Starvation is the likely cause, but it is not proved. Such a failure now records the load and what `status` said was wrong.
 
 Both halves then ran once on the frozen commit, with the same seeds and limits, by someone who had written neither Tidemark nor this check.
-[guarantees.md](../docs/guarantees.md) has the figures.
+[guarantees.md](266a-runs-of-the-checks.md) has the figures.
 
 - **One machine,** with nothing else running. All 14 shapes and 53 rules passed. The crowd was `healthy` 44 ms after its last fault, and the slowest shape after 3.2 s.
 - **Several machines.** The eight records had no violation, but **two steps of the 83 failed**: the power cut of all four machines under slow disks, and
@@ -186,7 +186,7 @@ hide another shard that heals only when the writes stop. And if it is used betwe
 ## Repeated at 10bbbb0
 
 [Two more fixes](31-bugs-found-by-simulation.md#two-more-in-another-300000) landed, so both halves ran again: once, with the same seeds and limits, by someone who had
-written neither Tidemark nor this check. Nothing failed. The figures in [guarantees.md](../docs/guarantees.md) are now these.
+written neither Tidemark nor this check. Nothing failed. The figures in [guarantees.md](266a-runs-of-the-checks.md) are now these.
 
 - **One machine** (32-core Xeon VM, with nothing else running). All 14 shapes and 53 rules passed. The slowest shape was `healthy` 0.9 s after its last fault.
 - **Several machines.** All 83 steps ran, the eight records had no violation, and `bench` had no wrong answer. The power cut under slow disks took 0.9 s this

@@ -17,7 +17,7 @@ commits 170 and 230 ms late, which the leader's log now says.
 **What failed.** The simulator's story for it failed on its second seed. A worker that cannot hear the leader does not hear of the highest version, so
 with few requests it stopped sealing, and whoever depended on it waited. It now moves on at the usual pace by itself.
 
-**Measured** ([docs/scaling.md](../docs/scaling.md)). The same minute on 16 machines had no rollback, and its longest commit fell from 384 to 111 ms.
+**Measured** ([docs/scaling.md](266b-runs-on-many-machines.md)). The same minute on 16 machines had no rollback, and its longest commit fell from 384 to 111 ms.
 That is one run of each, and we do not know that the leader's paths stalled in the second. On 128 machines we cut the path between the leader and one
 machine for about a second: no rollback, and commit p99 within 150 ms.
 

@@ -1,6 +1,6 @@
 # 55. Relays on real machines, and a rejoin that took two seconds
 
-[docs/scaling.md](../docs/scaling.md) has the runs at 1,024 workers. The leader's packets fell from 76,000 a second to about 6,000, and no run had a takeover or a
+[docs/scaling.md](266b-runs-on-many-machines.md) has the runs at 1,024 workers. The leader's packets fell from 76,000 a second to about 6,000, and no run had a takeover or a
 rollback without a fault. This is what went wrong on the way.
 
 **Detours through the stalled relay.** We rehearsed on 32 machines with eight workers each, at `71923d0`. At 120,000 operations a second, commit p99 was 274 ms,

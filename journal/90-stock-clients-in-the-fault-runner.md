@@ -31,7 +31,7 @@ every two seconds and each excuses five more, which is the whole run.
 
 The proxy cuts each connection every few seconds: after a command has run, or before it is delivered, which it then is up to 2 s late.
 
-The checker allows a repeated `DO` one of [its three exceptions](../docs/gateway.md#a-repeated-do): if it is the first operation that a rollback took, and an earlier attempt
+The checker allows a repeated `DO` one of [its three exceptions](../docs/clients.md#a-repeated-do): if it is the first operation that a rollback took, and an earlier attempt
 had no reply, it may run after all. The other two need 30 s or `OOM`, which the runner does not bring about.
 
 ## That it can fail

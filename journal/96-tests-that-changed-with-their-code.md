@@ -48,7 +48,7 @@ It needed all three at once.
 | `worker/tests.rs`: a repeat after a release is refused, where it ran twice | Stricter |
 | The model of retries, and the rules and properties of receipts | The old configurations have no repeats, and so no excuses. They gain a property. Expiry moved to `receipts.rs` |
 | The simulator's night is shorter | It is still the retention and 10 s, and the retention changed |
-| Token players that repeat a `DO`, and the checker's rule for them | They excuse only [the documented exceptions](../docs/gateway.md#a-repeated-do), and only for an operation that was repeated |
+| Token players that repeat a `DO`, and the checker's rule for them | They excuse only [the documented exceptions](../docs/clients.md#a-repeated-do), and only for an operation that was repeated |
 | A plain write that gets `TRYAGAIN` may have been seen | Only if a rollback could have come between, and it must not survive |
 | The plain players stay out of runs with a timeout of 500 ms | Those runs keep their old load. [The unfairness](80-the-fast-and-durable-ports.md) that they showed is real, and not fixed |
 | `outside/limits.py` and the parser: an `LPOP` with too long a reply changes nothing, and a command that is too large keeps its connection | The documented rules changed, and each outcome is still checked exactly |

@@ -10,4 +10,4 @@ an empty cluster when that disk was missing, as in [A3](bug-A3-empty-cluster-fou
 **Cost.** One more directory outside `dir`. A node that can keep nothing on any other disk, or whose `/var/tmp` is cleared, cannot tell a missing disk from its first day.
 
 **An independent attempt.** By reading, and by rerunning its test. Nothing was found. A node with no note sees just what it saw on its first day, when it had to found a cluster. Refusing to run without one would not help where the note
-is written and then lost, as in a container. [guarantees.md](../docs/guarantees.md#limits-that-no-fix-can-remove) states this limit.
+is written and then lost, as in a container. [guarantees.md](../docs/contract.md#limits-that-no-fix-can-remove) states this limit.

@@ -13,7 +13,7 @@ A store is judged in the same way before it is written again on one node's word.
 **Cost.** An optional entry in the store, `given-up`. Suppose that every witness had an old disk at the rewind, and one's newer disk then comes back. Fewer than three nodes now refuse it, where they took it for an old one.
 
 **What no fix can do.** Of a node that gave the first claim no record, or if there has been no claim, nothing is known. Its files are the same whether they were written before the rewind or from a snapshot afterwards, apart from their times.
-To refuse them all would refuse every rewind. A rewind by an earlier release recorded nothing. [guarantees.md](../docs/guarantees.md#limits-that-no-fix-can-remove) states this.
+To refuse them all would refuse every rewind. A rewind by an earlier release recorded nothing. [guarantees.md](../docs/contract.md#limits-that-no-fix-can-remove) states this.
 
 **An independent attempt,** by reading and by running its tests again, found nothing. Each use of `GivenUp` can only turn an acceptance into a wait or a refusal, so it cannot itself lose data.
 It went through a second rewind, a claim that fails, a witness that answers late, a copied cluster and eras that have been forgotten, and none refuses a cluster whose disks are its own.

@@ -13,6 +13,6 @@ If the node is then given its own disk, the first shard stays out of service: 11
 and not even a drain can save them. `a_drain_says_that_its_node_must_stay_while_the_only_other_has_a_shard_that_does_not_load` failed for that reason. It would need a new order, by which an operator says that the disk is the right one.
 Moving the sound shards away before they serve might do, but a move needs a shard that serves, and there may be no other node.
 
-**What to do.** [Drain the node before changing its disk](../docs/operations.md#disks-and-copies-of-them). `with_one_copy_a_drain_saves_what_was_written_to_a_wrong_disk` follows that advice.
+**What to do.** [Drain the node before changing its disk](../docs/recovery.md#disks). `with_one_copy_a_drain_saves_what_was_written_to_a_wrong_disk` follows that advice.
 
 **Test.** `with_one_copy_a_write_outlasts_the_return_of_a_nodes_own_disk` in `crates/cli/tests/procedures.rs` is expected to fail.

@@ -4,7 +4,7 @@
 
 **How it showed.** Default go-redis v9.22.0 sent 300,000 `RPUSH`es to the session port of a healthy cluster, on a busy machine. In one run the call gave no error, and the lists held 765,599 elements. That breaks P2.
 
-**Cause.** That library has one timeout of 5 s for all of a pipeline's replies, and then sends it again. The gateway [bounded only the silence](../docs/gateway.md#deadlines) between two replies.
+**Cause.** That library has one timeout of 5 s for all of a pipeline's replies, and then sends it again. The gateway [bounded only the silence](../docs/clients.md#timeouts) between two replies.
 
 **Fix.** For a connection that names go-redis, only a pipeline's last reply ends the silence (`gateway/silence.rs`). So the writes that have not run after 4.5 s are refused.
 

@@ -24,8 +24,8 @@ A worker's turn reads the clocks twice more, which was not measured. No message 
 **Siblings,** by reading. A leader grants and answers only after a round of the witnesses, and never by a clock. If its clock stands still, it only waits longer for others' leases, as a standby does.
 A client's view is confirmed by a grant for a beat that was sent after it asked. Relays hold no lease. But the bound on a session's loss did go by the monotonic clock, which was [E68](bug-E68-suspended-session-is-not-held-back.md).
 
-**What is left.** If the wall clock does not show the suspension when the worker wakes, the worker [cannot know of it](../docs/guarantees.md#limits-that-no-fix-can-remove).
+**What is left.** If the wall clock does not show the suspension when the worker wakes, the worker [cannot know of it](../docs/contract.md#limits-that-no-fix-can-remove).
 The same goes for a wall clock that was set back since the last granted beat, by about as much as the suspension lasts or more.
 
 **An independent attempt.** A tester saw no stale read in 40 suspensions, where 539d363 gave one in 11 of 13. About 2,000 steps of wall clocks caused no rollback.
-A stale read remained in three of six suspensions whose wall clock was set back as the machine woke, which is among [the limits](../docs/guarantees.md#limits-that-no-fix-can-remove).
+A stale read remained in three of six suspensions whose wall clock was set back as the machine woke, which is among [the limits](../docs/contract.md#limits-that-no-fix-can-remove).

@@ -7,7 +7,7 @@ of a block. With two copies, a quiet node was evicted because its blocks queued 
 
 **Fix.** `DiskProgress` watches a worker's calls to its disk, in steps of 1 MiB. A keeper answers each probe and each repeated `Open` at once with when its disk last made progress, and the owner
 moves the shard's one clock, which all three timers read, up to the time when enough copies had. The same keeps a busy copy from being shown as failed, or left out of a snapshot that it alone wants.
-[The design](../docs/mechanisms.md#a-busy-disk) has the rules.
+[The design](../crates/log/src/fs/progress.rs) has the rules.
 
 **Rejected.** A plain count of bytes would let probes, scrubs, a load that keeps failing, or another shard's writes hide a call that hangs, for ever. Counting only the return of the oldest call needs no list of such cases.
 Any return at all would excuse a disk that takes seconds over each small write, so it takes 1 MiB.

@@ -32,4 +32,4 @@ Both were among 17 runs of a debug build with the halved share. A release build 
 
 **Test.** `an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken` in `crates/server/src/worker/tests/logs.rs` is expected to fail.
 
-**What to do.** Size the disk for the data that such a burst adds, as [the guide](../docs/operations.md#how-large-a-disk-must-be) says.
+**What to do.** Size the disk for the data that such a burst adds, as [the guide](../docs/operations.md#size-the-machines) says.

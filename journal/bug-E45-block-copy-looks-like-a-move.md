@@ -1,6 +1,6 @@
 # E45. A block-level copy of a cluster accepts the original's earlier tokens
 
-**Given up: no fix is possible.** It is among [the limits](../docs/guarantees.md#limits-that-no-fix-can-remove).
+**Given up: no fix is possible.** It is among [the limits](../docs/contract.md#limits-that-no-fix-can-remove).
 
 **Found by** a tester of the operator's tools, on real processes, in three runs of three.
 

@@ -1,4 +1,4 @@
-"""docs/gateway.md read to the letter: each limit is met from both sides, and going past one harms nobody else."""
+"""The limits of docs/clients.md read to the letter: each limit is met from both sides, and going past one harms nobody else."""
 
 import contextlib
 import time

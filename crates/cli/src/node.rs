@@ -6,7 +6,7 @@ use tidemark_dpr::NodeId;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's config, the same on every machine. See docs/operations.md
+    /// The cluster's config, the same on every machine. See docs/configuration.md
     #[arg(long, value_name = "FILE", env = "TIDEMARK_CONFIG")]
     config: PathBuf,
     /// Which of the config's nodes this machine is

@@ -1,5 +1,5 @@
-//! Procedures and remedies of `docs/operations.md`, each followed to the letter. Journal 93 lists them
-//! all, with the tests in other files.
+//! Procedures of `docs/operations.md` and `docs/recovery.md`, each followed to the letter. Journal 93
+//! lists them all, with the tests in other files.
 
 mod common;
 

@@ -141,7 +141,7 @@ pub enum OnCrash {
     Recover,
     // This mode saves the shared memory (1.2 MB of a worker's 267 in one run), keeps memory in core
     // dumps, and leaves a paused worker alone for longer. It showed no clear gain in rate: peaks of
-    // 10.0 to 11.0M a second, against 10.3 to 10.6M (docs/performance.md). It is off because one
+    // 10.0 to 11.0M a second, against 10.3 to 10.6M (journal 266c). It is off because one
     // kill at 6M a second lost about 350,000 answered operations
     // (journal/100-a-worker-that-dies.md). Choose it under a debugger, or to test rollbacks.
     /// The cluster rolls back, as it does for a lost machine

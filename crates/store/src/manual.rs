@@ -103,7 +103,7 @@ the suite marks as needing `DEBUG` or replication, and ignores encodings. Of the
 | Why | Tests | Which |
 | --- | --- | --- |
 | Nothing spans two databases | 16 | *MOVE* (5), *COPY* (4), *SWAPDB* (3), *SELECT inside Lua* (2), *Flushall while watching*, *WATCH is able to remember the DB* |
-| The only keyspace notification is `expired`, and the pattern `*` [does not get it](gateway.md#messages) | 15 | Every *Keyspace notifications* test |
+| The only keyspace notification is `expired`, and the pattern `*` [does not get it](clients.md#messages) | 15 | Every *Keyspace notifications* test |
 | A command is missing | 15 | `DUMP` and `RESTORE` (5), `COMMAND GETKEYS` (3), `CLIENT UNBLOCK` (2), `ACL` (2), `CLIENT REPLY OFF`, `SAVE`, `SHUTDOWN` |
 | Settings cannot be changed by a command | 14 | Those that set `maxmemory` (8) or use `CONFIG RESETSTAT` (4), *not enough good replicas*, *MULTI with config error* |
 | A script that runs too long is undone, so nobody gets `BUSY` or kills one | 10 | *Timedout…* (6), *…and script timeout* (4) |

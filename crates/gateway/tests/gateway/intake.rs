@@ -318,7 +318,7 @@ fn a_library_can_soon_write_a_long_pipeline_that_runs_slowly_but_never_stalls() 
 fn a_pipeline_that_is_too_long_to_read_ahead_is_slowed_and_none_of_it_is_refused() {
     let (sets, every_ms) = (6000, 20);
     let written_ms = write_to_a_slow_cluster(Port::Session, sets, 1, every_ms);
-    assert!(written_ms >= WRITE_TIMEOUT_MS, "docs/guarantees.md gives a limit that is gone");
+    assert!(written_ms >= WRITE_TIMEOUT_MS, "docs/contract.md gives a limit that is gone");
     let past_read_ahead = (sets - (63 << 20) / 16_000) as u64;
     assert!(written_ms <= past_read_ahead * every_ms / 2, "the write took {written_ms} ms");
 }

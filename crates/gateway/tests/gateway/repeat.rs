@@ -116,7 +116,7 @@ fn a_repeated_write_that_is_shed_is_in_doubt_and_a_read_is_not() {
     }
 }
 
-/// A limit in docs/guarantees.md: the second write may as well be a new one.
+/// A limit in docs/contract.md: the second write may as well be a new one.
 #[test]
 fn oom_speaks_only_of_the_attempt_that_it_answers() {
     for port in Port::ALL {

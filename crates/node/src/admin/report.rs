@@ -103,7 +103,7 @@ impl Report {
         owned.map(|shard| shard.shard).collect()
     }
 
-    /// The shape that docs/contract.md fixes, and more.
+    /// The shape that docs/monitoring.md fixes, and more.
     pub fn to_json(&self) -> Value {
         let status = self.status.as_ref();
         let (chains, oldest_age) = self.chains();
