@@ -3,6 +3,9 @@
 //! The horizon never goes back, so any view can show that a token has expired. To show that it has
 //! not, the view must be recent enough. This process's clocks say only how far the view may lag. So a
 //! clock that jumps can make a token wait for a confirmation, but cannot end it.
+//!
+//! A native client hands a session over without waiting for that. Time in which it has not heard
+//! from the cluster counts as idle instead, and once that is the whole TTL it gives no token.
 
 use std::time::Duration;
 

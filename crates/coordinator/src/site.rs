@@ -3,6 +3,9 @@
 //! The record names each worker's address, and all that is announced is dialled: by gateways, by
 //! native clients and by owners that look for their copies. If the cluster's directory has been
 //! copied, those addresses are the original's. So the record forgets them before it is announced.
+//!
+//! With a shared store it refuses instead, if another coordinator is writing or its own disk is a
+//! copy, since that store is still the original's.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -1,5 +1,13 @@
 //! A session is a small value: who it is, how far it has got, and where its uncommitted
 //! operations ran. Nothing visits it on a commit or a rollback. It catches up when next used.
+//!
+//! A session has one request in flight. That request carries its world-line and one *edge*: the
+//! shard and version of its previous operation, unless that is known to be committed. Reads, misses
+//! and failed conditions are operations too.
+//!
+//! A session also knows the time of its oldest uncommitted reply. Its client holds it back at nine
+//! tenths of `max_loss`. The last tenth allows for clocks that differ, when a token changes
+//! gateways.
 
 use std::time::Duration;
 

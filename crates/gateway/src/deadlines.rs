@@ -11,6 +11,10 @@
 //! A command that waits for data is held to the rule in each of its [looks](super::blocking).
 //!
 //! One note is kept for each millisecond in which input arrived, and none for each command.
+//!
+//! The rule has two exceptions. An overdue command gets no quarter if its shard has just let
+//! another of the connection's commands time out. And one that the gateway itself held back, behind
+//! large or unread replies, has its whole time again from when the reply before it could be read.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -7,6 +7,9 @@
 //! Nothing marks where a pipeline ends. But a client that waits for its replies cannot begin another
 //! until it has the end of them. So their last bytes are held back until the client pauses.
 //! A client that goes on sending without it has no pipelines, and repeats only unanswered commands.
+//!
+//! A command that waits for data has its connection closed. If its pipeline has written, it is
+//! first answered as if its time were up, or with an error if it has no limit.
 
 use std::time::Duration;
 

@@ -10,6 +10,9 @@
 //!
 //! An old copy of the directory may lie underneath. So each start on the disk draws an id, which goes in
 //! the note and in the directory's own list of its mount points. Only a copy with that list is used instead.
+//!
+//! A disk that is mounted over a running node is noted too, and forgotten a few seconds after it is
+//! unmounted, once the cluster is healthy. A node that stops sooner waits for it at its next start.
 
 use std::collections::BTreeSet;
 use std::fs::DirBuilder;

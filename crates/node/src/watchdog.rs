@@ -10,6 +10,11 @@
 //! Silence alone does not show that a loop is stuck. It may be in a long command or a rollback's undo,
 //! or waiting for a processor or for memory. So the supervisor asks the kernel what it is doing. The kernel
 //! cannot tell long work from a spin, so the worker also adds a fourth amount when it begins a [long_turn].
+//!
+//! With `--on-crash recover`, a worker is killed once its loop has for half a second been stopped,
+//! or asleep while no other thread runs, or in its own code within one turn. A long turn, or work
+//! in the kernel, may take 3 s of processor time. A wait for a processor or for memory does not
+//! count.
 
 use std::os::fd::OwnedFd;
 use std::path::Path;

@@ -7,6 +7,9 @@
 //! With two copies any disk may be used, since its shards are refilled. With one, whatever was written
 //! to an old disk would be gone when the node got its own back. So a disk in [`Doubt`] serves nothing,
 //! and is not stamped, which keeps the node's own disk on record.
+//!
+//! An operator can still accept such a disk. One that never heard of a shard's last commit is in
+//! doubt too, even with the right stamp, since it may be a copy that was made after the last start.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

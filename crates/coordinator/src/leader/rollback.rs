@@ -4,6 +4,17 @@
 //! Workers are asked to flush: to stop, and persist what they have. Every version that does not
 //! depend on a lost one then falls inside the greatest cut, and its sessions notice nothing. Under
 //! dense traffic everything depends on the failed shards, so nobody is waited for.
+//!
+//! 1. A shard *fails* when its worker is given up on, or comes back without its tail, or reports
+//!    that its disks have stalled for too long.
+//! 2. The workers that do not depend on it are asked to flush, for a bounded time.
+//! 3. The cut, the next world-line and the failed shards' absence are made durable, and announced.
+//! 4. Each worker undoes its versions above the cut, and serves again without waiting for the
+//!    others.
+//! 5. Once every worker has rolled back, lost its lease or been seen dead by its supervisor, the
+//!    old world-line is *fenced*. Only then is a session told of a loss.
+//! 6. A failed shard is loaded under a new epoch, by a node that has its log. It enters service
+//!    only after the fence, since until then its old owner may still answer reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -3,6 +3,16 @@
 //! Two questions are kept apart. Whether a worker may still be answering is one of safety, and its
 //! lease settles it. Whether to give up on it is one of policy: that costs players their last
 //! actions, so the more evidence there is of life, the longer the leader waits.
+//!
+//! | Still heard | So the worker is | Given up on after |
+//! | --- | --- | --- |
+//! | Its heartbeat | Behind a stalled link, in a long command, or wedged | 15 leases |
+//! | Word that its memory is being freed | Dead, and large | 15 leases from the last progress |
+//! | Its event loop, but too slowly for a lease | Behind a slow link | 5 leases, with two copies |
+//! | Only its supervisor | Being replaced | 3 leases, and 3 s at least |
+//! | Only its node's other workers | Paused | 3 leases |
+//! | Only its detours | Cut off from the leader's machine alone | 3 leases |
+//! | Nothing from its node | Dead, paused or cut off | 1 lease |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

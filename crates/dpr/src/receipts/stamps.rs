@@ -4,6 +4,11 @@
 //! goes back, so a new request's stamp is above every stamp that has expired, whatever any clock
 //! has said. To turn a stamp into an age, a shard notes now and then which stamp is current, and
 //! for how long the cluster has served.
+//!
+//! A receipt expires once its stamp has been out of date for the session TTL and a margin, so a
+//! token is always refused before its receipt can go. A shard remembers the newest stamp that it
+//! has dropped, and refuses unknown requests that are no newer. So expiry never runs a request
+//! twice.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -4,6 +4,9 @@
 //! A file that fails is not deleted, since the fault may have been in the reading. It becomes
 //! *suspect*: no recovery uses it, so the copy claims less when its stream reopens, and is
 //! refilled. The file then goes with the next prune, like any that a snapshot has replaced.
+//!
+//! A damaged copy never counts. While no copy is whole, the shard serves only reads, and the writes
+//! that it had already answered commit when the repair ends.
 
 use tidemark_dpr::probe::reached;
 

@@ -4,6 +4,10 @@
 //! Each copy goes at its own pace behind its own window, so a stalled one delays nothing. A block
 //! stays in memory until it is committed and every copy has synced it; past a bound, only until it
 //! is committed. A copy that then cannot continue is refilled with a fresh snapshot.
+//!
+//! With two copies the owner streams to three nodes, its own among them, and a position is
+//! persisted once any two can recover it. Every copy, busy or idle, is asked each second to list
+//! its files, and must find the names, sizes, inodes and times that it left.
 
 mod copy;
 mod retained;

@@ -3,6 +3,11 @@
 //! The monotonic clock stands still while a virtual machine is suspended, and the leader's runs on.
 //! Only the wall clock shows that gap. One that is set forward looks the same, so it only ends the
 //! lease early: the next renewal is measured from the new reading, and its grant gives a whole lease.
+//!
+//! A lease runs from when the worker asked for it, and is granted only after a round of the
+//! witnesses that began later. So a deposed leader grants nothing, and all its leases are over one
+//! lease after its successor's claim. A lapsed lease only stops a worker from answering, and costs
+//! no rollback.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -6,6 +6,10 @@
 //!
 //! Waiters that take what they find are woken one at a time, oldest first. A newcomer may pass them
 //! only if there is enough for everyone.
+//!
+//! The store sets one element aside for each waiter, so a request that would remove it is undone
+//! and deferred. That ends once the waiter has been silent for a while, or the request has waited
+//! many versions.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

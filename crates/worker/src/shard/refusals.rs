@@ -1,4 +1,11 @@
 //! Refusing a request so that no other attempt at it can run later, or be told something else.
+//!
+//! A refusal is made final in one of two ways. While the worker is only a little past its memory
+//! limit, a token's `OOM` gets a receipt like any reply. Beyond that there is no room for receipts,
+//! so the shard *closes* the request's stamp, and refuses every new write whose token is no newer.
+//!
+//! A run of several commands shares one bound on work. If it passes that, none of it has run, and
+//! its slot records the refusal. A gateway then sends the commands again one by one.
 
 use tidemark_command::Reply;
 use tidemark_dpr::probe::{planted, reached};

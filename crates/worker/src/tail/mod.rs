@@ -8,6 +8,12 @@
 //! A tail may always be lost, cleared or refused. The successor then covers less than its
 //! predecessor served, and the coordinator rolls back as it would for a lost machine.
 //!
+//! That happens if the tail is damaged or missing, if it filled up and what was uncommitted then
+//! still is, or if the node comes back with another number of workers. It also happens if too few
+//! copies take the tail's blocks, since an adopted shard has no data with which to refill one. A
+//! successor that dies passes the same tail on, but after three in a row the next is given an empty
+//! one.
+//!
 //! [`records`] are kept in a [`queue`], in the [`memory`] that the supervisor holds. One shard that
 //! cannot commit keeps everything after its records in the queue, so the queue is then compacted.
 

@@ -7,6 +7,11 @@
 //! An awaited version ends once the round is over and the version has had its *gap*. On a quiet
 //! cluster the gap is next to nothing, which makes this group commit. It grows with the load and
 //! with the length of rounds, until the workers' own timers come first and waiting costs nothing.
+//!
+//! `SESSION WAIT` with a time limit, `WAITAOF`, `RETRY`, a reply that is withheld until its commit
+//! and a message that has a subscriber all count as waiting. The client's word of it is only a
+//! hint: if it is lost, the timer seals. A large cluster, or one that uses relays, keeps to its
+//! timers.
 
 use std::time::Duration;
 

@@ -4,6 +4,9 @@
 //! shards *migrate* to quieter workers of the same node, and leave the hot one a core to itself.
 //! The *migration target* first preloads the load, while the owner serves. Then the owner leaves as it would
 //! for another node, and lets go of the files, and the migration target has only the last moments to replay.
+//!
+//! Nothing migrates during a backup, on a draining node, or under a memory limit, which a node's
+//! workers share evenly.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

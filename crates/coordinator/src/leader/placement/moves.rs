@@ -1,5 +1,11 @@
 //! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
 //! even the nodes out, or to get away from a bad disk.
+//!
+//! The new owner is first made a copy, and *preloads* a committed position from that while the old
+//! one still serves. The old one then stops, waits until all that it ran is committed and held by
+//! the new one, and releases the shard. The new one has pruned nothing meanwhile, so it replays
+//! only the rest. A preload is not waited for once half the shard's size has been written since it
+//! began.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

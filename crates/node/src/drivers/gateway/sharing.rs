@@ -2,6 +2,10 @@
 //!
 //! The multiplexer saves packets when several threads each have several commands running. Otherwise
 //! it only delays them.
+//!
+//! A thread keeps both kinds of link. Order never depends on which it uses, since a session has one
+//! request in flight. It reaches its own node's workers through shared memory, unless the node has
+//! more workers than cores or few files to spare.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
