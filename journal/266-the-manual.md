@@ -23,12 +23,12 @@ The same fact often stood in three places (`contract.md`, `gateway.md` and `mech
 | A step for one upgrade | `CHANGELOG.md` |
 
 **What we found.** We expected to move most of the 10,757 words of `mechanisms.md` into headers. Read beside the headers, constants and comments of the state machines, nearly all of it was there already, and clearer.
-Twenty headers gained about 1,000 words, such as the steps of a rollback and the table of when a worker is given up on. That comparison was made by reading, so a small rule may have been missed: both old pages are at b3ba1c0e.
+21 headers gained about 1,200 words, such as the steps of a rollback and the table of when a worker is given up on. That comparison was made by reading, so a small rule may have been missed: both old pages are at b3ba1c0e.
 
 The old page on performance gave Redis a peak of 2.06M a second, which [journal 190](190-redis-and-valkey-again.md) had already shown to understate it. The manual now gives 190's figures.
 
 **What was checked.** The tutorial was followed on a real cluster, and so were etcd's `enable-grpc-gateway` and the steps for its `NOSPACE` alarm. Every message, alert and metric that `monitoring.md` quotes was found in the code or in a scrape,
 and the settings' defaults were compared with `config.rs`. The other procedures were reworded and not run again, though `crates/cli/tests/procedures.rs` follows them. `.ci/links` keeps links and anchors whole.
 
-**The miss.** The manual has about 24,000 words by `wc -w`, or 21,000 without the tables' bars, and not 15,000. What is left is mostly look-up that users need and code cannot hold: the contract, 72 numbered promises, the
+**The miss.** The manual has 21,600 words by `wc -w`, or 19,600 without the tables' bars, and not 15,000. What is left is mostly look-up that users need and code cannot hold: the contract, 72 numbered promises, the
 remedies and the known issues. Cutting further would have lost facts. The part to read straight through (the README, tutorial, design, clients and tour) is about 7,000.
