@@ -30,5 +30,5 @@ The old page on performance gave Redis a peak of 2.06M a second, which [journal 
 **What was checked.** The tutorial was followed on a real cluster, and so were etcd's `enable-grpc-gateway` and the steps for its `NOSPACE` alarm. Every message, alert and metric that `monitoring.md` quotes was found in the code or in a scrape,
 and the settings' defaults were compared with `config.rs`. The other procedures were reworded and not run again, though `crates/cli/tests/procedures.rs` follows them. `.ci/links` keeps links and anchors whole.
 
-**The miss.** The manual has 21,600 words by `wc -w`, or 19,600 without the tables' bars, and not 15,000. What is left is mostly look-up that users need and code cannot hold: the contract, 72 numbered promises, the
+**The miss.** The manual has about 22,000 words by `wc -w`, or 20,000 without the tables' bars, and not 15,000. What is left is mostly look-up that users need and code cannot hold: the contract, 72 numbered promises, the
 remedies and the known issues. Cutting further would have lost facts. The part to read straight through (the README, tutorial, design, clients and tour) is about 7,000.

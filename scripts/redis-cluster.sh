@@ -31,7 +31,7 @@ pids() {
 
 start() {
     # `always` has Redis sync each write before it answers. That gain has no figure. Reply p99 was 14 ms
-    # at 0.25M operations a second (docs/performance.md; journal/39-the-first-measurements.md has an
+    # at 0.25M operations a second (journal 266c; journal/39-the-first-measurements.md has an
     # earlier run). No reason for the default is recorded. Choose it to compare with the durable
     # port.
     local masters=${1:-16} fsync=${2:-everysec} first=${3:-7000} i port

@@ -43,7 +43,7 @@ pub struct Shape {
     // journal/39-the-first-measurements.md has a run.
     pub state_ttl_s: u32,
     // With 16 realms, only one lost work when a worker was killed
-    // (journal/39-the-first-measurements.md), or four on a later build (docs/performance.md). It is
+    // (journal/39-the-first-measurements.md), or four on a later build (journal 266c). It is
     // off, at 1, because the main job's players all interact. Raise it to measure how well failures
     // are confined.
     pub realms: u32,
