@@ -19,9 +19,13 @@ use crate::report::{Outcome, Report};
 use crate::run::{self, Controls, ProcessorTimes, Settings};
 use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
-use crate::target::tokens::{Gateway, TokenLink};
+use crate::target::slots::Directory;
+use crate::target::tokens::{self, TokenLink};
 use crate::target::{Target, tasks};
 use crate::workload::{Action, Workload};
+
+/// How far the fast cluster port is above the session port.
+const CLUSTER_PORT_OFFSET: u16 = 6;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -107,6 +111,8 @@ enum ClientKind {
     Async,
     /// Token sessions over the Redis protocol, through the gateways
     Resp,
+    /// Token sessions over the Redis protocol, straight to the workers
+    Cluster,
 }
 
 #[derive(Debug, clap::Args)]
@@ -118,7 +124,7 @@ struct TargetArgs {
     /// Any gateway of a Tidemark cluster. Only --client resp sends it the load
     #[arg(long, value_name = "ADDRESS")]
     cluster: Option<String>,
-    /// Any node of a Redis Cluster
+    /// Any node of a Redis Cluster, or Tidemark's cluster port
     #[arg(long, value_name = "ADDRESS")]
     redis: Option<String>,
 }
@@ -173,6 +179,7 @@ impl Args {
             ClientKind::Async => (cores + 1) / 3,
             // Each thread that speaks to a gateway keeps one of the gateway's busy too.
             ClientKind::Resp => (cores + 1) * 2 / 9,
+            ClientKind::Cluster => (cores + 1) / 3,
         };
         let threads = self.threads.map_or(default.max(1), |threads| threads.get().into());
         Ok(Settings {
@@ -193,6 +200,20 @@ impl Args {
         }
         let cluster = up::open(self.dir().expect("one target is required"))?;
         Ok(cluster.machines.values().map(|machine| machine.address(Role::Gateway)).collect())
+    }
+
+    /// Where each thread's token sessions go.
+    fn directories(&self, threads: u32, password: Option<String>) -> Result<Vec<Directory>> {
+        let gateways = self.gateways()?;
+        if self.client == ClientKind::Cluster {
+            let seed = |it: &SocketAddr| {
+                SocketAddr::new(it.ip(), it.port().wrapping_add(CLUSTER_PORT_OFFSET))
+            };
+            let directory = Directory::of_cluster(gateways.iter().map(seed).collect(), password)?;
+            return Ok(vec![directory; threads as usize]);
+        }
+        let in_turn = gateways.into_iter().cycle().take(threads as usize);
+        Ok(in_turn.map(|gateway| Directory::of_one(gateway, password.clone())).collect())
     }
 
     fn restart(&self) -> Result<()> {
@@ -242,19 +263,18 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
             let client = tasks::connect(&options, settings.threads)?;
             run::run(&tidemark, |_| Ok(tasks::link(client.clone())), &settings, controls)
         }
-        ClientKind::Resp => {
-            ensure!(options.security.tls.is_none(), "--client resp does not speak TLS");
-            let (gateways, password) = (args.gateways()?, options.security.password);
-            let gateway = |lane: usize| Gateway {
-                address: gateways[lane % gateways.len()],
-                password: password.clone(),
-            };
-            let dial = |lane| gateway(lane).dial().map(Some);
-            let busy = (0..settings.threads as usize).map(dial).collect::<Result<Vec<_>>>()?;
-            let busy = Mutex::new(busy);
+        ClientKind::Resp | ClientKind::Cluster => {
+            ensure!(
+                options.security.tls.is_none(),
+                "--client resp and --client cluster do not speak TLS"
+            );
+            let directories = args.directories(settings.threads, options.security.password)?;
+            let routers = directories.into_iter().map(|it| tokens::router(it).map(Some));
+            let routers = Mutex::new(routers.collect::<Result<Vec<_>>>()?);
             let connect = |lane: usize| {
-                let commands = busy.lock().expect("no holder panics")[lane].take();
-                TokenLink::new(gateway(lane), commands.expect("a lane connects once"))
+                let router = routers.lock().expect("no holder panics")[lane].take();
+                let shards = tidemark.topology().shards();
+                TokenLink::new(router.expect("a lane connects once"), shards, lane)
             };
             run::run(&tidemark, connect, &settings, controls)
         }

@@ -6,9 +6,12 @@
 
 mod executor;
 pub mod native;
+mod pipe;
 pub mod redis;
 pub mod resp;
+mod router;
 mod session;
+pub mod slots;
 pub mod tasks;
 pub mod tokens;
 

@@ -1,62 +1,49 @@
-//! A Redis Cluster, batched as the native client batches: all that is due for a master, in one write.
+//! Any Redis Cluster, Tidemark's cluster ports included, through plain commands.
 //!
-//! Its slots must stay put during a run, and a broken connection ends it, since Redis cannot say
-//! what became of the commands in flight.
+//! A broken connection ends the run, since Redis cannot say what became of the commands in flight.
 
-use std::collections::VecDeque;
-use std::io::{self, Read, Write};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::{HashMap, VecDeque};
+use std::net::ToSocketAddrs;
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use anyhow::{Context, Result};
 use tidemark_client::{Answer, Replies};
-use tidemark_command::{Reply, SLOTS};
+use tidemark_command::{Command, SLOTS, slot_of};
 use tidemark_dpr::{Session, SessionId, ShardId};
 
-use super::resp::{self, Blocking};
-use super::{Completion, Link, Target};
+use super::resp;
+use super::router::{Outcome, Queue, Router};
+use super::slots::Directory;
+use super::{Completion, Link, TIMEOUT, Target};
 use crate::keys::Topology;
 
-const READ_BYTES: usize = 256 << 10;
-
 pub struct Redis {
-    masters: Vec<SocketAddr>,
-    password: Option<String>,
+    directory: Directory,
+    /// A shard is what one master had at the start.
     topology: Topology,
+    /// A slot of each shard, for the commands that have no key.
+    first_slots: Vec<u16>,
 }
 
 impl Redis {
     /// Asks the node at `address` which master owns each slot.
     pub fn new(address: &str, password: Option<String>) -> Result<Redis> {
-        let asked = address.to_socket_addrs()?.next().context("no such address")?;
-        let mut node = Blocking::dial(asked, password.as_deref())?;
-        let [Reply::Array(ranges)] = &node.ask_many(&[b"CLUSTER", b"SLOTS"], 1)?[..] else {
-            bail!("CLUSTER SLOTS gave no list");
-        };
-        let (mut masters, mut owners) = (Vec::new(), vec![None; SLOTS]);
-        for range in ranges {
-            let (slots, master) = slot_range(range, asked).context("CLUSTER SLOTS is malformed")?;
-            let known = masters.iter().position(|&known| known == master);
-            owners[slots].fill(Some(ShardId(known.unwrap_or(masters.len()) as u16)));
-            masters.extend(known.is_none().then_some(master));
+        let directory = Directory::of_cluster(address.to_socket_addrs()?.collect(), password)?;
+        let (mut masters, mut first_slots) = (Vec::new(), Vec::new());
+        let mut owners = vec![None; SLOTS];
+        for (slots, master) in directory.runs().iter() {
+            let shard = masters.iter().position(|known| known == master).unwrap_or_else(|| {
+                masters.push(*master);
+                first_slots.push(*slots.start());
+                masters.len() - 1
+            });
+            slots.clone().for_each(|slot| owners[usize::from(slot)] = Some(ShardId(shard as u16)));
         }
         let owners = owners.into_iter().collect::<Option<_>>();
         let owners = owners.context("some slots have no master; finish creating the cluster")?;
-        Ok(Redis { masters, password, topology: Topology::new(owners) })
+        Ok(Redis { directory, topology: Topology::new(owners), first_slots })
     }
-}
-
-fn slot_range(range: &Reply, asked: SocketAddr) -> Option<(std::ops::Range<usize>, SocketAddr)> {
-    use Reply::{Array, Bulk, Int};
-    let Array(fields) = range else { return None };
-    let [Int(first), Int(last), Array(master), ..] = &fields[..] else { return None };
-    let [Bulk(host), Int(port), ..] = &master[..] else { return None };
-    // A node that has met no other does not know its own address.
-    let ip = if host.is_empty() { asked.ip() } else { str::from_utf8(host).ok()?.parse().ok()? };
-    let is_sane = 0 <= *first && first <= last && *last < SLOTS as i64;
-    is_sane.then(|| (*first as usize..*last as usize + 1, SocketAddr::new(ip, *port as u16)))
 }
 
 impl Target for Redis {
@@ -68,87 +55,58 @@ impl Target for Redis {
     }
 
     fn connect<T: Send>(&self) -> Result<RedisLink<T>> {
-        let (poll, mut masters) = (Poll::new()?, Vec::new());
-        for (index, address) in self.masters.iter().enumerate() {
-            let stream = Blocking::dial(*address, self.password.as_deref())?.into_nonblocking()?;
-            let mut stream = TcpStream::from_std(stream);
-            poll.registry().register(&mut stream, Token(index), Interest::READABLE)?;
-            masters.push(Master {
-                stream,
-                output: VecDeque::new(),
-                input: Vec::new(),
-                calls: VecDeque::new(),
-            });
-        }
-        let (events, scratch) = (Events::with_capacity(masters.len()), vec![0; READ_BYTES]);
-        Ok(RedisLink { poll, events, masters, done: VecDeque::new(), scratch, encoded: Vec::new() })
+        Ok(RedisLink {
+            router: Router::new(self.directory.clone(), TIMEOUT)?,
+            first_slots: self.first_slots.clone(),
+            runs: HashMap::new(),
+            runs_begun: 0,
+            done: VecDeque::new(),
+        })
     }
 }
 
 /// Every queue here holds at most one entry for each session.
 pub struct RedisLink<T> {
-    poll: Poll,
-    events: Events,
-    masters: Vec<Master<T>>,
+    router: Router<Call<T>>,
+    first_slots: Vec<u16>,
+    runs: HashMap<u64, Run<T>>,
+    runs_begun: u64,
     done: VecDeque<Completion<Session, T>>,
-    scratch: Vec<u8>,
-    encoded: Vec<u8>,
 }
 
-struct Master<T> {
-    stream: TcpStream,
-    output: VecDeque<u8>,
-    input: Vec<u8>,
-    /// Unanswered, oldest first, each with its number of commands.
-    calls: VecDeque<(Session, u32, T)>,
+enum Call<T> {
+    Lone(Session, T),
+    OfRun { run: u64, place: usize },
 }
 
-impl<T> Master<T> {
-    /// What the socket will not take waits for a later turn.
-    fn write(&mut self) -> Result<()> {
-        while !self.output.is_empty() {
-            match self.stream.write(self.output.as_slices().0) {
-                Ok(length) => drop(self.output.drain(..length)),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error).context("lost a connection to Redis"),
-            }
-        }
-        self.output.clear();
-        Ok(())
-    }
+/// Several commands of one session. Their slots may have moved apart, so each is routed alone.
+struct Run<T> {
+    session: Session,
+    tag: T,
+    /// In the order in which they came.
+    replies: Vec<u8>,
+    /// Where each command's reply is among them.
+    places: Vec<Range<usize>>,
+    owed: u32,
+}
 
-    fn read(&mut self, scratch: &mut [u8]) -> Result<()> {
-        loop {
-            let length = match self.stream.read(scratch) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                read => read.context("lost a connection to Redis")?,
-            };
-            ensure!(length > 0, "Redis closed a connection");
-            self.input.extend_from_slice(&scratch[..length]);
-            if length < scratch.len() {
-                return Ok(());
-            }
-        }
+impl<T> RedisLink<T> {
+    /// Sends the first of `commands`, and gives the rest.
+    #[inline(always)]
+    fn send<'a>(&mut self, shard: ShardId, commands: &'a [u8], call: Call<T>) -> &'a [u8] {
+        let (command, rest) = Command::parse(commands).expect("the generator's own command");
+        let slot = command.keys().next().map_or(self.first_slots[shard.index()], slot_of);
+        self.router.send((slot, Queue::Commands), call, |_, out| {
+            resp::write_header(1 + command.args().len(), out);
+            resp::write_command(command, out);
+        });
+        rest
     }
+}
 
-    /// Completes the calls whose replies have all arrived.
-    fn complete(&mut self, done: &mut VecDeque<Completion<Session, T>>) -> Result<()> {
-        let (mut used, mut ends) = (0, Vec::with_capacity(self.calls.len().min(256)));
-        let mut replies = Vec::with_capacity(self.input.len());
-        for &(_, count, _) in &self.calls {
-            let read = resp::read_replies(&self.input[used..], count as usize, &mut replies)?;
-            let Some(length) = read else { break };
-            used += length;
-            ends.push(replies.len());
-        }
-        self.input.drain(..used);
-        let mut start = 0;
-        for ((session, _, tag), end) in self.calls.drain(..ends.len()).zip(ends) {
-            let replies = Replies::from_slice(&replies[std::mem::replace(&mut start, end)..end]);
-            done.push_back(Completion { session, tag, result: Ok(Answer { at: None, replies }) });
-        }
-        Ok(())
-    }
+fn answered<T>(session: Session, tag: T, replies: &[u8]) -> Completion<Session, T> {
+    let result = Ok(Answer { at: None, replies: Replies::from_slice(replies) });
+    Completion { session, tag, result }
 }
 
 impl<T> Link<T> for RedisLink<T> {
@@ -158,30 +116,50 @@ impl<T> Link<T> for RedisLink<T> {
         Session::new(SessionId(0))
     }
 
+    fn reserve(&mut self, sessions: usize) {
+        self.router.reserve(sessions);
+    }
+
     #[inline]
     fn submit(&mut self, session: Session, shard: ShardId, commands: &[u8], count: u32, tag: T) {
-        self.encoded.clear();
-        resp::write_commands(commands, &mut self.encoded);
-        let master = &mut self.masters[shard.index()];
-        master.output.extend(&self.encoded);
-        master.calls.push_back((session, count, tag));
+        if count == 1 {
+            self.send(shard, commands, Call::Lone(session, tag));
+            return;
+        }
+        self.runs_begun += 1;
+        let (run, places) = (self.runs_begun, vec![0..0; count as usize]);
+        self.runs.insert(run, Run { session, tag, replies: Vec::new(), places, owed: count });
+        let mut rest = commands;
+        for place in 0..count as usize {
+            rest = self.send(shard, rest, Call::OfRun { run, place });
+        }
     }
 
     /// Redis has nothing to wait for.
     fn wait_committed(&mut self, session: Session, tag: T) {
-        let result = Ok(Answer::default());
-        self.done.push_back(Completion { session, tag, result });
+        self.done.push_back(answered(session, tag, &[]));
     }
 
     fn turn(&mut self, timeout: Duration) -> Result<()> {
-        self.masters.iter_mut().try_for_each(Master::write)?;
-        resp::poll_precisely(&mut self.poll, &mut self.events, timeout)?;
-        for event in &self.events {
-            let master = &mut self.masters[event.token().0];
-            master.read(&mut self.scratch)?;
-            master.complete(&mut self.done)?;
-        }
-        Ok(())
+        self.router.turn(timeout, |Outcome { call, reply, .. }| {
+            let reply = reply.context("lost a connection with commands in flight")?;
+            match call {
+                Call::Lone(session, tag) => self.done.push_back(answered(session, tag, reply)),
+                Call::OfRun { run: number, place } => {
+                    let run = self.runs.get_mut(&number).expect("it is still owed a reply");
+                    run.places[place] = run.replies.len()..run.replies.len() + reply.len();
+                    run.replies.extend_from_slice(reply);
+                    run.owed -= 1;
+                    if run.owed == 0 {
+                        let run = self.runs.remove(&number).expect("it was just seen");
+                        let replies = run.places.into_iter().map(|place| &run.replies[place]);
+                        let replies = replies.collect::<Vec<_>>().concat();
+                        self.done.push_back(answered(run.session, run.tag, &replies));
+                    }
+                }
+            }
+            Ok(())
+        })
     }
 
     #[inline]
@@ -195,6 +173,6 @@ impl<T> Link<T> for RedisLink<T> {
     }
 
     fn workers(&mut self) -> usize {
-        self.masters.len()
+        self.router.servers()
     }
 }

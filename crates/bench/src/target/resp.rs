@@ -19,10 +19,19 @@ pub struct Blocking(TcpStream);
 
 impl Blocking {
     pub fn dial(address: SocketAddr, password: Option<&str>) -> Result<Blocking> {
-        let stream =
-            TcpStream::connect(address).with_context(|| format!("cannot reach {address}"))?;
+        Blocking::dial_within(address, password, BLOCKING_TIMEOUT)
+    }
+
+    /// Connecting, and each read, may take `timeout`.
+    pub fn dial_within(
+        address: SocketAddr,
+        password: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Blocking> {
+        let stream = TcpStream::connect_timeout(&address, timeout)
+            .with_context(|| format!("cannot reach {address}"))?;
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(BLOCKING_TIMEOUT))?;
+        stream.set_read_timeout(Some(timeout))?;
         let mut connection = Blocking(stream);
         if let Some(password) = password {
             connection.ask_many(&[b"AUTH", password.as_bytes()], 1)?;
@@ -61,10 +70,6 @@ impl Blocking {
         };
         (0..count).map(decode).collect()
     }
-
-    pub fn into_nonblocking(self) -> io::Result<TcpStream> {
-        self.0.set_nonblocking(true).map(|()| self.0)
-    }
 }
 
 /// mio rounds a timeout up to a millisecond, which would be charged to the server as latency.
@@ -84,14 +89,11 @@ pub fn poll_precisely(poll: &mut Poll, events: &mut Events, timeout: Duration) -
     }
 }
 
-pub fn write_commands(mut commands: &[u8], out: &mut Vec<u8>) {
-    while !commands.is_empty() {
-        let (command, rest) = Command::parse(commands).expect("the generator's own command");
-        write_header(1 + command.args().len(), out);
-        write_bulk(command.spec().name.as_bytes(), out);
-        command.args().for_each(|arg| write_bulk(arg, out));
-        commands = rest;
-    }
+/// Writes a command's words, which the caller has counted in a header.
+#[inline(always)]
+pub fn write_command(command: Command, out: &mut Vec<u8>) {
+    write_bulk(command.spec().name.as_bytes(), out);
+    command.args().for_each(|arg| write_bulk(arg, out));
 }
 
 /// Writes `head`, and then a chain as one command.
@@ -213,7 +215,7 @@ mod tests {
     fn a_command_keeps_its_arguments() {
         let (mut command, mut out) = (Vec::new(), Vec::new());
         encode_command(&mut command, &[b"GET", b"k"]);
-        write_commands(&command, &mut out);
-        assert_eq!(out, b"*2\r\n$3\r\nget\r\n$1\r\nk\r\n");
+        write_command(Command::parse(&command).unwrap().0, &mut out);
+        assert_eq!(out, b"$3\r\nget\r\n$1\r\nk\r\n");
     }
 }
