@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # A Redis Cluster on loopback, for `tidemark bench --redis 127.0.0.1:PORT`.
 #
-#   scripts/redis-cluster.sh start DIR [MASTERS=16] [everysec|always] [PORT=7000]
+#   scripts/redis-cluster.sh start DIR [MASTERS=16] [everysec|always|never] [PORT=7000] [SERVER=redis-server [OPTION…]]
 #   scripts/redis-cluster.sh stop DIR      ends the masters that `start` began; their files stay
 #
 # Masters listen on PORT, PORT+1, … and gossip on as many ports after those. They own equal runs of slots.
-# To confine them to some cores, run `start` under taskset.
+# With `never` they write no log at all. To confine them to some cores, run `start` under taskset.
 set -euo pipefail
 
 fail() { echo "error: $*" >&2; exit 1; }
@@ -34,16 +34,20 @@ start() {
     # at 0.25M operations a second (journal 266c; journal/39-the-first-measurements.md has an
     # earlier run). No reason for the default is recorded. Choose it to compare with the durable
     # port.
-    local masters=${1:-16} fsync=${2:-everysec} first=${3:-7000} i port
-    [[ $fsync == everysec || $fsync == always ]] || fail "fsync is everysec or always, not $fsync"
+    local masters=${1:-16} fsync=${2:-everysec} first=${3:-7000} server=${4:-redis-server} log i port
+    case $fsync in
+    everysec | always) log=(--appendonly yes --appendfsync "$fsync") ;;
+    never) log=(--appendonly no) ;;
+    *) fail "fsync is everysec, always or never, not $fsync" ;;
+    esac
     [[ -z $(ls -A "$dir") ]] || fail "$dir is not empty; stop any cluster in it, and remove it"
     trap stop EXIT
     for ((i = 0; i < masters; i++)); do
         port=$((first + i))
         mkdir "$dir/$port"
-        (cd "$dir/$port" && exec redis-server --bind 127.0.0.1 --port "$port" --cluster-enabled yes \
+        (cd "$dir/$port" && exec "$server" --bind 127.0.0.1 --port "$port" --cluster-enabled yes \
             --cluster-port $((port + masters)) \
-            --appendonly yes --appendfsync "$fsync" --save '' >redis.log 2>&1 </dev/null) &
+            "${log[@]}" --save '' "${@:5}" >redis.log 2>&1 </dev/null) &
         echo $! >>"$dir/pids"
         # Anything else that already listens there is left alone.
         await says "$port" "process_id:$!"$'\r' INFO server
