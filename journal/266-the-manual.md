@@ -31,4 +31,4 @@ The old page on performance gave Redis a peak of 2.06M a second, which [journal 
 and the settings' defaults were compared with `config.rs`. The other procedures were reworded and not run again, though `crates/cli/tests/procedures.rs` follows them. `.ci/links` keeps links and anchors whole.
 
 **The miss.** The manual has about 22,000 words by `wc -w`, or 20,000 without the tables' bars, and not 15,000. What is left is mostly look-up that users need and code cannot hold: the contract, 72 numbered promises, the
-remedies and the known issues. Cutting further would have lost facts. The part to read straight through (the README, tutorial, design, clients and tour) is about 7,000.
+remedies and the known issues. Cutting further would have lost facts. The part to read straight through (the README, tutorial, design, clients and tour) is about 7,700.
