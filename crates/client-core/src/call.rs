@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use smallvec::SmallVec;
-use tidemark_dpr::{Edge, Rollback, Session, ShardId, Stamp, Time, WorldLine};
+use tidemark_dpr::{RanAt, Rollback, Session, ShardId, Stamp, Time, WorldLine};
 use tidemark_proto::{BadToken, Point};
 
 /// A session, and the furthest point that it has seen under other views than this core's.
@@ -83,7 +83,7 @@ pub type Replies = SmallVec<[u8; 24]>;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Answer {
     /// Where the operations ran.
-    pub at: Option<Edge>,
+    pub at: Option<RanAt>,
     /// One encoded reply for each command.
     pub replies: Replies,
 }

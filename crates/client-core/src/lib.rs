@@ -16,6 +16,7 @@ mod late_answers;
 mod listener;
 mod lists;
 mod meter;
+mod mirrors;
 mod peers;
 mod probes;
 mod requests;
@@ -36,6 +37,7 @@ use late_answers::LateAnswers;
 pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
+use mirrors::Mirrored;
 use peers::Peers;
 use probes::Probes;
 use siphasher::sip128::SipHasher24;
@@ -45,7 +47,8 @@ use suspensions::Suspensions;
 use table::{Goal, Key, Kind, Run, Table, Until};
 use tidemark_command::chain;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{ClientId, Edge, Now, Session, SessionId, ShardId, Stamp, Time};
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{ClientId, Now, Part, RanAt, Seq, Session, SessionId, ShardId, Stamp, Time};
 use tidemark_proto::{
     ClientToWorker, Encoded, Event, Frame, FrameError, Frames, Link, Links, MAX_REQUEST_BYTES,
     Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
@@ -72,6 +75,8 @@ pub struct Core<T> {
     /// By shard. Empty until there is a view.
     lanes: Vec<Lane>,
     lane_nodes: Nodes,
+    /// By shard, as the lanes are.
+    mirrored: Vec<Mirrored>,
     pauses: BTreeSet<(Time, ShardId)>,
     parked: Groups<Until>,
     /// When the oldest deferred request of each shard is next sent again.
@@ -109,6 +114,7 @@ impl<T> Core<T> {
             table: Table::new(),
             lanes: Vec::new(),
             lane_nodes: Nodes::default(),
+            mirrored: Vec::new(),
             pauses: BTreeSet::new(),
             parked: Groups::new(),
             turn_at: None,
@@ -447,7 +453,7 @@ impl<T> Core<T> {
     /// The tag, session and commands of the completion at the front, and where they ran, if they
     /// did.
     #[inline]
-    pub fn peek_executed(&mut self) -> Option<(&T, &Session, &[u8], Edge)> {
+    pub fn peek_executed(&mut self) -> Option<(&T, &Session, &[u8], RanAt)> {
         let (key, result) = self.completions.front()?;
         let at = result.as_ref().ok()?.at?;
         let (pending, commands) = self.table.with_commands(*key);
@@ -569,6 +575,9 @@ impl<T> Core<T> {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
                     WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
+                    WorkerToClient::Mirrored(worldline, shard, through) => {
+                        self.handle_mirrored(now, worldline, shard, through);
+                    }
                     other => check_not_refused(other)?,
                 }
             }
@@ -626,7 +635,17 @@ impl<T> Core<T> {
 
     fn handle_news(&mut self, now: Time, news: News) {
         let view = self.subscription.view.as_ref().expect("news is of it");
-        self.meter.follow(now, &view.frontier);
+        self.meter.follow(now, &view.frontier, &self.mirrored);
+        if (news.has_worldline && !planted("an acknowledgement outlives its world-line"))
+            || news.has_era
+        {
+            self.mirrored.clear();
+        }
+        self.mirrored.resize_with(view.layout.shards.len(), Mirrored::default);
+        if !view.streams.is_empty() {
+            let committed = self.mirrored.iter_mut().zip(view.frontier.cut.versions());
+            committed.for_each(|(it, &through)| it.note_committed(through));
+        }
         if news.has_worldline || news.has_era {
             self.late_answers = LateAnswers::default();
         }
@@ -640,7 +659,12 @@ impl<T> Core<T> {
         let woken = self.parked.take_from(Until::Decided, |until| match until {
             Until::Decided => news.has_worldline || news.has_fence || news.has_era,
             Until::Committed(shard, version) => {
-                news.has_worldline || news.has_era || cut.covers(shard, version)
+                news.has_worldline
+                    || news.has_era
+                    || cut.reaches(shard, Seq { version, part: Part::ANY })
+            }
+            Until::Mirrored(shard, version, part) => {
+                news.has_worldline || news.has_era || cut.reaches(shard, Seq { version, part })
             }
             Until::Confirmed(_) | Until::Closed(..) => false,
             Until::Turn(..) => news.has_worldline,

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::{Cut, Edge, Frontier, Recovery, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{Cut, Edge, Frontier, RanAt, Recovery, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{Lost, Readings};
 
+use super::mirrors::Mirrored;
 use super::table::Key;
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -33,7 +34,7 @@ pub struct Meter {
     samples: u32,
     /// By the index of their keys.
     awaiting_reply: BTreeMap<usize, Sample>,
-    awaiting_commit: Vec<(Edge, Sample)>,
+    awaiting_commit: Vec<(RanAt, Sample)>,
     /// Every answer that is counted here was given in this world-line.
     worldline: WorldLine,
     /// By shard, the version of its latest answer, and how many operations it has answered in it.
@@ -65,7 +66,7 @@ impl Meter {
 
     /// A timed request has its result. `at` is where it ran, if it did.
     #[cold]
-    pub fn finish(&mut self, now: Time, key: Key, at: Option<Edge>) {
+    pub fn finish(&mut self, now: Time, key: Key, at: Option<RanAt>) {
         let sample = self.awaiting_reply.remove(&key.index()).expect("it was started");
         self.readings.reply.observe(now - sample.since, sample.weight);
         self.awaiting_commit.extend(at.map(|at| (at, Sample { since: now, ..sample })));
@@ -82,13 +83,13 @@ impl Meter {
     }
 
     /// Must hear of a new world-line before any answer from it is counted.
-    pub fn follow(&mut self, now: Time, frontier: &Frontier) {
+    pub fn follow(&mut self, now: Time, frontier: &Frontier, mirrored: &[Mirrored]) {
         if let Some(cut) = frontier.cut_of(self.worldline) {
             self.commit(now, cut);
         }
         if self.worldline != frontier.worldline {
             if let Some(recovery) = frontier.recoveries.get(&self.worldline) {
-                let lost = self.lost_in(recovery);
+                let lost = self.lost_in(recovery, mirrored);
                 self.lost.extend((lost != Lost::default()).then_some((self.worldline, lost)));
             }
             self.awaiting_commit.clear();
@@ -101,19 +102,23 @@ impl Meter {
 
     fn commit(&mut self, now: Time, cut: &Cut) {
         self.earlier.retain(|(at, _)| !cut.covers(at.shard, at.version));
-        let is_committed = |(at, _): &mut (Edge, Sample)| cut.covers(at.shard, at.version);
+        let is_committed = |(at, _): &mut (RanAt, Sample)| at.is_in(cut);
         for (_, sample) in self.awaiting_commit.extract_if(.., is_committed) {
             self.readings.commit.observe(now - sample.since, sample.weight);
         }
     }
 
-    fn lost_in(&self, recovery: &Recovery) -> Lost {
+    fn lost_in(&self, recovery: &Recovery, mirrored: &[Mirrored]) -> Lost {
         let latest = ShardId::all(self.latest.len()).zip(&self.latest);
         let latest = latest.map(|(shard, &(version, count))| (Edge { shard, version }, count));
         let all = self.earlier.iter().copied().chain(latest);
         let mut lost = Lost::default();
-        for (at, count) in all.filter(|(at, _)| !recovery.cut.covers(at.shard, at.version)) {
+        for (at, count) in all.filter(|&(at, _)| !RanAt::from(at).is_in(&recovery.cut)) {
             lost.count(recovery.has_failed(at.shard), count);
+        }
+        for shard in recovery.cut.held() {
+            let known = mirrored.get(shard.index());
+            lost.count(true, known.map_or(0, |it| it.answered_past(shard, &recovery.cut)));
         }
         lost
     }

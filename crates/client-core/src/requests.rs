@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
-    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, SessionId, ShardId, Standing, Time,
-    Version,
+    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Part, RanAt, SessionId, ShardId,
+    Standing, Time, Version,
 };
 use tidemark_proto::{ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
@@ -30,7 +30,7 @@ impl<T> Core<T> {
     #[inline]
     pub(super) fn advance(&mut self, now: Time, key: Key) {
         let Some(view) = &self.subscription.view else { return self.park(key, Until::Decided) };
-        let Pending { session, seen, goal, deadline, .. } = &mut self.table[key];
+        let Pending { session, seen, goal, .. } = &mut self.table[key];
         if seen.is_some_and(|seen| view.eras.lack(seen)) {
             let failure = goal.unless_it_may_have_run(Failure::OtherHistory);
             return self.complete(key, Err(failure));
@@ -55,6 +55,23 @@ impl<T> Core<T> {
                 return self.complete(key, Err(failure));
             }
         }
+        if session.last_part() != Part::ANY && matches!(goal, Goal::Run(_)) {
+            return self.advance_once_mirrored(now, key);
+        }
+        self.advance_current(now, key);
+    }
+
+    #[inline(never)]
+    fn advance_once_mirrored(&mut self, now: Time, key: Key) {
+        if !self.awaits_mirror(now, key) {
+            self.advance_current(now, key);
+        }
+    }
+
+    /// The rest of [`advance`](Self::advance), for a session that may go on.
+    #[inline(always)]
+    fn advance_current(&mut self, now: Time, key: Key) {
+        let Pending { session, goal, deadline, .. } = &mut self.table[key];
         let run = match (goal, session.after()) {
             (Goal::Run(run), _) => run,
             (Goal::Commit, Some(newest)) => return self.await_commit(now, key, newest),
@@ -114,7 +131,7 @@ impl<T> Core<T> {
             let operations = pending.run().operations.into();
             pending.session.record(at, operations, now);
             pending.session.catch_up(frontier);
-            self.complete(key, Ok(Answer { at: Some(at), replies: held.replies }));
+            self.complete(key, Ok(Answer { at: Some(at.into()), replies: held.replies }));
         } else if held.worldline == frontier.worldline {
             pending.run().held = Some(held);
             self.await_commit(now, key, at);
@@ -187,7 +204,14 @@ impl<T> Core<T> {
     /// `body_onward` is the reply's body, with whatever follows it in the buffer.
     #[inline(always)]
     pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: Reply, body_onward: &[u8]) {
-        let Reply { worldline, shard, slot, serial, outcome, body } = reply;
+        let Reply { worldline, shard, slot, serial, mut outcome, mut body } = reply;
+        let mut part = Part::ANY;
+        if let Outcome::Streamed(version) = outcome {
+            let Some(split) = self.take_parts(now, (worldline, shard, version), body) else {
+                return;
+            };
+            (outcome, (body, part)) = (Outcome::Ran(version), split);
+        }
         let Some(lane) = self.lanes.get_mut(shard.index()) else { return };
         let Some(key) = lane.holder(slot) else { return };
         let Pending { session, goal: Goal::Run(run), place, .. } = &mut self.table[key] else {
@@ -234,14 +258,17 @@ impl<T> Core<T> {
                 self.advance_held(now, key);
             }
             Outcome::Ran(version) if run.asks_last_change => {
-                let at = (version != Version(0)).then_some(Edge { shard, version });
+                let at = (version != Version(0)).then_some(RanAt { shard, version, part });
                 self.answer(key, at, body.len(), body_onward);
             }
             Outcome::Ran(version) => {
-                let at = Edge { shard, version };
-                session.record(at, run.operations.into(), now);
-                self.meter.count(at, run.operations);
-                if body.len() > INLINE_REPLIES_BYTES && run.kind == Kind::Native {
+                let (at, &mut Run { operations, kind, .. }) = (RanAt { shard, version, part }, run);
+                session.record_in(at.edge(), part, operations.into(), now);
+                self.meter.count(at.edge(), operations);
+                if part != Part::ANY {
+                    self.count_in_part(at, operations);
+                }
+                if body.len() > INLINE_REPLIES_BYTES && kind == Kind::Native {
                     self.note_kept(now, shard, slot);
                     if body.len() >= LARGE_REPLIES_BYTES {
                         self.links.send(link, &ClientToWorker::Received { shard, slot, serial });
@@ -264,6 +291,7 @@ impl<T> Core<T> {
                 self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
             }
             Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
+            Outcome::Streamed(_) => unreachable!("its parts have been taken off"),
         }
         self.pump(now, shard);
         if let Some(queue) = queue {
@@ -377,6 +405,7 @@ impl<T> Core<T> {
     /// Gives up on the replies to all that is in flight to a shard.
     pub(super) fn recall(&mut self, now: Time, shard: ShardId) {
         self.waiters.wake_all(shard);
+        self.mirrored[shard.index()].forget_question();
         let lane = &mut self.lanes[shard.index()];
         for slot in lane.slots() {
             let Some(key) = lane.holder(slot) else { continue };
@@ -508,7 +537,7 @@ impl<T> Core<T> {
 
     /// The replies are the first `length` of `bytes`.
     #[inline(always)]
-    fn answer(&mut self, key: Key, at: Option<Edge>, length: usize, bytes: &[u8]) {
+    fn answer(&mut self, key: Key, at: Option<RanAt>, length: usize, bytes: &[u8]) {
         self.retire(key, at);
         // A copy of fixed size costs no call, and no branch on the length.
         let replies = match bytes.first_chunk() {
@@ -533,7 +562,7 @@ impl<T> Core<T> {
 
     /// Frees what an entry holds, now that it has a result. `at` is where it ran, if it did.
     #[inline(always)]
-    fn retire(&mut self, key: Key, at: Option<Edge>) {
+    fn retire(&mut self, key: Key, at: Option<RanAt>) {
         let Pending { deadline, goal, .. } = &self.table[key];
         if let Some(deadline) = *deadline {
             self.deadlines.remove(deadline, key);

@@ -61,8 +61,10 @@ impl Suspensions {
             let missed = if age >= self.since(now) { self.length } else { Duration::ZERO };
             (first, edge, age.saturating_add(missed))
         });
-        *session =
+        let mut aged =
             Session::restore(session.id(), session.worldline(), session.issued(), spans, now);
+        aged.restore_last_part(session.last_part());
+        *session = aged;
     }
 
     /// It is rounded as a reply's age is, so no reply from before the gain is younger than this.

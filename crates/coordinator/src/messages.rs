@@ -96,6 +96,14 @@ impl Coordinator {
                 leader.handle_hears_more(now, node)
             }
             (NodeToCoordinator::HearsMore(_), Role::Standby(_)) => {}
+            (NodeToCoordinator::RecordStreams(streams), Role::Leader(leader)) => {
+                leader.handle_new_streams(streams);
+            }
+            (NodeToCoordinator::Offers(offers), Role::Leader(leader)) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    leader.handle_offers(now, join.worker, offers);
+                }
+            }
             (NodeToCoordinator::GetView, Role::Leader(leader)) => {
                 leader.handle_get_view(link, &mut self.links);
             }

@@ -61,6 +61,8 @@ const UPTIME: &str = "uptime";
 const CLOCK_DATED: [&str; 2] = ["watched", "dated-era"];
 /// Only one that has heard of lost operations writes this.
 const LOST: &str = "lost-operations";
+/// Only one whose workers have had mirrors has this.
+const STREAMS: &str = "streams";
 /// Only a shared store has this. It names its coordinator too, since an earlier release leaves it behind.
 const LEADER_ADDRESS: &str = "leader-address";
 /// Only 496776a wrote these, and a claim deletes them.
@@ -195,6 +197,7 @@ impl Record {
             frontier: Frontier::new(shards),
             restore: None,
             restored: None,
+            streams: Default::default(),
             eras: Default::default(),
             uptime: Uptime::default(),
         };
@@ -248,6 +251,8 @@ impl Record {
         let eras = if has_eras { read(contents, ERAS)? } else { Eras::default() };
         let has_uptime = contents.entries.contains_key(UPTIME);
         let uptime = if has_uptime { read(contents, UPTIME)? } else { Uptime::default() };
+        let has_streams = contents.entries.contains_key(STREAMS);
+        let streams = if has_streams { read(contents, STREAMS)? } else { BTreeMap::new() };
         let revision = contents.revision;
         let view = View {
             revision,
@@ -260,6 +265,7 @@ impl Record {
             restored,
             eras,
             uptime,
+            streams,
         };
         let has_mark = contents.entries.contains_key(MARK);
         let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
@@ -396,6 +402,7 @@ impl Record {
             entry(DISKS, &marking.disks),
             entry(LINEAGE, lineage),
         ]);
+        entries.extend((!view.streams.is_empty()).then(|| entry(STREAMS, &view.streams)));
         entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
         entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
         entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
@@ -405,7 +412,8 @@ impl Record {
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT].contains(&name.as_str())
+            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT, STREAMS]
+                .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
                 || name.starts_with(RECOVERY_PREFIX))
@@ -437,6 +445,9 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::Restore(_) | Change::Restored(_))) {
         swap.puts.extend([entry(RESTORE, &view.restore), entry(RESTORED, &view.restored)]);
     }
+    if changes.iter().any(|change| matches!(change, Change::Streams(_))) {
+        swap.puts.push(entry(STREAMS, &view.streams));
+    }
     for change in changes {
         match change {
             Change::RolledBack(ended, recovery) => {
@@ -448,6 +459,7 @@ pub(super) fn write(
             Change::Cut(_)
             | Change::Node(..)
             | Change::Shard(..)
+            | Change::Streams(_)
             | Change::Restore(_)
             | Change::Restored(_) => {}
         }

@@ -146,6 +146,8 @@ impl Rewind {
         // this key, and the next leader draws another.
         record.sealed_key = Some(SealedKey::default());
         view.frontier.recoveries.clear();
+        // A held shard is loaded up to its partial block, which then stands for the whole version.
+        view.frontier.cut = view.frontier.cut.rounded_up();
         for (placement, &position) in view.layout.shards.iter_mut().zip(&record.positions) {
             placement.epoch.0 += turns;
             (placement.phase, placement.migration_target) = (Phase::Loading(position), None);

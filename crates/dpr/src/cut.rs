@@ -1,6 +1,7 @@
 //! The commit point, and the history of rollbacks that sessions are judged by.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
@@ -13,10 +14,22 @@ use crate::{Part, Seq, ShardId, Version, WallTime, WorldLine};
 /// One version for each shard. Everything at or below it is committed.
 ///
 /// A shard is *held* if a mirror's offer has committed the first parts of its next version too.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cut {
     versions: Vec<Version>,
     held: BTreeMap<ShardId, Part>,
+    /// How often a shard has ever come to be held. That is a commit, though it raises no version.
+    partial_commits: u64,
+}
+
+/// Stands for a shard in the run that gives [`Cut::partial_commits`].
+const NO_SHARD: u16 = u16::MAX;
+
+/// The count decides no operation's fate, so a model check need not tell states apart by it.
+impl Hash for Cut {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.versions, &self.held).hash(state);
+    }
 }
 
 impl Cut {
@@ -62,6 +75,7 @@ impl Cut {
         } else {
             self[shard] = Version(version.0 - 1);
             self.held.insert(shard, part);
+            self.partial_commits += 1;
         }
     }
 
@@ -76,7 +90,13 @@ impl Cut {
     /// With each held shard's version counted as whole, as it is once a rollback has undone the rest.
     #[must_use]
     pub fn rounded_up(&self) -> Cut {
-        ShardId::all(self.shards()).map(|shard| self.end_of(shard).version).collect()
+        let whole = ShardId::all(self.shards()).map(|shard| self.end_of(shard).version);
+        Cut { partial_commits: self.partial_commits, ..whole.collect() }
+    }
+
+    /// A number that every commit raises.
+    pub fn progress(&self) -> u64 {
+        self.versions.iter().map(|it| it.0).fold(self.partial_commits, u64::saturating_add)
     }
 
     pub fn highest(&self) -> Version {
@@ -95,7 +115,7 @@ impl Cut {
 
 impl FromIterator<Version> for Cut {
     fn from_iter<I: IntoIterator<Item = Version>>(versions: I) -> Cut {
-        Cut { versions: versions.into_iter().collect(), held: BTreeMap::new() }
+        Cut { versions: versions.into_iter().collect(), ..Cut::default() }
     }
 }
 
@@ -115,21 +135,28 @@ impl IndexMut<ShardId> for Cut {
 
 /// Shards keep in step, so a cut travels as its highest version and runs of `(shards, lag)`.
 /// Each held shard then takes a run of no shards, with its id and its part in place of the lag.
+/// So does the count of partial commits, if there have been any.
 impl Serialize for Cut {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let highest = self.highest();
         let runs = self.versions.chunk_by(Version::eq).map(|run| (run.len(), highest.0 - run[0].0));
         let held =
             self.held.iter().map(|(shard, part)| (0, u64::from(part.0) << 16 | u64::from(shard.0)));
-        (highest, runs.chain(held).collect::<Vec<_>>()).serialize(serializer)
+        let count = (self.partial_commits > 0)
+            .then_some((0, self.partial_commits << 16 | u64::from(NO_SHARD)));
+        (highest, runs.chain(held).chain(count).collect::<Vec<_>>()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Cut {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Cut, D::Error> {
         let (highest, runs) = <(Version, Vec<(usize, u64)>)>::deserialize(deserializer)?;
-        let (mut versions, mut held) = (Vec::new(), BTreeMap::new());
+        let (mut versions, mut held, mut partial_commits) = (Vec::new(), BTreeMap::new(), 0);
         for (shards, lag) in runs {
+            if shards == 0 && lag as u16 == NO_SHARD {
+                partial_commits = lag >> 16;
+                continue;
+            }
             if shards == 0 && usize::from(lag as u16) < versions.len() {
                 held.insert(ShardId(lag as u16), Part((lag >> 16) as u32));
                 continue;
@@ -139,7 +166,7 @@ impl<'de> Deserialize<'de> for Cut {
             }
             versions.resize(versions.len() + shards, Version(highest.0 - lag));
         }
-        Ok(Cut { versions, held })
+        Ok(Cut { versions, held, partial_commits })
     }
 }
 
@@ -228,7 +255,19 @@ mod tests {
         let cut: Cut = postcard::from_bytes(&postcard::to_stdvec(&cut).unwrap()).unwrap();
         assert_eq!([before, end, after].map(|it| cut.reaches(ShardId(1), it)), [true, true, false]);
         assert!(!cut.covers(ShardId(1), Version(9)) && !cut.reaches(ShardId(0), before));
-        assert_eq!(cut.rounded_up(), [7, 9, 9].map(Version).into_iter().collect());
+        assert_eq!(cut.rounded_up().versions(), [7, 9, 9].map(Version));
+        assert_eq!(cut.rounded_up().held().len(), 0);
+    }
+
+    #[test]
+    fn a_partial_commit_is_progress_and_so_is_the_rest_of_its_version() {
+        let mut cut: Cut = [7, 7].map(Version).into_iter().collect();
+        let before = cut.progress();
+        cut.set_end(ShardId(1), Seq { version: Version(8), part: Part(1) });
+        let held: Cut = postcard::from_bytes(&postcard::to_stdvec(&cut).unwrap()).unwrap();
+        cut.set_end(ShardId(1), Seq::whole(Version(8)));
+        assert!(before < held.progress() && held.progress() < cut.progress());
+        assert_eq!(held.rounded_up(), cut);
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub use ids::{
     ChainNumber, ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, ShardId, Version,
     WorldLine,
 };
-pub use mirror::{Mirror, MirrorStream, Offer, Part, Seq, Source};
+pub use mirror::{Mirror, MirrorStream, Offer, Part, RanAt, Seq, Source};
 pub use receipts::{
     Attempt, Caller, ChainRecord, Chains, ChainsCursor, Claim, CorruptReceipts,
     INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Losses, MAX_SLOTS, MIN_TOMBSTONE_LIFE, Receipts,

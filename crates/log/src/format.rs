@@ -51,6 +51,11 @@ pub(crate) fn chain(prev: Position, len: u64, hash: u64) -> Position {
     }
 }
 
+/// Where a log ends with one more block, which is not empty.
+pub fn end_with(prev: Position, block: &Payload) -> Position {
+    chain(prev, block.len(), block.hash)
+}
+
 fn hash_words(words: [u64; 4]) -> u64 {
     xxh3_64(words.map(u64::to_le_bytes).as_flattened())
 }

@@ -26,7 +26,7 @@ mod replica;
 mod shared_log;
 mod writer;
 
-pub use format::Footprint;
+pub use format::{Footprint, end_with};
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
     SharedMemory, Stamp, Stat, TailMemory, Volume, WriteFile, give_back_buffers, is_media_error,

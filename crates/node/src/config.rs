@@ -189,6 +189,14 @@ pub struct Knobs {
     /// What the death of a worker costs, while its machine lives on
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     pub on_crash: OnCrash,
+    // With mirrors a lost or paused machine costs the other machines' sessions nothing
+    // (journal/220-mirrors.md). They are off until the check of the promises and 200,000 fresh seeds
+    // have passed with them on. Turn them on to try them, with two copies.
+    /// Have each worker stream its newest work to another machine, so that losing or pausing one
+    /// machine costs the others' sessions nothing. It needs two copies
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub mirrors: bool,
     /// The load a second (about 4 for a plain request) above which a worker's shards may be
     /// migrated to quieter workers of its node; 0 for never. Ignored with --max-memory
     #[arg(long, value_name = "LOAD", default_value_t = Knobs::default().balance_above)]
@@ -235,6 +243,7 @@ impl Default for Knobs {
             lease_ms: 600,
             evict_stalled_ms: 4000,
             on_crash: OnCrash::default(),
+            mirrors: false,
             balance_above: 3_500_000,
             relay_above: LARGE_CLUSTER_WORKERS,
             max_memory: None,

@@ -25,7 +25,7 @@ pub struct EraId(#[serde(with = "postcard::fixint::le")] pub u32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
     pub era: EraId,
-    /// The world-line plus the sum of the cut. Every commit and every rollback raises it.
+    /// The world-line plus the cut's progress. Every commit and every rollback raises it.
     pub progress: u64,
 }
 
@@ -92,8 +92,7 @@ impl Eras {
 
     /// It adds up every shard's version, so it is not for each request.
     pub fn point(&self, frontier: &Frontier) -> Point {
-        let versions = frontier.cut.versions().iter().map(|version| version.0);
-        let progress = versions.fold(frontier.worldline.0.into(), u64::saturating_add);
+        let progress = frontier.cut.progress().saturating_add(frontier.worldline.0.into());
         Point { era: self.current, progress }
     }
 

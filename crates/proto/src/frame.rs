@@ -70,6 +70,26 @@ impl Encoded<'_> {
     }
 }
 
+/// What one publication of an owner's tail has added to the streams that it sends a mirror.
+pub struct Pieces<'a>(pub &'a [u8]);
+
+impl<'a> Pieces<'a> {
+    /// No [`Message`] has it.
+    const KIND: u8 = 22;
+
+    #[inline]
+    pub fn of(message: Encoded<'a>) -> Option<Pieces<'a>> {
+        (message.kind == Self::KIND).then_some(Pieces(message.body))
+    }
+
+    #[inline]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&(self.0.len() as u32 + 1).to_le_bytes());
+        out.push(Self::KIND << KIND_BITS | MESSAGE);
+        out.extend_from_slice(self.0);
+    }
+}
+
 /// A run of operations for one shard, executed together in one version or not at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Request<'a> {
@@ -136,10 +156,12 @@ pub struct Reply<'a> {
     pub body: &'a [u8],
 }
 
-/// Every outcome but the first means that *this attempt* did not run and never will.
+/// Every outcome but the first two means that *this attempt* did not run and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Ran(Version),
+    /// It ran on a shard that has a mirror, so the body ends with its [`Parts`](crate::Parts).
+    Streamed(Version),
     /// Not now: the shard is at a bound, or elsewhere, or in another world-line, or has no lease.
     /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
     Busy,
@@ -300,6 +322,7 @@ impl<'a> RequestFrame<'a> {
         append_array::<{ size_of::<Head>() }>(out, zerocopy::transmute!(self.head.head));
         let (code, version) = match answer(out) {
             Outcome::Ran(version) => (0, version.0),
+            Outcome::Streamed(version) => (13, version.0),
             Outcome::Busy => (1, 0),
             Outcome::OutOfMemory => (2, 0),
             Outcome::Stale => (3, 0),
@@ -332,6 +355,7 @@ impl<'a> Reply<'a> {
             7 => Outcome::Doubted,
             8 => Outcome::TooLong(head.version.get().try_into().ok()?),
             12 => Outcome::Blocked { was_first: head.version.get() != 0 },
+            13 => Outcome::Streamed(Version(head.version.get())),
             _ => return None,
         };
         Some(Reply {

@@ -17,6 +17,7 @@ mod links;
 mod listening;
 mod mark;
 mod message;
+mod mirror;
 pub mod problems;
 mod progress;
 mod questions;
@@ -41,7 +42,7 @@ pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
     Encoded, Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Message, Outcome,
-    Reply, ReplyLimit, Request, RequestFrame, TokenClaim, whole_frames,
+    Pieces, Reply, ReplyLimit, Request, RequestFrame, TokenClaim, whole_frames,
 };
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
@@ -52,6 +53,7 @@ pub use message::{
     NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker, WorkerToClient,
     WorkerToWorker,
 };
+pub use mirror::{FromMirror, Keep, KeptOffer, NewStream, Parts, StopMirror, ToMirror};
 pub use progress::{
     Detour, LastReports, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
 };

@@ -5,15 +5,16 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, SessionId, ShardId, Time, Version,
-    WorldLine,
+    ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, Seq, SessionId, ShardId, Time,
+    Version, WorldLine,
 };
 
 use crate::{
-    Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed, Job,
-    Join, LastReports, Listen, LogCheck, Lost, Message, Outline, ProgressReport, Published,
-    Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps,
-    Survey, Term, Verdict, WaiterId, WorkerId,
+    Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed,
+    FromMirror, Job, Join, KeptOffer, LastReports, Listen, LogCheck, Lost, Message, NewStream,
+    Outline, ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision,
+    Risk, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId,
+    WorkerId,
 };
 
 macro_rules! kinds {
@@ -34,6 +35,8 @@ kinds! {
     OperatorToCoordinator = 7,
     CoordinatorToOperator = 8,
     CoordinatorToCoordinator = 9,
+    ToMirror = 20,
+    FromMirror = 21,
 }
 
 /// Any client may send these, so each has a fixed size. Gateways, backups and restores are clients too.
@@ -64,6 +67,8 @@ pub enum ClientToWorker {
     Lost(WorldLine, Lost),
     /// The answer to a chain that has no token has arrived, so its receipt need not be kept.
     ChainReceived(ShardId, SessionId),
+    /// A session waits for the shard to be mirrored this far. It is answered by `Mirrored`, if ever.
+    AwaitMirror(WorldLine, ShardId, Seq),
 }
 
 /// From a client that has the peer secret: a gateway, a backup or a restore.
@@ -96,6 +101,7 @@ pub enum WorkerToClient {
     Pong,
     Listening,
     Published(Vec<Published>),
+    Mirrored(WorldLine, ShardId, Seq),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +150,10 @@ pub enum NodeToCoordinator {
     Survey(Survey),
     /// A worker passes on a standby's `HearsMore` to the leader.
     HearsMore(NodeId),
+    /// An owner to the leader, until the view shows them.
+    RecordStreams(Vec<NewStream>),
+    /// A mirror to the leader, after `StopMirror`.
+    Offers(Vec<KeptOffer>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,6 +212,7 @@ pub enum CoordinatorToNode {
     Survey(Survey),
     /// The standby on this node hears more of them. It goes back the same way.
     HearsMore(NodeId),
+    StopMirror(StopMirror),
 }
 
 /// Each gets one [`CoordinatorToOperator`].

@@ -5,8 +5,10 @@
 //! head    = world-line | issued | when it was made | receipt | how many spans
 //! receipt = 0, or 1 | shard | number
 //! span    = operations from here on | shard | version's step up | its reply's age when it was made
-//! end     = stamp | era u32 | progress | date, zigzagged | database, unless that is 0
+//! end     = stamp | era u32 | progress | date, zigzagged | database | last part
 //! ```
+//!
+//! The last part is left out if it is 0, and then so is a database of 0.
 //!
 //! Numbers are LEB128, and times are in milliseconds. The layout is postcard's, and the tests hold it
 //! to that. But a gateway reads one and writes one for every command, so this is done by hand, and
@@ -20,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 use tidemark_command::Database;
 use tidemark_dpr::{
-    Edge, Incarnation, Now, Session, SessionId, ShardId, Stamp, Time, Version, WallTime, WorldLine,
+    Edge, Incarnation, Now, Part, Session, SessionId, ShardId, Stamp, Time, Version, WallTime,
+    WorldLine,
 };
 
 use crate::leb128::{Reader, Writer};
@@ -39,7 +42,7 @@ const UNSTAMPED_FORMAT: u8 = 1;
 const MAC_BYTES: usize = 16;
 /// The most that a span takes, and that everything else does, with every number at its largest.
 const MAX_SPAN_BYTES: usize = 33;
-const MAX_OTHER_BYTES: usize = 117;
+const MAX_OTHER_BYTES: usize = 122;
 const STACK_BUFFER_BYTES: usize = 304;
 /// Two clocks that tick at different instants may count an interval differently by this much.
 const CLOCK_SLACK_MS: u64 = 2;
@@ -192,7 +195,9 @@ impl Token {
 
             out.put(stamp.max(basis.stamp).0).put_bytes(basis.point.era.0.to_le_bytes());
             out.put(basis.point.progress).put_signed(date.0);
-            if !basis.database.is_sharded() {
+            if session.last_part() != Part::ANY {
+                out.put_bytes([basis.database.number()]).put(session.last_part().0.into());
+            } else if !basis.database.is_sharded() {
                 out.put_bytes([basis.database.number()]);
             }
             let length = out.at;
@@ -246,7 +251,7 @@ impl Token {
             Some((issued - later, Edge { shard, version }, age))
         });
 
-        let session = Session::restore(id, worldline, issued, spans, now.time);
+        let mut session = Session::restore(id, worldline, issued, spans, now.time);
         let stamp = match format {
             _ if missing > 0 => return None,
             UNPLACED_FORMAT..=FORMAT => Stamp(input.take()?),
@@ -267,6 +272,11 @@ impl Token {
             _ => Made::Earlier(made),
         };
         let database = Database::new(input.0.first().copied().unwrap_or(0))?;
+        if let [_, part @ ..] = input.0
+            && !part.is_empty()
+        {
+            session.restore_last_part(Part(Reader(part).take()?.try_into().ok()?));
+        }
         let clock_offset_ms = wall.0.wrapping_sub(monotonic_ms(now));
         let basis = Basis { point, database, stamp, clock_offset_ms };
         Some(Token { session, stamp, made, receipt, basis })
@@ -327,6 +337,15 @@ mod tests {
             let expected = Token { session: session.clone(), stamp, made, receipt, basis };
             assert_eq!(Token::decode(text.as_bytes(), &KEY, now), Ok(expected));
         }
+    }
+
+    #[test]
+    fn a_token_keeps_the_part_of_a_request_that_may_not_be_mirrored() {
+        let (now, edge) = (Now::default(), Edge { shard: ShardId(3), version: Version(7) });
+        let mut session = Session::new(SessionId(1));
+        session.record_in(edge, Part(300), 1, now.time);
+        let text = Token::encode(&session, None, (Stamp(1), Date(0)), Basis::default(), &KEY, now);
+        assert_eq!(Token::decode(text.as_bytes(), &KEY, now).unwrap().session, session);
     }
 
     fn head(format: u8, issued: u64, spans: usize) -> Head {
@@ -398,7 +417,7 @@ mod tests {
         let point = Point { progress: most, ..Point::default() };
         let date = Date(i64::MAX);
         assert_eq!(
-            put(&(head, Stamp(most), point, date, 15u8), bytes) + MAC_BYTES,
+            put(&(head, Stamp(most), point, date, 15u8, Part::WHOLE), bytes) + MAC_BYTES,
             MAX_OTHER_BYTES
         );
         assert_eq!(put(&span, bytes), MAX_SPAN_BYTES);

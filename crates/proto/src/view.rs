@@ -12,7 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_dpr::{
-    ClusterId, Cut, Epoch, Frontier, Incarnation, NodeId, Position, Recovery, ShardId, WorldLine,
+    ClusterId, Cut, Epoch, Frontier, Incarnation, MirrorStream, NodeId, Position, Recovery,
+    ShardId, WorldLine,
 };
 
 use crate::{EraId, Eras, Point, TokenKey, Uptime};
@@ -242,6 +243,8 @@ pub struct View {
     pub restored: Option<RestoreId>,
     pub eras: Eras,
     pub uptime: Uptime,
+    /// The last that was recorded for each shard. It may be over, so read it by [`View::stream`].
+    pub streams: BTreeMap<ShardId, MirrorStream>,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -258,6 +261,7 @@ pub enum Change {
     /// An era has ended at this point, and this one has begun.
     Era(Point, EraId),
     Uptime(Uptime),
+    Streams(Vec<(ShardId, MirrorStream)>),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -271,8 +275,12 @@ pub struct Step {
 impl Step {
     /// Whether it changes more than what is committed.
     pub fn changes_layout(&self) -> bool {
-        let is_routine =
-            |it: &Change| matches!(it, Change::Cut(_) | Change::Forget(_) | Change::Uptime(_));
+        let is_routine = |it: &Change| {
+            matches!(
+                it,
+                Change::Cut(_) | Change::Forget(_) | Change::Uptime(_) | Change::Streams(_)
+            )
+        };
         !self.changes.iter().all(is_routine)
     }
 }
@@ -297,6 +305,17 @@ pub struct Outline {
 impl View {
     pub fn point(&self) -> Point {
         self.eras.point(&self.frontier)
+    }
+
+    /// The one stream from which a mirror's offer for the shard is taken.
+    pub fn stream(&self, shard: ShardId) -> Option<MirrorStream> {
+        self.streams.get(&shard).copied().filter(|&stream| self.is_current(shard, stream))
+    }
+
+    /// Whether a stream is of the present world-line, and of its shard's present epoch.
+    pub fn is_current(&self, shard: ShardId, stream: MirrorStream) -> bool {
+        stream.worldline == self.frontier.worldline
+            && self.layout.shards.get(shard.index()).is_some_and(|it| it.epoch == stream.epoch)
     }
 
     /// A start from a snapshot uses revisions again, so they order only the views of one era.
@@ -335,10 +354,11 @@ impl View {
             restored,
             eras,
             uptime: _,
+            streams,
         } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
-        let rest = (rest, eras.oldest());
+        let rest = (rest, eras.oldest(), streams);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 
@@ -378,6 +398,7 @@ impl View {
             Change::Restored(id) => (self.restore, self.restored) = (None, Some(*id)),
             Change::Era(end, next) => self.eras.begin_after(*end, *next),
             Change::Uptime(uptime) => self.uptime = *uptime,
+            Change::Streams(streams) => self.streams.extend(streams.iter().copied()),
         }
     }
 }

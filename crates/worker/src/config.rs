@@ -38,6 +38,10 @@ pub struct Tuning {
     pub window: WindowLimits,
     pub log: Limits,
     pub shared_log: SharedLogLimits,
+    // `Knobs` in node/config.rs says what this gains, why it is off and when to turn it on
+    // (journal/220-mirrors.md).
+    /// Whether it streams its tail to a mirror, if there are two copies. Any worker serves as one.
+    pub mirrors: bool,
 }
 
 impl Default for Tuning {
@@ -59,6 +63,7 @@ impl Default for Tuning {
             window: WindowLimits::default(),
             log: Limits::default(),
             shared_log: SharedLogLimits::default(),
+            mirrors: false,
         }
     }
 }

@@ -13,6 +13,7 @@
 //! | [`Chains`] | Drives the chains that began here, and runs the steps of others |
 //! | [`Ownership`] | Follows the view: loads, commits, rolls back and releases shards, and keeps the [`tail`] |
 //! | [`Replication`], [`ReplicaHost`] | Carry the logs to the disks. All that blocks is in [`disk`] |
+//! | [`Feeder`], [`MirrorHost`] | Stream the tail to another machine, and be that machine for others |
 //! | [`Compactor`], [`Space`], [`Scrubber`] | Keep the files short and the disks from filling, and have the files read back |
 //! | [`Reporter`] | Tell the leader what is persisted, and how the shards are doing |
 //! | [`Subscribers`] | Pass the view on to clients |
@@ -33,6 +34,7 @@ mod load_meter;
 mod loads;
 mod log_checks;
 mod messages;
+mod mirrors;
 mod ownership;
 pub mod payload;
 mod preloads;
@@ -58,7 +60,8 @@ use tidemark_dpr::{ClientId, ClusterId, Now, ShardId, Time, long_turn};
 use tidemark_log::TailMemory;
 use tidemark_membership::UplinkEvent;
 use tidemark_proto::{
-    Event, Frame, Frames, Join, Link, Links, LogCheck, NodeToCoordinator, RequestFrame, Verdict,
+    Event, Frame, Frames, FromMirror, Join, Link, Links, LogCheck, NodeToCoordinator, RequestFrame,
+    Verdict,
 };
 
 pub use self::backpressure::WindowLimits;
@@ -70,6 +73,7 @@ use self::copies::{Compactor, ReplicaHost, Replication, Scrubber, Space};
 use self::disk::Done;
 pub use self::disk::{DiskDone, DiskJob, DiskTask, Disks, Finished, ShardDisk};
 pub use self::log_checks::LogReader;
+use self::mirrors::{Feeder, MirrorHost};
 use self::ownership::Ownership;
 use self::publisher::Publisher;
 use self::reporting::{Reporter, Sources};
@@ -100,6 +104,8 @@ pub struct Worker {
     ownership: Ownership,
     replication: Replication,
     host: ReplicaHost,
+    feeder: Feeder,
+    mirror: MirrorHost,
     compactor: Compactor,
     space: Space,
     scrubber: Scrubber,
@@ -124,6 +130,8 @@ impl Worker {
             ownership: Ownership::default(),
             replication: Replication::default(),
             host: ReplicaHost::new(&config.on_disk),
+            feeder: Feeder::default(),
+            mirror: MirrorHost::new(config.member.incarnation),
             compactor: Compactor::default(),
             space: Space::default(),
             scrubber: Scrubber::new(now.time + config.tuning.scrub_every),
@@ -155,6 +163,12 @@ impl Worker {
     /// this first. So nothing leaves this worker that its successor would not find in the tail.
     #[inline]
     fn publish_tail(&mut self) {
+        if self.cx.config.tuning.mirrors && self.cx.shards.is_touched() {
+            self.feeder.publish(&mut self.cx);
+            if self.ownership.tail.is_none() {
+                tail::publish_nowhere(&mut self.cx.shards);
+            }
+        }
         if let Some((tail, view)) = self.ownership.tail.as_mut().zip(self.cx.view.as_ref()) {
             tail.publish(&mut self.cx.shards, view);
         }
@@ -340,6 +354,9 @@ impl Worker {
             }
             Done::RemotePreload(loaded) => self.ownership.remote_preloads.finish(cx, shard, loaded),
             Done::LetGo(revision) => self.ownership.finish_vacating(cx, shard, revision),
+            Done::Kept { origin, stream, end } => {
+                cx.links.send(origin, &FromMirror::Kept(shard, stream, end))
+            }
             Done::Close => self.host.finish_close(cx, now),
         }
         cx.tend_by(now);
@@ -374,8 +391,14 @@ impl Worker {
 
     /// Seals what is due, sends log blocks to their copies, and reports what they have persisted.
     fn tend(&mut self, both_clocks: Now) {
-        let (cx, now) = (&mut self.cx, both_clocks.time);
-        cx.timers.set(Timer::Tend, now + IDLE_CHORES_EVERY);
+        let now = both_clocks.time;
+        self.cx.timers.set(Timer::Tend, now + IDLE_CHORES_EVERY);
+        if self.cx.config.tuning.mirrors && self.feeder.review(&mut self.cx, now) {
+            self.publish_tail();
+            self.feeder.begin_streams(&mut self.cx, now);
+        }
+        let cx = &mut self.cx;
+        self.mirror.review(cx, now);
         seal_versions(cx, now, self.requests.budget.disks.wants_seal());
         self.replication.send_jobs(cx, now);
         ownership::update_stages(cx, now);

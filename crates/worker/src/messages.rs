@@ -3,14 +3,14 @@
 //! What a peer may send depends on how far it is trusted. Anything else closes its link.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Caller, ClientId, ClusterId, Now, SessionId, Time};
+use tidemark_dpr::{Caller, ClientId, ClusterId, Now, RanAt, SessionId, Time};
 use tidemark_proto::{
-    ClientToWorker, CoordinatorToNode, Encoded, Feed, Link, ONE_CHAIN_CLAIM, Trust,
-    TrustedToWorker, View, WorkerToClient, WorkerToWorker,
+    ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, ONE_CHAIN_CLAIM, Pieces,
+    ToMirror, Trust, TrustedToWorker, View, WorkerToClient, WorkerToWorker,
 };
 
 use super::context::{Context, Timer, Visitor};
-use super::{Worker, ownership, requests};
+use super::{Worker, mirrors, ownership, requests};
 
 impl Worker {
     /// Forgets a link, whether it broke or must be broken.
@@ -25,6 +25,8 @@ impl Worker {
         self.requests.waiters.forget_link(&mut self.cx, link);
         self.backups.forget(&mut self.cx, link);
         self.replication.handle_closed(&mut self.cx, now, link);
+        self.feeder.handle_closed(&mut self.cx, now, link);
+        self.mirror.handle_closed(&mut self.cx, now, link);
     }
 
     pub(super) fn handle_message(&mut self, clocks: Now, link: Link, message: Encoded<'_>) {
@@ -39,6 +41,14 @@ impl Worker {
             self.handle_trusted(now, link, visitor, message);
         } else if is_peer && let Some(message) = message.decode() {
             self.handle_owner(clocks, link, visitor, message);
+        } else if let Some(pieces) = Pieces::of(message).filter(|_| visitor.owner_in.is_some()) {
+            if !self.mirror.handle_pieces(&mut self.cx, link, pieces) {
+                self.close(now, link);
+            }
+        } else if visitor.owner_in.is_some()
+            && let Some(message) = message.decode()
+        {
+            self.handle_to_mirror(link, message);
         } else {
             tracing::warn!("closing a connection that sent a malformed frame");
             self.close(now, link);
@@ -53,9 +63,30 @@ impl Worker {
             self.replication.handle_ack(&mut self.cx, now, link, shard, ack);
         } else if let Some(WorkerToWorker::StepResults(results)) = message.decode() {
             self.chains.handle_results(&mut self.cx, now, link, results);
+        } else if let Some(answer) = message.decode() {
+            self.handle_from_mirror(now, link, answer);
         } else {
             self.close(now, link);
         }
+    }
+
+    fn handle_to_mirror(&mut self, link: Link, message: ToMirror) {
+        match message {
+            ToMirror::Begin(shard, stream, base) => {
+                self.mirror.handle_begin(&mut self.cx, link, (shard, stream), base);
+            }
+            ToMirror::Trim(trims) => self.mirror.handle_trim(link, trims),
+            ToMirror::Keep(keep) => self.host.handle_keep(&mut self.cx, link, keep),
+        }
+    }
+
+    fn handle_from_mirror(&mut self, now: Time, link: Link, answer: FromMirror) {
+        if let FromMirror::Kept(shard, stream, end) = answer {
+            self.mirror.offers.handle_kept(now, link, (shard, stream), end);
+            return self.cx.tend_by(now);
+        }
+        self.feeder.handle_answer(&mut self.cx, now, link, answer);
+        self.chains.handle_mirrored(&mut self.cx);
     }
 
     fn handle_client(&mut self, now: Time, link: Link, visitor: Visitor, message: ClientToWorker) {
@@ -79,6 +110,9 @@ impl Worker {
                 self.subscribers.unreachable.insert((node, process));
             }
             ClientToWorker::Unreachable(..) => {}
+            ClientToWorker::AwaitMirror(worldline, shard, seq) => {
+                mirrors::handle_await(cx, link, worldline, RanAt::new(shard, seq));
+            }
             ClientToWorker::Confirm(number) => {
                 self.subscribers.await_grant(link, number, cx.uplink.request_renewal());
                 cx.tend_by(now);
@@ -205,6 +239,7 @@ impl Worker {
             Some(CoordinatorToNode::RemotePreload(shard, committed)) => {
                 self.ownership.remote_preloads.handle_ask(cx, now, shard, committed)
             }
+            Some(CoordinatorToNode::StopMirror(order)) => self.mirror.handle_stop(cx, now, order),
             Some(CoordinatorToNode::StillNeeded) => self.shutdown.handle_still_needed(now),
             Some(CoordinatorToNode::MayExit) => self.shutdown.handle_may_exit(),
             Some(CoordinatorToNode::KeepRoomFor(bytes)) => self.space.keep_room_for(bytes, now),
@@ -228,6 +263,7 @@ impl Worker {
         if let Feed::Whole(_) = feed {
             cx.uplink.handle_whole_view();
             self.reporter.handle_whole_view(cx);
+            self.feeder.handle_whole_view();
             // A leader that still wants a shard released asks again.
             cx.shards.iter_mut().for_each(|shard| shard.is_paused = false);
             // What gateways said while there was no leader may be long out of date.
@@ -274,6 +310,11 @@ impl Worker {
         }
         if has_layout || is_new_worldline {
             self.chains.follow(cx, now);
+        }
+        self.mirror.follow(cx);
+        if cx.config.tuning.mirrors {
+            self.feeder.follow(cx);
+            self.chains.handle_mirrored(cx);
         }
     }
 }

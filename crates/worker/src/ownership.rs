@@ -185,7 +185,7 @@ impl Ownership {
         let mut shard =
             Shard::new(id, placement.epoch, data, versions, writer).with_audience(&cx.audience);
         shard.losses = Losses::since(view.frontier.worldline);
-        shard.tail = self.tail.is_some().then(Default::default);
+        shard.tail = (self.tail.is_some() || cx.config.tuning.mirrors).then(Default::default);
         place(&mut shard, placement, now);
         cx.shards.insert(shard);
         cx.disk.files.note_files(id, view.revision);

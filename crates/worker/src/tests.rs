@@ -227,6 +227,7 @@ fn founded(member: Member) -> View {
         frontier: Frontier::new(1),
         restore: None,
         restored: None,
+        streams: Default::default(),
         eras: Default::default(),
         uptime: Default::default(),
     }

@@ -157,6 +157,7 @@ impl StandIn {
             Change::Shard(..)
             | Change::Forget(_)
             | Change::Uptime(_)
+            | Change::Streams(_)
             | Change::Restore(_)
             | Change::Restored(_)
             | Change::Era(..) => {}

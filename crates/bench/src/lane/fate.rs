@@ -9,7 +9,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{Cut, Edge, Frontier, Time, Version, WorldLine};
+use tidemark_dpr::{Frontier, RanAt, Seq, ShardId, Time, WorldLine};
 use tidemark_proto::Revision;
 
 use super::meter::Meter;
@@ -22,7 +22,7 @@ const PREFETCH_ENTRIES: usize = 8;
 /// An answered operation.
 pub struct Answered {
     pub worldline: WorldLine,
-    pub at: Edge,
+    pub at: RanAt,
     pub player: u32,
     pub realm: u32,
     pub number: u64,
@@ -30,7 +30,7 @@ pub struct Answered {
 }
 
 struct Replies {
-    version: Version,
+    seq: Seq,
     replied: Time,
     realm: u32,
     count: u32,
@@ -39,7 +39,7 @@ struct Replies {
 }
 
 pub struct Entry {
-    at: Edge,
+    at: RanAt,
     player: u32,
     /// The operation's number in its session.
     pub number: u64,
@@ -87,7 +87,7 @@ impl Fates {
     ) {
         let Answered { worldline, at, player, realm, number, effect } = answered;
         let entry = effect.map(|effect| Entry { at, player, number, effect });
-        if frontier.cut_of(worldline).is_some_and(|cut| covers(cut, at)) {
+        if frontier.cut_of(worldline).is_some_and(|cut| at.is_in(cut)) {
             return meter.commit(now, now, realm, 1);
         }
         if worldline < self.worldline {
@@ -97,14 +97,14 @@ impl Fates {
         let queue = &mut self.replies[at.shard.index()];
         match queue.back_mut() {
             Some(last)
-                if (last.version, last.realm) == (at.version, realm)
+                if (last.seq, last.realm) == (at.seq(), realm)
                     && now.0 - last.replied.0 < GRAIN_NS =>
             {
                 last.count += 1;
             }
             _ => {
-                let (version, journaled) = (at.version, self.journaled);
-                queue.push_back(Replies { version, replied: now, realm, count: 1, journaled });
+                let (seq, journaled) = (at.seq(), self.journaled);
+                queue.push_back(Replies { seq, replied: now, realm, count: 1, journaled });
             }
         }
         if let Some(entry) = entry {
@@ -129,11 +129,11 @@ impl Fates {
         }
         let has_ended = frontier.worldline > self.worldline;
         let cut = frontier.cut_of(self.worldline).expect("a recovery is kept for minutes");
-        for (queue, &committed) in self.replies.iter_mut().zip(cut.versions()) {
-            while queue.front().is_some_and(|oldest| has_ended || oldest.version <= committed) {
-                let Replies { version, replied, realm, count, .. } =
-                    queue.pop_front().expect("seen");
-                if version <= committed {
+        for (shard, queue) in ShardId::all(cut.shards()).zip(&mut self.replies) {
+            let committed = cut.end_of(shard);
+            while queue.front().is_some_and(|oldest| has_ended || oldest.seq <= committed) {
+                let Replies { seq, replied, realm, count, .. } = queue.pop_front().expect("seen");
+                if seq <= committed {
                     meter.commit(replied, now, realm, count);
                 } else {
                     self.lost += u64::from(count);
@@ -142,7 +142,7 @@ impl Fates {
         }
         if has_ended {
             while let Some(entry) = self.journal.pop_front() {
-                if !covers(cut, entry.at) {
+                if !entry.at.is_in(cut) {
                     self.doom(entry);
                 }
             }
@@ -169,9 +169,4 @@ impl Fates {
     pub fn take_doomed(&mut self, player: u32) -> Vec<Entry> {
         self.doomed.remove(&player).unwrap_or_default()
     }
-}
-
-#[inline]
-fn covers(cut: &Cut, at: Edge) -> bool {
-    cut.covers(at.shard, at.version)
 }

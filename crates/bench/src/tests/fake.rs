@@ -225,7 +225,7 @@ impl<T> Link<T> for FakeLink<T> {
                     let replies = cluster.execute(shard, &commands, is_served).into();
                     session.record(at, count.into(), Time(0));
                     cluster.count_operation();
-                    Ok(Answer { at: Some(at), replies })
+                    Ok(Answer { at: Some(at.into()), replies })
                 }
                 (_, None) if session.after().is_none() => Ok(Answer::default()),
                 (_, None) => {

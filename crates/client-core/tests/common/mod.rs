@@ -35,6 +35,7 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
         frontier: Frontier::new(shards),
         restore: None,
         restored: None,
+        streams: Default::default(),
         eras: Default::default(),
         uptime: Default::default(),
     }

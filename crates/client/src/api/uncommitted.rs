@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::{Cut, Edge, Frontier, Recovery, ShardId, Version, WorldLine};
-use zerocopy::native_endian::{U16, U32, U64};
+use tidemark_dpr::{Cut, Edge, Frontier, Part, RanAt, Recovery, ShardId, Version, WorldLine};
+use zerocopy::native_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{Operation, lock};
@@ -100,15 +100,16 @@ pub struct Log {
 struct Head {
     owner: U64,
     number: U64,
-    version: U64,
+    version_and_shard: U64,
+    part: U32,
     command_bytes: U32,
-    shard: U16,
 }
 
 impl Head {
     #[inline(always)]
     fn at(&self) -> Edge {
-        Edge { shard: ShardId(self.shard.get()), version: Version(self.version.get()) }
+        let packed = self.version_and_shard.get();
+        Edge { shard: ShardId(packed as u16), version: Version(packed >> 16) }
     }
 }
 
@@ -126,15 +127,15 @@ impl Log {
     pub fn record(
         &mut self,
         (owner, number): (Owner, u64),
-        (worldline, at): (WorldLine, Edge),
+        (worldline, at): (WorldLine, RanAt),
         command: &[u8],
     ) {
         let head = Head {
             owner: owner.0.into(),
             number: number.into(),
-            version: at.version.0.into(),
+            version_and_shard: (at.version.0 << 16 | u64::from(at.shard.0)).into(),
+            part: at.part.0.into(),
             command_bytes: (command.len() as u32).into(),
-            shard: at.shard.0.into(),
         };
         if worldline != self.worldline {
             let cut = self.recoveries.get(&worldline).map(|recovery| &recovery.cut);
@@ -234,10 +235,10 @@ fn judge(
     lost: &mut HashMap<Owner, Vec<Operation>>,
 ) {
     let (owner, number) = (Owner(head.owner.get()), head.number.get());
-    let Edge { shard, version } = head.at();
+    let at = RanAt { part: Part(head.part.get()), ..head.at().into() };
     if number == OWNER_ENDED {
         lost.remove(&owner);
-    } else if cut.is_some_and(|cut| !cut.covers(shard, version)) {
+    } else if cut.is_some_and(|cut| !at.is_in(cut)) {
         let encoded = Bytes::copy_from_slice(command);
         lost.entry(owner).or_default().push(Operation { number, encoded });
     }
@@ -259,8 +260,8 @@ mod tests {
         (logs, frontier)
     }
 
-    fn at(shard: u16, version: u64) -> (WorldLine, Edge) {
-        (WorldLine(1), Edge { shard: ShardId(shard), version: Version(version) })
+    fn at(shard: u16, version: u64) -> (WorldLine, RanAt) {
+        (WorldLine(1), Edge { shard: ShardId(shard), version: Version(version) }.into())
     }
 
     fn roll_back(logs: &Uncommitted, frontier: &mut Frontier) {

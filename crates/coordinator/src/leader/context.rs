@@ -33,6 +33,8 @@ pub(super) enum Timer {
     Grants,
     /// Tell the highest version to the workers that have not reached it.
     Stragglers,
+    /// Look for owners that are late with a version, and so for mirrors to stop.
+    Mirrors,
 }
 
 /// What a shard's owner has said lately.
@@ -115,6 +117,11 @@ impl Context {
         let mut finder = CutFinder::new(view.frontier.cut.clone(), positions);
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
             finder.set_in_service(shard, !matches!(placement.phase, Phase::Loading(_)));
+        }
+        for (&shard, &stream) in
+            view.streams.iter().filter(|&(&it, &stream)| view.is_current(it, stream))
+        {
+            finder.record_stream(shard, stream, Version(0));
         }
         Context {
             since: now,

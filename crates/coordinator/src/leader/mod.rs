@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | [`Commits`] | Turns reports into cuts, and ends versions that sessions wait for |
 //! | [`Rollbacks`] | Decides who has failed, and begins a new world-line |
+//! | [`Mirrors`] | Records streams, and gets their offers when an owner holds up commits |
 //! | [`Placer`] | Admits workers, and places shards and their copies |
 //! | [`Stops`] | Lets workers, and the leader itself, stop with nothing lost |
 //! | [`Publisher`] | Makes decisions durable, and then announces them and grants leases |
@@ -23,6 +24,7 @@ mod feeds;
 mod histories;
 mod large_cluster;
 mod marks;
+mod mirrors;
 mod operator;
 mod placement;
 mod publisher;
@@ -43,9 +45,9 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, Join, LastReports,
-    Link, Links, OperatorToCoordinator, ProgressReport, Revision, Risk, Show, Term, Verdict,
-    WorkerId,
+    ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, Join, KeptOffer,
+    LastReports, Link, Links, NewStream, OperatorToCoordinator, ProgressReport, Revision, Risk,
+    Show, Term, Verdict, WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
@@ -55,6 +57,7 @@ use self::context::{Context, Timer};
 use self::feeds::Feeds;
 use self::histories::History;
 use self::marks::Marks;
+use self::mirrors::Mirrors;
 use self::placement::Placer;
 use self::publisher::{LeaseRequest, Publisher, announce_fence};
 use self::resignation::Resignation;
@@ -75,6 +78,7 @@ pub(super) struct Leader {
     cx: Context,
     commits: Commits,
     rollbacks: Rollbacks,
+    mirrors: Mirrors,
     placer: Placer,
     stops: Stops,
     publisher: Publisher,
@@ -101,6 +105,7 @@ impl Leader {
         Leader {
             commits: Commits::new(now.time),
             rollbacks: Rollbacks::default(),
+            mirrors: Mirrors::default(),
             placer: Placer::default(),
             stops: Stops::default(),
             publisher: Publisher::new(&mut cx, marks, record.watched, record.lost),
@@ -276,6 +281,15 @@ impl Leader {
         self.commits.handle_detour(&mut self.cx, now, detour);
     }
 
+    pub fn handle_new_streams(&mut self, streams: Vec<NewStream>) {
+        self.mirrors.handle_new_streams(&mut self.cx, streams);
+    }
+
+    pub fn handle_offers(&mut self, now: Time, mirror: WorkerId, offers: Vec<KeptOffer>) {
+        let highest = self.mirrors.handle_offers(&mut self.cx, now, offers);
+        self.commits.handle_reports(&mut self.cx, now, mirror, highest, Vec::new());
+    }
+
     pub fn handle_last_reports(&mut self, now: Time, last: &LastReports) {
         self.commits.handle_last_reports(&mut self.cx, now, last);
     }
@@ -355,6 +369,10 @@ impl Leader {
         if self.cx.timers.take(Timer::Review, now.time) {
             self.review(now, signs, links);
         }
+        self.mirrors.note_highest(&mut self.cx, now.time);
+        if self.cx.timers.take(Timer::Mirrors, now.time) {
+            self.mirrors.review(&mut self.cx, now.time, self.rollbacks.failed(), links);
+        }
         announce_fence(&mut self.cx, now.time, links);
     }
 
@@ -375,7 +393,9 @@ impl Leader {
         }
         if rollbacks.review(cx, placer, both_clocks, links) {
             commits.handle_rollback();
+            self.mirrors.handle_rollback();
         }
+        self.mirrors.review(cx, now, rollbacks.failed(), links);
         let marks = &publisher.marks;
         stops.review_resignation(cx, marks, now, links);
         cx.disks.judge(now, &cx.view, &cx.finder, &cx.roster, &cx.heard, &marks.wanted_stamps);
@@ -419,6 +439,7 @@ impl Leader {
     /// The next swap, if one is due. The previous one must have succeeded.
     pub fn poll_swap(&mut self, now: Time) -> Option<Swap> {
         self.commits.search(&mut self.cx, now);
+        self.mirrors.record_streams(&mut self.cx);
         self.publisher.poll_swap(&mut self.cx, now, self.stops.is_resigning())
     }
 

@@ -3,7 +3,8 @@
 //! Any consistent cut is a safe place to return to, so the only question is how much to spare.
 //! Workers are asked to flush: to stop, and persist what they have. Every version that does not
 //! depend on a lost one then falls inside the greatest cut, and its sessions notice nothing. Under
-//! dense traffic everything depends on the failed shards, so nobody is waited for.
+//! dense traffic everything depends on the failed shards, so nobody is waited for. That is unless
+//! their mirrors make offers, which meet every dependency on them.
 //!
 //! 1. A shard *fails* when its worker is given up on, or comes back without its tail, or reports
 //!    that its disks have stalled for too long.
@@ -25,6 +26,7 @@ use tidemark_dpr::{Now, Recovery, ShardId, Time};
 use tidemark_proto::{Change, CoordinatorToNode, Links, Placement, ShardState, Stage, WorkerId};
 
 use super::context::Context;
+use super::mirrors::expects_offer;
 use super::placement::Placer;
 
 /// The longest that a rollback waits for disks, to spare more.
@@ -55,6 +57,11 @@ impl Rollbacks {
         self.failure.as_ref().is_some_and(|it| !it.awaited.is_empty())
     }
 
+    /// The shards for which a rollback is under way.
+    pub fn failed(&self) -> &BTreeSet<ShardId> {
+        self.failure.as_ref().map_or(const { &BTreeSet::new() }, |it| &it.shards)
+    }
+
     pub fn note_flushed(&mut self, cx: &mut Context, worker: WorkerId) {
         if let Some(failure) = &mut self.failure {
             failure.flushed.insert(worker);
@@ -82,7 +89,11 @@ impl Rollbacks {
         }
         let is_done =
             |worker| failure.flushed.contains(worker) || failure.causes.contains_key(worker);
-        if now.time >= failure.deadline || failure.awaited.iter().all(is_done) {
+        let awaits_offer =
+            |&it: &ShardId| !cx.finder.has_offer(it) && expects_offer(cx, now.time, it);
+        if now.time >= failure.deadline
+            || (failure.awaited.iter().all(is_done) && !failure.shards.iter().any(awaits_offer))
+        {
             roll_back(cx, placer, now, failure);
         } else {
             self.failure = Some(failure);
@@ -200,10 +211,15 @@ fn begin_failure(
 ) -> Failure {
     let layout = &cx.view.layout;
     let shards: BTreeSet<ShardId> = failed.iter().map(|&(shard, _)| shard).collect();
+    let unmirrored: BTreeSet<_> =
+        shards.iter().copied().filter(|&shard| !expects_offer(cx, now, shard)).collect();
     let may_be_spared = |shard: &ShardId| {
         let mut runs = cx.heard[shard.index()].deps.runs();
         let is_failed = |run: std::ops::Range<usize>| {
-            shards.range(ShardId(run.start as u16)..).next().is_some_and(|s| s.index() < run.end)
+            unmirrored
+                .range(ShardId(run.start as u16)..)
+                .next()
+                .is_some_and(|s| s.index() < run.end)
         };
         !shards.contains(shard) && !runs.any(is_failed)
     };
@@ -223,6 +239,18 @@ fn begin_failure(
     Failure { shards, causes, awaited, flushed, deadline: now + FLUSH_TIMEOUT }
 }
 
+/// Says why a cluster that has mirrors may lose as much as one that has none.
+fn log_missing_offers(cx: &Context, failed: &BTreeSet<ShardId>) {
+    let mut missing = failed.iter().filter(|&&shard| !cx.finder.has_offer(shard));
+    let Some(&first) = missing.next().filter(|_| !cx.view.streams.is_empty()) else { return };
+    let why = match cx.view.stream(first) {
+        None => "it had no mirror",
+        Some(_) => "its mirror is lost too, or could not reach enough of its copies",
+    };
+    let others = missing.count();
+    tracing::warn!(others, "whatever depends on shard {first} is rolled back with it, since {why}");
+}
+
 /// The recovery cut, the new world-line and the failed shards' fate all go in one swap.
 fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failure) {
     // A flushed shard runs nothing more, so it holds back nobody who rounded up to it.
@@ -238,11 +266,20 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     ended.iter().for_each(|&shard| cx.finder.close(shard, cx.highest));
     failure.shards.extend(ended);
     cx.find_cut();
-    cx.finder.roll_back();
     let (ended, cut) = (cx.view.frontier.worldline, cx.finder.cut().clone());
-    cx.highest = cut.highest().next();
+    log_missing_offers(cx, &failure.shards);
+    // An owner cannot undo a part of a version, so a shard that is still held is loaded again.
+    let has_held = cut.held().len() > 0;
+    failure.shards.extend(cut.held().filter(|_| !planted("a held shard keeps its version")));
+    cx.finder.roll_back();
+    cx.highest = cx.finder.cut().highest().next();
+    let cut = if planted("the old cut forgets the part") { cut.rounded_up() } else { cut };
     let recovery = Recovery::new(cut, now.wall).with_failed(&failure.shards);
     cx.decide(Change::RolledBack(ended, Arc::new(recovery)));
+    if has_held {
+        reached("mirrors: a rollback keeps a part of a version");
+        cx.decide_cut();
+    }
     for &shard in &failure.shards {
         placer.assign(cx, now.time, shard, cx.view.layout.shards[shard.index()].owner);
     }

@@ -152,6 +152,13 @@ impl CutFinder {
         self.offers.get(shard).is_some()
     }
 
+    /// Whether some of the shard is committed, or may yet be, on a mirror's word alone. Its owner does
+    /// not know which copies have that.
+    pub fn rests_on_offer(&self, shard: ShardId) -> bool {
+        self.cut.is_held(shard)
+            || self.offers.get(shard).is_some_and(|it| !self.cut.reaches(shard, it.through))
+    }
+
     /// Counts the numbers up to `through` as empty, for a shard that has reported all that it will
     /// ever run in this world-line.
     pub fn close(&mut self, shard: ShardId, through: Version) {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::receiver::Mirror;
 pub use self::source::Source;
-use crate::{Epoch, Incarnation, Position, Version, WorldLine};
+use crate::{Cut, Edge, Epoch, Incarnation, Position, ShardId, Version, WorldLine};
 
 /// Numbers what an owner publishes of one version, from 1.
 #[derive(
@@ -45,6 +45,44 @@ impl Seq {
     #[inline]
     pub fn whole(version: Version) -> Seq {
         Seq { version, part: Part::WHOLE }
+    }
+}
+
+/// Where an operation ran, as exactly as its fate depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RanAt {
+    pub shard: ShardId,
+    pub version: Version,
+    pub part: Part,
+}
+
+impl RanAt {
+    #[inline]
+    pub fn new(shard: ShardId, Seq { version, part }: Seq) -> RanAt {
+        RanAt { shard, version, part }
+    }
+
+    #[inline]
+    pub fn edge(self) -> Edge {
+        Edge { shard: self.shard, version: self.version }
+    }
+
+    #[inline]
+    pub fn seq(self) -> Seq {
+        Seq { version: self.version, part: self.part }
+    }
+
+    #[inline]
+    pub fn is_in(self, cut: &Cut) -> bool {
+        cut.reaches(self.shard, self.seq())
+    }
+}
+
+/// For an operation that nobody need wait for.
+impl From<Edge> for RanAt {
+    #[inline]
+    fn from(Edge { shard, version }: Edge) -> RanAt {
+        RanAt { shard, version, part: Part::ANY }
     }
 }
 

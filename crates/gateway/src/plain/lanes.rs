@@ -14,7 +14,7 @@ use slab::Slab;
 use tidemark_client_core::{Answer, Call, Failure, Mode, OnDeferral, Replies};
 use tidemark_command::reply::Reader;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Edge, Frontier, Session, SessionId, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{Frontier, RanAt, Seq, Session, SessionId, ShardId, Time, WorldLine};
 use tidemark_proto::BlockingHead;
 
 use super::queue::{EntryId, Part, Queue, State};
@@ -79,8 +79,8 @@ struct Lane {
     /// The first and last of the parts that wait.
     queued: Option<(EntryId, EntryId)>,
     is_in_flight: bool,
-    /// The highest version that its replies have named in this world-line.
-    newest: Option<Version>,
+    /// The highest that its replies have named in this world-line.
+    newest: Option<Seq>,
     /// Its shard has just answered, so nothing in it is due before this. Otherwise a pipeline that
     /// takes longer than the timeout would fail with no fault at all.
     grace_until: Time,
@@ -97,7 +97,7 @@ struct Batch {
     /// For its replies, while it is in flight.
     reserved_bytes: usize,
     /// What must be committed for its replies to be final, unless that is known to be so.
-    needs: Option<(WorldLine, Version)>,
+    needs: Option<(WorldLine, Seq)>,
     replies: Replies,
 }
 
@@ -267,7 +267,7 @@ impl Lanes {
         // earlier part that the rollback took. A session that holds the newest such part's version
         // is told of its loss instead.
         let newest = lane.newest.filter(|_| !planted("resend a batch ahead of its turn"));
-        let after = newest.map(|version| Edge { shard, version });
+        let after = newest.map(|seq| RanAt::new(shard, seq));
         let session = session_after(self.worldline, after, turn.now.time);
         (lane.is_in_flight, self.in_flight) = (true, self.in_flight + 1);
         let (reserved_bytes, replies) = (grant.reserved_bytes, Replies::new());
@@ -335,9 +335,9 @@ impl Lanes {
             (part.state, next) = (State::Replied(id, start as u32..end as u32), part.next);
         }
         self.reply_bytes = held_bytes;
-        let version = at.map(|at| at.version);
-        (batch.needs, batch.replies) = (version.map(|version| (worldline, version)), replies);
-        lane.newest = lane.newest.max(version);
+        let seq = at.map(RanAt::seq);
+        (batch.needs, batch.replies) = (seq.map(|seq| (worldline, seq)), replies);
+        lane.newest = lane.newest.max(seq);
         self.needs_review |= worldline != self.worldline;
     }
 
@@ -427,13 +427,15 @@ impl Lanes {
     /// Whether a batch's replies have survived so far, unless the cluster has forgotten.
     fn judge(&mut self, id: BatchId, frontier: &Frontier) -> Option<bool> {
         let batch = &mut self.batches[id.0 as usize];
-        let Some((worldline, version)) = batch.needs else { return Some(true) };
+        let Some((worldline, seq)) = batch.needs else { return Some(true) };
         if worldline == frontier.worldline {
             let lane = self.lanes.get_mut(&batch.shard).expect("a lane outlives its batch");
-            lane.newest = lane.newest.max(Some(version));
+            lane.newest = lane.newest.max(Some(seq));
             return Some(true);
         }
-        let is_covered = frontier.cut_of(worldline)?.covers(batch.shard, version);
+        let seq =
+            if planted("judge a lane by whole versions") { Seq::whole(seq.version) } else { seq };
+        let is_covered = frontier.cut_of(worldline)?.reaches(batch.shard, seq);
         let has_survived = (is_covered || planted("never rerun a plain command"))
             && !planted("rerun a plain command that survived");
         batch.needs.take_if(|_| has_survived);
@@ -442,9 +444,9 @@ impl Lanes {
 
     /// What must be committed in this world-line for a batch's replies to be final.
     #[inline]
-    pub fn needs(&self, id: BatchId) -> Option<Edge> {
+    pub fn needs(&self, id: BatchId) -> Option<RanAt> {
         let Batch { shard, needs, .. } = self.batches[id.0 as usize];
-        needs.map(|(_, version)| Edge { shard, version })
+        needs.map(|(_, seq)| RanAt::new(shard, seq))
     }
 
     #[inline]
@@ -522,7 +524,9 @@ impl Lane {
 
 /// A session of no name, whose only uncommitted operation ran at `after`.
 #[inline]
-pub fn session_after(worldline: WorldLine, after: Option<Edge>, now: Time) -> Session {
-    let span = after.map(|edge| (1, edge, Duration::ZERO));
-    Session::restore(SessionId::NONE, worldline, 1, span, now)
+pub fn session_after(worldline: WorldLine, after: Option<RanAt>, now: Time) -> Session {
+    let span = after.map(|at| (1, at.edge(), Duration::ZERO));
+    let mut session = Session::restore(SessionId::NONE, worldline, 1, span, now);
+    after.inspect(|at| session.restore_last_part(at.part));
+    session
 }

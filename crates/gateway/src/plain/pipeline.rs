@@ -9,7 +9,7 @@ use tidemark_client_core::{Answer, Failure};
 use tidemark_command::Command;
 use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Edge, ShardId, Time, WorldLine};
+use tidemark_dpr::{RanAt, ShardId, Time, WorldLine};
 use tidemark_proto::BlockingHead;
 
 use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
@@ -40,7 +40,7 @@ pub struct Pipeline {
     /// The parts before this one are known to be fit to answer.
     settled_until: EntryId,
     /// What the client has last been asked to wait for, and until when.
-    watched: Option<(Edge, Time)>,
+    watched: Option<(RanAt, Time)>,
     watches: usize,
     /// Whether some lane was last kept from sending because too much of replies was held.
     is_held_back: bool,
@@ -169,7 +169,7 @@ impl Pipeline {
 
     /// Has later waits cover a token's write, which ran at `edge` in `worldline`.
     #[inline]
-    pub fn note_token_write(&mut self, turn: &Turn, worldline: WorldLine, edge: Edge) {
+    pub fn note_token_write(&mut self, turn: &Turn, worldline: WorldLine, edge: RanAt) {
         self.writes.note_in(worldline, edge, &turn.view().frontier);
     }
 
@@ -324,7 +324,7 @@ impl Pipeline {
             State::Replied(..) if !self.is_durable || planted("answer before the commit") => true,
             State::Replied(batch, _) => {
                 let cut = &turn.view().frontier.cut;
-                match self.lanes.needs(batch).filter(|at| !cut.covers(at.shard, at.version)) {
+                match self.lanes.needs(batch).filter(|at| !at.is_in(cut)) {
                     None => true,
                     Some(edge) if now < due => {
                         self.watch(turn, edge, due);
@@ -343,7 +343,7 @@ impl Pipeline {
     }
 
     /// Has the connection woken once `edge` is committed, or at `until`. A rollback wakes it anyway.
-    fn watch(&mut self, turn: &mut Turn, edge: Edge, until: Time) {
+    fn watch(&mut self, turn: &mut Turn, edge: RanAt, until: Time) {
         if self.watched.is_some_and(|(watched, at)| watched == edge && at <= until) {
             return;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Cut, Edge, Frontier, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{Cut, Frontier, RanAt, Seq, ShardId, Time, WorldLine};
 
 use crate::conversation::Turn;
 use crate::keyword::integer;
@@ -17,8 +17,8 @@ use crate::resp::Writer;
 #[derive(Default)]
 pub struct Writes {
     worldline: WorldLine,
-    /// One version for each shard is enough, because they are judged as each world-line ends.
-    newest: HashMap<ShardId, Version>,
+    /// One for each shard is enough, because they are judged as each world-line ends.
+    newest: HashMap<ShardId, Seq>,
     /// The world-line that began with the first loss that no wait has reported.
     unreported: Option<WorldLine>,
 }
@@ -31,34 +31,34 @@ impl Writes {
             return;
         }
         let cut = frontier.cut_of(ended).filter(|_| !planted("report a write that survived"));
-        let has_survived = |(shard, version)| cut.is_some_and(|cut| cut.covers(shard, version));
+        let has_survived = |(shard, seq)| cut.is_some_and(|cut| cut.reaches(shard, seq));
         if !self.newest.drain().all(has_survived) && !planted("forget a lost plain write") {
             self.unreported.get_or_insert(ended.next());
         }
     }
 
     #[inline]
-    pub fn note(&mut self, Edge { shard, version }: Edge, cut: &Cut) {
-        if cut.covers(shard, version) {
+    pub fn note(&mut self, at: RanAt, cut: &Cut) {
+        let (shard, seq) = (at.shard, at.seq());
+        if at.is_in(cut) {
             return;
         }
         if self.newest.len() == self.newest.capacity() && !self.newest.contains_key(&shard) {
             self.drop_committed(cut);
         }
-        let newest = self.newest.entry(shard).or_insert(version);
+        let newest = self.newest.entry(shard).or_insert(seq);
         if !planted("wait for a shard's first write only") {
-            *newest = version.max(*newest);
+            *newest = seq.max(*newest);
         }
     }
 
     /// The same for a write whose world-line may have ended since it ran.
     #[inline]
-    pub fn note_in(&mut self, worldline: WorldLine, edge: Edge, frontier: &Frontier) {
+    pub fn note_in(&mut self, worldline: WorldLine, at: RanAt, frontier: &Frontier) {
         self.follow(frontier);
         if worldline == frontier.worldline {
-            self.note(edge, &frontier.cut);
-        } else if !frontier.cut_of(worldline).is_some_and(|it| it.covers(edge.shard, edge.version))
-        {
+            self.note(at, &frontier.cut);
+        } else if !frontier.cut_of(worldline).is_some_and(|cut| at.is_in(cut)) {
             self.unreported.get_or_insert(worldline.next());
         }
     }
@@ -70,16 +70,16 @@ impl Writes {
 
     /// Leaves as much room again, so that its cost is spread over the notes that fill it.
     fn drop_committed(&mut self, cut: &Cut) {
-        self.newest.retain(|&shard, &mut version| !cut.covers(shard, version));
+        self.newest.retain(|&shard, &mut seq| !cut.reaches(shard, seq));
         self.newest.shrink_to(KEPT_DEPTH.max(2 * self.newest.len()));
         self.newest.reserve(self.newest.len());
     }
 
     /// The one that is likely to be committed last.
-    fn last_uncommitted(&mut self, cut: &Cut) -> Option<Edge> {
+    fn last_uncommitted(&mut self, cut: &Cut) -> Option<RanAt> {
         self.drop_committed(cut);
-        let last = self.newest.iter().map(|(&shard, &version)| (version, shard)).max();
-        last.map(|(version, shard)| Edge { shard, version })
+        let last = self.newest.iter().map(|(&shard, &seq)| (seq, shard)).max();
+        last.map(|(seq, shard)| RanAt::new(shard, seq))
     }
 }
 
@@ -117,7 +117,7 @@ impl Wait {
         turn: &Turn,
         writes: &mut Writes,
         reply: &mut Writer,
-    ) -> Result<(), (Edge, Time)> {
+    ) -> Result<(), (RanAt, Time)> {
         if let Some(worldline) = writes.unreported.take() {
             reached("gateway: a wait reports a lost plain write");
             reply.error(Refusal::LostWrite(worldline));

@@ -445,6 +445,7 @@ fn first_view() -> View {
         frontier: Frontier::new(SHARDS),
         restore: None,
         restored: None,
+        streams: Default::default(),
         eras: Default::default(),
         uptime: Default::default(),
     }

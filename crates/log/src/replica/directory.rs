@@ -285,6 +285,10 @@ impl Directory {
         Ok(())
     }
 
+    pub fn is_refilling(&self) -> bool {
+        self.refill.is_some()
+    }
+
     pub fn abandon_snapshot(&mut self) {
         if let Some(snapshot) = self.snapshot.take() {
             // If this fails, the next sweep tries again.

@@ -4,6 +4,7 @@
 //! number, each block must continue the chain, and each payload must match the owner's hash. On any
 //! doubt or error it closes the stream, and the owner opens another from what is really on disk.
 
+mod beside;
 mod directory;
 mod error;
 mod files;

@@ -231,6 +231,7 @@ mod tests {
             frontier,
             restore: None,
             restored: None,
+            streams: Default::default(),
             eras,
             uptime: Default::default(),
         }

@@ -186,13 +186,15 @@ impl<'a> Attempt<'a> {
         self.taps().filter(|tap| tap.end.is_some()).count()
     }
 
-    /// Versions are numbered again after a rollback, so a tap must be in the cut's world-line.
+    /// Versions are numbered again after a rollback, so a tap must be in the cut's world-line. It
+    /// gives whole versions, so a cut that holds a shard inside one will not do.
     fn is_covered(&self) -> bool {
         let frontier = &self.net.view().frontier;
-        self.shards.iter().zip(frontier.cut.versions()).all(|(tapped, &committed)| {
-            let tap = tapped.tap.as_ref().filter(|it| it.worldline == Some(frontier.worldline));
-            tap.and_then(|tap| tap.end).is_some_and(|end| end <= committed)
-        })
+        frontier.cut.held().len() == 0
+            && self.shards.iter().zip(frontier.cut.versions()).all(|(tapped, &committed)| {
+                let tap = tapped.tap.as_ref().filter(|it| it.worldline == Some(frontier.worldline));
+                tap.and_then(|tap| tap.end).is_some_and(|end| end <= committed)
+            })
     }
 
     fn turn(&mut self, if_stuck: &str) -> Result<(), BackupError> {

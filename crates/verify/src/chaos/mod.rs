@@ -144,6 +144,11 @@ struct Shape {
     /// As for `up`. With `recover`, killing or pausing workers must cost no rollback
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     on_crash: OnCrash,
+    // It is off as it is for `up` (journal/220-mirrors.md). Use it, with two copies, after changing
+    // the protocol.
+    /// As for `up`
+    #[arg(long)]
+    mirrors: bool,
     // This puts etcd and the standbys under faults (journal/28-bugs-found-on-real-processes.md). No
     // gain was measured. It is off as it is for `up`, and needs etcd installed. Use it after
     // changing the coordinator.

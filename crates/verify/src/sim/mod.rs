@@ -73,6 +73,10 @@ pub struct Args {
     /// Add job queues, with blocking commands, messages, scripts and WATCH. That changes the story too
     #[arg(long)]
     queues: bool,
+    // It is off as it is for `up` (journal/220-mirrors.md). Run it too after changing the protocol.
+    /// As for `up`. Every seed then has two copies, and tells a different story
+    #[arg(long)]
+    mirrors: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -114,6 +118,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_scripts: args.scripts,
         has_chains: args.chains,
         has_queues: args.queues,
+        has_mirrors: args.mirrors,
     };
     let started = Instant::now();
     let results = campaign.run(first..first.saturating_add(count));
@@ -171,6 +176,7 @@ pub struct Campaign {
     pub has_scripts: bool,
     pub has_chains: bool,
     pub has_queues: bool,
+    pub has_mirrors: bool,
 }
 
 impl Default for Campaign {
@@ -184,6 +190,7 @@ impl Default for Campaign {
             has_scripts: false,
             has_chains: false,
             has_queues: false,
+            has_mirrors: false,
         }
     }
 }

@@ -53,13 +53,14 @@ pub struct Summary {
 
 pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
     let mut dice = Dice::new(seed);
+    let draw = if campaign.has_mirrors { Shape::draw_with_mirrors } else { Shape::draw };
     let mut shape = Shape {
         is_large: seed % LARGE_CLUSTER_EVERY == LARGE_CLUSTER_EVERY - 1,
         min_checkpoint: Duration::from_secs(if seed % LARGE_CLUSTER_EVERY == 1 { 3600 } else { 0 }),
         on_crash: campaign.on_crash,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),
-        ..Shape::draw(&mut dice)
+        ..draw(&mut dice)
     };
     shape.extras.has_other_types = seed.is_multiple_of(5) && !campaign.has_scripts;
     shape.extras.has_scripts = campaign.has_scripts;

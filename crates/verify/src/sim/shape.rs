@@ -33,6 +33,8 @@ pub struct Shape {
     // gain was measured. It is off here because the older tests were written for rollbacks
     // (journal/96-tests-that-changed-with-their-code.md). Choose it in a test of dying workers.
     pub on_crash: OnCrash,
+    // It is off as it is for `up` (journal/220-mirrors.md).
+    pub has_mirrors: bool,
     /// With more than one, their store is shared.
     pub coordinators: usize,
     pub evict_stalled_after: Option<Duration>,
@@ -115,6 +117,7 @@ impl Shape {
             founders: (0..nodes).map(|_| dice.pick(&[1, 1, 2])).collect(),
             settings,
             on_crash: OnCrash::Rollback,
+            has_mirrors: false,
             coordinators: dice.pick(&[1, nodes.min(3)]),
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
@@ -148,6 +151,13 @@ impl Shape {
         }
     }
 
+    /// Mirrors need two copies.
+    pub fn draw_with_mirrors(dice: &mut Dice) -> Shape {
+        let mut shapes = std::iter::repeat_with(|| Shape::draw(dice));
+        let shape = shapes.find(|it| it.settings.copies > 1).expect("there is no end of them");
+        Shape { has_mirrors: true, ..shape }
+    }
+
     /// The usual wait is longer than any random fault.
     pub fn fall_back_after(&self) -> Duration {
         if self.has_brittle_store { Duration::from_secs(1) } else { FALL_BACK_AFTER }
@@ -161,6 +171,7 @@ impl Shape {
     /// Makes a worker of such a run forgetful, and gives it no reserve for refusals half the time.
     /// In a storm, a third of the workers take most writes for large, and have a tiny window.
     pub fn tighten(&self, mut tuning: Tuning, dice: &mut Dice) -> Tuning {
+        tuning.mirrors = self.has_mirrors;
         if self.forgets_tombstones() {
             tuning.tombstones = TombstoneLimits { min_life: dice.millis(1..100), spare_bytes: 0 };
             tuning.refusal_reserve_bytes *= dice.within(0..2);

@@ -1,6 +1,6 @@
 //! One *driver* for each open chain of this worker's shards.
 //!
-//! A driver is always in one place: ready to go on, with the [`Peers`], or put off in the queue for
+//! A driver is always in one place: ready to go on, with the [`Peers`], waiting for a mirror, or put off in the queue for
 //! a shard that could not take its step. Such a queue sends one step every few milliseconds, and all
 //! the rest as soon as that shard runs any.
 
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tidemark_command::chain::{Course, Role};
 use tidemark_command::shard_of;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ChainNumber, Edge, Epoch, ShardId, StepId, Time, Version, WorldLine};
+use tidemark_dpr::{ChainNumber, Edge, Epoch, RanAt, ShardId, StepId, Time, Version, WorldLine};
 use tidemark_proto::{
     ChainClosed, Link, Links, ReplyLimit, Request, StepRequest, StepResult, View, WorkerToClient,
     put_step, take_step,
@@ -21,6 +21,7 @@ use tidemark_proto::{
 use super::peers::{ChainId, Peers};
 use super::{Operation, Turn};
 use crate::context::{Context, Timer};
+use crate::mirrors::is_safe;
 use crate::shard::{Shard, StepContext};
 
 const PROBE_EVERY: Duration = Duration::from_millis(4);
@@ -31,6 +32,8 @@ struct Driver {
     course: Course,
     /// Where the last step ran.
     last: Option<Edge>,
+    /// The same, if that was here and may not be mirrored yet.
+    unmirrored: Option<RanAt>,
     /// The cut of the next operation's shard, when that first refused it.
     waits_since: Option<Version>,
     /// The memory that it was found to have room for.
@@ -61,6 +64,7 @@ pub(super) struct Drivers {
     worldline: WorldLine,
     drivers: BTreeMap<ChainId, Driver>,
     ready: VecDeque<ChainId>,
+    awaiting_mirror: Vec<(RanAt, ChainId)>,
     /// By the shard that they wait for. No queue is empty.
     put_off: BTreeMap<ShardId, VecDeque<ChainId>>,
     /// The first of each queue, which go to their shards although others wait.
@@ -99,7 +103,7 @@ impl Drivers {
         }
         self.drivers.values_mut().for_each(|driver| driver.waits_since = None);
         self.promised_bytes = self.drivers.values().map(|driver| driver.promised_bytes).sum();
-        (self.put_off, self.probes) = Default::default();
+        (self.put_off, self.probes, self.awaiting_mirror) = Default::default();
         self.ready = self.drivers.keys().copied().collect();
     }
 
@@ -113,7 +117,9 @@ impl Drivers {
     ) {
         self.promised_bytes += promised_bytes;
         let (epoch, waiters) = (home.epoch, SmallVec::new());
-        let driver = Driver { epoch, course, last, waits_since: None, promised_bytes, waiters };
+        let unmirrored = last.and(home.newest_seq()).map(|seq| RanAt::new(home.id, seq));
+        let driver =
+            Driver { epoch, course, last, unmirrored, waits_since: None, promised_bytes, waiters };
         self.drivers.insert((home.id, number), driver);
         self.ready.push_back((home.id, number));
     }
@@ -124,6 +130,11 @@ impl Drivers {
             driver.waiters.retain(|&mut (other, _)| other != link && links.is_open(other));
             driver.waiters.push((link, limit));
         }
+    }
+
+    pub fn handle_mirrored(&mut self, cx: &Context) {
+        let safe = self.awaiting_mirror.extract_if(.., |&mut (at, _)| is_safe(cx, at));
+        self.ready.extend(safe.map(|(_, chain)| chain));
     }
 
     #[inline]
@@ -153,6 +164,11 @@ impl Drivers {
             let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
             let view = cx.view.as_ref().expect("a shard is loaded only under a view");
             let operation @ Operation { shard, .. } = driver.next_operation(home, view);
+            if let Some(at) = driver.unmirrored.filter(|&at| at.shard != shard && !is_safe(cx, at))
+            {
+                reached("mirrors: a chain waits");
+                return self.awaiting_mirror.push((at, chain));
+            }
             if !std::mem::take(&mut is_probe) && self.put_off.contains_key(&shard) {
                 return self.put_off(cx, with.now.time, [chain]);
             }
@@ -170,8 +186,10 @@ impl Drivers {
             let mut result = std::mem::take(&mut self.result);
             result.clear();
             let version = operation.run_step(cx, with, (id, step), &mut result);
-            let has_run = version
-                .is_some_and(|version| self.note_result(chain, Edge { shard, version }, &result));
+            let unmirrored = operation.unmirrored(cx);
+            let has_run = version.is_some_and(|version| {
+                self.note_result(chain, Edge { shard, version }, unmirrored, &result)
+            });
             self.result = result;
             if !has_run {
                 return self.put_off(cx, with.now.time, [chain]);
@@ -201,11 +219,17 @@ impl Drivers {
     }
 
     /// Returns whether the result could be read.
-    fn note_result(&mut self, chain: ChainId, at: Edge, result: &[u8]) -> bool {
+    fn note_result(
+        &mut self,
+        chain: ChainId,
+        at: Edge,
+        unmirrored: Option<RanAt>,
+        result: &[u8],
+    ) -> bool {
         let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
         let is_sound = driver.course.advance(result).is_ok();
         if is_sound {
-            (driver.last, driver.waits_since) = (Some(at), None);
+            (driver.last, driver.unmirrored, driver.waits_since) = (Some(at), unmirrored, None);
             self.ready.extend(self.put_off.remove(&at.shard).into_iter().flatten());
         }
         is_sound
@@ -232,7 +256,7 @@ impl Drivers {
         for (chain, shard) in asked {
             match take_step(&mut results) {
                 Some(StepResult::Ran(version, result))
-                    if self.note_result(chain, Edge { shard, version }, result) =>
+                    if self.note_result(chain, Edge { shard, version }, None, result) =>
                 {
                     self.ready.push_back(chain);
                 }

@@ -16,21 +16,24 @@
 //! | [`peers`] | Carries steps to other workers, in batches |
 //! | [`room`] | Says whether a new chain's workers have the memory for it |
 //! | [`serve`] | Runs other workers' steps, and drops the receipts that are no longer needed |
+//! | [`withheld`] | Keeps those steps' results until they are mirrored |
 
 mod begin;
 mod drivers;
 mod peers;
 mod room;
 mod serve;
+mod withheld;
 
 use tidemark_command::chain::{Role, Step};
-use tidemark_dpr::{Edge, Now, ShardId, StepId, Time, Version, WorldLine};
+use tidemark_dpr::{Edge, Now, RanAt, ShardId, StepId, Time, Version, WorldLine};
 use tidemark_proto::{Link, Outcome, StepResults};
 use tidemark_store::StepRunner;
 
 use self::drivers::Drivers;
 use self::peers::Peers;
 use self::room::Room;
+use self::withheld::Withheld;
 use super::context::{Context, Timer};
 use super::requests::{MAX_JUMP, Requests};
 use super::run::Run;
@@ -41,6 +44,7 @@ pub(super) struct Chains {
     drivers: Drivers,
     peers: Peers,
     room: Room,
+    withheld: Withheld,
     runner: StepRunner,
     floors_due: Time,
 }
@@ -69,6 +73,13 @@ impl Chains {
             serve::raise_floors(cx, now, &reply.floors);
         }
         self.drivers.handle_results(cx, now, asked, &reply.results);
+    }
+
+    /// Call it whenever more may be mirrored or committed.
+    #[inline]
+    pub fn handle_mirrored(&mut self, cx: &mut Context) {
+        self.withheld.review(cx);
+        self.drivers.handle_mirrored(cx);
     }
 
     pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {
@@ -163,6 +174,11 @@ impl Operation {
             cx.timers.set_by(Timer::Tend, due);
         }
         result.ok_or(Outcome::Busy)
+    }
+
+    /// Where it has just run, if its shard has a mirror to wait for.
+    fn unmirrored(self, cx: &Context) -> Option<RanAt> {
+        Some(RanAt::new(self.shard, cx.shards.get(self.shard)?.newest_seq()?))
     }
 
     /// Runs a step here and appends its result, unless this attempt at it must be refused.

@@ -10,10 +10,9 @@ use tidemark_command::Command;
 use tidemark_command::chain::{Role, Step};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ChainNumber, Now, ShardId, Time};
-use tidemark_proto::{
-    Link, StepRequest, StepResult, StepResults, Steps, WorkerToWorker, put_step, take_step,
-};
+use tidemark_proto::{Link, StepRequest, StepResult, StepResults, Steps, put_step, take_step};
 
+use super::withheld::LastSteps;
 use super::{Chains, Operation, Turn};
 use crate::context::{CHORES_EVERY, Context, Timer};
 use crate::requests::Requests;
@@ -40,6 +39,7 @@ impl Chains {
         let worldline = ours
             .filter(|_| planted("chains: no fence between world-lines"))
             .unwrap_or(steps.worldline);
+        let mut last_steps = LastSteps::new();
         while let Some(request) =
             take_step(&mut unread).filter(|_| results.len() < MAX_RESULT_BYTES)
         {
@@ -50,6 +50,10 @@ impl Chains {
             let version = Command::parse(command).ok().and_then(|(command, _)| {
                 operation.run_step(cx, &mut with, (id, Step { command, role }), &mut result)
             });
+            if let Some(at) = version.and_then(|_| operation.unmirrored(cx)) {
+                last_steps.retain(|earlier| earlier.shard != shard);
+                last_steps.push(at);
+            }
             put_step(
                 &version.map_or(StepResult::Later, |it| StepResult::Ran(it, &result)),
                 &mut results,
@@ -59,7 +63,7 @@ impl Chains {
             if ours == Some(worldline) { floors_here(cx, &steps.floors_of) } else { Vec::new() };
         let (results, free_bytes) = (results.into(), requests.budget.free_bytes());
         let results = StepResults { worldline: steps.worldline, results, floors, free_bytes };
-        cx.links.send(link, &WorkerToWorker::StepResults(results));
+        self.withheld.send(cx, link, last_steps, results);
     }
 
     pub fn do_chores(&mut self, cx: &mut Context, now: Time) {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ShardId, Time};
-use tidemark_proto::{Ack, Deletions, Job, Link, NodeToCoordinator, Revision, WorkerToWorker};
+use tidemark_proto::{
+    Ack, Deletions, FromMirror, Job, Keep, Link, NodeToCoordinator, Revision, View, WorkerToWorker,
+};
 
 use crate::context::{Context, Timer};
 use crate::disk::Work;
@@ -44,18 +46,10 @@ impl ReplicaHost {
         revision: Revision,
         job: Job,
     ) -> bool {
-        let (me, cluster) = (cx.config.worker, cx.visitor(link).and_then(|it| it.owner_in));
-        let Some(view) = cx.view.as_ref().filter(|view| {
-            cx.is_admitted()
-                && cluster == Some(view.cluster)
-                && shard.index() < view.settings.shards
-                && view.layout.worker_on(me.node, shard) == me
-                && cx.shards.get(shard).is_none_or(|owned| owned.may_use_files())
-        }) else {
+        let Some(view) = cx.view.as_ref().filter(|view| may_write(cx, view, link, shard)) else {
             return false;
         };
-        // The owner's view may be ahead of ours. If it is behind, the copy may be gone for good.
-        if revision > view.revision || view.layout.shards[shard.index()].copies.contains(&me.node) {
+        if has_copy(cx, view, shard, revision) {
             for ack in cx.disk.interim_acks(now, &job).into_iter().flatten() {
                 cx.links.send(link, &WorkerToWorker::Ack(shard, ack));
             }
@@ -64,6 +58,16 @@ impl ReplicaHost {
             cx.disk.files.note_files(shard, revision);
         }
         true
+    }
+
+    pub fn handle_keep(&mut self, cx: &mut Context, link: Link, keep: Keep) {
+        let Keep { shard, stream, revision, .. } = keep;
+        let view = cx.view.as_ref().filter(|view| may_write(cx, view, link, shard));
+        let Some(view) = view.filter(|view| has_copy(cx, view, shard, revision)) else {
+            return cx.links.send(link, &FromMirror::Kept(shard, stream, None));
+        };
+        cx.disk.push(view, shard, Work::Keep { origin: link, keep });
+        cx.disk.files.note_files(shard, revision);
     }
 
     /// After a start, reads the copies that it keeps for others. Their owners cannot serve until it
@@ -150,4 +154,20 @@ impl ReplicaHost {
             cx.disk.push(view, shard, Work::Discard);
         }
     }
+}
+
+/// Whether what comes on `link` for the shard's files is for this process.
+fn may_write(cx: &Context, view: &View, link: Link, shard: ShardId) -> bool {
+    let me = cx.config.worker;
+    cx.is_admitted()
+        && cx.visitor(link).and_then(|it| it.owner_in) == Some(view.cluster)
+        && shard.index() < view.settings.shards
+        && view.layout.worker_on(me.node, shard) == me
+        && cx.shards.get(shard).is_none_or(|owned| owned.may_use_files())
+}
+
+/// The sender's view, of `revision`, may be ahead of ours. If it is behind, the copy may be gone for good.
+fn has_copy(cx: &Context, view: &View, shard: ShardId, revision: Revision) -> bool {
+    revision > view.revision
+        || view.layout.shards[shard.index()].copies.contains(&cx.config.worker.node)
 }

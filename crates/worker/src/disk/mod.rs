@@ -7,9 +7,9 @@ mod disk_jobs;
 mod inventory;
 mod recovered;
 
-use tidemark_dpr::{ClusterId, Epoch, Position, ShardId};
+use tidemark_dpr::{ClusterId, Epoch, MirrorStream, Position, ShardId};
 use tidemark_log::{Fs, ReadMeter, Replica, SharedLog, SharedLogDir};
-use tidemark_proto::{Ack, Job, Link, Revision};
+use tidemark_proto::{Ack, Job, Keep, Link, Revision};
 
 pub use self::disk_jobs::{DiskJob, Disks, Finished};
 pub(super) use self::inventory::Inventory;
@@ -29,6 +29,11 @@ pub(super) enum Work {
     Job {
         origin: Option<Link>,
         job: Job,
+    },
+    /// From the mirror at the other end of `origin`.
+    Keep {
+        origin: Link,
+        keep: Keep,
     },
     Load {
         epoch: Epoch,
@@ -87,6 +92,7 @@ pub struct DiskDone(pub(super) Done);
 
 pub(super) enum Done {
     Acks { origin: Option<Link>, acks: Vec<Ack> },
+    Kept { origin: Link, stream: MirrorStream, end: Option<Position> },
     Load { epoch: Epoch, result: Result<Box<Recovered>, String> },
     Preload { position: Position, has_worked: bool },
     Share { has_position: bool },
@@ -159,6 +165,10 @@ impl ShardDisk {
                     let mut jobs = vec![job];
                     jobs.extend(std::iter::from_fn(|| tasks.next_if(is_alike)?.into_job()));
                     done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
+                }
+                Work::Keep { origin, keep: Keep { stream, base, blocks, .. } } => {
+                    let end = replica.keep(stream.epoch, base, blocks);
+                    done.push(DiskDone(Done::Kept { origin, stream, end }));
                 }
                 Work::Load { epoch, position, seed, recent_bytes, remote_preloaded } => {
                     let finished = match (preloaded, remote_preloaded) {

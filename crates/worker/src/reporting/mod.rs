@@ -76,7 +76,9 @@ impl Reporter {
         let Some(recovery) = frontier.recoveries.get(&worldline) else { return };
         let mut lost = Lost::default();
         for shard in cx.shards.iter_mut() {
-            lost.count(recovery.has_failed(shard.id), shard.answered_after(recovery.cut[shard.id]));
+            // Only clients can count what is lost inside a held version.
+            let kept = recovery.cut.end_of(shard.id).version;
+            lost.count(recovery.has_failed(shard.id), shard.answered_after(kept));
         }
         self.lost.retain(|&ended, _| LostCounts::is_recent(ended, frontier.worldline));
         if lost != Lost::default() {

@@ -211,13 +211,15 @@ impl Requests {
                 // Only now, since the open version's changes may have been set aside.
                 if frame.decode().asks_last_change
                     && !run.is_write
-                    && matches!(outcome, Outcome::Ran(_))
+                    && let Outcome::Ran(version) | Outcome::Streamed(version) = &mut outcome
                 {
                     shard.counts.final_reads += u64::from(run.count);
                     let is_spared = planted("overlook a deletion")
                         && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
-                    outcome =
-                        Outcome::Ran(if is_spared { Version(0) } else { shard.last_change(run) });
+                    *version = if is_spared { Version(0) } else { shard.last_change(run) };
+                }
+                if let Outcome::Streamed(version) = outcome {
+                    shard.append_parts(version, out);
                 }
                 shard.load_meter.add(hint.stages(), frame.commands.len() + out.len() - start);
                 if shard.versions.open() > cx.highest {

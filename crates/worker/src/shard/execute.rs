@@ -32,7 +32,6 @@ impl Shard {
         if floor > self.versions.open() {
             self.advance_to(floor, now.time);
         }
-        let open = self.versions.open();
         let cost =
             run.needs_slot_room.then(|| self.receipts.slot_cost(*client, frame.decode().slot));
         if run.is_write
@@ -58,7 +57,7 @@ impl Shard {
             self.keep_receipt(&claim_of(pending), &out[start..]);
             self.hash.follow(self.changes.redo());
         }
-        Outcome::Ran(open)
+        self.ran()
     }
 
     /// The outcome of a write that must not run: it has run before, or may have, or finds no room.
@@ -79,7 +78,7 @@ impl Shard {
                 if let Some(refusal) = RunRefusal::in_place_of(replies) {
                     return Some(refusal.answer(out));
                 }
-                let request = frame.decode();
+                let (request, start) = (frame.decode(), out.len());
                 // Every attempt in a slot has the same limit, but a token's need not.
                 let outcome =
                     if request.token.is_some() && replies.len() > request.reply_limit.bytes() {
@@ -93,6 +92,11 @@ impl Shard {
                 self.versions.record(request.after, now);
                 if let Some(tail) = &mut self.tail {
                     self.receipts.note_pin(&claim_of(pending), &mut tail.receipts);
+                }
+                // A retry's answer waits for its whole version anyway.
+                if request.attempt != Attempt::Retry && self.defers_repeat(version) {
+                    out.truncate(start);
+                    return Some(Outcome::Deferred);
                 }
                 return Some(outcome);
             }

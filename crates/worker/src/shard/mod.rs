@@ -32,6 +32,7 @@ use self::throttle::Throttle;
 use super::disk::Recovered;
 use super::import::Import;
 use super::load_meter::LoadMeter;
+use super::mirrors::ShardStream;
 use super::payload::pack;
 use super::publisher::Outbox;
 use super::run::Run;
@@ -110,8 +111,10 @@ pub(super) struct Shard {
     /// Shares out the room for new chains in the same way.
     chain_bound: Bound,
     pub throttle: Throttle,
-    /// Set if the worker keeps a tail.
+    /// Set if the worker keeps a tail, or has mirrors.
     pub tail: Option<ShardTail>,
+    /// Set once it has had a mirror in this epoch and world-line.
+    pub stream: Option<Box<ShardStream>>,
     /// Set if it comes from a dead worker's tail. Its store and receipts are then empty.
     pub adoption: Option<Adoption>,
     /// What the open version has done to the store.
@@ -166,6 +169,7 @@ impl Shard {
             bound: Bound::default(),
             chain_bound: Bound::default(),
             tail: None,
+            stream: None,
             adoption: None,
             changes,
             hash: RunningHash::default(),
@@ -216,6 +220,13 @@ impl Shard {
     pub fn tail_and_open_version(&mut self) -> Option<(&mut ShardTail, Option<OpenVersion<'_>>)> {
         let open = self.versions.is_used().then(|| (self.versions.open(), self.changes.redo()));
         Some((self.tail.as_mut()?, open))
+    }
+
+    #[inline]
+    pub fn has_unpublished_changes(&self) -> bool {
+        let has_more =
+            |it: &ShardTail| self.changes.redo_len() > it.effects_bytes || !it.receipts.is_empty();
+        self.tail.as_ref().is_some_and(has_more)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -455,6 +466,7 @@ impl Shard {
             self.writer.roll_back(committed);
         }
         self.tail.iter_mut().for_each(|tail| *tail = ShardTail::default());
+        self.stream = None;
         if let Some(retiring) = &mut self.retiring {
             retiring.vouched = committed;
         }

@@ -121,7 +121,7 @@ impl Shard {
         if !planted("keep no receipt of a token's OOM") {
             self.keep_receipt(&claim, &out[start..]);
         }
-        Outcome::Ran(self.versions.open())
+        self.ran()
     }
 
     /// Refuses a token's write with no receipt, and with it every like write whose token is no newer.
@@ -141,7 +141,7 @@ impl Shard {
         fail_each(run, OUT_OF_MEMORY, out);
         self.versions.record(request.after, now);
         self.counts.operations += u64::from(run.count);
-        Outcome::Ran(self.versions.open())
+        self.ran()
     }
 
     /// Refuses a request in a slot, which then takes no number. A first attempt that finds no memory

@@ -1,5 +1,7 @@
 //! The table of a worker's loaded shards.
 
+use std::convert::Infallible;
+
 use tidemark_dpr::{ShardId, long_turn};
 use tidemark_store::Interpreter;
 
@@ -32,6 +34,13 @@ impl Shards {
     pub fn get_mut(&mut self, id: ShardId) -> Option<&mut Shard> {
         let place = self.place(id)?;
         self.touched |= 1 << (place % 64);
+        Some(&mut self.loaded[place])
+    }
+
+    /// For a change that the tail need not save.
+    #[inline]
+    pub fn get_untouched(&mut self, id: ShardId) -> Option<&mut Shard> {
+        let place = self.place(id)?;
         Some(&mut self.loaded[place])
     }
 
@@ -72,6 +81,17 @@ impl Shards {
             bits &= bits - 1;
         }
         Ok(())
+    }
+
+    /// The same, and they stay touched.
+    #[inline]
+    pub fn for_each_touched(&mut self, mut visit: impl FnMut(&mut Shard)) {
+        let touched = self.touched;
+        let Ok(()) = self.take_touched::<Infallible>(|shard| {
+            visit(shard);
+            Ok(())
+        });
+        self.touched = touched;
     }
 
     /// For the tail's own bookkeeping, which is no change to be saved.

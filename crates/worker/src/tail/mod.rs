@@ -22,6 +22,7 @@ mod records;
 pub(crate) mod shard_tail;
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -32,7 +33,9 @@ use tidemark_proto::View;
 
 use self::queue::{Full, Queue};
 use self::records::Manifest;
-pub(super) use self::records::{Base, SavedVersion};
+pub(super) use self::records::{
+    Base, Record, SavedVersion, put_work, seal_open_version, take_record,
+};
 use self::shard_tail::{MAX_BUFFERED_BYTES, ShardTail};
 use super::shard::{Shard, Shards};
 
@@ -56,6 +59,17 @@ pub(super) struct Tail {
     /// What the queue held after the last attempt to compact it.
     compacted: Range<u64>,
     trim_at: Time,
+}
+
+/// Does for a worker that has a mirror and no tail what publishing would.
+pub(super) fn publish_nowhere(shards: &mut Shards) {
+    let Ok(()) = shards.take_touched::<Infallible>(|shard| {
+        if let Some((part, open)) = shard.tail_and_open_version() {
+            part.mark_saved(open, 0);
+            part.pins.clear();
+        }
+        Ok(())
+    });
 }
 
 impl Tail {

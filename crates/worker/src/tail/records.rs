@@ -8,7 +8,7 @@
 //!
 //! A block starts with its version's effects, so each of those is written here once. Only the last
 //! manifest counts, and only the versions above what it says is committed. No other release ever
-//! reads these bytes, since a supervisor starts only its own binary.
+//! reads these bytes, since a supervisor starts only its own binary, and a [mirror](crate::mirrors) speaks the same protocol.
 
 use std::collections::BTreeMap;
 
@@ -60,7 +60,7 @@ pub(super) fn put_manifest(out: &mut Vec<u8>, manifest: &Manifest) {
 
 /// The effects and the receipts must follow. With neither, it says that the version holds a read.
 #[inline]
-pub(super) fn put_work(out: &mut Vec<u8>, shard: ShardId, version: Version, lengths: [usize; 2]) {
+pub(crate) fn put_work(out: &mut Vec<u8>, shard: ShardId, version: Version, lengths: [usize; 2]) {
     let mut head = [WORK; 19];
     head[1..3].copy_from_slice(&shard.0.to_le_bytes());
     head[3..11].copy_from_slice(&version.0.to_le_bytes());
@@ -98,19 +98,26 @@ impl Gathered<'_> {
             block.extend_from_slice(rest);
             return Some(SavedVersion { version, block, end: Some(end) });
         }
-        let notes = self.receipts.concat();
-        let (block, result) = pack(block, |out| Receipts::log_notes(&notes, version, out));
-        result.ok().map(|()| SavedVersion { version, block, end: None })
+        let block = seal_open_version(block, &self.receipts.concat(), version)?;
+        Some(SavedVersion { version, block, end: None })
     }
 }
 
-enum Record<'a> {
+/// The block of a version that its owner never sealed. `None` if the notes are unreadable.
+pub(crate) fn seal_open_version(effects: Vec<u8>, notes: &[u8], open: Version) -> Option<Vec<u8>> {
+    let (block, result) = pack(effects, |out| Receipts::log_notes(notes, open, out));
+    result.ok().map(|()| block)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Record<'a> {
     Manifest(&'a [u8]),
     Work { of: (ShardId, Version), effects: &'a [u8], receipts: &'a [u8] },
     Seal { of: (ShardId, Version), end: Position, rest: &'a [u8] },
 }
 
-fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<Record<'a>> {
+#[inline]
+pub(crate) fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<Record<'a>> {
     let kind = bytes.try_get_u8().ok()?;
     if kind == MANIFEST {
         let len = bytes.try_get_u32_le().ok()? as usize;

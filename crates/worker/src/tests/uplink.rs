@@ -43,6 +43,7 @@ fn view_without_members() -> CoordinatorToNode {
         frontier: Frontier::new(0),
         restore: None,
         restored: None,
+        streams: Default::default(),
         eras: Default::default(),
         uptime: Default::default(),
     })))

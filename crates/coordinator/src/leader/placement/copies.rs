@@ -86,6 +86,7 @@ impl CopyPlacer {
         let Some(state) = &cx.heard[shard.index()].state else { return };
         if placement.copies.len() <= full && placement.retiring.is_none()
             || placement.phase != Phase::Serving
+            || cx.finder.rests_on_offer(shard)
         {
             return;
         }

@@ -1,0 +1,23 @@
+//! A worker's two parts in [mirrors](tidemark_dpr::Mirror).
+//!
+//! As an owner, it sends one other worker what it publishes in its tail: the same records, with one
+//! frame for all its shards. As a mirror, it keeps those in memory. If the leader misses their owner,
+//! it seals them as a successor would, has the shards' copies sync them, and offers them.
+//!
+//! | Part | What it does |
+//! | --- | --- |
+//! | [`stream`] | One shard's stream: the parts that replies name, and who waits to hear of them |
+//! | [`feeder`] | Chooses this worker's mirror, replaces it, and begins streams |
+//! | [`host`] | Receives other workers' streams, and stops them |
+//! | [`received`] | What is kept of one stream |
+//! | [`offers`] | Takes a stopped stream to the disks, and then to the leader |
+
+mod feeder;
+mod host;
+mod offers;
+mod received;
+mod stream;
+
+pub(crate) use self::feeder::Feeder;
+pub(crate) use self::host::MirrorHost;
+pub(crate) use self::stream::{ShardStream, handle_await, is_safe};

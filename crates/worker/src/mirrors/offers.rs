@@ -1,0 +1,130 @@
+//! A stopped stream on its way to the disks and to the leader.
+//!
+//! Every copy of the shard is asked to keep its blocks. The leader is told which have, and judges
+//! whether those are enough. It asks again until they are, and that is what retries a failure.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, MirrorStream, NodeId, Offer, Position, Seq, ShardId, Time};
+use tidemark_proto::{Keep, KeptOffer, Link, Links, NodeToCoordinator, ToMirror, WorkerToWorker};
+
+use super::received::Blocks;
+use crate::context::Context;
+
+/// A copy that has failed is not sent the blocks again for this long.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// More than this would not fit in a frame.
+const MAX_BYTES: u64 = 256 << 20;
+
+type Name = (ShardId, MirrorStream);
+type Host = (NodeId, Incarnation);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Answer {
+    AwaitedOn(Link),
+    FailedAt(Time),
+    Kept,
+}
+
+struct Offering {
+    through: Seq,
+    /// `None` if there can be no offer.
+    blocks: Option<Blocks>,
+    answers: BTreeMap<Host, Answer>,
+    is_news: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Offers {
+    offerings: BTreeMap<Name, Offering>,
+    /// To replica hosts, while there are any offerings. This worker may be one of them.
+    links: BTreeMap<Host, Link>,
+}
+
+impl Offers {
+    pub(super) fn has(&self, name: Name) -> bool {
+        self.offerings.contains_key(&name)
+    }
+
+    pub(super) fn add(&mut self, name: Name, through: Seq, blocks: Option<Blocks>) {
+        let blocks = blocks.filter(|it| it.end.offset - it.base.offset <= MAX_BYTES);
+        if blocks.is_none() {
+            tracing::warn!(shard = %name.0, "cannot offer a stream that is damaged or too long");
+        }
+        let answers = BTreeMap::new();
+        self.offerings.insert(name, Offering { through, blocks, answers, is_news: true });
+    }
+
+    pub(super) fn ask_copies(&mut self, cx: &mut Context, now: Time, name @ (shard, stream): Name) {
+        cx.tend_by(now);
+        let Offering { blocks, answers, is_news, .. } =
+            self.offerings.get_mut(&name).expect("added");
+        *is_news = true;
+        let blocks = blocks.as_ref().filter(|it| !it.blocks.is_empty());
+        let Some((view, &Blocks { base, ref blocks, .. })) = cx.view.as_ref().zip(blocks) else {
+            return;
+        };
+        for &node in view.layout.shards.get(shard.index()).iter().flat_map(|it| &it.copies) {
+            let Some(member) = view.layout.member(view.layout.worker_on(node, shard)) else {
+                continue;
+            };
+            let host = (node, member.incarnation);
+            match answers.get(&host) {
+                None => {}
+                Some(&Answer::FailedAt(at)) if now - at >= RETRY_AFTER => {}
+                Some(_) => continue,
+            }
+            let link = *self.links.entry(host).or_insert_with(|| {
+                let link = cx.links.connect(member.address);
+                cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
+                link
+            });
+            let (revision, blocks) = (view.revision, blocks.clone());
+            cx.links.send(link, &ToMirror::Keep(Keep { shard, stream, revision, base, blocks }));
+            answers.insert(host, Answer::AwaitedOn(link));
+        }
+    }
+
+    pub fn handle_kept(&mut self, now: Time, link: Link, name: Name, end: Option<Position>) {
+        let Some(offering) = self.offerings.get_mut(&name) else { return };
+        let is_kept = end.is_some() && end == offering.blocks.as_ref().map(|it| it.end);
+        for answer in offering.answers.values_mut().filter(|it| **it == Answer::AwaitedOn(link)) {
+            *answer = if is_kept { Answer::Kept } else { Answer::FailedAt(now) };
+            offering.is_news |= is_kept;
+        }
+    }
+
+    pub(super) fn handle_closed(&mut self, now: Time, link: Link) {
+        self.links.retain(|_, open| *open != link);
+        let answers = self.offerings.values_mut().flat_map(|it| it.answers.values_mut());
+        answers
+            .filter(|it| **it == Answer::AwaitedOn(link))
+            .for_each(|it| *it = Answer::FailedAt(now));
+    }
+
+    pub(super) fn send(&mut self, cx: &mut Context) {
+        let Some(leader) = cx.uplink.leader() else { return };
+        let news = self.offerings.iter_mut().filter_map(|(&(shard, stream), it)| {
+            let position = it.blocks.as_ref().filter(|_| std::mem::take(&mut it.is_news))?.end;
+            let kept = it.answers.iter().filter(|(_, answer)| **answer == Answer::Kept);
+            let offer = Offer { stream, through: it.through, position };
+            Some(KeptOffer { shard, offer, holders: kept.map(|(&host, _)| host).collect() })
+        });
+        let news: Vec<_> = news.collect();
+        if !news.is_empty() {
+            cx.links.send(leader, &NodeToCoordinator::Offers(news));
+        }
+    }
+
+    pub(super) fn forget(
+        &mut self,
+        links: &mut Links,
+        is_over: impl Fn(ShardId, MirrorStream) -> bool,
+    ) {
+        self.offerings.retain(|&(shard, stream), _| !is_over(shard, stream));
+        if self.offerings.is_empty() {
+            std::mem::take(&mut self.links).into_values().for_each(|link| links.close(link));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! One shard's stream, at its owner.
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{MirrorStream, Part, RanAt, Seq, ShardId, Source, Version, WorldLine};
+use tidemark_proto::{Link, Links, Outcome, Parts, WorkerToClient};
+
+use crate::context::Context;
+use crate::shard::Shard;
+use crate::tail::put_work;
+
+/// A stream ends sooner than carry more than this at once, which would hold up the other shards'.
+const MAX_PIECE_BYTES: usize = 4 << 20;
+
+pub(crate) struct ShardStream {
+    pub source: Source,
+    /// False once it has ended. Until another begins, replies still name its parts, and sessions wait
+    /// for commits.
+    pub is_fed: bool,
+    /// The shard's stream in the view.
+    pub recorded: Option<MirrorStream>,
+    /// The mirror has been told that it may drop the log up to this offset.
+    pub trimmed: u64,
+    /// The clients that wait, and the most that each waits for.
+    pub askers: Vec<(Link, Seq)>,
+}
+
+impl ShardStream {
+    #[inline]
+    pub fn mirrored(&self) -> Seq {
+        self.source.mirrored(self.recorded).unwrap_or_default()
+    }
+
+    /// Call it whenever more may be mirrored.
+    #[inline]
+    pub fn tell_askers(&mut self, shard: ShardId, links: &mut Links) {
+        let (worldline, through) = (self.source.stream().worldline, self.mirrored());
+        if through > Seq::default() {
+            self.askers.retain(|&(link, awaited)| {
+                links.send(link, &WorkerToClient::Mirrored(worldline, shard, through));
+                through < awaited && links.is_open(link)
+            });
+        }
+    }
+}
+
+impl Shard {
+    /// The outcome of a request that has just run.
+    #[inline(always)]
+    pub fn ran(&self) -> Outcome {
+        let open = self.versions.open();
+        if self.stream.is_some() { Outcome::Streamed(open) } else { Outcome::Ran(open) }
+    }
+
+    /// That of an operation which has just run, if the shard has a stream.
+    #[inline]
+    pub fn newest_seq(&self) -> Option<Seq> {
+        let source = &self.stream.as_ref()?.source;
+        Some(source.seq_of_reply(self.versions.open(), self.has_unpublished_changes()))
+    }
+
+    /// Ends a `Streamed` reply. Only a read that asks for the last change names a sealed version.
+    #[inline]
+    pub fn append_parts(&self, version: Version, out: &mut Vec<u8>) {
+        let (stream, newest) = self.stream.as_ref().zip(self.newest_seq()).expect("it is streamed");
+        let ran = if version == newest.version { newest.part } else { Part::WHOLE };
+        let mirrored = Some(stream.mirrored()).filter(|it| it.version == version);
+        Parts { ran, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);
+    }
+
+    /// Whether a repeat of a write that ran in `version` must wait. A receipt does not say in which
+    /// part it ran, and to name another would misjudge it. So it is answered once any part will do.
+    #[cold]
+    pub fn defers_repeat(&self, version: Version) -> bool {
+        let Some((stream, newest)) = self.stream.as_ref().zip(self.newest_seq()) else {
+            return false;
+        };
+        let is_deferred = version > self.versions.committed().0
+            && stream.mirrored() < Seq::whole(version).min(newest)
+            && !planted("answer a repeat before it is mirrored");
+        if is_deferred {
+            reached("mirrors: a repeat waits");
+        }
+        is_deferred
+    }
+
+    /// Appends the records that the tail is about to publish, and counts them.
+    #[inline]
+    pub fn write_piece(&mut self, out: &mut Vec<u8>) {
+        let Some(mut stream) = self.stream.take() else { return };
+        let (id, (tail, open)) = (self.id, self.tail_and_open_version().expect("it has a stream"));
+        let effects = open.map_or(&[][..], |(_, effects)| &effects[tail.effects_bytes..]);
+        let lengths = [effects.len(), tail.receipts.len()];
+        stream.is_fed &= tail.seals.len() + lengths[0] + lengths[1] <= MAX_PIECE_BYTES;
+        if !tail.seals.is_empty() {
+            stream.source.publish_seal(tail.sealed);
+            out.extend_from_slice(if stream.is_fed { &tail.seals } else { &[] });
+        }
+        if let Some((version, _)) = open
+            && (lengths != [0; 2] || stream.source.published().version < version)
+        {
+            stream.source.publish_part(version);
+            if stream.is_fed {
+                put_work(out, id, version, lengths);
+                out.extend_from_slice(effects);
+                out.extend_from_slice(&tail.receipts);
+            }
+        }
+        self.stream = Some(stream);
+    }
+}
+
+/// Whether work on other shards may follow an operation that ran here, in the present world-line.
+pub(crate) fn is_safe(cx: &Context, at: RanAt) -> bool {
+    let stream = cx.shards.get(at.shard).and_then(|shard| shard.stream.as_ref());
+    stream.is_some_and(|it| at.seq() <= it.mirrored())
+        || cx.view.as_ref().is_some_and(|view| at.is_in(&view.frontier.cut))
+        || planted("chains: a step does not wait for the mirror")
+}
+
+pub(crate) fn handle_await(cx: &mut Context, link: Link, worldline: WorldLine, at: RanAt) {
+    let stream = cx.shards.get_untouched(at.shard).and_then(|shard| shard.stream.as_mut());
+    let Some(stream) = stream.filter(|it| it.source.stream().worldline == worldline) else {
+        return;
+    };
+    stream.askers.retain(|&(other, _)| other != link && cx.links.is_open(other));
+    match stream.mirrored() {
+        through if at.seq() <= through => {
+            cx.links.send(link, &WorkerToClient::Mirrored(worldline, at.shard, through));
+        }
+        _ => stream.askers.push((link, at.seq())),
+    }
+}
