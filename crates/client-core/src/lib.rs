@@ -191,6 +191,12 @@ impl<T> Core<T> {
         self.subscription.view.as_ref()
     }
 
+    /// The worker that serves a shard in that view, if any does.
+    #[inline]
+    pub fn server_of(&self, shard: ShardId) -> Option<SocketAddr> {
+        Some(self.peers.address(self.lanes.get(shard.index())?.route?.peer))
+    }
+
     /// The stamp for a token that is made under that view.
     #[inline]
     pub fn stamp(&self) -> Stamp {

@@ -138,6 +138,11 @@ impl Peers {
         &mut self.peers[id.0]
     }
 
+    #[inline]
+    pub fn address(&self, id: PeerId) -> SocketAddr {
+        self.peers[id.0].address
+    }
+
     pub fn at(&self, link: Link) -> Option<PeerId> {
         let is_on = |id: &PeerId| self.peers.get(id.0).is_some_and(|peer| peer.has(link));
         // A broken link's index can go to a new link before the news of the break is handled.

@@ -4,10 +4,12 @@ use std::fmt::Write;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_command::reply::Item;
-use tidemark_command::{Database, SPECS, Spec, TopicKind};
+use tidemark_command::{CommandError, Database, SPECS, Spec, TopicKind};
 
+use super::chain::is_whole_word;
 use super::conversation::Turn;
-use super::keyword::Keyword;
+use super::data::encode;
+use super::keyword::{Keyword, integer};
 use super::refusal::Refusal;
 use super::resp::Writer;
 use super::settings::{EVENTS, FIXED, PUBLISHED_EVENTS, tuning};
@@ -44,6 +46,7 @@ pub enum Verb {
     Info,
     Config,
     Cluster,
+    Asking,
     /// `READONLY` and `READWRITE`. No replica answers reads, so neither changes anything.
     ReadMode,
     Tidemark,
@@ -85,6 +88,7 @@ impl Verb {
             b"INFO" => Verb::Info,
             b"CONFIG" => Verb::Config,
             b"CLUSTER" => Verb::Cluster,
+            b"ASKING" => Verb::Asking,
             b"READONLY" | b"READWRITE" => Verb::ReadMode,
             b"TIDEMARK" => Verb::Tidemark,
             b"POST" | b"HOST:" => Verb::Http,
@@ -137,10 +141,23 @@ const OWN: &[(&str, i32, &str)] = &[
     ("command", -1, "Describes the commands"),
     ("info", -1, "Describes the gateway and the cluster"),
     ("config", -2, "Reads settings"),
-    ("cluster", -2, "Gives a key's slot"),
+    ("cluster", -2, "Gives a key's slot, and on the cluster ports each slot's worker"),
+    ("asking", 1, "Shows that the client has read an ASK"),
     ("readonly", 1, "Changes nothing: every read goes to its shard's owner"),
     ("readwrite", 1, "Changes nothing"),
     ("tidemark", -2, "Lists the workers, for native clients"),
+];
+
+/// Cluster clients learn from these how to route a token's command.
+const SESSION_SUBCOMMANDS: &[(&str, i32)] = &[
+    ("session|do", -4),
+    ("session|retry", -4),
+    ("session|new", 2),
+    ("session|begin", 2),
+    ("session|reset", 2),
+    ("session|info", -2),
+    ("session|wait", -3),
+    ("session|ack", -3),
 ];
 
 /// The table's spelling of one of the gateway's own commands.
@@ -160,7 +177,8 @@ impl Entry {
     fn all() -> impl Iterator<Item = Entry> {
         let own =
             OWN.iter().map(|&(name, arity, summary)| Entry { name, arity, summary, spec: None });
-        let data = SPECS.iter().filter(|spec| Verb::named(spec.name.as_bytes()).is_none());
+        let data =
+            SPECS.iter().filter(|spec| Verb::named(spec.name.as_bytes()).is_none_or(Verb::is_data));
         own.chain(data.map(|spec| {
             let Spec { name, arity, summary, .. } = *spec;
             Entry { name, arity, summary, spec: Some(spec) }
@@ -172,15 +190,29 @@ impl Entry {
     }
 
     fn write_info(self, reply: &mut Writer) {
-        let flags = self.spec.map_or(&["fast"][..], Spec::flags);
-        let (first, last, step) = self.spec.map_or((0, 0, 0), Spec::key_positions);
+        let flags = match self.name {
+            "ssubscribe" | "sunsubscribe" | "spublish" => &["pubsub", "fast"],
+            _ => self.spec.map_or(&["fast"][..], Spec::flags),
+        };
+        let (first, last, step) = match self.name {
+            "watch" | "ssubscribe" | "sunsubscribe" => (1, -1, 1),
+            "spublish" => (1, 1, 1),
+            // Nearly every command's first argument is a key. Any other is redirected.
+            "session|do" | "session|retry" => (4, 4, 1),
+            _ => self.spec.map_or((0, 0, 0), Spec::key_positions),
+        };
         reply.array(10).bulk(self.name).int(self.arity).item(Item::Set(flags.len()));
         for flag in flags {
             reply.status(flag);
         }
         reply.int(first).int(last).int(step);
-        // No access categories, tips, key specifications or subcommands.
-        reply.item(Item::Set(0)).item(Item::Set(0)).array(0).array(0);
+        // No access categories, tips or key specifications.
+        reply.item(Item::Set(0)).item(Item::Set(0)).array(0);
+        let subcommands = if self.name == "session" { SESSION_SUBCOMMANDS } else { &[] };
+        reply.array(subcommands.len());
+        for &(name, arity) in subcommands {
+            Entry { name, arity, ..self }.write_info(reply);
+        }
     }
 
     fn write_docs(self, reply: &mut Writer) {
@@ -191,6 +223,9 @@ impl Entry {
 
 pub fn command(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
     let (subcommand, names) = args.split_first().map_or((&b"INFO"[..], args), |(s, n)| (s, n));
+    if subcommand.eq_ignore_ascii_case(b"GETKEYS") && !names.is_empty() {
+        return write_keys(reply, names);
+    }
     if names.len() > Entry::all().count() {
         return Err(Refusal::other("more names than there are commands"));
     }
@@ -222,9 +257,45 @@ pub fn command(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
     Ok(())
 }
 
-pub fn info(reply: &mut Writer, turn: &Turn, wanted: &[&[u8]]) {
+/// `COMMAND GETKEYS`. A token's command has the keys that it would have without one.
+fn write_keys(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
+    let args = match args {
+        [name, _, _, inner @ ..] if Verb::named(name) == Some(Verb::Session) => inner,
+        _ => args,
+    };
+    let args =
+        if args.first().is_some_and(|it| is_whole_word(it)) { first_of_whole(args) } else { args };
+    let mut encoded = Vec::new();
+    let keys: Vec<_> = match encode(&mut encoded, Database::SHARDED, args) {
+        Ok(command) => command.keys().chain(command.destination()).collect(),
+        Err(Refusal::Command(CommandError::Arity(_))) => {
+            return Err(Refusal::other("Invalid number of arguments specified for command"));
+        }
+        Err(_) if args.first().is_none_or(|name| Verb::named(name).is_some()) => Vec::new(),
+        Err(_) => return Err(Refusal::other("Invalid command specified")),
+    };
+    if keys.is_empty() {
+        return Err(Refusal::other("The command has no key arguments"));
+    }
+    reply.array(keys.len());
+    keys.iter().for_each(|key| _ = reply.bulk(key));
+    Ok(())
+}
+
+/// The first command of a whole chain or transaction.
+fn first_of_whole<'a>(args: &'a [&'a [u8]]) -> &'a [&'a [u8]] {
+    let count: Option<u32> = args.get(1).and_then(|count| integer(count).ok());
+    count.and_then(|count| args.get(2..2 + count as usize)).unwrap_or_default()
+}
+
+pub fn mode(is_cluster: bool) -> &'static str {
+    if is_cluster { "cluster" } else { "standalone" }
+}
+
+pub fn info(reply: &mut Writer, turn: &Turn, is_cluster: bool, wanted: &[&[u8]]) {
     let server = format!(
-        "redis_version:{REDIS_VERSION}\r\nredis_mode:standalone\r\ntidemark_version:{}",
+        "redis_version:{REDIS_VERSION}\r\nredis_mode:{}\r\ntidemark_version:{}",
+        mode(is_cluster),
         env!("CARGO_PKG_VERSION")
     );
     let tidemark = turn.core.view().map_or("has_view:0".to_owned(), |view| {
@@ -244,7 +315,7 @@ pub fn info(reply: &mut Writer, turn: &Turn, wanted: &[&[u8]]) {
         ("Clients", clients.as_str()),
         ("Persistence", "loading:0"),
         ("Replication", "role:master\r\nconnected_slaves:0"),
-        ("Cluster", "cluster_enabled:0"),
+        ("Cluster", if is_cluster { "cluster_enabled:1" } else { "cluster_enabled:0" }),
         ("Tidemark", tidemark.as_str()),
     ];
     let is_asked = |name: &str| wanted.iter().any(|arg| arg.eq_ignore_ascii_case(name.as_bytes()));

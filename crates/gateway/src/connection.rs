@@ -112,6 +112,10 @@ impl Connection {
                 self.input.bytes().is_empty() && self.conversation.output.bytes().is_empty();
             let was_all_answered = is_all_read && !self.is_owed();
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
+            self.conversation
+                .redirections
+                .iter_mut()
+                .for_each(|it| it.note_input(was_all_answered));
             if let Some(stopping) = &mut self.conversation.stopping {
                 stopping.note_input(bytes.len());
             }
@@ -120,6 +124,10 @@ impl Connection {
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
         }
+    }
+
+    pub fn speak_cluster(&mut self) {
+        self.conversation.redirections.get_or_insert_default();
     }
 
     pub fn end_input(&mut self) {
@@ -426,8 +434,7 @@ impl Connection {
     #[inline]
     fn start_commands(&mut self, turn: &mut Turn) -> bool {
         while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
-        let mut started = 0;
-        while started < COMMANDS_PER_TURN {
+        while turn.work < COMMANDS_PER_TURN {
             if self.conversation.blocked.is_some()
                 && self.conversation.tend_blocked(turn, self.presence())
             {
@@ -437,7 +444,7 @@ impl Connection {
             if !takes || !self.run_next(turn) {
                 return false;
             }
-            started += if self.conversation.is_idle() { LOCAL_COMMAND_WEIGHT } else { 1 };
+            turn.work += if self.conversation.is_idle() { LOCAL_COMMAND_WEIGHT } else { 1 };
         }
         true
     }

@@ -16,6 +16,7 @@ use tidemark_proto::View;
 use super::blocking::Blocked;
 use super::buffer::Buffer;
 use super::catalog::Verb;
+use super::cluster::{Home, Redirections};
 use super::data::{Run, SentRun, Transaction};
 use super::deadlines::with_grace;
 use super::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES, Room};
@@ -68,6 +69,8 @@ pub struct Turn<'a> {
     pub core: &'a mut Core<Tag>,
     pub config: &'a GatewayConfig,
     pub shared: &'a Shared,
+    /// Set if a worker hosts the gateway.
+    pub home: Option<&'a Home>,
     pub topics: &'a mut Topics,
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,
@@ -78,6 +81,8 @@ pub struct Turn<'a> {
     pub room: Room,
     /// Set if the connection's next step waits for other connections to free memory.
     pub lacks_room: bool,
+    /// How many commands it has started, with more for each that may have taken long.
+    pub work: usize,
 }
 
 impl Turn<'_> {
@@ -167,6 +172,8 @@ impl Pending {
 pub struct Conversation {
     pub port: Port,
     pub ports: Ports,
+    /// Set on the ports for cluster clients.
+    pub redirections: Option<Redirections>,
     pub output: Buffer,
     pub protocol: Protocol,
     pub database: Database,
@@ -238,6 +245,7 @@ impl Conversation {
         Conversation {
             port,
             ports,
+            redirections: None,
             output: Buffer::default(),
             protocol: Protocol::Resp2,
             database: Database::SHARDED,
@@ -362,7 +370,9 @@ impl Conversation {
 
     #[cold]
     fn refuse_command(&mut self, args: &[&[u8]], refusal: Refusal) -> Step {
-        if let Some(setup) = Setup::of(args) {
+        // What rests on a redirected `WATCH` has the same slot, and is redirected too.
+        let is_redirected = matches!(refusal, Refusal::Moved(..) | Refusal::Ask(..));
+        if let Some(setup) = Setup::of(args).filter(|_| !is_redirected) {
             self.note_refused(setup);
         }
         self.refuse(refusal)
@@ -648,6 +658,7 @@ impl Conversation {
             early_input: 0,
             input: self.transaction_bytes() + self.watched.as_ref().map_or(0, |it| it.held_bytes()),
             running: self.outbox.table_bytes()
+                + self.redirections.as_ref().map_or(0, Redirections::held_bytes)
                 + self.blocked.as_ref().map_or(0, |it| it.held_bytes()),
             replies: self.output.bytes().len()
                 + self.withheld.held_bytes()

@@ -2,12 +2,13 @@
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::chain::{self, Chain, Rules};
-use tidemark_command::{Command, Database, Route, encode_command, shard_of, words_of};
+use tidemark_command::{Command, Database, Keys, Route, encode_command, shard_of, words_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
 
 use super::catalog::Verb;
+use super::cluster::slot_for_clients;
 use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::intake::Shed;
 use super::port::Port;
@@ -112,6 +113,8 @@ pub struct Transaction {
     pub opened_at: Time,
     pub has_write: bool,
     has_script: bool,
+    /// The first by which a cluster client would route one of its commands.
+    pub first_slot: Option<u16>,
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
@@ -158,6 +161,10 @@ impl Transaction {
         let command = encode(&mut self.encoded, Database::SHARDED, args)?;
         self.has_write |= command.is_write();
         self.has_script |= is_about_scripts(args[0]);
+        self.first_slot = self.first_slot.or_else(|| {
+            let route = command.route().ok().filter(|_| command.spec().keys != Keys::Channel)?;
+            slot_for_clients(command, database, route)
+        });
         if let Some(rules) = &mut self.chain {
             rules.admit(command, database)?;
         } else if command.route_in(database)? == Route::EveryShard {
@@ -188,7 +195,7 @@ impl Transaction {
         Ok(shard_of(slot, turn.view().settings.shards))
     }
 
-    fn check(&self) -> Result<(), Refusal> {
+    pub fn check(&self) -> Result<(), Refusal> {
         if self.is_unguarded {
             return Err(Refusal::Unguarded);
         }
@@ -435,6 +442,8 @@ impl Conversation {
             {
                 let transaction = self.transaction.as_mut().expect("the caller checked");
                 transaction.queue(self.database, args)?;
+                let slot = transaction.first_slot.filter(|_| turn.core.view().is_some());
+                self.admit_slot(turn, slot)?;
                 self.reply().status("QUEUED");
             }
             _ => return Err(Refusal::other("Command not allowed inside a transaction")),

@@ -15,6 +15,7 @@
 //! - Those of tokens run at the same time, one for each session (`session`, `outbox`).
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
 //!
+//! A worker may host a gateway too, for clients of Redis Cluster (`cluster`).
 //! A command that waits for data holds up all behind it (`blocking`).
 //! No command runs behind a refused one that was to change its meaning (`setup`).
 //! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
@@ -25,6 +26,7 @@ mod blocking;
 mod buffer;
 mod catalog;
 mod chain;
+mod cluster;
 mod connection;
 mod conversation;
 mod data;
@@ -52,8 +54,9 @@ mod topics;
 mod watch;
 mod withheld;
 
+pub use cluster::{Home, Host};
 pub use conversation::Tag;
 pub use machine::{ConnectionId, Gateway, GatewayConfig};
-pub use port::{Port, Ports};
+pub use port::{Port, Ports, WORKER_PORT_SHIFT};
 pub use shared::Shared;
 pub use stopping::STOP_TIMEOUT;

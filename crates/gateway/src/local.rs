@@ -68,7 +68,10 @@ impl Conversation {
             }
             (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
             (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
-            (Verb::Info, sections) => catalog::info(&mut self.reply(), turn, sections),
+            (Verb::Info, sections) => {
+                let is_cluster = self.redirections.is_some();
+                catalog::info(&mut self.reply(), turn, is_cluster, sections);
+            }
             (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
                 catalog::config(&mut self.reply(), turn, names);
             }
@@ -80,7 +83,15 @@ impl Conversation {
             (Verb::Cluster, [slot, key]) if is(slot, "KEYSLOT") => {
                 self.reply().int(slot_of(key));
             }
-            (Verb::Cluster, [_, ..]) => {
+            (Verb::Cluster | Verb::Asking, rest) if self.redirections.is_some() => {
+                match (verb, rest) {
+                    (Verb::Cluster, [_, ..]) => return self.cluster_command(turn, rest),
+                    (Verb::Asking, []) => self.redirections.iter_mut().for_each(|it| it.forget()),
+                    _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
+                }
+                self.reply().ok();
+            }
+            (Verb::Cluster, [_, ..]) | (Verb::Asking, []) => {
                 return Err(Refusal::other("This instance has cluster support disabled"));
             }
             (Verb::Tidemark, [seeds, ticket]) if is(seeds, "SEEDS") => {
@@ -93,6 +104,9 @@ impl Conversation {
             }
             (Verb::Tidemark, _) if self.is_stranger() => return Err(Refusal::NoAuth),
             (Verb::Tidemark, [seeds]) if is(seeds, "SEEDS") => return self.seeds(turn),
+            (Verb::Tidemark, slots @ [word]) if is(word, "SLOTS") => {
+                return self.cluster_command(turn, slots);
+            }
             (Verb::Tidemark, [other, ..]) => return Err(Refusal::subcommand("TIDEMARK", other)),
             (Verb::Wait | Verb::WaitAof, _) if verb == Verb::Wait || self.port == Port::Session => {
                 let name = if verb == Verb::Wait { "wait" } else { "waitaof" };
@@ -114,6 +128,9 @@ impl Conversation {
             Refusal::other("value is out of range, value must between -2147483648 and 2147483647")
         })?;
         let database = u8::try_from(index).ok().and_then(Database::new);
+        if self.redirections.is_some() && index != 0 {
+            return Err(Refusal::other("SELECT is not allowed in cluster mode"));
+        }
         self.database = database.ok_or_else(|| Refusal::other("DB index is out of range"))?;
         self.withdraw(Setup::Database);
         Ok(())
@@ -165,11 +182,11 @@ impl Conversation {
         }
         self.client_name = name.unwrap_or(self.client_name.take());
         self.protocol = protocol;
-        let client_id = self.client_id;
+        let (client_id, mode) = (self.client_id, catalog::mode(self.redirections.is_some()));
         let mut reply = self.reply();
         reply.map(7).bulk("server").bulk("tidemark").bulk("version").bulk(REDIS_VERSION);
         reply.bulk("proto").int(protocol as u8).bulk("id").int(client_id);
-        reply.bulk("mode").bulk("standalone").bulk("role").bulk("master");
+        reply.bulk("mode").bulk(mode).bulk("role").bulk("master");
         reply.bulk("modules").array(0);
         Ok(())
     }

@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time, WorldLine};
+use tidemark_proto::Loopback;
 
+use super::cluster::Home;
 use super::connection::Connection;
 use super::conversation::{Conversation, Tag, Turn};
 use super::limits::Holdings;
@@ -31,6 +33,9 @@ const MAX_NEGLECT: Duration = Duration::from_secs(60);
 const NEGLECT_REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A reply of up to this size is counted in its connection's next turn, and not at once.
 const SMALL_REPLY_BYTES: usize = 512;
+/// A hosted gateway starts about this many commands at once, however many connections have some. Its
+/// worker must go on sealing, reporting and renewing its lease.
+const MAX_HOSTED_WORK: usize = 2048;
 /// How many completions ahead their places are prefetched.
 const LOOKAHEAD: usize = 2;
 /// What the shared encoding buffer keeps allocated after a large command.
@@ -84,6 +89,8 @@ pub struct Gateway {
     /// Until when it asks all threads to hold `PUBLISH` back.
     starting_until: Option<Time>,
     sources: Sources,
+    pub(super) home: Option<Home>,
+    pub(super) loopback: Option<Loopback>,
 }
 
 impl Gateway {
@@ -107,6 +114,8 @@ impl Gateway {
             starting: Share::default(),
             starting_until: None,
             sources: Sources::default(),
+            home: None,
+            loopback: None,
         }
     }
 
@@ -137,6 +146,11 @@ impl Gateway {
         let slot = Slot { connection, holdings, alarm: None, is_ready: false, is_changed: false };
         assert!(self.slots[id.0].replace(slot).is_none(), "{id:?} is in use");
         self.wake(id);
+    }
+
+    /// Makes a connection that has just been accepted a cluster client's.
+    pub fn speak_cluster(&mut self, id: ConnectionId) {
+        self.slot(id).connection.speak_cluster();
     }
 
     #[inline]
@@ -190,9 +204,13 @@ impl Gateway {
             self.wake(id);
         }
         self.take_messages(core);
+        let mut work_left = if self.home.is_some() { MAX_HOSTED_WORK } else { usize::MAX };
         for _ in 0..self.ready.len() {
             let id = self.ready.pop_front().expect("counted");
-            self.give_turn(now, core, id);
+            work_left = work_left.saturating_sub(1 + self.give_turn(now, core, id));
+            if work_left == 0 {
+                break;
+            }
         }
         // Some requests are refused as they are submitted.
         self.take_completions(now, core);
@@ -209,6 +227,12 @@ impl Gateway {
             return Some(Time(0));
         }
         self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.starting_until).min()
+    }
+
+    /// What its connections hold beyond their allowances.
+    #[inline]
+    pub(super) fn held_bytes(&self) -> usize {
+        self.holdings.input + self.holdings.running + self.holdings.replies
     }
 
     /// How many requests have come back so far.
@@ -312,7 +336,7 @@ impl Gateway {
         core: &'a mut Core<Tag>,
         id: ConnectionId,
     ) -> (&'a mut Slot, Turn<'a>) {
-        let Gateway { config, shared, topics, slots, scratch, spare, sources, .. } = self;
+        let Gateway { config, shared, topics, slots, scratch, spare, sources, home, .. } = self;
         let slot = slots[id.0].as_mut().expect("a connection outlives its requests and its turns");
         let deadline = now.time + config.op_timeout;
         let holdings = self.holdings;
@@ -326,6 +350,7 @@ impl Gateway {
             core,
             config,
             shared,
+            home: home.as_ref(),
             topics,
             scratch,
             spare,
@@ -333,14 +358,16 @@ impl Gateway {
             holdings,
             room,
             lacks_room,
+            work: 0,
         };
         (slot, turn)
     }
 
-    fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) {
+    /// Returns the work that it did.
+    fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) -> usize {
         let (slot, mut turn) = self.lend(now, core, id);
         slot.is_ready = slot.connection.run(&mut turn);
-        let lacks_room = turn.lacks_room;
+        let Turn { lacks_room, work, .. } = turn;
         let slot = self.slots[id.0].as_mut().expect("it has just run");
         if slot.is_ready {
             self.ready.push_back(id);
@@ -360,6 +387,7 @@ impl Gateway {
             self.neglect_review_at = now.time + NEGLECT_REVIEW_EVERY;
             self.drop_neglectful(now.time);
         }
+        work
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use tidemark_dpr::{Rollback, WorldLine};
 use tidemark_proto::BadToken;
 
 use super::Ports;
+use super::cluster::Address;
 
 /// Why a connection's own session runs no more data commands. This is what keeps a credit from
 /// running behind its unexecuted debit. Closing the connection would not, since stock clients then
@@ -102,6 +103,12 @@ pub enum Refusal {
         "BADTOKEN the session has moved past this token, or it is too old; always use the newest"
     )]
     Superseded,
+    #[error("MOVED {0} {1}")]
+    Moved(u16, Address),
+    #[error("ASK {0} {1}")]
+    Ask(u16, Address),
+    #[error("CLUSTERDOWN Hash slot not served")]
+    SlotUnserved,
     #[error("NOAUTH Authentication required.")]
     NoAuth,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]

@@ -17,6 +17,7 @@ use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
 use super::chain::{is_whole_word, read_whole};
+use super::cluster::slot_for_clients;
 use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
 use super::data::{Transaction, encode, shard_for};
 use super::deadlines::with_grace;
@@ -324,10 +325,13 @@ impl Conversation {
         {
             return Ok(step);
         }
-        let (shard, is_write) = match transaction {
-            Some(chain) if chain.is_chain() => (chain.encode_chain(turn, database)?, true),
+        let (shard, slot, is_write) = match transaction {
+            Some(chain) if chain.is_chain() => {
+                (chain.encode_chain(turn, database)?, chain.first_slot, true)
+            }
             _ => encode_token_call(turn, database, transaction.as_deref(), (verb, args))?,
         };
+        self.admit_token_slot(turn, slot.filter(|_| database.is_sharded()))?;
         if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
             return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
         }
@@ -475,14 +479,14 @@ impl Conversation {
     }
 }
 
-/// Makes the turn's scratch the request. Gives its shard, and whether it is a write.
+/// Makes the turn's scratch the request. Gives its shard, its slot for cluster clients, and whether it is a write.
 #[inline]
 fn encode_token_call(
     turn: &mut Turn,
     database: Database,
     transaction: Option<&Transaction>,
     (verb, args): (Option<Verb>, &[&[u8]]),
-) -> Result<(ShardId, bool), Refusal> {
+) -> Result<(ShardId, Option<u16>, bool), Refusal> {
     turn.scratch.clear();
     let command = match (transaction, verb) {
         (Some(transaction), _) if transaction.watched.is_some() => {
@@ -497,8 +501,9 @@ fn encode_token_call(
         (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
     };
     let (route, is_write) = (command.route()?, command.is_write());
+    let slot = slot_for_clients(command, database, route);
     let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
-    Ok((shard_for(route, turn.view()).ok_or_else(cluster_wide)?, is_write))
+    Ok((shard_for(route, turn.view()).ok_or_else(cluster_wide)?, slot, is_write))
 }
 
 #[inline]

@@ -3,6 +3,12 @@
 //! On the session port they visit shards one after another, and each visit is an operation of the
 //! connection's session. As plain commands they go to every shard at once, unless they load or
 //! remove [scripts](super::scripts).
+//!
+//! A worker's gateway answers for that worker's keys, since a cluster client asks every worker. A shard
+//! may meanwhile move from one that it has yet to ask to one that it has asked. So a scan or a flush also
+//! visits the shards that have lately left.
+
+use std::time::Duration;
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::encode_command;
@@ -16,6 +22,10 @@ use super::port::Port;
 use super::refusal::Refusal;
 use super::scripts::{Sources, changes_code};
 
+/// How long a cluster client may take to flush every worker, or to scan them all.
+const FLUSH_SPAN: Duration = Duration::from_secs(5);
+const SCAN_SPAN: Duration = Duration::from_secs(600);
+
 /// A `SCAN` cursor is a shard's own cursor, in this many bits, with the shard above it. Some clients
 /// keep the whole in a double. The most shards leave 39 bits, enough for a billion keys in each.
 fn shard_cursor_bits(shards: usize) -> u32 {
@@ -25,8 +35,10 @@ fn shard_cursor_bits(shards: usize) -> u32 {
 pub struct Sweep {
     goal: Goal,
     command: Vec<u8>,
-    first: usize,
+    /// In the order of its visits. A scan visits only the first, and its cursor may name the second.
+    route: Vec<ShardId>,
     visited: usize,
+    /// Of the whole cluster.
     shards: usize,
     /// For all of its visits together.
     due: Time,
@@ -57,29 +69,33 @@ enum Goal {
 }
 
 impl Sweep {
-    /// The command is already encoded in the turn's scratch.
-    pub fn plan(turn: &mut Turn, args: &[&[u8]]) -> Result<Sweep, Refusal> {
-        let shards = turn.view().settings.shards;
-        let mut command = turn.scratch.clone();
-        let (goal, first) = match Keyword::of(args[0]).bytes() {
-            b"DBSIZE" => (Goal::Size(0), 0),
-            b"FLUSHALL" | b"FLUSHDB" => (Goal::Write, 0),
-            b"FUNCTION" if changes_code(args[1]) => (Goal::ChangeFunctions, 0),
+    pub fn plan(turn: &mut Turn, encoded: &[u8], args: &[&[u8]]) -> Result<Sweep, Refusal> {
+        let (shards, mut command) = (turn.view().settings.shards, encoded.to_vec());
+        let all = || ShardId::all(shards).collect::<Vec<_>>();
+        let own =
+            |span| turn.home.map_or_else(all, |it| it.shards(turn.view(), turn.now.time, span));
+        let (goal, route) = match Keyword::of(args[0]).bytes() {
+            b"DBSIZE" => (Goal::Size(0), own(Duration::ZERO)),
+            b"FLUSHALL" | b"FLUSHDB" => (Goal::Write, own(FLUSH_SPAN)),
+            b"FUNCTION" if changes_code(args[1]) => (Goal::ChangeFunctions, all()),
             b"SCRIPT" if changes_code(args[1]) => {
                 if args[1].eq_ignore_ascii_case(b"FLUSH") {
                     *turn.sources = Sources::default();
                 }
-                (Goal::Write, 0)
+                (Goal::Write, all())
             }
             b"SCRIPT" if args[1].eq_ignore_ascii_case(b"EXISTS") => {
                 let known = args[2..].iter().map(|sha| (turn.sources.get(sha).is_some(), true));
-                (Goal::Scripts(known.collect()), 0)
+                (Goal::Scripts(known.collect()), all())
             }
-            b"FUNCTION" | b"SCRIPT" => (Goal::AskFirst, 0),
-            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, 0),
+            b"FUNCTION" | b"SCRIPT" => (Goal::AskFirst, all()),
+            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, own(Duration::ZERO)),
             b"RANDOMKEY" => {
                 let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-                (Goal::RandomKey, scattered as usize % shards)
+                let mut route = own(Duration::ZERO);
+                let first = scattered as usize % route.len().max(1);
+                route.rotate_left(first);
+                (Goal::RandomKey, route)
             }
             b"SCAN" => {
                 let bits = shard_cursor_bits(shards);
@@ -90,11 +106,33 @@ impl Sweep {
                 let within = within.to_string();
                 command.clear();
                 encode_command(&mut command, &[&[args[0], within.as_bytes()], &args[2..]].concat());
-                (Goal::Scan, shard as usize)
+                let (shard, mut route) = (ShardId(shard as u16), own(SCAN_SPAN));
+                // A cursor that names a shard goes on there, wherever that now is.
+                if args[1] != b"0" {
+                    route.retain(|&later| later > shard);
+                    route.insert(0, shard);
+                }
+                route.truncate(2);
+                (Goal::Scan, route)
             }
             _ => return Err(Refusal::other("this command is only for native clients")),
         };
-        Ok(Sweep { goal, command, first, visited: 0, shards, due: turn.deadline, issued_before: 0 })
+        Ok(Sweep { goal, command, route, visited: 0, shards, due: turn.deadline, issued_before: 0 })
+    }
+
+    /// Its reply, if it has no shard to visit.
+    pub fn reply_without_shards(&self) -> Option<Vec<u8>> {
+        let items: &[_] = match self.goal {
+            _ if !self.route.is_empty() => return None,
+            Goal::Size(_) => &[Item::Int(0)],
+            Goal::Keys { .. } => &[Item::Array(0)],
+            Goal::RandomKey => &[Item::Nil],
+            Goal::Scan => &[Item::Array(2), Item::Bulk(b"0"), Item::Array(0)],
+            _ => &[Item::Status("OK")],
+        };
+        let mut reply = Vec::new();
+        items.iter().for_each(|item| item.encode(&mut reply));
+        Some(reply)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -119,14 +157,14 @@ impl Sweep {
 
     /// Those that it has yet to visit, in order.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        let visits = if let Goal::Scan | Goal::AskFirst = self.goal { 1 } else { self.shards };
-        (self.visited..visits).map(|visit| ShardId(((self.first + visit) % self.shards) as u16))
+        let visits = if let Goal::Scan | Goal::AskFirst = self.goal { 1 } else { usize::MAX };
+        self.route.iter().copied().take(visits).skip(self.visited)
     }
 
     /// Takes one shard's reply, and gives the whole command's once that is known.
     pub fn absorb(&mut self, reply: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
         self.visited += 1;
-        let is_last = self.visited == self.shards;
+        let is_last = self.visited == self.route.len();
         let (mut reader, mut whole) = (Reader::new(reply), Vec::new());
         match (&mut self.goal, reader.next()?) {
             // Even one that failed is followed by the rest, since it may repeat one that was cut short.
@@ -184,14 +222,15 @@ impl Sweep {
         if within >> bits != 0 {
             return Err(Malformed);
         }
-        let shard = if within == 0 { (self.first + 1) % self.shards } else { self.first };
-        Ok((shard as u64) << bits | within)
+        let shard = self.route.get(usize::from(within == 0)).map_or(0, |shard| shard.0);
+        Ok(u64::from(shard) << bits | within)
     }
 }
 
 impl Conversation {
     pub fn start_sweep(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
-        let mut sweep = Box::new(Sweep::plan(turn, args)?);
+        let encoded = turn.scratch.clone();
+        let mut sweep = Box::new(Sweep::plan(turn, &encoded, args)?);
         let session = self.take_session();
         sweep.issued_before = session.issued();
         self.visit(turn, session, sweep);
@@ -250,9 +289,9 @@ mod tests {
     #[test]
     fn a_cursor_is_exact_as_a_double() {
         for shards in [1, 32, 33, 128, 1000, 16_384] {
-            let (goal, command, first) = (Goal::Scan, Vec::new(), shards - 1);
+            let (goal, command, route) = (Goal::Scan, Vec::new(), vec![ShardId(shards as u16 - 1)]);
             let sweep =
-                Sweep { goal, command, first, visited: 0, shards, due: Time(0), issued_before: 0 };
+                Sweep { goal, command, route, visited: 0, shards, due: Time(0), issued_before: 0 };
             assert!(sweep.next_cursor((1 << 39) - 1).unwrap() < 1 << 53, "{shards} shards");
         }
     }

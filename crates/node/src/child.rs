@@ -17,14 +17,17 @@ use rustix::fs::{MemfdFlags, Mode, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Signal, set_parent_process_death_signal, umask};
 use serde::{Deserialize, Serialize};
+use tidemark_client::Options;
 use tidemark_coordinator::{CoordinatorConfig, CoordinatorStore, Site};
 use tidemark_dpr::{Incarnation, NodeId};
+use tidemark_gateway::{GatewayConfig, Home};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Relay};
 use tidemark_proto::WorkerId;
 use tidemark_worker::Tuning;
 
 use super::{Cluster, Machine, Role};
 use crate::drivers::coordinator::{self, CoordinatorOptions};
+use crate::drivers::gateway::hosted::HostedOptions;
 use crate::drivers::gateway::{self, GatewayOptions};
 use crate::drivers::worker::{self, WorkerOptions};
 use crate::membership::spawn_relay;
@@ -130,6 +133,21 @@ fn serve_shards(
         let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
         spawn_relay(relay, listen, machine.ip, machine.source_ip(), &cluster.security())?;
     }
+    let gateway = HostedOptions {
+        home: Home::new(worker, machine.address(orders.role)),
+        listen: machine.listen(orders.role),
+        config: GatewayConfig {
+            op_timeout: Duration::from_millis(knobs.op_timeout_ms),
+            password: cluster.security().password,
+            ports: machine.gateway_ports,
+            first_client_id: gateway::first_client_id(),
+        },
+        client: Options {
+            seeds: vec![machine.address(orders.role)],
+            source_ip: machine.source_ip(),
+            security: cluster.security(),
+        },
+    };
     Ok(worker::run(WorkerOptions {
         worker,
         node_workers: machine.workers,
@@ -147,6 +165,7 @@ fn serve_shards(
         security: cluster.security(),
         tuning,
         tail,
+        gateway,
     })?)
 }
 

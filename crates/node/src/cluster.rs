@@ -13,6 +13,7 @@ use tidemark_runtime::Security;
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
 use super::{NodeError, Role};
 use crate::data_dir::{Claimant, DataDir, LockId, Mount};
+use crate::drivers::gateway::ports_of;
 
 /// It holds secrets, so it has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -225,13 +226,14 @@ impl Cluster {
     pub fn listeners(&self, node: NodeId, role: Role) -> Vec<SocketAddr> {
         let machine = &self.machines[&node];
         if role != Role::Gateway {
+            let for_cluster_clients = Port::PLAIN.map(|port| port.at_worker(machine.listen(role)));
             return [machine.listen(role)]
                 .into_iter()
+                .chain(for_cluster_clients.into_iter().filter(|_| matches!(role, Role::Worker(_))))
                 .chain(self.relay_listener(node, role))
                 .collect();
         }
-        let ports =
-            |ip| Port::ALL.map(|port| SocketAddr::new(ip, machine.gateway_ports.number(port)));
+        let ports = |ip| ports_of(machine.gateway_ports).map(move |it| SocketAddr::new(ip, it.0));
         self.gateway_ips(node).into_iter().flat_map(ports).collect()
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
 use tidemark_dpr::{Cut, NodeId};
-use tidemark_gateway::Ports;
+use tidemark_gateway::{Ports, WORKER_PORT_SHIFT};
 use tidemark_membership::LARGE_CLUSTER_WORKERS;
 use tidemark_proto::Settings;
 use tidemark_runtime::TlsFiles;
@@ -20,7 +20,7 @@ pub const DEFAULT_SHARDS: usize = 128;
 pub const RELAY_PORT_OFFSET: u16 = 3;
 /// A node's ports lie from its own to 999 above, and workers start at this one.
 pub const FIRST_WORKER_PORT_OFFSET: u16 = 10;
-const MAX_NODE_WORKERS: u16 = 1000 - FIRST_WORKER_PORT_OFFSET;
+const MAX_NODE_WORKERS: u16 = WORKER_PORT_SHIFT;
 
 /// Relative paths start from the file's own directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -380,16 +380,19 @@ impl Config {
                 format!("node {id} must have 1 to {MAX_NODE_WORKERS} workers, not {workers}"),
             )?;
             require(
-                port > 0 && port.checked_add(FIRST_WORKER_PORT_OFFSET + workers - 1).is_some(),
-                format!("port {port} is no use: node {id} also needs the ports just above it"),
+                port > 0
+                    && port
+                        .checked_add(FIRST_WORKER_PORT_OFFSET + 2 * WORKER_PORT_SHIFT + workers - 1)
+                        .is_some(),
+                format!("port {port} is no use: node {id} also needs the ports above it"),
             )?;
             let Ports { fast, durable, .. } = self.gateway_ports(node);
             let first_worker = port + FIRST_WORKER_PORT_OFFSET;
-            let taken = [
-                0..=0,
-                port..=port + RELAY_PORT_OFFSET,
-                first_worker..=first_worker + (workers - 1),
-            ];
+            let [native, fast_cluster, durable_cluster] = [0, 1, 2]
+                .map(|shifts| first_worker + shifts * WORKER_PORT_SHIFT)
+                .map(|first| first..=first + (workers - 1));
+            let taken =
+                [0..=0, port..=port + RELAY_PORT_OFFSET, native, fast_cluster, durable_cluster];
             require(
                 fast != durable
                     && !taken.iter().any(|it| it.contains(&fast) || it.contains(&durable)),

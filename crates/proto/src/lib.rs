@@ -15,6 +15,7 @@ mod join;
 mod leb128;
 mod links;
 mod listening;
+mod loopback;
 mod mark;
 mod message;
 mod mirror;
@@ -47,6 +48,7 @@ pub use frame::{
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};
+pub use loopback::{Endpoint, Loopback};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use message::{
     ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator,

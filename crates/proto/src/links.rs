@@ -80,6 +80,8 @@ pub struct Links {
     /// Takes what is written to a closed link.
     void: Vec<u8>,
     carried: Carried,
+    /// The address that a [loopback](crate::Loopback) serves, and the links to it that it has yet to take.
+    looped: (Option<SocketAddr>, VecDeque<Link>),
 }
 
 /// What has been done to the links that are carried.
@@ -98,6 +100,11 @@ struct Carried {
 impl Links {
     /// Starts to connect. The link can be written to at once.
     pub fn connect(&mut self, to: SocketAddr) -> Link {
+        if self.looped.0 == Some(to) {
+            let link = self.accept_looped();
+            self.looped.1.push_back(link);
+            return link;
+        }
         let link = self.accept();
         self.actions.push_back(Action::Connect(link, to));
         link
@@ -265,6 +272,44 @@ impl Links {
                 return Some((link, &mut self.slots[link.index()].out));
             }
         }
+    }
+}
+
+/// For a [loopback](crate::Loopback).
+impl Links {
+    pub(crate) fn loop_back(&mut self, address: SocketAddr) {
+        self.looped.0 = Some(address);
+    }
+
+    /// The link counts as dirty for ever, so it is never queued for a hub.
+    pub(crate) fn accept_looped(&mut self) -> Link {
+        let link = self.accept();
+        self.slots[link.index()].is_dirty = true;
+        link
+    }
+
+    #[inline]
+    pub(crate) fn has_looped_connects(&self) -> bool {
+        !self.looped.1.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn poll_looped_connect(&mut self) -> Option<Link> {
+        self.looped.1.pop_front()
+    }
+
+    /// Whether it has bytes to send, or has been closed.
+    #[inline]
+    pub(crate) fn has_news(&self, link: Link) -> bool {
+        !self.is_open(link) || !self.slots[link.index()].out.is_empty()
+    }
+
+    /// Takes an open link's unsent bytes, in exchange for an empty buffer.
+    #[inline]
+    pub(crate) fn swap_output(&mut self, link: Link, buffer: &mut Vec<u8>) {
+        let slot = &mut self.slots[link.index()];
+        slot.unsent = 0;
+        std::mem::swap(&mut slot.out, buffer);
     }
 }
 

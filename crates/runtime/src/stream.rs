@@ -110,7 +110,7 @@ impl Stream {
 
     /// How many costly steps its TLS handshake may yet take: answering the hello, and exchanging keys.
     /// Each lowers this, and no other read does.
-    pub(super) fn tls_steps_left(&self) -> usize {
+    pub fn tls_steps_left(&self) -> usize {
         self.tls.as_ref().filter(|tls| tls.is_handshaking()).map_or(0, |tls| {
             usize::from(tls.protocol_version().is_none())
                 + usize::from(tls.negotiated_key_exchange_group().is_none())

@@ -225,6 +225,11 @@ impl Worker {
         }
     }
 
+    /// Those that it has in memory.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.cx.shards.iter().map(|shard| shard.id)
+    }
+
     /// How many requests its shards have been given.
     pub fn requests(&self) -> u64 {
         self.requests.count
@@ -300,7 +305,20 @@ impl Worker {
                 Event::Closed(link) => self.close(now.time, link),
             }
         }
-        self.requests.execute(&mut self.cx, now, &mut batch);
+        self.end_turn(now, &mut batch);
+    }
+
+    /// [`Event::Received`], for a driver that only lends the bytes.
+    pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
+        self.requests.begin_turn(&mut self.cx, now.time);
+        let mut batch = Batch::new();
+        self.handle_frames(now, link, bytes, &mut batch);
+        self.end_turn(now, &mut batch);
+    }
+
+    #[inline(always)]
+    fn end_turn(&mut self, now: Now, batch: &mut Batch) {
+        self.requests.execute(&mut self.cx, now, batch);
         if self.chains.has_work() {
             self.chains.drive(&mut self.cx, now, &mut self.requests);
         }

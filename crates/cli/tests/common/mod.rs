@@ -32,6 +32,7 @@ pub use running::Running;
 pub use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
+use tidemark_gateway::WORKER_PORT_SHIFT;
 
 /// How long anything may take before a test calls it stuck. It is no speed target.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -124,18 +125,21 @@ pub fn is_alive(pid: u32) -> bool {
         || std::fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.count() > 1)
 }
 
-/// `first..first + Ports::COUNT` on every loopback address, shared with no other test in any
-/// process. They lie below the range that outgoing connections are given.
+/// `first..first + Ports::COUNT` on every loopback address, and the two ranges that workers' ports are
+/// shifted to, shared with no other test in any process. They lie below the range that outgoing connections are given.
 pub struct Ports {
     pub first: u16,
     _claim: TcpListener,
 }
 
 impl Ports {
-    pub const COUNT: u16 = 150;
+    pub const COUNT: u16 = 55;
 
     pub fn reserve() -> Ports {
-        Ports::reserve_among(|| 12_000 + rand::random_range(0..130) * Ports::COUNT)
+        Ports::reserve_among(|| {
+            let block = 16_100 + rand::random_range(0..15) * 3 * WORKER_PORT_SHIFT;
+            block + rand::random_range(0..WORKER_PORT_SHIFT / Ports::COUNT) * Ports::COUNT
+        })
     }
 
     /// Waits until `choose` names the first port of a range that is free.
@@ -145,7 +149,12 @@ impl Ports {
             // No cluster uses this one.
             let _claim = TcpListener::bind(("127.0.0.1", first + 9)).ok()?;
             let is_free = |port| port == first + 9 || TcpListener::bind(("0.0.0.0", port)).is_ok();
-            (first..first + Ports::COUNT).all(is_free).then_some(Ports { first, _claim })
+            let ranges = [0, 1, 2].map(|shifts| first + shifts * WORKER_PORT_SHIFT);
+            ranges
+                .into_iter()
+                .flat_map(|it| it..it + Ports::COUNT)
+                .all(is_free)
+                .then_some(Ports { first, _claim })
         })
     }
 }

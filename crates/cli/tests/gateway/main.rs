@@ -4,6 +4,7 @@
 
 mod blocking;
 mod chains;
+mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod databases;

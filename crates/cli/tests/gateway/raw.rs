@@ -29,6 +29,12 @@ impl Raw {
         raw
     }
 
+    pub fn at(address: SocketAddr) -> Raw {
+        let socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        Raw(BufReader::new(socket))
+    }
+
     pub fn on(cluster: &Cluster, node: u16, port: Port) -> Raw {
         Raw(BufReader::new(socket_on(cluster, node, port)))
     }

@@ -24,6 +24,7 @@ use split::Split;
 use tidemark_command::{Command, CrossSlot};
 pub use wait::Wait;
 
+use super::cluster::slot_for_clients;
 use super::conversation::{Conversation, Step, Turn};
 use super::data::{encode, shard_for};
 use super::refusal::Refusal;
@@ -32,19 +33,36 @@ use super::sweep::Sweep;
 impl Conversation {
     #[inline]
     pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
-        turn.scratch.clear();
+        let mut scratch = std::mem::take(turn.scratch);
+        scratch.clear();
+        let outcome = self.start_plain_in(turn, &mut scratch, args);
+        *turn.scratch = scratch;
+        outcome
+    }
+
+    #[inline]
+    fn start_plain_in(
+        &mut self,
+        turn: &mut Turn,
+        scratch: &mut Vec<u8>,
+        args: &[&[u8]],
+    ) -> Result<Step, Refusal> {
         if let Some(outcome) = self.hold_plain(turn, false, Refusal::NotRun) {
             return outcome.map_err(|refusal| {
-                let command = encode(turn.scratch, self.database, args);
+                let command = encode(scratch, self.database, args);
                 self.has_sent_data |= command.is_ok();
                 self.of_attempt(refusal, command.is_ok_and(Command::is_write))
             });
         }
         let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
         let (overdue_at, must_write_wait) = (turn.overdue_at(), self.must_first_write_wait(turn));
-        let command = encode(turn.scratch, self.database, args)?;
+        let command = encode(scratch, self.database, args)?;
         self.has_sent_data = true;
-        let is_write = command.is_write();
+        let (is_write, route) = (command.is_write(), command.route());
+        if self.redirections.is_some() {
+            let slot = slot_for_clients(command, self.database, route?);
+            self.admit_slot(turn, slot)?;
+        }
         if is_write && turn.may_be_given_up {
             return Err(self.of_attempt(Refusal::TooLate, is_write));
         }
@@ -52,7 +70,7 @@ impl Conversation {
             return Ok(Step::Later);
         }
         self.note_write_if(is_write);
-        let split = match command.route().map(|route| shard_for(route, view)) {
+        let split = match route.map(|route| shard_for(route, view)) {
             Ok(Some(shard)) if self.plain.timeouts.rules_out(shard, overdue_at) => {
                 return Err(self.of_attempt(Refusal::NotRun, is_write));
             }
@@ -61,7 +79,14 @@ impl Conversation {
                 return Ok(Step::Taken);
             }
             Ok(None) if !self.plain.is_empty() => return Ok(Step::Later),
-            Ok(None) => Split::cluster_wide(Sweep::plan(turn, args)?)?,
+            Ok(None) => {
+                let sweep = Sweep::plan(turn, command.as_bytes(), args)?;
+                if let Some(reply) = sweep.reply_without_shards() {
+                    self.relay(&reply, 1);
+                    return Ok(Step::Taken);
+                }
+                Split::cluster_wide(sweep)?
+            }
             Err(CrossSlot) => Split::by_key(command, view.settings.shards)?,
         };
         self.plain.push_split(split, is_write, due, self.protocol);
@@ -82,6 +107,7 @@ impl Conversation {
         }
         turn.scratch.clear();
         let transaction = self.transaction.take().expect("the caller checked").with_sources(turn);
+        self.admit_slot(turn, transaction.first_slot.filter(|_| transaction.check().is_ok()))?;
         let command: Command = transaction.encode(turn.scratch, self.database)?;
         let view = turn.core.view().expect("it was not held");
         let shard = shard_for(command.route()?, view).expect("checked as each was queued");

@@ -12,17 +12,21 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use mio::{Interest, Token};
+use mio::{Interest, Registry, Token};
 use slab::Slab;
 use tidemark_client::Reactor;
 use tidemark_dpr::{Now, Time};
 use tidemark_gateway::{ConnectionId, Gateway, Port, Tag};
-use tidemark_runtime::{Hub, PollingPolicy, Stream, Tls, unacknowledged_bytes};
+use tidemark_runtime::{Hub, PollingPolicy, Readiness, Stream, Tls, unacknowledged_bytes};
 
 use super::sharing::LinkSharing;
 
 /// The most that is read from one client in one turn.
 const READ_BYTES: usize = 32 << 10;
+/// What a read counts as, in bytes, apart from those that it brings. One that may be a step of a TLS
+/// handshake counts as more.
+const READ_WORK: usize = 1 << 10;
+const HANDSHAKE_WORK: usize = 32 << 10;
 /// A client that has sent this much in TLS records, and no password, is cut off.
 const MAX_STRANGER_RECORD_BYTES: usize = 128 << 10;
 /// With this many requests running, a thread lets its node's workers gather batches. With fewer, its
@@ -39,6 +43,7 @@ pub struct Arrival {
     pub socket: std::net::TcpStream,
     pub peer: SocketAddr,
     pub port: Port,
+    pub is_cluster: bool,
 }
 
 struct Client {
@@ -65,8 +70,10 @@ impl Client {
 }
 
 pub struct Driver {
-    reactor: Reactor<Tag>,
-    gateway: Gateway,
+    pub reactor: Reactor<Tag>,
+    /// Of the poll that has the clients' sockets.
+    registry: Registry,
+    pub gateway: Gateway,
     arrivals: mpsc::Receiver<Arrival>,
     has_arrivals_left: bool,
     /// Raised by whoever sends an arrival, and lowered here.
@@ -79,29 +86,32 @@ pub struct Driver {
     lingering: VecDeque<(Time, usize)>,
     /// Set while it stops.
     stop_review_at: Option<Time>,
+    /// Whether every client had received all its replies at the last such review.
+    was_delivered: bool,
     admitted: u64,
     /// The keys and numbers of the latest clients that were asked for a password, oldest first.
     challenged: VecDeque<(usize, u64)>,
     max_strangers: usize,
     buffer: Box<[u8]>,
     polling: PollingPolicy,
-    sharing: LinkSharing,
+    sharing: Option<LinkSharing>,
 }
 
 impl Driver {
     pub fn new(
         reactor: Reactor<Tag>,
+        registry: Registry,
         gateway: Gateway,
         arrivals: mpsc::Receiver<Arrival>,
         count: Arc<AtomicUsize>,
         tls: Option<Tls>,
         max_strangers: usize,
-        sharing: LinkSharing,
     ) -> Driver {
         let (clients, to_read, lingering, challenged) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
         Driver {
             reactor,
+            registry,
             gateway,
             arrivals,
             has_arrivals_left: false,
@@ -111,40 +121,45 @@ impl Driver {
             to_read,
             lingering,
             stop_review_at: None,
+            was_delivered: false,
             admitted: 0,
             challenged,
             max_strangers,
             buffer,
             polling: PollingPolicy::default(),
-            sharing,
+            sharing: None,
         }
     }
 
-    pub fn run(mut self, is_stopping: &AtomicBool) -> io::Result<()> {
+    pub fn run(mut self, sharing: LinkSharing, is_stopping: &AtomicBool) -> io::Result<()> {
+        self.sharing = Some(sharing);
         while !is_stopping.load(Relaxed) {
             self.turn()?;
         }
-        self.stop()
+        self.begin_stop();
+        while !self.has_stopped() {
+            self.turn()?;
+        }
+        Ok(())
     }
 
-    /// Returns once every client has closed, or has been shut and has received all its replies.
-    fn stop(mut self) -> io::Result<()> {
+    pub fn begin_stop(&mut self) {
         let now = self.reactor.now_afresh().time;
         self.gateway.handle_stop(now);
         self.stop_review_at = Some(now);
-        let mut was_delivered = false;
-        while !self.clients.is_empty() {
-            self.turn()?;
-            let now = self.reactor.now().time;
-            if self.stop_review_at <= Some(now) {
-                self.stop_review_at = Some(now + LAST_LINGER);
-                let is_delivered = self.clients.iter_mut().all(|(_, it)| it.has_received_all());
-                if std::mem::replace(&mut was_delivered, is_delivered) {
-                    break;
-                }
+    }
+
+    /// Whether every client has closed, or has been shut and has received all its replies.
+    pub fn has_stopped(&mut self) -> bool {
+        let now = self.reactor.now().time;
+        if self.stop_review_at <= Some(now) {
+            self.stop_review_at = Some(now + LAST_LINGER);
+            let is_delivered = self.clients.iter_mut().all(|(_, it)| it.has_received_all());
+            if std::mem::replace(&mut self.was_delivered, is_delivered) {
+                return true;
             }
         }
-        Ok(())
+        self.clients.is_empty()
     }
 
     fn turn(&mut self) -> io::Result<()> {
@@ -155,12 +170,24 @@ impl Driver {
             timeout = Some(Duration::ZERO);
         }
         self.reactor.turn(timeout)?;
-        self.note_readiness();
+        for index in 0..self.reactor.hub().foreign().len() {
+            let readiness = self.reactor.hub().foreign()[index];
+            self.note_readiness(&[readiness]);
+        }
+        self.take_arrivals();
+        let now = self.run_commands();
+        self.answer_clients(now);
+        Ok(())
+    }
+
+    pub fn take_arrivals(&mut self) {
         match self.stop_review_at {
             None => self.admit_some(),
             Some(_) => self.turn_arrivals_away(),
         }
-        let now = self.run_commands();
+    }
+
+    pub fn answer_clients(&mut self, now: Now) {
         // The workers get to work while the replies are written.
         self.reactor.flush();
         while let Some(ConnectionId(key)) = self.gateway.poll_changed() {
@@ -172,21 +199,31 @@ impl Driver {
                 self.close(key);
             }
         }
-        Ok(())
+    }
+
+    /// Reads each client that has input once, or as many as `work` allows. Returns how many that was.
+    pub fn read_clients(&mut self, mut work: usize) -> usize {
+        let (waiting, mut senders) = (self.to_read.len(), 0);
+        while senders < waiting
+            && work > 0
+            && let Some(key) = self.to_read.pop_front()
+        {
+            let is_handshake = self.clients[key].stream.tls_steps_left() > 0;
+            let fixed_work = if is_handshake { HANDSHAKE_WORK } else { READ_WORK };
+            work = work.saturating_sub(fixed_work + self.read(key));
+            senders += 1;
+        }
+        senders
     }
 
     /// Reads what the clients have sent, and takes it and the workers' replies as far as they go.
     fn run_commands(&mut self) -> Now {
-        let senders = self.to_read.len();
-        for _ in 0..senders {
-            let Some(key) = self.to_read.pop_front() else { break };
-            self.read(key);
-        }
+        let senders = self.read_clients(usize::MAX);
         let now = self.reactor.now_afresh();
         let has_work = senders > 0 || self.reactor.core().has_completions();
-        if has_work {
+        if has_work && let Some(sharing) = &mut self.sharing {
             let commands = senders + self.reactor.core().awaiting_replies();
-            self.reactor.use_couriers(self.sharing.review(now.time, commands));
+            self.reactor.use_couriers(sharing.review(now.time, commands));
         }
         self.gateway.advance(now, self.reactor.core());
         if has_work {
@@ -197,7 +234,7 @@ impl Driver {
         now
     }
 
-    fn timeout(&mut self) -> Option<Duration> {
+    pub fn timeout(&mut self) -> Option<Duration> {
         if !self.to_read.is_empty() || self.has_arrivals_left {
             return Some(Duration::ZERO);
         }
@@ -207,9 +244,8 @@ impl Driver {
         Some(soonest - self.reactor.now().time)
     }
 
-    fn note_readiness(&mut self) {
-        for index in 0..self.reactor.hub().foreign().len() {
-            let readiness = self.reactor.hub().foreign()[index];
+    pub fn note_readiness(&mut self, news: &[Readiness]) {
+        for readiness in news {
             let key = readiness.token.0 - Hub::FOREIGN;
             let Some(client) = self.clients.get_mut(key) else { continue };
             client.is_readable |= readiness.is_readable;
@@ -245,12 +281,12 @@ impl Driver {
         self.has_arrivals_left = false;
     }
 
-    fn admit(&mut self, Arrival { socket, peer, port }: Arrival) -> io::Result<()> {
+    fn admit(&mut self, Arrival { socket, peer, port, is_cluster }: Arrival) -> io::Result<()> {
         let key = self.clients.vacant_key();
         let mut stream = Stream::new(mio::net::TcpStream::from_std(socket), self.tls.as_ref())?;
         let (token, interest) =
             (Token(Hub::FOREIGN + key), Interest::READABLE | Interest::WRITABLE);
-        self.reactor.hub().registry().register(stream.socket(), token, interest)?;
+        self.registry.register(stream.socket(), token, interest)?;
         self.admitted += 1;
         self.clients.insert(Client {
             number: self.admitted,
@@ -265,6 +301,9 @@ impl Driver {
         });
         let now = self.reactor.now();
         self.gateway.handle_accept(now, self.reactor.core(), ConnectionId(key), peer, port);
+        if is_cluster {
+            self.gateway.speak_cluster(ConnectionId(key));
+        }
         if self.gateway.is_stranger(ConnectionId(key)) {
             self.challenged.push_back((key, self.admitted));
             self.shed_stranger();
@@ -301,10 +340,11 @@ impl Driver {
         }
     }
 
-    fn read(&mut self, key: usize) {
+    /// Returns how many bytes came.
+    fn read(&mut self, key: usize) -> usize {
         self.clients[key].is_queued = false;
         if !self.wants_read(key) {
-            return;
+            return 0;
         }
         let (client, id) = (&mut self.clients[key], ConnectionId(key));
         let is_lingering = client.linger_until.is_some();
@@ -312,13 +352,19 @@ impl Driver {
             && self.gateway.is_stranger(id)
             && client.stream.record_bytes() > MAX_STRANGER_RECORD_BYTES
         {
-            return self.fail(key);
+            self.fail(key);
+            return 0;
         }
-        match client.stream.read(&mut self.buffer) {
+        let result = client.stream.read(&mut self.buffer);
+        let bytes = result.as_ref().map_or(0, |&count| count);
+        match result {
             Err(error) if error.kind() == WouldBlock => {
                 client.is_readable = client.stream.was_cut_short();
             }
-            Ok(0) | Err(_) if is_lingering => return self.close(key),
+            Ok(0) | Err(_) if is_lingering => {
+                self.close(key);
+                return 0;
+            }
             Err(_) => self.fail(key),
             Ok(0) => {
                 client.has_ended = true;
@@ -334,6 +380,7 @@ impl Driver {
             }
         }
         self.queue_read(key);
+        bytes
     }
 
     /// Writes what the client is owed, and then reads more or lets it go.
@@ -398,125 +445,4 @@ impl Driver {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::net::{TcpListener, TcpStream};
-
-    use socket2::SockRef;
-    use tidemark_client::Options;
-    use tidemark_gateway::{GatewayConfig, Ports};
-    use tidemark_proto::Trust;
-    use tidemark_runtime::TlsFiles;
-
-    use super::*;
-
-    const MAX_STRANGERS: usize = 16;
-
-    /// A driver that finds `callers` connections waiting for it, and their other ends.
-    fn behind(callers: usize) -> (Driver, Vec<TcpStream>) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        let (arrivals, inbox) = mpsc::channel();
-        let call = |_| {
-            let caller = TcpStream::connect(address).unwrap();
-            let (socket, peer) = listener.accept().unwrap();
-            socket.set_nonblocking(true).unwrap();
-            arrivals.send(Arrival { socket, peer, port: Port::Session }).unwrap();
-            caller
-        };
-        let (callers, count) = ((0..callers).map(call).collect(), Arc::new(callers.into()));
-        let options =
-            Options { seeds: vec![address], source_ip: None, security: Default::default() };
-        let reactor = Reactor::connecting_as(Trust::Peer, &options).unwrap();
-        let gateway = Gateway::new(GatewayConfig {
-            op_timeout: Duration::from_secs(1),
-            password: Some("sesame".into()),
-            ports: Ports::above(1),
-            first_client_id: 1,
-        });
-        let sharing = LinkSharing::for_threads(1).next().unwrap();
-        (Driver::new(reactor, gateway, inbox, count, None, MAX_STRANGERS, sharing), callers)
-    }
-
-    #[test]
-    fn a_client_is_read_before_the_strangers_behind_it_can_have_it_shed() {
-        let (mut driver, mut callers) = behind(10 * MAX_STRANGERS);
-        callers[0].write_all(b"AUTH sesame\r\n").unwrap();
-        (0..3).for_each(|_| driver.turn().unwrap());
-        let mut reply = [0; 5];
-        callers[0].read_exact(&mut reply).unwrap();
-        assert_eq!(&reply, b"+OK\r\n");
-    }
-
-    #[test]
-    fn strangers_that_are_shed_give_their_places_back_before_many_more_are_admitted() {
-        let (mut driver, _callers) = behind(10 * MAX_STRANGERS);
-        while driver.admitted < 10 * MAX_STRANGERS as u64 {
-            driver.turn().unwrap();
-        }
-        assert!(driver.clients.capacity() <= 2 * MAX_STRANGERS, "{}", driver.clients.capacity());
-    }
-
-    /// A driver with TLS, and the other end of the one connection that waits for it.
-    fn with_tls() -> (Driver, Stream) {
-        let dir = tempfile::tempdir().unwrap();
-        let made = rcgen::generate_simple_self_signed(["tidemark".to_owned()]).unwrap();
-        let (cert, key) = (dir.path().join("cert"), dir.path().join("key"));
-        std::fs::write(&cert, made.cert.pem()).unwrap();
-        std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
-        let files = TlsFiles { ca: cert.clone(), cert, key };
-        let (mut driver, mut callers) = behind(1);
-        driver.tls = Some(Tls::server(&files).unwrap());
-        callers[0].set_nonblocking(true).unwrap();
-        let socket = mio::net::TcpStream::from_std(callers.remove(0));
-        (driver, Stream::new(socket, Some(&Tls::client(&files).unwrap())).unwrap())
-    }
-
-    fn turn(driver: &mut Driver) {
-        driver.reactor.hub().waker().wake().and_then(|()| driver.turn()).unwrap();
-    }
-
-    /// Sends `commands` again and again, and says whether the caller was answered every time.
-    fn outlasts_the_bound_on_records(commands: &str, replies: usize) -> bool {
-        let (mut driver, mut caller) = with_tls();
-        (0..2 * MAX_STRANGER_RECORD_BYTES / commands.len()).all(|_| {
-            let (mut owed, mut byte) = (replies, [0]);
-            let mut is_open = caller.write_all(commands.as_bytes()).is_ok();
-            while is_open && owed > 0 {
-                match caller.read(&mut byte) {
-                    Ok(1) => owed -= usize::from(byte == *b"\n"),
-                    Err(error) if error.kind() == WouldBlock => turn(&mut driver),
-                    _ => is_open = false,
-                }
-            }
-            is_open
-        })
-    }
-
-    #[test]
-    fn only_a_caller_that_has_never_given_the_password_is_cut_off_for_its_tls_records() {
-        let padding = "x".repeat(4000);
-        assert!(!outlasts_the_bound_on_records(&format!("PING {padding}\r\n"), 1));
-        let borrowed_from_a_pool = format!("AUTH sesame\r\nSELECT {padding}\r\nRESET\r\n");
-        assert!(outlasts_the_bound_on_records(&borrowed_from_a_pool, 3));
-    }
-
-    #[test]
-    fn a_stranger_whose_time_is_up_is_let_go_though_tls_has_records_for_it() {
-        let (mut driver, mut stranger) = with_tls();
-        stranger.write_all(b"x\n").unwrap();
-        while stranger.read(&mut [0]).is_err() {
-            turn(&mut driver);
-        }
-        // It reads no more, and so the socket fills.
-        while driver.clients[0].stream.write(&[0; 1 << 16]).is_ok() {}
-        // With a smaller buffer it stays full, though some of its bytes are still being acknowledged.
-        SockRef::from(&*driver.clients[0].stream.socket()).set_send_buffer_size(0).unwrap();
-        assert!(driver.clients[0].stream.has_unsent());
-
-        let mut later = driver.reactor.now();
-        later.time = later.time + Duration::from_secs(31);
-        driver.gateway.advance(later, driver.reactor.core());
-        turn(&mut driver);
-        assert!(driver.clients.get(0).is_none_or(|client| client.linger_until.is_some()));
-    }
-}
+mod tests;

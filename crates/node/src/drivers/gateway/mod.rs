@@ -2,6 +2,7 @@
 //! the least busy of the threads that serve them.
 
 mod event_loop;
+pub mod hosted;
 mod sharing;
 mod stopping;
 
@@ -44,7 +45,7 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
-    /// Each of these addresses has all three ports.
+    /// Each of these addresses has all three ports, and the two seeds for cluster clients.
     pub listen: Vec<IpAddr>,
     pub ports: Ports,
     /// Some workers' addresses.
@@ -85,16 +86,38 @@ struct Door {
     is_stopping: Arc<AtomicBool>,
 }
 
+impl Door {
+    /// Arrivals get an eighth of the thread's `places` at most.
+    fn new(waker: Arc<Waker>, places: usize) -> (Door, mpsc::Receiver<Arrival>) {
+        let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS.min(places / 8).max(1));
+        (Door { arrivals, waker, clients: Arc::default(), is_stopping: Arc::default() }, inbox)
+    }
+}
+
+/// Strangers get half of a thread's places at most.
+fn max_strangers(places: usize) -> usize {
+    (places / 2).max(1)
+}
+
+/// Each port's number and kind, and whether it is a seed for cluster clients.
+pub fn ports_of(ports: Ports) -> impl Iterator<Item = (u16, (Port, bool))> {
+    let seeds = Port::PLAIN.map(|port| Some((ports.seed(port)?, (port, true))));
+    Port::ALL
+        .map(|port| (ports.number(port), (port, false)))
+        .into_iter()
+        .chain(seeds.into_iter().flatten())
+}
+
 /// Serves until SIGTERM or SIGINT, or until something fails.
 pub fn run(mut options: GatewayOptions) -> Result<(), GatewayError> {
     if !has_files_to_share_memory(options.threads * options.local_workers.len()) {
         tracing::warn!("the limit on open files is too low for shared memory, so TCP is used");
         options.local_workers.clear();
     }
-    let ports = options.listen.iter().flat_map(|&ip| Port::ALL.map(|port| (ip, port)));
-    let listeners = ports.map(|(ip, port)| {
-        Ok((blocking_listener(SocketAddr::new(ip, options.ports.number(port)))?, port))
-    });
+    let ports =
+        options.listen.iter().flat_map(|&ip| ports_of(options.ports).map(move |it| (ip, it)));
+    let listeners = ports
+        .map(|(ip, (number, kind))| Ok((blocking_listener(SocketAddr::new(ip, number))?, kind)));
     let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
     let (report, events) = mpsc::channel();
@@ -110,10 +133,8 @@ pub fn run(mut options: GatewayOptions) -> Result<(), GatewayError> {
     let doors = doors.collect::<io::Result<Arc<[Door]>>>()?;
     let max_clients = max_clients();
     forward_signals(report)?;
-    for (listener, port) in &listeners {
-        let (listener, port, doors) = (listener.try_clone()?, *port, doors.clone());
-        let accepting = move || accept(&listener, port, &doors, max_clients);
-        thread::Builder::new().name("accept".into()).spawn(accepting)?;
+    for (listener, kind) in &listeners {
+        spawn_acceptor(listener, *kind, &doors, max_clients)?;
     }
     let GatewayOptions { listen, ports, .. } = options;
     tracing::info!(?listen, ?ports, threads = doors.len(), max_clients, "gateway started");
@@ -163,37 +184,48 @@ fn serve(
     for &(address, listens_on) in &options.local_workers {
         reactor.hub().dial_locally(address, listens_on);
     }
-    // Strangers get half of the places at most, and arrivals an eighth.
     let places = max_clients() / options.threads.max(1);
-    let (arrivals, inbox) = mpsc::sync_channel(MAX_ARRIVALS.min(places / 8).max(1));
-    let door = Door {
-        arrivals,
-        waker: reactor.hub().waker(),
-        clients: Arc::default(),
-        is_stopping: Arc::default(),
-    };
-    let (count, max_strangers) = (door.clients.clone(), (places / 2).max(1));
-    let driver = Driver::new(reactor, gateway, inbox, count, tls.clone(), max_strangers, sharing);
+    let (door, inbox) = Door::new(reactor.hub().waker(), places);
+    let (count, registry) = (door.clients.clone(), reactor.hub().registry().try_clone()?);
+    let driver =
+        Driver::new(reactor, registry, gateway, inbox, count, tls.clone(), max_strangers(places));
     let (report, is_stopping) = (report.clone(), door.is_stopping.clone());
     thread::Builder::new()
         .name(format!("gateway-{index}"))
-        .spawn(move || report.send(Event::ThreadEnded(driver.run(&is_stopping))))?;
+        .spawn(move || report.send(Event::ThreadEnded(driver.run(sharing, &is_stopping))))?;
     Ok(door)
 }
 
 /// An application that sees `CLIENT ID` change knows that its client has reconnected, and so has a
 /// new session. Hence ids start at random, even after a restart. JavaScript's integers have 53 bits.
-fn first_client_id() -> u64 {
+pub fn first_client_id() -> u64 {
     rand::random_range(1..1 << 52)
 }
 
-fn accept(listener: &TcpListener, port: Port, doors: &[Door], max_clients: usize) {
+fn spawn_acceptor(
+    listener: &TcpListener,
+    kind: (Port, bool),
+    doors: &Arc<[Door]>,
+    max_clients: usize,
+) -> io::Result<()> {
+    let (listener, doors) = (listener.try_clone()?, doors.clone());
+    let accepting = move || accept(&listener, kind, &doors, max_clients);
+    thread::Builder::new().name("accept".into()).spawn(accepting).map(drop)
+}
+
+fn accept(
+    listener: &TcpListener,
+    (port, is_cluster): (Port, bool),
+    doors: &[Door],
+    max_clients: usize,
+) {
     let mut is_failing = false;
     loop {
         match listener.accept() {
             Ok((socket, peer)) => {
                 is_failing = false;
-                if let Err(error) = admit(Arrival { socket, peer, port }, doors, max_clients) {
+                let arrival = Arrival { socket, peer, port, is_cluster };
+                if let Err(error) = admit(arrival, doors, max_clients) {
                     tracing::debug!(%peer, %error, "lost a client as it connected");
                 }
             }

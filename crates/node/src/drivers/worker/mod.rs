@@ -28,6 +28,7 @@ use self::disk_threads::DiskThreads;
 use self::log_checker::LogChecker;
 use self::spare_memory::SpareMemory;
 use crate::data_dir::{DataDir, DataDirError};
+use crate::drivers::gateway::hosted::{HostedGateway, HostedOptions};
 use crate::membership::spawn_heartbeats;
 use crate::watchdog::{Condition, WatchdogFeeder};
 
@@ -51,6 +52,7 @@ pub struct WorkerOptions {
     pub tuning: Tuning,
     /// Where it keeps its tail, and where its predecessor kept one.
     pub tail: Option<File>,
+    pub gateway: HostedOptions,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +77,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         tracing::warn!("this node's gateway will use TCP, since shared memory failed: {error}");
     }
     hub.advertise(options.advertise.ip());
+    let mut gateway = HostedGateway::listen(options.gateway, &hub)?;
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(dir.clone());
     let (mut disk, on_disk) = dir.survey()?;
@@ -138,6 +141,9 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         worker.handle_bytes_read(meter.bytes());
         worker.handle_disk_progress(now, progress.count());
         if stop.take() {
+            gateway.stop(now.time)?;
+        }
+        if gateway.poll_stopped(now.time) {
             worker.stop(now);
         }
         worker.tick(now);
@@ -177,7 +183,10 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         let polls = polling.should_poll(now.time, hub.has_coalescing_writers());
         let timeout = match polls || !disks.may_sleep() {
             true => Some(Duration::ZERO),
-            false => worker.next_deadline().map(|deadline| deadline - now.time),
+            false => {
+                let own = worker.next_deadline().map(|deadline| deadline - now.time);
+                own.into_iter().chain(gateway.timeout(&mut worker)).min()
+            }
         };
         hub.poll(worker.links(), timeout, &mut events)?;
         trunks.receive(worker.links(), &mut events);
@@ -186,7 +195,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         // Replies leave before any checkpoint or snapshot step is made.
         trunks.send(worker.links());
         hub.flush(worker.links());
-        if !events.is_empty() {
+        if gateway.turn(now.time, &mut worker, &hub)? || !events.is_empty() {
             polling.note_work(now.time, clock.now().time);
         }
         events.clear();

@@ -1,0 +1,98 @@
+//! The ports for cluster clients, which the workers serve themselves.
+
+use std::net::SocketAddr;
+
+use tidemark_gateway::{Port, Ports};
+
+use super::TWO_NODES;
+use super::common::{Cluster, eventually};
+use super::raw::{Raw, assert_starts};
+
+fn seed(cluster: &Cluster, port: Port) -> Raw {
+    let session: SocketAddr = cluster.gateway(0).parse().unwrap();
+    Raw::at((session.ip(), Ports::above(session.port()).seed(port).unwrap()).into())
+}
+
+/// Where the seed sends a key.
+fn address_of(cluster: &Cluster, port: Port, key: &str) -> SocketAddr {
+    let moved = seed(cluster, port).call(&format!("GET {key}"));
+    assert_starts(moved.clone(), "-MOVED ");
+    moved.rsplit_once(' ').unwrap().1.parse().unwrap()
+}
+
+#[test]
+fn a_worker_answers_for_its_own_slots_and_redirects_the_others() {
+    let cluster = Cluster::up(TWO_NODES);
+    for port in Port::PLAIN {
+        let [of_a, of_b] = ["a", "b"].map(|key| address_of(&cluster, port, key));
+        let (mut a, mut b) = (Raw::at(of_a), Raw::at(of_b));
+        let [id_a, id_b] = [&mut a, &mut b].map(|it| it.call("CLUSTER MYID"));
+        let master = |at: SocketAddr, id| format!("[{} :{} {id} []]", at.ip(), at.port());
+        let slots =
+            format!("[[:0 :8191 {}] [:8192 :16383 {}]]", master(of_b, &id_b), master(of_a, &id_a));
+        assert_eq!(seed(&cluster, port).call("CLUSTER SLOTS"), slots);
+        assert_eq!(a.call("CLUSTER SLOTS"), slots);
+        assert!(a.call("CLUSTER NODES").contains(&format!("{id_a} {of_a}@0 myself,master")));
+        assert_starts(a.call("CLUSTER INFO"), "cluster_state:ok");
+
+        let moved = format!("-MOVED 3300 {of_b}");
+        assert_eq!(a.call("SET a 1; SET b 2; INCR a; DBSIZE"), format!("+OK; {moved}; :2; :1"));
+        assert_eq!(b.call("GET b; SET b 3; KEYS *; SCAN 0"), "$-1; +OK; [b]; [0 [b]]");
+        assert_starts(a.call("MULTI; INCR b; EXEC"), &format!("+OK; {moved}; -EXECABORT"));
+        assert_starts(a.call("MGET a b"), "-CROSSSLOT");
+        assert_eq!(
+            a.call("MULTI CHAIN; DEBIT a 2; INCRBY b 2; EXEC"),
+            "+OK; +QUEUED; +QUEUED; [:0 :5]"
+        );
+        assert_eq!(a.call("FLUSHALL; DBSIZE"), "+OK; :0");
+        assert_eq!(b.call("GET b; FLUSHALL"), "5; +OK");
+    }
+    let mut fast = Raw::on(&cluster, 0, Port::Fast);
+    assert_starts(fast.call("CLUSTER SLOTS"), "-ERR This instance has cluster support disabled");
+    assert_eq!(fast.call("TIDEMARK SLOTS"), seed(&cluster, Port::Fast).call("CLUSTER SLOTS"));
+}
+
+#[test]
+fn a_token_is_good_at_every_worker_and_gateway_and_a_repeat_runs_once() {
+    let cluster = Cluster::up(TWO_NODES);
+    let [of_a, of_b] = ["a", "b"].map(|key| address_of(&cluster, Port::Fast, key));
+    let (mut a, mut b, mut gateway) = (Raw::at(of_a), Raw::at(of_b), Raw::to(&cluster, 0));
+    let mut token = a.call("SESSION NEW");
+    assert_eq!(a.with_token("DO", &mut token, "INCR b"), format!("top-level -MOVED 3300 {of_b}"));
+    let mut first = token.clone();
+    assert_eq!(b.with_token("DO", &mut token, "INCR b"), ":1");
+    assert_eq!(gateway.with_token("DO", &mut first, "INCR b"), ":1");
+    assert_eq!(a.with_token("DO", &mut token, "INCR a"), ":1");
+    assert_eq!(gateway.with_token("DO", &mut token, "GET b"), "1");
+    eventually("the commit", || b.call(&format!("SESSION WAIT 1000 {token}")) == ":3");
+    assert_eq!(a.call("COMMAND GETKEYS SESSION DO token CHAIN 2 INCR x 2 INCR y"), "[x]");
+}
+
+#[test]
+fn messages_and_waiters_meet_across_workers() {
+    let cluster = Cluster::up(TWO_NODES);
+    let [of_a, of_b] = ["a", "b"].map(|key| address_of(&cluster, Port::Fast, key));
+    let (mut listener, mut waiter, mut b) = (Raw::at(of_a), Raw::at(of_b), Raw::at(of_b));
+    assert_eq!(listener.call("SUBSCRIBE a; SSUBSCRIBE b"), "[subscribe a :1]; [ssubscribe b :1]");
+    waiter.send("BLPOP b 0");
+    b.call("PUBLISH a one");
+    assert_eq!(listener.read(), "[message a one]");
+    b.call("SPUBLISH b two; RPUSH b job");
+    assert_eq!(listener.read(), "[smessage b two]");
+    assert_eq!(waiter.read(), "[b job]");
+    assert_starts(b.call("SPUBLISH a three"), "-MOVED 15495 ");
+}
+
+#[test]
+fn a_workers_port_asks_for_the_password() {
+    let mut cluster = Cluster::stopped();
+    let file = cluster.scratch().join("password");
+    std::fs::write(&file, "sesame").unwrap();
+    cluster.start(&format!("--shards 1 --password-file {}", file.display()));
+    let mut seed = seed(&cluster, Port::Fast);
+    assert_starts(seed.call("CLUSTER SLOTS"), "-NOAUTH");
+    let moved = seed.call("AUTH sesame; GET a");
+    let mut worker = Raw::at(moved.rsplit_once(' ').unwrap().1.parse().unwrap());
+    assert_starts(worker.call("INCR a"), "-NOAUTH");
+    assert_eq!(worker.call("AUTH sesame; INCR a"), "+OK; :1");
+}

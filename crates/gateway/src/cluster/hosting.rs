@@ -1,0 +1,134 @@
+//! A gateway on a worker's own thread. Its client reaches that worker through a [`Loopback`], so a
+//! command is read, run and answered in one turn of the event loop.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidemark_client_core::Core;
+use tidemark_dpr::{Now, ShardId, Time, long_turn};
+use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, View, WorkerId};
+
+use crate::{Gateway, Tag};
+
+/// How often the worker is asked which shards it holds.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+/// A pipeline on one shard takes a few rounds. After so many, the worker has a turn for its own work.
+const MAX_ROUNDS: usize = 4;
+
+/// The worker that hosts a gateway.
+pub trait Host {
+    fn links(&mut self) -> &mut Links;
+    fn handle_event(&mut self, now: Now, event: Event);
+    fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]);
+    fn shards(&self) -> impl Iterator<Item = ShardId>;
+}
+
+/// Which worker hosts a gateway, and which shards have been there.
+#[derive(Clone)]
+pub struct Home {
+    pub(crate) worker: WorkerId,
+    /// The one for native clients, as the view has it.
+    pub(crate) address: SocketAddr,
+    /// When each shard was last seen on the worker.
+    held_at: Vec<Option<Time>>,
+    review_at: Time,
+}
+
+impl Home {
+    pub fn new(worker: WorkerId, address: SocketAddr) -> Home {
+        Home { worker, address, held_at: Vec::new(), review_at: Time(0) }
+    }
+
+    /// Call it in each turn of the worker, even before there is a gateway.
+    #[inline]
+    pub fn review(&mut self, now: Time, host: &impl Host) {
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        for shard in host.shards() {
+            self.held_at.resize(self.held_at.len().max(shard.index() + 1), None);
+            self.held_at[shard.index()] = Some(now);
+        }
+    }
+
+    /// The shards that are its own, or that it has held within the last `span`.
+    pub(crate) fn shards(&self, view: &View, now: Time, span: Duration) -> Vec<ShardId> {
+        let held_at = |shard: ShardId| self.held_at.get(shard.index()).copied().flatten();
+        let counts = |&shard: &ShardId| {
+            view.layout.owner(shard) == self.worker
+                || held_at(shard).is_some_and(|at| now < at + span)
+        };
+        ShardId::all(view.settings.shards).filter(counts).collect()
+    }
+}
+
+struct At<'a, T>(Now, &'a mut T);
+
+impl<H: Host> Endpoint for At<'_, H> {
+    #[inline]
+    fn links(&mut self) -> &mut Links {
+        self.1.links()
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        self.1.handle_event(self.0, event);
+    }
+
+    #[inline]
+    fn handle_received(&mut self, link: Link, bytes: &[u8]) {
+        self.1.handle_received(self.0, link, bytes);
+    }
+}
+
+struct Client<'a>(Now, &'a mut Core<Tag>);
+
+impl Endpoint for Client<'_> {
+    #[inline]
+    fn links(&mut self) -> &mut Links {
+        self.1.links()
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        self.1.handle_event(self.0, event);
+    }
+
+    #[inline]
+    fn handle_received(&mut self, link: Link, bytes: &[u8]) {
+        self.1.handle_received(self.0, link, bytes);
+    }
+}
+
+impl Gateway {
+    /// Makes it a worker's gateway. `core` must not have connected to that worker yet.
+    #[must_use]
+    pub fn hosted(mut self, home: Home, core: &mut Core<Tag>) -> Gateway {
+        self.loopback = Some(Loopback::new(core.links(), home.address));
+        self.home = Some(home);
+        self
+    }
+
+    /// [`advance`](Self::advance), with the worker's part in it. `now` must be read after the clients'
+    /// input, since the worker judges its lease by it.
+    pub fn advance_in(&mut self, now: Now, core: &mut Core<Tag>, host: &mut impl Host) {
+        let mut loopback = self.loopback.take().expect("it is hosted");
+        self.home.iter_mut().for_each(|home| home.review(now.time, host));
+        long_turn::expect_bytes(self.held_bytes());
+        let mut rounds = 0;
+        loop {
+            loopback.exchange(&mut Client(now, core), &mut At(now, host));
+            self.advance(now, core);
+            rounds += 1;
+            if rounds == MAX_ROUNDS || !loopback.has_news(core.links(), host.links()) {
+                break;
+            }
+        }
+        self.loopback = Some(loopback);
+    }
+
+    /// Whether it and its worker have something for each other.
+    #[inline]
+    pub fn has_news(&self, core: &mut Core<Tag>, host: &mut impl Host) -> bool {
+        self.loopback.as_ref().is_some_and(|it| it.has_news(core.links(), host.links()))
+    }
+}

@@ -1,0 +1,120 @@
+//! The `CLUSTER` command. Each worker is a master with no replica.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use tidemark_command::SLOTS;
+use tidemark_dpr::ShardId;
+use tidemark_proto::{View, WorkerId};
+
+use super::Address;
+use crate::conversation::{Conversation, Step, Turn};
+use crate::keyword::Keyword;
+use crate::port::Port;
+use crate::refusal::Refusal;
+use crate::resp::Writer;
+
+struct Master {
+    id: String,
+    address: SocketAddr,
+    slots: Vec<RangeInclusive<usize>>,
+}
+
+/// Forty hexadecimal digits, which stay the same when the worker restarts.
+fn id_of(view: &View, worker: WorkerId) -> String {
+    let name = format!("{:?} {worker}", view.cluster);
+    blake3::hash(name.as_bytes()).to_hex()[..40].to_owned()
+}
+
+fn masters(view: &View, port: Port) -> BTreeMap<WorkerId, Master> {
+    let mut masters: BTreeMap<_, _> = (view.layout.members())
+        .map(|(worker, member)| {
+            let (id, address) = (id_of(view, worker), port.at_worker(member.address));
+            (worker, Master { id, address, slots: Vec::new() })
+        })
+        .collect();
+    let shards = view.settings.shards;
+    let first_slot = |shard: usize| (shard * SLOTS).div_ceil(shards);
+    for shard in ShardId::all(shards) {
+        let Some(master) = masters.get_mut(&view.layout.owner(shard)) else { continue };
+        let start = first_slot(shard.index());
+        let joined = master.slots.pop_if(|last| last.end() + 1 == start);
+        let start = joined.map_or(start, |last| *last.start());
+        master.slots.push(start..=first_slot(shard.index() + 1) - 1);
+    }
+    // A node that has been drained may be gone, and some clients connect to every master.
+    masters.retain(|worker, master| {
+        !master.slots.is_empty() || !view.layout.nodes[&worker.node].is_draining
+    });
+    masters
+}
+
+impl Conversation {
+    pub fn cluster_command(&mut self, turn: &Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
+            return outcome;
+        }
+        let (view, me) = (turn.view(), turn.home.map(|home| home.worker));
+        let (port, mut reply) = (self.port, self.reply());
+        match (Keyword::of(args[0]).bytes(), &args[1..]) {
+            (b"SLOTS", []) => write_slots(&mut reply, &masters(view, port)),
+            (b"SHARDS", []) => write_shards(&mut reply, &masters(view, port)),
+            (b"NODES", []) => _ = reply.text(&nodes(view, &masters(view, port), me)),
+            (b"INFO", []) => _ = reply.text(&info(view, &masters(view, port))),
+            (b"MYID", []) => {
+                reply.bulk(me.map_or_else(|| "0".repeat(40), |worker| id_of(view, worker)));
+            }
+            _ => return Err(Refusal::subcommand("CLUSTER", args[0])),
+        }
+        Ok(Step::Taken)
+    }
+}
+
+fn write_slots(reply: &mut Writer, masters: &BTreeMap<WorkerId, Master>) {
+    let ranges = masters.values().flat_map(|it| it.slots.iter().map(move |slots| (slots, it)));
+    let mut ranges: Vec<_> = ranges.collect();
+    ranges.sort_by_key(|(slots, _)| slots.start());
+    reply.array(ranges.len());
+    for (slots, Master { id, address, .. }) in ranges {
+        reply.array(3).int(*slots.start()).int(*slots.end());
+        reply.array(4).bulk(address.ip().to_string()).int(address.port()).bulk(id).map(0);
+    }
+}
+
+fn write_shards(reply: &mut Writer, masters: &BTreeMap<WorkerId, Master>) {
+    reply.array(masters.len());
+    for Master { id, address, slots } in masters.values() {
+        reply.map(2).bulk("slots").array(2 * slots.len());
+        slots.iter().for_each(|slots| _ = reply.int(*slots.start()).int(*slots.end()));
+        let ip = address.ip().to_string();
+        reply.bulk("nodes").array(1).map(7).bulk("id").bulk(id).bulk("port").int(address.port());
+        reply.bulk("ip").bulk(&ip).bulk("endpoint").bulk(&ip).bulk("role").bulk("master");
+        reply.bulk("replication-offset").int(0).bulk("health").bulk("online");
+    }
+}
+
+fn nodes(view: &View, masters: &BTreeMap<WorkerId, Master>, me: Option<WorkerId>) -> String {
+    let (mut text, epoch) = (String::new(), view.frontier.worldline);
+    for (&worker, Master { id, address, slots }) in masters {
+        let (address, myself) =
+            (Address(*address), if me == Some(worker) { "myself," } else { "" });
+        let _ = write!(text, "{id} {address}@0 {myself}master - 0 0 {epoch} connected");
+        slots.iter().for_each(|slots| _ = write!(text, " {}-{}", slots.start(), slots.end()));
+        text.push('\n');
+    }
+    text
+}
+
+fn info(view: &View, masters: &BTreeMap<WorkerId, Master>) -> String {
+    let ranges = masters.values().flat_map(|master| master.slots.iter().cloned());
+    let assigned: usize = ranges.map(Iterator::count).sum();
+    let (state, epoch) = (if assigned == SLOTS { "ok" } else { "fail" }, view.frontier.worldline);
+    let (known, size) = (masters.len(), masters.values().filter(|it| !it.slots.is_empty()).count());
+    format!(
+        "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{assigned}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\n\
+         cluster_size:{size}\r\ncluster_current_epoch:{epoch}\r\ncluster_my_epoch:{epoch}\r\n"
+    )
+}

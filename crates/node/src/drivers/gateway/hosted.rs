@@ -1,0 +1,169 @@
+//! A worker's ports for cluster clients, served by that worker's own event loop.
+//!
+//! The clients' sockets are in the worker's poll. So is the poll of the gateway's links to other
+//! workers, which carry little. No gateway is made until the first client comes.
+
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use mio::unix::SourceFd;
+use mio::{Interest, Token};
+use socket2::SockRef;
+use tidemark_client::{Options, Reactor};
+use tidemark_dpr::{Now, ShardId, Time};
+use tidemark_gateway::{Gateway, GatewayConfig, Home, Host, Port, STOP_TIMEOUT};
+use tidemark_proto::{Event, Link, Links, Trust};
+use tidemark_runtime::{Hub, Tls};
+use tidemark_worker::Worker;
+
+use super::event_loop::{Arrival, Driver};
+use super::{Door, MAX_CLIENTS, blocking_listener, max_files, max_strangers, spawn_acceptor};
+
+/// A worker needs descriptors for its files and its links too.
+const FILES_PER_CLIENT: u64 = 4;
+/// What one turn reads of its clients at most, as `Driver::read_clients` counts it.
+const READ_WORK_PER_TURN: usize = 256 << 10;
+/// No client's token is this high.
+const LINKS: Token = Token(2 * Hub::FOREIGN);
+
+pub struct HostedOptions {
+    pub home: Home,
+    /// Where the worker listens for native clients.
+    pub listen: SocketAddr,
+    pub config: GatewayConfig,
+    /// For the gateway's links. Its only seed is this worker.
+    pub client: Options,
+}
+
+pub struct HostedGateway {
+    options: HostedOptions,
+    listeners: Vec<TcpListener>,
+    tls: Option<Tls>,
+    count: Arc<AtomicUsize>,
+    /// Until the driver has it.
+    arrivals: Option<mpsc::Receiver<Arrival>>,
+    driver: Option<Driver>,
+    stop_by: Option<Time>,
+}
+
+struct Hosting<'a>(&'a mut Worker);
+
+impl Host for Hosting<'_> {
+    #[inline]
+    fn links(&mut self) -> &mut Links {
+        self.0.links()
+    }
+
+    fn handle_event(&mut self, now: Now, event: Event) {
+        self.0.handle_event(now, event);
+    }
+
+    #[inline]
+    fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
+        self.0.handle_received(now, link, bytes);
+    }
+
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.0.shards()
+    }
+}
+
+/// For a gateway's calls to the worker that hosts it.
+pub fn as_host(worker: &mut Worker) -> impl Host {
+    Hosting(worker)
+}
+
+fn max_clients() -> usize {
+    (max_files() / FILES_PER_CLIENT).min(MAX_CLIENTS as u64) as usize
+}
+
+impl HostedGateway {
+    pub fn listen(options: HostedOptions, hub: &Hub) -> io::Result<HostedGateway> {
+        let tls = options.client.security.tls.as_ref().map(Tls::server).transpose()?;
+        let (door, arrivals) = Door::new(hub.waker(), max_clients());
+        let (count, doors) = (door.clients.clone(), Arc::from([door]));
+        let listen = |port: Port| {
+            let listener = blocking_listener(port.at_worker(options.listen))?;
+            spawn_acceptor(&listener, (port, true), &doors, max_clients()).map(|()| listener)
+        };
+        let listeners = Port::PLAIN.into_iter().map(listen).collect::<io::Result<_>>()?;
+        let (arrivals, driver, stop_by) = (Some(arrivals), None, None);
+        Ok(HostedGateway { options, listeners, tls, count, arrivals, driver, stop_by })
+    }
+
+    /// Serves what the hub's last poll found. Returns whether any client had sent something.
+    #[inline]
+    pub fn turn(&mut self, now: Time, worker: &mut Worker, hub: &Hub) -> io::Result<bool> {
+        let Some(driver) = &mut self.driver else {
+            self.options.home.review(now, &Hosting(worker));
+            if self.count.load(Relaxed) > 0 && !self.listeners.is_empty() {
+                // The worker's shards matter more than its clients, who can wait in the meantime.
+                _ = self.start(hub).inspect_err(|error| tracing::debug!("no gateway yet: {error}"));
+            }
+            return Ok(false);
+        };
+        let has_link_news = hub.foreign().iter().any(|readiness| readiness.token == LINKS);
+        if has_link_news || driver.reactor.hub().own_timeout() == Some(Duration::ZERO) {
+            driver.reactor.turn(Some(Duration::ZERO))?;
+        }
+        driver.note_readiness(hub.foreign());
+        driver.take_arrivals();
+        let senders = driver.read_clients(READ_WORK_PER_TURN);
+        let now = driver.reactor.now_afresh();
+        driver.reactor.core().tick(now);
+        driver.gateway.advance_in(now, driver.reactor.core(), &mut Hosting(worker));
+        driver.answer_clients(now);
+        Ok(senders > 0)
+    }
+
+    #[cold]
+    fn start(&mut self, hub: &Hub) -> io::Result<()> {
+        let HostedOptions { home, config, client, .. } = &self.options;
+        let mut reactor = Reactor::connecting_as(Trust::Peer, client).map_err(io::Error::other)?;
+        let (registry, links) = (hub.registry().try_clone()?, reactor.hub().registry().as_raw_fd());
+        registry.register(&mut SourceFd(&links), LINKS, Interest::READABLE)?;
+        let gateway = Gateway::new(config.clone()).hosted(home.clone(), reactor.core());
+        let arrivals = self.arrivals.take().expect("it starts once");
+        let (count, strangers) = (self.count.clone(), max_strangers(max_clients()));
+        let tls = self.tls.clone();
+        self.driver =
+            Some(Driver::new(reactor, registry, gateway, arrivals, count, tls, strangers));
+        Ok(())
+    }
+
+    /// How long the worker may sleep.
+    #[inline]
+    pub fn timeout(&mut self, worker: &mut Worker) -> Option<Duration> {
+        let driver = self.driver.as_mut()?;
+        if driver.gateway.has_news(driver.reactor.core(), &mut Hosting(worker)) {
+            return Some(Duration::ZERO);
+        }
+        [driver.reactor.prepare_to_wait(), driver.timeout()].into_iter().flatten().min()
+    }
+
+    /// Closes the ports, and begins to answer what has started.
+    pub fn stop(&mut self, now: Time) -> io::Result<()> {
+        self.stop_by.get_or_insert(now + STOP_TIMEOUT);
+        if !self.listeners.is_empty() {
+            self.driver.iter_mut().for_each(Driver::begin_stop);
+        }
+        self.listeners.drain(..).try_for_each(|it| SockRef::from(&it).shutdown(Shutdown::Read))
+    }
+
+    /// Says once that its stop is over, so that the worker's may begin.
+    #[inline]
+    pub fn poll_stopped(&mut self, now: Time) -> bool {
+        let is_over =
+            |by: &mut Time| now >= *by || self.driver.as_mut().is_none_or(Driver::has_stopped);
+        let has_stopped = self.stop_by.take_if(is_over).is_some();
+        if has_stopped {
+            self.driver = None;
+        }
+        has_stopped
+    }
+}
