@@ -51,6 +51,9 @@ struct SecurityArgs {
     /// Clients must give the password in this file
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// Named users with limited rights, in the format of Redis's `aclfile` [default: D/users.acl]
+    #[arg(long, value_name = "FILE")]
+    acl_file: Option<PathBuf>,
     // These three turn on TLS, so that links cannot be read or taken over
     // (journal/18-links-over-tcp.md). That gain has no figure. It is off because it needs
     // certificates, and an early build peaked at 6.9M operations a second with it, against 9.8M
@@ -69,9 +72,9 @@ struct SecurityArgs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { dir, port, shards, nodes, workers, copies, etcd, tuning, security } = args;
-    let SecurityArgs { password_file, tls_ca, tls_cert, tls_key } = security;
+    let SecurityArgs { password_file, acl_file, tls_ca, tls_cert, tls_key } = security;
     let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
     let options =
-        UpOptions { dir, port, shards, nodes, workers, copies, etcd, password_file, tls, tuning };
+        UpOptions { dir, port, shards, nodes, workers, copies, etcd, password_file, acl_file, tls, tuning };
     Ok(up::up(&options)?)
 }

@@ -183,14 +183,14 @@ impl Conversation {
         let args: Vec<_> =
             [command.spec().name.as_bytes()].into_iter().chain(command.args()).collect();
         (turn.deadline, turn.is_overdue, turn.may_be_given_up) = (due, due <= now, false);
-        let outcome = match token {
+        let outcome = self.check_rights(&args).and_then(|()| match token {
             Some((is_retry, text)) => self.start_token_call(turn, is_retry, &text, &args),
             None => self.data_command(turn, &args),
-        };
+        });
         match outcome.unwrap_or_else(|refusal| self.refuse(refusal)) {
             Step::Taken => {}
             Step::Run(run) => self.submit_run(turn, run),
-            Step::NeedsView | Step::Later => {
+            Step::NeedsView | Step::Soon | Step::Later => {
                 let state = State::Starting { due, offer_at: now + VIEW_POLL };
                 self.blocked.as_mut().expect("nothing was done").state = state;
                 return false;

@@ -24,19 +24,29 @@ pub fn is_whole_word(word: &[u8]) -> bool {
     is_chain_word(word) || word.eq_ignore_ascii_case(b"TRANSACTION")
 }
 
-/// Reads such a command. After its name, each of its own commands follows its count of words.
-pub fn read_whole(now: Time, database: Database, args: &[&[u8]]) -> Result<Transaction, Refusal> {
-    let (whole, mut words) = (Transaction::new(now, false), &args[1..]);
-    let mut whole = if is_chain_word(args[0]) { whole.into_chain() } else { whole };
-    while let [count, rest @ ..] = words {
+/// The commands inside such a command. After its name, each follows its count of words.
+pub fn split_whole<'a, 'w>(
+    args: &'a [&'w [u8]],
+) -> impl Iterator<Item = Result<&'a [&'w [u8]], Refusal>> {
+    let mut words = &args[1..];
+    std::iter::from_fn(move || {
+        let (count, rest) = std::mem::take(&mut words).split_first()?;
         let count = parse_int(count).and_then(|it| usize::try_from(it).ok()).filter(|&it| it > 0);
-        let malformed = || {
-            Refusal::other(
+        let Some((command, rest)) = count.and_then(|it| rest.split_at_checked(it)) else {
+            return Some(Err(Refusal::other(
                 "a chain's commands each follow their count of words, as do a transaction's",
-            )
+            )));
         };
-        let command;
-        (command, words) = count.and_then(|it| rest.split_at_checked(it)).ok_or_else(malformed)?;
+        words = rest;
+        Some(Ok(command))
+    })
+}
+
+pub fn read_whole(now: Time, database: Database, args: &[&[u8]]) -> Result<Transaction, Refusal> {
+    let whole = Transaction::new(now, false);
+    let mut whole = if is_chain_word(args[0]) { whole.into_chain() } else { whole };
+    for command in split_whole(args) {
+        let command = command?;
         if !whole.is_chain() && !Verb::named(command[0]).is_none_or(Verb::is_queued) {
             return Err(Refusal::other("a session runs only data commands"));
         }

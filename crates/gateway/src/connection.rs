@@ -226,6 +226,11 @@ impl Connection {
         (self.conversation.subscriber, self.conversation.is_over) = (None, true);
     }
 
+    /// Takes up a change to the users. Returns whether it needs a turn.
+    pub fn review_login(&mut self, turn: &mut Turn) -> bool {
+        self.conversation.review_login(turn)
+    }
+
     pub fn catch_up(&mut self, frontier: &Frontier) {
         if let Some(session) = &mut self.conversation.session {
             session.catch_up(frontier);
@@ -556,6 +561,7 @@ impl Connection {
                 self.parked_until = Some(turn.deadline.min(turn.now.time + CONFIRM_POLL));
             }
             Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
+            Some(Step::Soon) => self.parked_until = Some(turn.now.time + CONFIRM_POLL),
             Some(Step::Later) => {}
             Some(Step::Taken) => {
                 self.take_command();
@@ -597,7 +603,8 @@ impl Connection {
     #[inline]
     fn extend(&mut self, turn: &mut Turn, run: &mut Run) -> bool {
         let next = self.parser.parse(self.input.bytes(), Limits::TRUSTED);
-        matches!(next, Ok(Some(args)) if run.extend(turn, &args))
+        let Ok(Some(args)) = next else { return false };
+        self.conversation.check_rights(&args).is_ok() && run.extend(turn, &args)
     }
 
     #[inline]

@@ -32,6 +32,7 @@ use super::silence::Silence;
 use super::stopping::Stopping;
 use super::sweep::Sweep;
 use super::topics::{Subscriber, Topics};
+use super::users::{Edit, Login, Outcome};
 use super::watch::Watched;
 use super::withheld::Withheld;
 use super::{ConnectionId, GatewayConfig, Port, Ports};
@@ -126,6 +127,8 @@ pub enum Step {
     Run(Run),
     /// Nothing was done. Offer it again when there is a view, or a newer one, or its time is up.
     NeedsView,
+    /// It waits for another thread. Offer it again in a few milliseconds.
+    Soon,
     /// Nothing was done. Offer it again when an earlier command has been answered.
     Later,
 }
@@ -215,6 +218,10 @@ pub struct Conversation {
     pub stranger_until: Option<Time>,
     /// It stays set when `RESET` asks for the password again.
     pub has_given_password: bool,
+    /// Set if it has logged in by name. Every command must then pass `access`.
+    pub login: Option<Box<Login>>,
+    /// The change to the users that its next command has asked for.
+    pub editing: Option<Box<(Edit, Outcome)>>,
     /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
     /// if that has left, a stock client would run its whole pipeline again.
     pub has_written_without_token: bool,
@@ -270,6 +277,8 @@ impl Conversation {
             unsent_run: None,
             stranger_until: None,
             has_given_password: false,
+            login: None,
+            editing: None,
             has_written_without_token: false,
             has_sent_data: false,
             has_sent_multi_or_exec: false,
@@ -316,11 +325,15 @@ impl Conversation {
     /// Call [`file_reply`](Self::file_reply) after this, or after any other way to a new reply.
     #[inline]
     pub fn execute(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Step {
-        self.dispatch(turn, args).unwrap_or_else(|refusal| self.refuse_command(args, refusal))
+        let outcome = match self.login {
+            None => self.dispatch(turn, args),
+            Some(_) => self.dispatch_named(turn, args),
+        };
+        outcome.unwrap_or_else(|refusal| self.refuse_command(args, refusal))
     }
 
     #[inline]
-    fn dispatch(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+    pub fn dispatch(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         let Some((name, rest)) = args.split_first() else { return Ok(Step::Taken) };
         let verb = Verb::named(name);
         if self.is_stranger() && !verb.is_some_and(Verb::admits_strangers) {

@@ -16,12 +16,14 @@
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
 //!
 //! A worker may host a gateway too, for clients of Redis Cluster (`cluster`).
+//! A connection that has logged in by name runs only what its user may (`access`, `users`).
 //! A command that waits for data holds up all behind it (`blocking`).
 //! No command runs behind a refused one that was to change its meaning (`setup`).
 //! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
 //! A client that has not sent `SESSION BEGIN` may send commands again by itself. So it is not kept
 //! waiting until it does (`deadlines`), nor told that a fault kept its write from running (`refusal`).
 
+mod access;
 mod blocking;
 mod buffer;
 mod catalog;
@@ -51,6 +53,7 @@ mod silence;
 mod stopping;
 mod sweep;
 mod topics;
+mod users;
 mod watch;
 mod withheld;
 
@@ -60,3 +63,4 @@ pub use machine::{ConnectionId, Gateway, GatewayConfig};
 pub use port::{Port, Ports, WORKER_PORT_SHIFT};
 pub use shared::Shared;
 pub use stopping::STOP_TIMEOUT;
+pub use users::{Edit, UserFile, Users};

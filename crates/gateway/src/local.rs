@@ -30,6 +30,12 @@ impl Conversation {
         match (verb, &args[1..]) {
             (Verb::Ping, []) => _ = self.reply().status("PONG"),
             (Verb::Ping | Verb::Echo, [text]) => _ = self.reply().bulk(text),
+            (Verb::Hello | Verb::Auth | Verb::Acl, _)
+                if turn.shared.users.is_loading() && !turn.is_overdue =>
+            {
+                return Ok(Step::Soon);
+            }
+            (Verb::Acl, [subcommand, args @ ..]) => return self.acl(turn, subcommand, args),
             (Verb::Hello, options) => self.hello(turn, options)?,
             (Verb::Auth, [password]) => self.auth(turn, None, password)?,
             (Verb::Auth, [user, password]) => self.auth(turn, Some(user), password)?,
@@ -95,9 +101,10 @@ impl Conversation {
                 return Err(Refusal::other("This instance has cluster support disabled"));
             }
             (Verb::Tidemark, [seeds, ticket]) if is(seeds, "SEEDS") => {
-                let expected = turn.config.password.as_deref().map(seeds_ticket);
-                let expected = expected.ok_or_else(|| Refusal::other("no password is set"))?;
-                if !blake3::Hash::from_hex(ticket).is_ok_and(|given| given == expected) {
+                let first = turn.config.password.as_deref();
+                let first = first.ok_or_else(|| Refusal::other("no password is set"))?;
+                let given = blake3::Hash::from_hex(ticket).ok();
+                if !turn.shared.users.has_password(first, |it| given == Some(seeds_ticket(it))) {
                     return Err(Refusal::WrongPassword);
                 }
                 return self.seeds(turn);
@@ -191,34 +198,12 @@ impl Conversation {
         Ok(())
     }
 
-    fn auth(&mut self, turn: &Turn, user: Option<&[u8]>, password: &[u8]) -> Result<(), Refusal> {
-        if user.is_none() && turn.config.password.is_none() {
-            return Err(Refusal::other(
-                "AUTH <password> called without any password configured for the default user. \
-                 Are you sure your configuration is correct?",
-            ));
-        }
-        self.check_password(turn, user.unwrap_or(b"default"), password)?;
-        self.reply().ok();
-        Ok(())
-    }
-
-    fn check_password(&mut self, turn: &Turn, user: &[u8], given: &[u8]) -> Result<(), Refusal> {
-        // Hashes are compared in constant time, and hide the password's length too.
-        let matches = |password: &String| blake3::hash(password.as_bytes()) == blake3::hash(given);
-        if !turn.config.password.as_ref().is_none_or(matches) || user != b"default" {
-            return Err(Refusal::WrongPassword);
-        }
-        (self.stranger_until, self.has_given_password) = (None, true);
-        Ok(())
-    }
-
     /// The session stays, or this would be a way round a rollback.
     fn reset(&mut self, turn: &mut Turn) {
         turn.topics.remove_all(turn.id);
         (self.transaction, self.refused_setups, self.client_name, self.protocol) =
             Default::default();
-        (self.watched, self.database, self.subscriber) = Default::default();
+        (self.watched, self.database, self.subscriber, self.login) = Default::default();
         if !self.is_stranger() {
             self.require_password(turn.config, turn.now.time);
         }
@@ -228,6 +213,7 @@ impl Conversation {
     fn client(&mut self, subcommand: &[u8], args: &[&[u8]]) -> Result<(), Refusal> {
         let (id, peer, resp) = (self.client_id, self.peer, self.protocol as u8);
         let (name, database) = (self.client_name.clone(), self.database);
+        let user = self.user_name().to_owned();
         let (name, mut reply) = (name.as_deref(), self.reply());
         match (Keyword::of(subcommand).bytes(), args) {
             (b"ID", []) => reply.int(id),
@@ -244,7 +230,7 @@ impl Conversation {
                 reply.text(&format!(
                     "id={id} addr={peer} name={name} age=0 idle=0 flags=N db={database} \
                      sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 tot-mem=0 \
-                     user=default resp={resp}\n"
+                     user={user} resp={resp}\n"
                 ))
             }
             (b"SETINFO", [_, value]) => {

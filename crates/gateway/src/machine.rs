@@ -80,6 +80,8 @@ pub struct Gateway {
     completions: u64,
     /// The world-line of the last view seen.
     worldline: Option<WorldLine>,
+    /// How many changes to the users its connections have taken up.
+    user_changes: u64,
     scratch: Vec<u8>,
     spare: SpareBuffers,
     shared: Arc<Shared>,
@@ -106,6 +108,7 @@ impl Gateway {
             accepted: 0,
             completions: 0,
             worldline: None,
+            user_changes: 0,
             scratch: Vec::new(),
             spare: SpareBuffers::default(),
             shared: Arc::default(),
@@ -193,6 +196,9 @@ impl Gateway {
     /// Takes the client's completions, and gives a turn to each connection that can use one.
     pub fn advance(&mut self, now: Now, core: &mut Core<Tag>) {
         self.follow_worldline(core);
+        if self.user_changes != self.shared.users.changes() {
+            self.follow_users(now, core);
+        }
         while let Some(&(_, id)) = self.alarms.first().filter(|&&(at, _)| at <= now.time) {
             self.alarms.pop_first();
             self.slot(id).alarm = None;
@@ -304,6 +310,19 @@ impl Gateway {
             if let Some(slot) = &mut self.slots[index] {
                 slot.connection.catch_up(frontier);
                 self.wake(ConnectionId(index));
+            }
+        }
+    }
+
+    #[cold]
+    fn follow_users(&mut self, now: Now, core: &mut Core<Tag>) {
+        self.user_changes = self.shared.users.changes();
+        for id in (0..self.slots.len()).map(ConnectionId) {
+            if self.slots[id.0].is_some() {
+                let (slot, mut turn) = self.lend(now, core, id);
+                if slot.connection.review_login(&mut turn) {
+                    self.wake(id);
+                }
             }
         }
     }

@@ -113,6 +113,8 @@ pub enum Refusal {
     NoAuth,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]
     WrongPassword,
+    #[error("NOPERM {0}")]
+    NoPermission(String),
     #[error("NOPROTO unsupported protocol version")]
     NoProtocol,
     #[error("EXECABORT Transaction discarded because of previous errors.")]

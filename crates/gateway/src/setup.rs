@@ -4,8 +4,8 @@
 //! then run with another meaning: unguarded, one by one, or in the wrong database. So the connection
 //! remembers each refused setup, and refuses what rests on it until the client withdraws it.
 //!
-//! Other refusals change no meaning, and stock clients count on going on after them. There is only
-//! one user, and a connection without the password runs nothing (`AUTH`). A reply shows its own
+//! Other refusals change no meaning, and stock clients count on going on after them. A connection keeps
+//! only the rights that it has proved (`AUTH`). A reply shows its own
 //! protocol (`HELLO`). On the session port, a refused `SESSION BEGIN` only leaves replies waiting for
 //! their commit.
 

@@ -1,10 +1,13 @@
-//! Counts that the threads of one gateway share. No guarantee depends on them.
+//! What the threads of one process share.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::users::Users;
+
 #[derive(Default)]
 pub struct Shared {
+    pub users: Users,
     /// How many connections wait in a blocking command.
     pub(super) blocked_clients: AtomicUsize,
     /// How many threads have just begun to connect to the workers for their first subscription.

@@ -104,6 +104,9 @@ pub fn serve() -> Result<(), Failure> {
     }
     // SAFETY: the supervisor left this descriptor open for this process, and nothing else here owns it.
     let tail = tail.map(|fd| unsafe { File::from_raw_fd(fd) });
+    if orders.role != Role::Coordinator {
+        crate::access::follow_files(&cluster)?;
+    }
     match orders.role {
         Role::Worker(index) => serve_shards(&cluster, orders, index, tail),
         Role::Coordinator => coordinate(&cluster, orders.node),

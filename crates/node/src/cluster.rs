@@ -179,6 +179,11 @@ impl Cluster {
         }
     }
 
+    /// Where the named users are kept, if there can be any.
+    pub(crate) fn acl_file(&self) -> Option<PathBuf> {
+        self.config.acl_file.clone().or(self.is_local.then(|| self.config.dir.join("users.acl")))
+    }
+
     pub(super) fn sealing_key(&self) -> SealingKey {
         SealingKey::of(self.peer_secret.as_deref().unwrap_or_default())
     }
@@ -259,7 +264,7 @@ fn resolve(host: &str) -> Result<IpAddr, NodeError> {
     ips.min().ok_or_else(|| failed(std::io::ErrorKind::NotFound.into()))
 }
 
-fn read_secret(path: &Path) -> Result<String, NodeError> {
+pub(crate) fn read_secret(path: &Path) -> Result<String, NodeError> {
     let text =
         std::fs::read_to_string(path).map_err(NodeError::file("read the secret in", path))?;
     let secret = text.trim_end_matches(['\r', '\n']);

@@ -58,6 +58,10 @@ pub struct Config {
     // (journal/18-links-over-tcp.md, journal/50-adoption-gaps.md).
     pub peer_secret_file: Option<PathBuf>,
     pub password_file: Option<PathBuf>,
+    // Named users limit what a client may do (journal/260-users.md). They are off because you must
+    // list them. Set this when some client should not have every right.
+    /// Named users for the Redis protocol, in the format of Redis's `aclfile`.
+    pub acl_file: Option<PathBuf>,
     // TLS keeps others on the path from reading or taking over a link
     // (journal/18-links-over-tcp.md). That gain has no figure. It is off because it needs
     // certificates, and it cost speed: a peak of 6.9M operations a second against 9.8M on an early
@@ -269,6 +273,7 @@ impl Default for Config {
             etcd: Vec::new(),
             peer_secret_file: None,
             password_file: None,
+            acl_file: None,
             tls: None,
             etcd_tls: None,
             tuning: Knobs::default(),
@@ -308,6 +313,7 @@ impl Config {
         let paths = std::iter::once(&mut self.dir)
             .chain(&mut self.peer_secret_file)
             .chain(&mut self.password_file)
+            .chain(&mut self.acl_file)
             .chain(self.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]))
             .chain(etcd_tls)
             .chain(self.nodes.iter_mut().flat_map(|n| n.dir.iter_mut().chain(&mut n.data_dir)));

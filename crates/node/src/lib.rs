@@ -6,6 +6,7 @@
 //! A node's data directory may be frozen, full or wiped at any moment. The supervisor checks whose
 //! it is before it starts anything, and from then on only workers touch it.
 
+mod access;
 mod addresses;
 pub mod admin;
 mod announce;
@@ -151,9 +152,9 @@ fn health_check(cluster: &Cluster, node: NodeId) -> impl Fn() -> bool + use<> {
 
 /// Finds what would stop a process from starting, while there is still one place to say it.
 fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
-    let Config { tls, etcd_tls, peer_secret_file, password_file, .. } = &cluster.config;
+    let Config { tls, etcd_tls, peer_secret_file, password_file, acl_file, .. } = &cluster.config;
     let keys = tls.iter().map(|tls| &tls.key).chain(etcd_tls.iter().flat_map(|tls| &tls.key));
-    for path in keys.chain(peer_secret_file).chain(password_file) {
+    for path in keys.chain(peer_secret_file).chain(password_file).chain(acl_file) {
         if path.metadata().is_ok_and(|file| file.mode() & 0o004 != 0) {
             tracing::warn!("any user may read the secret in {}; `chmod o-r` it", path.display());
         }
@@ -163,6 +164,7 @@ fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
     for path in own.chain(etcds) {
         std::fs::File::open(path).map_err(NodeError::file("read", path))?;
     }
+    access::check(cluster)?;
     if let Some(files) = &cluster.security().tls {
         Tls::server(files).and(Tls::client(files))?;
     }

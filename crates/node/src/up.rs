@@ -48,6 +48,7 @@ pub struct UpOptions {
     pub copies: Option<usize>,
     pub etcd: Option<Vec<String>>,
     pub password_file: Option<PathBuf>,
+    pub acl_file: Option<PathBuf>,
     pub tls: Option<TlsPaths>,
     pub tuning: Knobs,
 }
@@ -186,6 +187,7 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         port: options.port,
         etcd: options.etcd.clone().or(old_etcd).unwrap_or_default(),
         password_file: options.password_file.clone(),
+        acl_file: options.acl_file.clone(),
         tls: options.tls.clone(),
         tuning: options.tuning.clone(),
         nodes: (0..nodes).map(node).collect(),

@@ -21,6 +21,7 @@
 //! Behind a router, that refuses an honest link only in the listener's first moment.
 
 use std::net::SocketAddr;
+use std::sync::RwLock;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
@@ -60,6 +61,18 @@ pub(super) enum Refusal {
     PassedOn,
 }
 
+/// If there are any, they take the place of the password for which this process's listeners ask.
+static ADMITTED_KEYS: RwLock<Vec<[u8; 32]>> = RwLock::new(Vec::new());
+
+/// From now on, a listener in this process that asks for a password takes any of these, and no other.
+pub fn admit_passwords(passwords: &[String]) {
+    *ADMITTED_KEYS.write().unwrap() = passwords.iter().map(key).collect();
+}
+
+fn key(secret: &String) -> [u8; 32] {
+    blake3::derive_key("tidemark link 1", secret.as_bytes())
+}
+
 /// The secrets, hashed. `None` is an open door.
 #[derive(Clone, Copy)]
 pub(super) struct Keys {
@@ -69,7 +82,6 @@ pub(super) struct Keys {
 
 impl Keys {
     pub fn new(security: &Security) -> Keys {
-        let key = |secret: &String| blake3::derive_key("tidemark link 1", secret.as_bytes());
         let client = security.password.as_ref().map(key);
         Keys { client, peer: security.peer_secret.as_ref().map(key).or(client) }
     }
@@ -211,7 +223,16 @@ impl Handshake {
         let (wants_peer, proves_peer) = (dialler.wants_peer != 0, dialler.proves_peer_secret());
         let secret = if proves_peer { "peer secret" } else { "password" };
         // Comparing a hash takes the same time wherever it differs.
-        let is_proved = self.proof(theirs, !self.is_dialler) == step[step.len() - PROOF_BYTES..];
+        let check = |it: &Self| it.proof(theirs, !it.is_dialler) == step[step.len() - PROOF_BYTES..];
+        if !self.is_dialler && self.keys.client.is_some() {
+            for &key in ADMITTED_KEYS.read().unwrap().iter() {
+                self.keys.client = Some(key);
+                if check(self) {
+                    break;
+                }
+            }
+        }
+        let is_proved = check(self);
         if self.is_dialler {
             match step[0] {
                 ADMITTED => {}

@@ -19,6 +19,7 @@ mod stream;
 mod transport;
 
 pub use clock::Clock;
+pub use handshake::admit_passwords;
 pub use hub::Hub;
 pub use os::{Readiness, listen, os_rng, resend_early, unacknowledged_bytes};
 pub use polling::PollingPolicy;

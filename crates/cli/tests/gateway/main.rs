@@ -18,6 +18,7 @@ mod scripts;
 mod sessions;
 mod stock;
 mod stopping;
+mod users;
 mod watch;
 
 /// For a test that kills a worker in order to get a rollback, or pauses one in order to stall its shard.

@@ -11,7 +11,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use mio::Waker;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_client::{Options, Reactor, Switchboard};
-use tidemark_gateway::{Gateway, GatewayConfig, Port, Ports, Shared};
+use tidemark_gateway::{Gateway, GatewayConfig, Port, Ports};
 use tidemark_proto::Trust;
 use tidemark_runtime::{Security, Tls};
 
@@ -173,9 +173,7 @@ fn serve(
     let (op_timeout, password) = (options.op_timeout, options.security.password.clone());
     let (ports, first_client_id) = (options.ports, first_client_id());
     let gateway = Gateway::new(GatewayConfig { op_timeout, password, ports, first_client_id });
-    // A process has one gateway.
-    static SHARED: LazyLock<Arc<Shared>> = LazyLock::new(Arc::default);
-    let gateway = gateway.sharing(SHARED.clone());
+    let gateway = gateway.sharing(crate::access::SHARED.clone());
     let reactor = match multiplexer {
         Some(multiplexer) => Reactor::sharing(&options.for_client(), multiplexer),
         None => Reactor::connecting_as(Trust::Peer, &options.for_client()),

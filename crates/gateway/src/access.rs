@@ -1,0 +1,174 @@
+//! Who a connection is, and what it may do: `AUTH`, `ACL`, and the check of each command's rights.
+//!
+//! A command is checked as it starts. What outlasts that is checked again when its user changes: a
+//! queued transaction is spoiled, a blocked command is checked before its next look, and a subscriber
+//! that has lost a channel is closed. So is every connection of a user that has been deleted.
+
+use std::borrow::Cow;
+
+use super::catalog::Verb;
+use super::chain::{is_whole_word, split_whole};
+use super::conversation::{Conversation, Step, Turn};
+use super::keyword::Keyword;
+use super::refusal::Refusal;
+use super::users::{CATEGORIES, Change, DEFAULT, Edit, Login};
+
+/// Bounds the work of one `ACL` command.
+const MAX_ACL_ARGS: usize = 2048;
+
+impl Conversation {
+    pub fn auth(
+        &mut self,
+        turn: &Turn,
+        user: Option<&[u8]>,
+        password: &[u8],
+    ) -> Result<(), Refusal> {
+        if user.is_none() && turn.config.password.is_none() {
+            return Err(Refusal::other(
+                "AUTH <password> called without any password configured for the default user. \
+                 Are you sure your configuration is correct?",
+            ));
+        }
+        self.check_password(turn, user.unwrap_or(DEFAULT.as_bytes()), password)?;
+        self.reply().ok();
+        Ok(())
+    }
+
+    pub fn check_password(
+        &mut self,
+        turn: &Turn,
+        user: &[u8],
+        given: &[u8],
+    ) -> Result<(), Refusal> {
+        // Hashes are compared in constant time, and hide the password's length too.
+        let matches = |password: &str| blake3::hash(password.as_bytes()) == blake3::hash(given);
+        let (users, first) = (&turn.shared.users, turn.config.password.as_deref());
+        self.login = match user == DEFAULT.as_bytes() {
+            true => first.is_none_or(|first| users.has_password(first, matches)).then_some(None),
+            false => users.log_in(user, given).map(|login| Some(Box::new(login))),
+        }
+        .ok_or(Refusal::WrongPassword)?;
+        (self.stranger_until, self.has_given_password) = (None, true);
+        Ok(())
+    }
+
+    pub fn user_name(&self) -> &str {
+        self.login.as_ref().map_or(DEFAULT, |login| &login.name)
+    }
+
+    /// Runs a command of a connection that has logged in by name.
+    #[inline(never)]
+    pub fn dispatch_named(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        match admit(self.login.as_mut().expect("the caller checked"), args)? {
+            None => self.dispatch(turn, args),
+            Some(words) => self.dispatch(turn, &words.iter().map(|it| &**it).collect::<Vec<_>>()),
+        }
+    }
+
+    /// For a data command that does not pass through [`execute`](Self::execute), and is no script.
+    #[inline]
+    pub fn check_rights(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
+        match &mut self.login {
+            None => Ok(()),
+            Some(login) => login.rights.check(args).and_then(|is_script| match is_script {
+                true => Err(Refusal::NoPermission("a script cannot run here".to_owned())),
+                false => Ok(()),
+            }),
+        }
+    }
+
+    /// Takes up a change to the users. Returns whether the connection needs a turn.
+    #[cold]
+    pub fn review_login(&mut self, turn: &mut Turn) -> bool {
+        let Some(login) = &mut self.login else { return false };
+        let change = login.refresh(&turn.shared.users);
+        if change == Change::None {
+            return false;
+        }
+        if change == Change::Deleted || !turn.topics.of(turn.id).all(|it| login.rights.may_hear(it))
+        {
+            turn.topics.remove_all(turn.id);
+            (self.subscriber, self.stopping, self.is_over) = (None, None, true);
+        }
+        self.transaction.iter_mut().for_each(|transaction| transaction.spoil());
+        self.blocked.iter_mut().for_each(|blocked| blocked.wake());
+        true
+    }
+
+    pub fn acl(&mut self, turn: &Turn, subcommand: &[u8], args: &[&[u8]]) -> Result<Step, Refusal> {
+        if args.len() > MAX_ACL_ARGS {
+            return Err(Refusal::Other(format!("ACL takes at most {MAX_ACL_ARGS} arguments")));
+        }
+        let args: Result<Vec<_>, _> = args.iter().map(|it| String::from_utf8(it.to_vec())).collect();
+        let (args, users) = (args.map_err(|_| Refusal::syntax())?, &turn.shared.users);
+        let lines = match (Keyword::of(subcommand).bytes(), &args[..]) {
+            (b"WHOAMI", []) => {
+                let name = self.user_name().to_owned();
+                self.reply().bulk(name);
+                return Ok(Step::Taken);
+            }
+            (b"SETUSER", [name, rules @ ..]) => {
+                return self.edit_users(turn, Edit::Set { name: name.clone(), rules: rules.into() });
+            }
+            (b"DELUSER", [_, ..]) => return self.edit_users(turn, Edit::Delete { names: args }),
+            (b"CAT", []) => CATEGORIES.map(str::to_owned).to_vec(),
+            (b"USERS", []) => [DEFAULT.to_owned()].into_iter().chain(users.names()).collect(),
+            (b"LIST", []) => {
+                let named = users.names().into_iter().filter_map(|name| users.line(&name));
+                ["user default on ~* &* +@all".to_owned()].into_iter().chain(named).collect()
+            }
+            _ => return Err(Refusal::subcommand("ACL", subcommand)),
+        };
+        let mut reply = self.reply();
+        reply.array(lines.len());
+        lines.iter().for_each(|line| _ = reply.bulk(line));
+        Ok(Step::Taken)
+    }
+
+    /// The command is offered again and again until the driver has written the file.
+    fn edit_users(&mut self, turn: &Turn, edit: Edit) -> Result<Step, Refusal> {
+        let outcome = match self.editing.take().filter(|it| it.0 == edit) {
+            Some(editing) => editing.1,
+            None => turn.shared.users.edit(edit.clone()).map_err(Refusal::other)?,
+        };
+        match (outcome.get(), &edit) {
+            (Some(Ok(_)), Edit::Set { .. }) => _ = self.reply().ok(),
+            (Some(&Ok(deleted)), Edit::Delete { .. }) => _ = self.reply().int(deleted),
+            (Some(Err(why)), _) => return Err(Refusal::other(why.replace(['\r', '\n'], " "))),
+            (None, _) if turn.is_overdue => return Err(Refusal::InDoubt),
+            (None, _) => {
+                self.editing = Some(Box::new((edit, outcome)));
+                return Ok(Step::Soon);
+            }
+        }
+        Ok(Step::Taken)
+    }
+}
+
+/// Checks a command, and all that it carries. If that includes a script, it gives the words to run
+/// instead, in which the user's [permit](tidemark_command::permit) follows each script's arguments.
+fn admit<'a>(login: &mut Login, args: &[&'a [u8]]) -> Result<Option<Vec<Cow<'a, [u8]>>>, Refusal> {
+    let carries = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
+    let (head, command) = match (args.first().and_then(|name| Verb::named(name)), args) {
+        (Some(Verb::Session), [_, word, _token, _, ..]) if carries(word) => args.split_at(3),
+        (Some(Verb::Session | Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset), _) | (_, []) => {
+            return Ok(None);
+        }
+        _ => args.split_at(0),
+    };
+    let borrow = |words: &[&'a [u8]]| words.iter().map(|&it| Cow::from(it)).collect::<Vec<_>>();
+    let rights = &mut login.rights;
+    if head.is_empty() || !is_whole_word(command[0]) {
+        let is_script = rights.check(command)?;
+        return Ok(is_script.then(|| [borrow(args), vec![rights.permit().into()]].concat()));
+    }
+    let (mut words, mut has_script) = (borrow(&args[..4]), false);
+    for inner in split_whole(command) {
+        let (inner, is_script) = inner.and_then(|it| Ok((it, rights.check(it)?)))?;
+        words.push((inner.len() + usize::from(is_script)).to_string().into_bytes().into());
+        words.extend(borrow(inner));
+        words.extend(is_script.then(|| rights.permit().into()));
+        has_script |= is_script;
+    }
+    Ok(has_script.then_some(words))
+}
