@@ -141,6 +141,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 163 | [Messages: delivered at commit, and a loss is noticed](163-messages.md) |
 | 164 | [Job queues through faults](164-job-queues-through-faults.md) |
 | 170 | [The I/O boundary as a crate boundary, and the field's words](170-the-layout.md) |
+| 172 | [Importing from Redis](172-import.md) |
 | 180 | [A hunt in storage, repair and backup](180-a-hunt-in-storage.md) |
 | 183 | [A window for large writes](183-a-window-for-large-writes.md) |
 | 184 | [What an idle worker keeps](184-what-an-idle-worker-keeps.md) |
@@ -150,6 +151,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 193 | [What a kill does to the other shards](193-what-a-kill-does-to-the-others.md) |
 | 194 | [What Valkey 9 has](194-what-valkey-9-has.md) |
 | 195 | [The measurements up to 496776a](195-measurements-up-to-496776a.md) |
+| 186 | [The page on a large cluster](186-the-page.md) |
 | 200 | [Moving today's files into the crates of e20c5aa](200-moving-the-files.md) |
 | 201 | [The record names each node's disk](201-naming-each-disk.md) |
 | 202 | [Waiting instead of guessing](202-waiting-instead-of-guessing.md) |
@@ -164,6 +166,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 213 | [The speed of the merged tree](213-the-speed-of-the-merged-tree.md) |
 | 214 | [What the full run found in the merged tree](214-what-the-full-run-found.md) |
 | 215 | [A test that raced, and the time that the checks take](215-a-test-that-raced.md) |
+| 260 | [Named users, and changing a password](260-users.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 | 266 | [The manual](266-the-manual.md), and what left it: [the runs of the checks](266a-runs-of-the-checks.md), [the runs on many machines](266b-runs-on-many-machines.md) and [earlier figures](266c-figures-of-earlier-builds.md) |

@@ -7,6 +7,7 @@ mod confirm;
 mod demo;
 mod drain;
 mod heap;
+mod import;
 mod node;
 mod process;
 mod rewind;
@@ -45,6 +46,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Load a backup into a running cluster that has no keys
     Restore(backup::RestoreArgs),
+    /// Copy a running Redis or Redis Cluster into a running cluster, and verify the copy
+    Import(import::Args),
     /// Start a stopped cluster from an old copy of its store, and lose all that came after
     Rewind(rewind::Args),
     /// Have a cluster go on without something that it waits for, at a stated risk
@@ -80,6 +83,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => drain::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Import(args) => import::run(args),
         Command::Rewind(args) => rewind::run(args),
         Command::Accept(what) => accept::run(what),
         Command::Chaos(args) => tidemark_verify::chaos::run(*args),

@@ -42,6 +42,8 @@ pub fn when_ready(
         let ip = cluster.gateway_ips(nodes[0]).pop().expect("a gateway listens");
         let Ports { session, fast, durable } = cluster.machines[&nodes[0]].gateway_ports;
         let [session, fast, durable] = [session, fast, durable].map(|it| SocketAddr::new(ip, it));
+        let page = cluster.machines[&nodes[0]].address(Role::Supervisor);
+        say(&format!("watch it at http://{page}/"));
         say(&format!(
             "ready: {shards} shards on {}; Redis clients connect to {session} (session), \
              {fast} (fast) or {durable} (durable)",

@@ -63,7 +63,7 @@ pub use questions::{Deletions, LogCheck, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use risk::Risk;
 pub use stamp::{DiskState, Stamp};
-pub use status::{ClusterStatus, ShardStatus, WorkerStatus};
+pub use status::{ClusterStatus, RollbackStatus, ShardStatus, WorkerStatus};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
 pub use uptime::{Date, Made, Uptime};

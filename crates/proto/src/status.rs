@@ -1,7 +1,7 @@
 //! The cluster's status, as the leader gives it to operators and supervisors.
 
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{NodeId, ShardId, Version, WorldLine};
+use tidemark_dpr::{NodeId, ShardId, Version, WallTime, WorldLine};
 
 use crate::{Member, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId};
 
@@ -22,6 +22,18 @@ pub struct ClusterStatus {
     pub readings: Readings,
     /// Answered, and then lost in a rollback, under any leader.
     pub lost_operations: u64,
+    /// The latest few, oldest first.
+    pub rollbacks: Vec<RollbackStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollbackStatus {
+    /// The one that it began.
+    pub worldline: WorldLine,
+    pub at: WallTime,
+    /// Unknown if an earlier leader decided it.
+    pub cause: Option<String>,
+    pub failed_shards: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

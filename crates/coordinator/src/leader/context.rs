@@ -94,6 +94,8 @@ pub(super) struct Context {
     /// meanwhile, so that a change of witnesses is never passed over.
     pub held: Option<(Time, Step)>,
     pub allowance: Allowance,
+    /// For operators: why this leader ended each of the latest world-lines.
+    pub rollback_causes: BTreeMap<WorldLine, String>,
     pub roster: Roster,
     pub disks: Disks,
     /// By shard.
@@ -131,6 +133,7 @@ impl Context {
             changes: Vec::new(),
             next_revision: Revision(view.revision.0 + 1),
             held: None,
+            rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
             roster: Roster::new(&view, vigil, now),
             disks: Disks::new(config.mark_seed()),

@@ -28,6 +28,7 @@ use tidemark_proto::{Change, CoordinatorToNode, Links, Placement, ShardState, St
 use super::context::Context;
 use super::mirrors::expects_offer;
 use super::placement::Placer;
+use super::status::MAX_ROLLBACKS;
 
 /// The longest that a rollback waits for disks, to spare more.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
@@ -291,12 +292,16 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
         .iter()
         .take(MAX_LOGGED_CAUSES)
         .map(|(worker, cause)| format!("{worker} {cause}"));
+    let causes = causes.collect::<Vec<_>>().join(", ");
     tracing::warn!(
         worldline = ended.next().0,
         failed_workers = failure.causes.len(),
         failed_shards = failure.shards.len(),
         flushed_workers = failure.flushed.len(),
-        "rolling back, because {}",
-        causes.collect::<Vec<_>>().join(", ")
+        "rolling back, because {causes}"
     );
+    cx.rollback_causes.insert(ended, causes);
+    if cx.rollback_causes.len() > MAX_ROLLBACKS {
+        cx.rollback_causes.pop_first();
+    }
 }

@@ -1,12 +1,13 @@
 //! The cluster's state for an operator, with whatever is wrong put into words.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_dpr::{NodeId, Recovery, ShardId, Time, WorldLine};
 use tidemark_proto::problems::no_taker;
 use tidemark_proto::{
     ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links, Phase, Readings,
-    ShardState, ShardStatus, Stage, WorkerStatus,
+    RollbackStatus, ShardState, ShardStatus, Stage, WorkerStatus,
 };
 
 use super::context::Context;
@@ -17,6 +18,8 @@ use crate::lost::LostOperations;
 
 /// How many shards an answer to `GetHealth` describes.
 const MAX_TROUBLED_SHARDS: usize = 16;
+/// How many rollbacks a status describes.
+pub(super) const MAX_ROLLBACKS: usize = 16;
 
 /// What the leader keeps only to show it.
 #[derive(Default)]
@@ -48,6 +51,7 @@ impl Reporter<'_> {
         status.shards.sort_by_key(ShardStatus::serves);
         status.shards.truncate(MAX_TROUBLED_SHARDS);
         status.shards.sort_by_key(|shard| shard.shard);
+        status.rollbacks.clear();
         let all = std::mem::take(&mut status.workers);
         for (link, node) in askers {
             let workers = all.iter().filter(|it| it.worker.node == node).cloned().collect();
@@ -103,7 +107,20 @@ impl Reporter<'_> {
             shards,
             readings: self.notes.readings.clone(),
             lost_operations: self.lost.total(),
+            rollbacks: self.rollbacks(),
         }
+    }
+
+    fn rollbacks(&self) -> Vec<RollbackStatus> {
+        let recoveries = &self.cx.announced.frontier.recoveries;
+        let latest = recoveries.iter().skip(recoveries.len().saturating_sub(MAX_ROLLBACKS));
+        let describe = |(ended, recovery): (&WorldLine, &Arc<Recovery>)| RollbackStatus {
+            worldline: ended.next(),
+            at: recovery.at,
+            cause: self.cx.rollback_causes.get(ended).cloned(),
+            failed_shards: ShardId::all(recovery.cut.shards()).filter(|&it| recovery.has_failed(it)).count(),
+        };
+        latest.map(describe).collect()
     }
 
     /// Says so if, with one copy, every node that is not draining has a shard that does not load.

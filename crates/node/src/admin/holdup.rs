@@ -4,9 +4,10 @@
 //! recorded so. A shard that is behind is therefore either a cause, or waiting for one.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_proto::{ClusterStatus, CopyState, Phase, ShardState, ShardStatus};
+use tidemark_proto::{ClusterStatus, CopyState, Phase, ShardState, ShardStatus, WorkerId};
 
 /// A wait for the disks that is worth naming. A healthy sync takes a few milliseconds.
 const SLOW_DISK: Duration = Duration::from_millis(100);
@@ -31,7 +32,8 @@ pub struct Finding<'a> {
 
 /// Every shard, the most to blame first.
 pub fn findings(status: &ClusterStatus) -> Vec<Finding<'_>> {
-    let mut findings: Vec<_> = status.shards.iter().map(|shard| examine(status, shard)).collect();
+    let up = status.workers.iter().filter(|it| it.is_up).map(|it| it.worker).collect();
+    let mut findings: Vec<_> = status.shards.iter().map(|shard| examine(&up, shard)).collect();
     findings.sort_by_key(|Finding { shard, holdup, .. }| match (holdup, &shard.state) {
         (Holdup::Disk, Some(state)) => (*holdup, Reverse(state.stalled_for)),
         (Holdup::Waiting, _) => (Holdup::None, Reverse(Duration::ZERO)),
@@ -63,8 +65,8 @@ pub fn verdict(status: &ClusterStatus, earlier: Option<&ClusterStatus>) -> Strin
     }
 }
 
-fn examine<'a>(status: &ClusterStatus, shard: &'a ShardStatus) -> Finding<'a> {
-    let is_up = status.workers.iter().any(|known| known.worker == shard.worker && known.is_up);
+fn examine<'a>(up: &BTreeSet<WorkerId>, shard: &'a ShardStatus) -> Finding<'a> {
+    let is_up = up.contains(&shard.worker);
     let (holdup, why) = match &shard.state {
         _ if !is_up && !matches!(shard.placement.phase, Phase::Loading(_)) => {
             (Holdup::SilentWorker, format!("{} is silent", shard.worker))

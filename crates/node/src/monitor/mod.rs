@@ -4,18 +4,22 @@
 //! | --- | --- |
 //! | `/live` | 200 if this node's processes run. For a load balancer |
 //! | `/health` | 200 if the whole cluster is healthy too |
+//! | `/` | the web page, which draws `/summary.json` |
 //! | `/metrics` | OpenMetrics |
 //! | `/processes` | this node's processes, for `tidemark status` |
 //!
 //! The first two say only yes or no. Off loopback, the others need the metrics token.
 
 mod metrics;
+mod page;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::server::conn::http1;
@@ -38,6 +42,8 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_GOOD_FOR: Duration = Duration::from_millis(250);
 
 const PLAIN: &str = "text/plain; charset=utf-8";
+const JSON: &str = "application/json";
+const ONLY_OWN_FILES: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 struct Monitor {
@@ -128,27 +134,52 @@ impl Monitor {
         let (code, kind, body): (_, _, String) = match request.uri().path() {
             "/live" => verdict(self.processes().iter().all(|p| p.state == State::Running)),
             "/health" => verdict(Report::new(self.processes(), self.health()).is_healthy()),
-            "/metrics" | "/processes" if !self.admits(request) => {
-                let how = "send the output of `tidemark metrics-token` as a bearer token\n";
+            _ if !self.admits(request) => {
+                let how = "send the output of `tidemark metrics-token` as a bearer token, or in a \
+                           browser as the password of any user\n";
                 (StatusCode::UNAUTHORIZED, PLAIN, how.into())
             }
             "/metrics" => (StatusCode::OK, OPEN_METRICS, self.metrics()),
-            "/processes" => {
-                let list = serde_json::to_string(&self.processes()).expect("plain data");
-                (StatusCode::OK, "application/json", list)
+            "/processes" => (
+                StatusCode::OK,
+                JSON,
+                serde_json::to_string(&self.processes()).expect("plain data"),
+            ),
+            "/summary.json" => {
+                let report = Report::new(self.processes(), self.status());
+                (StatusCode::OK, JSON, page::summary(&report, &self.cluster.config).to_string())
             }
-            _ => (StatusCode::NOT_FOUND, PLAIN, "try /metrics, /health or /live\n".into()),
+            path => match page::file(path) {
+                Some((kind, text)) => (StatusCode::OK, kind, text.into()),
+                None => {
+                    (StatusCode::NOT_FOUND, PLAIN, "try /, /metrics, /health or /live\n".into())
+                }
+            },
         };
-        let response = Response::builder().status(code).header(header::CONTENT_TYPE, kind);
+        let mut response = Response::builder().status(code).header(header::CONTENT_TYPE, kind);
+        if code == StatusCode::UNAUTHORIZED {
+            response = response.header(header::WWW_AUTHENTICATE, "Basic realm=\"Tidemark\"");
+        }
+        let response = response.header(header::CONTENT_SECURITY_POLICY, ONLY_OWN_FILES);
         response.body(body.into()).expect("the headers are constants")
     }
 
     fn admits(&self, request: &Request<()>) -> bool {
-        let expected = format!("Bearer {}", self.cluster.metrics_token());
+        let given = || {
+            let credentials = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?;
+            match credentials.split_once(' ')? {
+                ("Bearer", token) => Some(token.to_owned()),
+                ("Basic", encoded) => {
+                    let pair = String::from_utf8(BASE64.decode(encoded).ok()?).ok()?;
+                    Some(pair.split_once(':')?.1.to_owned())
+                }
+                _ => None,
+            }
+        };
         // Hashes compare in constant time.
-        let is_right = |given: &[u8]| blake3::hash(given) == blake3::hash(expected.as_bytes());
+        let expected = blake3::hash(self.cluster.metrics_token().as_bytes());
         self.cluster.machines[&self.node].listen_ip.is_loopback()
-            || request.headers().get(header::AUTHORIZATION).is_some_and(|h| is_right(h.as_bytes()))
+            || given().is_some_and(|token| blake3::hash(token.as_bytes()) == expected)
     }
 
     fn processes(&self) -> Vec<Process> {

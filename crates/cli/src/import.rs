@@ -1,0 +1,92 @@
+//! `tidemark import`.
+
+use anyhow::{Context, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use tidemark_import::{ConnectionInfo, Options, Pass};
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A Redis server, or any node of a Redis Cluster: HOST:PORT, or a redis:// or rediss:// URL
+    source: String,
+    /// Where the source's database 0 goes. Choose 1 for an application that expects one server
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = 0..16)]
+    database: i64,
+    /// Run even if the cluster has keys, as to catch up. Those that the source lacks are deleted
+    #[arg(long)]
+    overwrite: bool,
+    /// A database of the cluster whose keys are not from this source. Repeat it for others
+    #[arg(long, value_name = "N")]
+    unrelated: Vec<u32>,
+    /// Give up after this many passes, if the source keeps changing
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = 2..)]
+    passes: i64,
+    /// The URL of a gateway's durable port, in place of --dir or --config. TLS needs this
+    #[arg(long, value_name = "URL", conflicts_with_all = ["dir", "config"])]
+    to: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let options = Options {
+        source: address(&args.source)?,
+        target: args.to.as_deref().map_or_else(|| durable_port(&args.target), address)?,
+        database: args.database as u8,
+        may_overwrite: args.overwrite,
+        unrelated: args.unrelated,
+        max_passes: args.passes as usize,
+    };
+    let style = ProgressStyle::with_template("{msg} {bar:40} {human_pos}/{human_len} keys");
+    let bar = ProgressBar::new(0).with_style(style.expect("it is valid"));
+    let last = tidemark_import::import(&options, |pass| {
+        let doing = if pass.number == 1 { "copying" } else { "verifying" };
+        let message = format!("pass {}: {doing}", pass.number);
+        if bar.is_hidden() && bar.message() != message {
+            eprintln!("{message} about {} keys", pass.expected_keys);
+        }
+        bar.set_message(message);
+        bar.set_length(pass.expected_keys);
+        bar.set_position(pass.seen_keys);
+    });
+    bar.finish_and_clear();
+    report(&last?)
+}
+
+fn address(text: &str) -> anyhow::Result<ConnectionInfo> {
+    let url = if text.contains("://") { text.to_owned() } else { format!("redis://{text}") };
+    url.parse().context("give HOST:PORT, or a URL such as redis://user:password@host:6379")
+}
+
+fn durable_port(target: &Target) -> anyhow::Result<ConnectionInfo> {
+    let cluster = target.cluster()?;
+    ensure!(
+        cluster.config.tls.is_none(),
+        "the cluster uses TLS. Give --to a rediss:// URL with a name that its certificate has, and \
+         put its authority in SSL_CERT_FILE"
+    );
+    let machine = cluster.machines.values().next().context("the cluster has no nodes")?;
+    let port = std::net::SocketAddr::new(machine.ip, machine.gateway_ports.durable);
+    let mut address = address(&port.to_string())?;
+    address.redis.password = cluster.security().password;
+    Ok(address)
+}
+
+fn report(
+    Pass { number, seen_keys, changed, examples, failures, .. }: &Pass,
+) -> anyhow::Result<()> {
+    for (name, why) in failures {
+        println!("not copied: {name}: {why}");
+    }
+    if *changed > 0 {
+        bail!(
+            "the copy is not verified: {changed} keys still differed in pass {number}, such as {}. \
+             Stop writing to the source, and run this again with --overwrite",
+            examples.join(", ")
+        );
+    }
+    ensure!(failures.is_empty(), "{} could not be copied; the rest are verified", failures.len());
+    println!("imported {seen_keys} keys; all are committed, and verified against the source");
+    Ok(())
+}

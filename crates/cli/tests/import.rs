@@ -1,0 +1,230 @@
+//! `tidemark import`, from real Redis servers.
+
+mod common;
+
+use std::process::Command;
+
+use common::*;
+use redis::Value;
+
+const FLAGS: &str = "--shards 4 --workers 2 --op-timeout-ms 50000";
+
+struct Redis {
+    _process: Running,
+    address: String,
+}
+
+impl Redis {
+    /// On one of the ports of `place`, which stays stopped.
+    fn start(place: &Cluster, index: u16, flags: &str) -> Option<Redis> {
+        Redis::start_program("redis-server", place, index, flags)
+    }
+
+    fn start_program(program: &str, place: &Cluster, index: u16, flags: &str) -> Option<Redis> {
+        if Command::new(program).arg("--version").output().is_err() {
+            skip(&format!("it needs {program} on the PATH"));
+            return None;
+        }
+        let (port, mut command) = (place.ports.first + 2 * index, Command::new(program));
+        command.current_dir(place.scratch()).args(["--save", "", "--port", &port.to_string()]);
+        command.args(["--bind", "127.0.0.1", "--cluster-port", &(port + 1).to_string()]);
+        command.args(["--cluster-config-file", &format!("{index}.conf")]);
+        command.args(flags.split_whitespace());
+        let redis =
+            Redis { _process: Running::spawn(command), address: format!("127.0.0.1:{port}") };
+        eventually("Redis", || std::net::TcpStream::connect(&redis.address).is_ok());
+        Some(redis)
+    }
+}
+
+fn import(cluster: &Cluster, words: &str) -> (bool, String) {
+    let mut running = Running::spawn(cluster.command(&format!("import {words}")));
+    (running.wait_for_exit().success(), running.output())
+}
+
+fn fast_port(cluster: &Cluster) -> Client {
+    Client::connect(&format!("127.0.0.1:{}", cluster.ports.first + 4))
+}
+
+fn run_all(client: &mut Client, commands: &str) {
+    commands.split(';').for_each(|command| drop(client.call::<Value>(command.trim()).unwrap()));
+}
+
+#[test]
+fn every_type_arrives_with_its_deadline_and_in_its_database() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let mut source = Client::connect(&redis.address);
+    let numbers =
+        |step: usize| (0..2500 * step).map(|n| n.to_string()).collect::<Vec<_>>().join(" ");
+    run_all(
+        &mut source,
+        &format!(
+            "SET text hello; PEXPIREAT text 32503680000123; SETBIT bits 100 1; \
+             RPUSH list {0}; SADD set {0}; HSET hash {1}; ZADD board {1} 0.1 tenth -inf last; \
+             PFADD visitors {0}; GEOADD map 13.36 38.11 palermo; \
+             XADD jobs 1-1 a 1; XADD jobs 2-1 b 2; XADD jobs 3-1 c 3; XADD jobs 4-1 d 4; \
+             XGROUP CREATE jobs crew 0; XREADGROUP GROUP crew ann COUNT 3 STREAMS jobs >; \
+             XDEL jobs 2-1 4-1; XGROUP CREATE idle crew $ MKSTREAM; \
+             SELECT 3; SET text three; SELECT 0",
+            numbers(1),
+            numbers(2)
+        ),
+    );
+    let cluster = Cluster::up(FLAGS);
+    let (is_ok, output) = import(&cluster, &redis.address);
+    assert!(is_ok && output.contains("imported 11 keys"), "{output}");
+
+    let mut target = fast_port(&cluster);
+    let questions = "GET text; PEXPIRETIME text; BITPOS bits 1; LRANGE list 0 -1; SCARD set; \
+        HMGET hash 0 4998; HLEN hash; ZRANGE board 0 -1; ZSCORE board last; PFCOUNT visitors; \
+        GEOHASH map palermo; XRANGE jobs - +; XPENDING jobs crew; XINFO GROUPS jobs; \
+        XINFO GROUPS idle; XADD jobs 4-* e 5; SELECT 3; GET text; DBSIZE";
+    for question in questions.split(';').map(str::trim) {
+        assert_eq!(target.call::<Value>(question), source.call(question), "{question}");
+    }
+}
+
+#[test]
+fn a_hashs_fields_keep_their_deadlines() {
+    let place = Cluster::stopped();
+    let Some(valkey) = Redis::start_program("valkey-server", &place, 0, "") else { return };
+    let commands = "HSET hash a 1 b 2; HPEXPIREAT hash 32503680000123 FIELDS 1 b";
+    run_all(&mut Client::connect(&valkey.address), commands);
+    let cluster = Cluster::up(FLAGS);
+    let (is_ok, output) = import(&cluster, &valkey.address);
+    assert!(is_ok, "{output}");
+    let deadlines = fast_port(&cluster).call("HPEXPIRETIME hash FIELDS 2 a b");
+    assert_eq!(deadlines, Ok([-1, 32503680000123i64]));
+    let (is_ok, output) = import(&cluster, &format!("{} --overwrite", cluster.gateway(0)));
+    assert!(!is_ok && output.contains("the source is a Tidemark cluster"), "{output}");
+}
+
+#[test]
+fn a_cluster_with_keys_is_changed_only_when_told_and_then_catches_up() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let mut source = Client::connect(&redis.address);
+    run_all(&mut source, "SET kept 1; SET deleted 1; SADD changed a b");
+    let cluster = Cluster::up(FLAGS);
+    assert!(import(&cluster, &format!("{} --database 1", redis.address)).0);
+
+    run_all(&mut source, "DEL deleted; SREM changed a");
+    let (is_ok, output) = import(&cluster, &format!("{} --database 1", redis.address));
+    assert!(!is_ok && output.contains("--overwrite"), "{output}");
+    assert!(import(&cluster, &format!("{} --database 1 --overwrite", redis.address)).0);
+    let mut target = fast_port(&cluster);
+    assert_eq!(target.call("DBSIZE"), Ok(0));
+    run_all(&mut target, "SELECT 1");
+    assert_eq!(target.call("EXISTS kept deleted"), Ok(1));
+    assert_eq!(target.call("SMEMBERS changed"), Ok(vec!["b".to_owned()]));
+}
+
+#[test]
+fn a_database_that_the_source_has_emptied_is_neither_called_verified_nor_deleted() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let mut source = Client::connect(&redis.address);
+    run_all(&mut source, "SET kept 1; SELECT 3; RPUSH jobs pay-ann");
+    let cluster = Cluster::up(FLAGS);
+    assert!(import(&cluster, &redis.address).0);
+
+    run_all(&mut source, "LPOP jobs");
+    let catch_up = |flags| import(&cluster, &format!("{} --overwrite {flags}", redis.address));
+    let (is_ok, output) = catch_up("");
+    assert!(!is_ok && output.contains("database 3: it is empty at the source"), "{output}");
+    assert!(catch_up("--unrelated 3").0 && !catch_up("--unrelated 3 --unrelated 0").0);
+    let mut target = fast_port(&cluster);
+    run_all(&mut target, "SELECT 3");
+    assert_eq!(target.call("DEL jobs"), Ok(1));
+    assert!(catch_up("").0);
+}
+
+#[test]
+fn a_database_that_appears_during_an_import_overwrites_nothing() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let cluster = Cluster::up(FLAGS);
+    let (mut source, mut target) = (Client::connect(&redis.address), fast_port(&cluster));
+    run_all(&mut source, "SET first 1; SELECT 3");
+    run_all(&mut target, "SELECT 3; SET precious 1");
+    let options = tidemark_import::Options {
+        source: format!("redis://{}", redis.address).parse().unwrap(),
+        target: format!("redis://127.0.0.1:{}", cluster.ports.first + 5).parse().unwrap(),
+        database: 0,
+        may_overwrite: false,
+        unrelated: Vec::new(),
+        max_passes: 4,
+    };
+    let outcome = tidemark_import::import(&options, |_| run_all(&mut source, "SET late 1"));
+    assert_eq!(target.call("GET precious"), Ok(1));
+    assert!(outcome.is_err_and(|error| error.to_string().contains("--overwrite")));
+}
+
+#[test]
+fn values_that_no_one_command_or_reply_could_carry_are_copied_and_verified() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let (mut source, element) = (Client::connect(&redis.address), "x".repeat(22 << 20));
+    source.call::<()>(&format!("SETRANGE string {} x", (64 << 20) - 1)).unwrap();
+    for n in 0..6 {
+        let commands = format!("RPUSH list {element}; HSET hash {n} {element}");
+        run_all(&mut source, &format!("{commands}; XADD stream * field {element}"));
+    }
+    let cluster = Cluster::up(FLAGS);
+    let (is_ok, output) = import(&cluster, &redis.address);
+    assert!(is_ok && output.contains("imported 4 keys"), "{output}");
+    let lengths = ["STRLEN string", "LLEN list", "HLEN hash", "XLEN stream"];
+    assert_eq!(lengths.map(|it| fast_port(&cluster).call::<u64>(it).unwrap()), [64 << 20, 6, 6, 6]);
+}
+
+#[test]
+fn many_large_values_are_not_asked_of_the_source_at_once() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let mut source = Client::connect(&redis.address);
+    (0..24).for_each(|n| source.call(&format!("SETRANGE {n} 4000000 x")).unwrap());
+    // Redis closes a connection whose unread replies pass this limit.
+    let limit = ["SET", "client-output-buffer-limit", "normal 48mb 0 0"];
+    redis::cmd("CONFIG").arg(&limit).exec(&mut source.0).unwrap();
+    let (is_ok, output) = import(&Cluster::up(FLAGS), &redis.address);
+    assert!(is_ok && output.contains("imported 24 keys"), "{output}");
+}
+
+#[test]
+fn what_cannot_be_copied_is_named_and_the_rest_arrives() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "--databases 32") else { return };
+    let commands = "SET small 1; SETRANGE huge 70000000 x; SELECT 20; SET far 1";
+    run_all(&mut Client::connect(&redis.address), commands);
+    let cluster = Cluster::up(FLAGS);
+    let (is_ok, output) = import(&cluster, &redis.address);
+    assert!(!is_ok && output.contains("not copied: database 20"), "{output}");
+    assert!(output.contains("not copied: \"huge\" in database 0"), "{output}");
+    assert_eq!(fast_port(&cluster).call("KEYS *"), Ok(vec!["small".to_owned()]));
+}
+
+#[test]
+fn every_master_of_a_redis_cluster_is_copied() {
+    let place = Cluster::stopped();
+    let start = |index| Redis::start(&place, index, "--cluster-enabled yes");
+    let Some(masters) = (0..2).map(start).collect::<Option<Vec<_>>>() else { return };
+    let mut clients: Vec<_> = masters.iter().map(|it| Client::connect(&it.address)).collect();
+    run_all(&mut clients[0], "CLUSTER ADDSLOTSRANGE 0 8000");
+    let (port, bus) = (place.ports.first, place.ports.first + 1);
+    let join = format!("CLUSTER ADDSLOTSRANGE 8001 16383; CLUSTER MEET 127.0.0.1 {port} {bus}");
+    run_all(&mut clients[1], &join);
+    for client in &mut clients {
+        eventually("the cluster", || {
+            client.call::<String>("CLUSTER INFO").unwrap().contains(":ok")
+        });
+    }
+    for key in 0..3000 {
+        assert!(clients.iter_mut().any(|it| it.call::<()>(&format!("SET k{key} {key}")).is_ok()));
+    }
+    let cluster = Cluster::up(FLAGS);
+    let (is_ok, output) = import(&cluster, &masters[1].address);
+    assert!(is_ok, "{output}");
+    assert_eq!(fast_port(&cluster).call("DBSIZE"), Ok(3000));
+    assert_eq!(fast_port(&cluster).call("MGET k0 k1 k2999"), Ok([0, 1, 2999]));
+}

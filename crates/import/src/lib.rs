@@ -1,0 +1,290 @@
+//! Copies a running Redis, or Redis Cluster, into Tidemark.
+//!
+//! Both ends speak the Redis protocol, so one reader serves for both. A *pass* reads every key at
+//! both ends, and rewrites those that differ. The first pass therefore copies, and a pass that finds
+//! nothing to do has verified the copy. Tidemark is reached by its durable port, so all that a pass
+//! read there is committed.
+
+mod contents;
+mod server;
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, ensure};
+pub use redis::ConnectionInfo;
+use tidemark_command::{Database, slot_of};
+
+use self::contents::{Found, read};
+use self::server::{Server, Words, words};
+
+pub struct Options {
+    pub source: ConnectionInfo,
+    /// A gateway's durable port.
+    pub target: ConnectionInfo,
+    /// Where the source's database 0 goes. The others keep their numbers.
+    pub database: u8,
+    /// Whether the target may hold keys already. Those that the source lacks are deleted.
+    pub may_overwrite: bool,
+    /// The target's databases whose keys came from elsewhere.
+    pub unrelated: Vec<u32>,
+    pub max_passes: usize,
+}
+
+/// What one pass did, or has done so far.
+#[derive(Default)]
+pub struct Pass {
+    /// Counts from 1.
+    pub number: usize,
+    pub expected_keys: u64,
+    pub seen_keys: u64,
+    /// Keys and libraries that differed, and were written or deleted.
+    pub changed: u64,
+    /// The first few of them.
+    pub examples: Vec<String>,
+    /// What could not be copied, and why.
+    pub failures: BTreeMap<String, String>,
+}
+
+impl Pass {
+    const MAX_EXAMPLES: usize = 10;
+
+    fn note_change(&mut self, name: String) {
+        self.changed += 1;
+        self.examples.extend((self.examples.len() < Self::MAX_EXAMPLES).then_some(name));
+    }
+}
+
+/// Makes passes until one changes nothing, or there have been enough. Returns the last.
+pub fn import(options: &Options, mut progress: impl FnMut(&Pass)) -> anyhow::Result<Pass> {
+    let mut target = Server::connect(&options.target).context("cannot reach Tidemark")?;
+    let port = target.setting("durable-port")?.context("the target is not a Tidemark gateway")?;
+    let is_durable = options.target.addr.to_string().ends_with(&format!(":{port}"));
+    ensure!(is_durable, "the target must be a gateway's durable port, which is {port}");
+    let mut sources = Sources::connect(&options.source).context("cannot read the source")?;
+    // It lists no databases, so it would be taken for empty.
+    let server = sources.masters[0].call::<String>(words![b"INFO", b"server"])?;
+    ensure!(
+        !server.contains("tidemark_version"),
+        "the source is a Tidemark cluster; use `tidemark backup` and `tidemark restore`"
+    );
+    let mut import =
+        Import { sources, target, databases: BTreeSet::new(), options, progress: &mut progress };
+    for number in 1.. {
+        let pass = import.pass(number)?;
+        if pass.changed == 0 || number >= options.max_passes {
+            return Ok(pass);
+        }
+    }
+    unreachable!("the passes are bounded")
+}
+
+/// One server, or every master of a cluster.
+struct Sources {
+    masters: Vec<Server>,
+    /// The last slot of each range, and the master that has it.
+    slots: BTreeMap<u16, usize>,
+}
+
+impl Sources {
+    fn connect(address: &ConnectionInfo) -> anyhow::Result<Sources> {
+        let mut first = Server::connect(address)?;
+        let Some(ranges) = first.cluster_slots()? else {
+            return Ok(Sources { masters: vec![first], slots: BTreeMap::from([(u16::MAX, 0)]) });
+        };
+        let (mut places, mut masters, mut slots) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (last_slot, place) in ranges {
+            if !places.contains(&place) {
+                masters.push(first.connect_to_sibling(&place)?);
+                places.push(place.clone());
+            }
+            slots.extend(places.iter().position(|it| *it == place).map(|at| (last_slot, at)));
+        }
+        Ok(Sources { masters, slots })
+    }
+
+    /// The databases that have keys, and how many.
+    fn key_counts(&mut self) -> anyhow::Result<BTreeMap<u32, u64>> {
+        let mut counts = BTreeMap::new();
+        for master in &mut self.masters {
+            for (database, keys) in master.key_counts()? {
+                *counts.entry(database).or_default() += keys;
+            }
+        }
+        Ok(counts)
+    }
+
+    fn master_of(&self, key: &[u8]) -> usize {
+        self.slots.range(slot_of(key)..).next().map_or(0, |(_, &master)| master)
+    }
+}
+
+struct Import<'a> {
+    sources: Sources,
+    target: Server,
+    /// The source's databases that have had keys in any pass.
+    databases: BTreeSet<u32>,
+    options: &'a Options,
+    progress: &'a mut dyn FnMut(&Pass),
+}
+
+impl Import<'_> {
+    fn destination(&self, database: u32) -> Option<u32> {
+        let moved_to = u32::from(self.options.database);
+        let is_free = database != moved_to && database < u32::from(Database::COUNT);
+        if database == 0 { Some(moved_to) } else { is_free.then_some(database) }
+    }
+
+    fn target_has_keys(&mut self, database: u32) -> anyhow::Result<bool> {
+        self.target.select(database)?;
+        Ok(self.target.call::<u64>(words![b"DBSIZE"])? > 0)
+    }
+
+    /// A database may get its first key during any pass.
+    fn include(&mut self, database: u32) -> anyhow::Result<()> {
+        let is_new = self.databases.insert(database);
+        let Some(to) = self.destination(database).filter(|_| is_new) else { return Ok(()) };
+        ensure!(
+            !self.options.unrelated.contains(&to),
+            "database {to} of the target is said to be unrelated, but the source's keys belong there"
+        );
+        ensure!(
+            self.options.may_overwrite || !self.target_has_keys(to)?,
+            "database {to} of the target has keys. To make it the same as the source, and delete \
+             whatever the source lacks, add --overwrite"
+        );
+        Ok(())
+    }
+
+    /// Keys in a database that is empty at the source may be left from an earlier import, or belong
+    /// to another application. Only the operator knows, so they are neither deleted nor overlooked.
+    fn note_leftovers(&mut self, pass: &mut Pass) -> anyhow::Result<()> {
+        for database in 0..u32::from(Database::COUNT) {
+            if let Some(to) = self.destination(database)
+                && !self.databases.contains(&database)
+                && !self.options.unrelated.contains(&to)
+                && self.target_has_keys(to)?
+            {
+                let why = format!(
+                    "it is empty at the source, but database {to} of the target has keys. Empty \
+                     that with FLUSHDB if they are from this source, or else add --unrelated {to}"
+                );
+                pass.failures.insert(format!("database {database}"), why);
+            }
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self, number: usize) -> anyhow::Result<Pass> {
+        let counts = self.sources.key_counts()?;
+        let mut pass = Pass { number, expected_keys: counts.values().sum(), ..Pass::default() };
+        counts.keys().try_for_each(|&database| self.include(database))?;
+        for database in self.databases.clone() {
+            let Some(to) = self.destination(database) else {
+                let why = "Tidemark has no free database of that number".to_owned();
+                pass.failures.insert(format!("database {database}"), why);
+                continue;
+            };
+            self.target.select(to)?;
+            self.sources.masters.iter_mut().try_for_each(|master| master.select(database))?;
+            self.delete_strays(database, &mut pass)?;
+            for master in 0..self.sources.masters.len() {
+                let mut cursor = Some(0);
+                while let Some(keys) = self.sources.masters[master].scan(&mut cursor)? {
+                    for keys in self.sources.masters[master].batches(&keys)? {
+                        self.copy(database, master, keys, &mut pass)?;
+                        pass.seen_keys += keys.len() as u64;
+                        (self.progress)(&pass);
+                    }
+                }
+            }
+        }
+        if self.options.may_overwrite {
+            self.note_leftovers(&mut pass)?;
+        }
+        self.copy_libraries(&mut pass)?;
+        Ok(pass)
+    }
+
+    /// Deletes the target's keys that the source no longer has.
+    fn delete_strays(&mut self, database: u32, pass: &mut Pass) -> anyhow::Result<()> {
+        let mut cursor = Some(0);
+        while let Some(keys) = self.target.scan(&mut cursor)? {
+            let mut by_master = BTreeMap::<usize, Vec<_>>::new();
+            for key in keys {
+                by_master.entry(self.sources.master_of(&key)).or_default().push(key);
+            }
+            for (master, keys) in by_master {
+                let questions = keys.iter().map(|key| words![b"EXISTS", key]);
+                let answers = self.sources.masters[master].pipeline(questions)?;
+                for (key, answer) in keys.iter().zip(answers) {
+                    if answer == redis::Value::Int(0) {
+                        // It may be expiring at both ends at once.
+                        if self.target.call::<bool>(words![b"DEL", key])? {
+                            pass.note_change(name(database, key));
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn copy(
+        &mut self,
+        database: u32,
+        master: usize,
+        keys: &[Vec<u8>],
+        pass: &mut Pass,
+    ) -> anyhow::Result<()> {
+        let originals = read(&mut self.sources.masters[master], keys)?;
+        let copies = read(&mut self.target, keys)?;
+        let (mut writes, mut written) = (Vec::new(), Vec::new());
+        for ((key, original), copy) in keys.iter().zip(originals).zip(copies) {
+            match (original, copy) {
+                (Found::Unreadable(why), _) => drop(pass.failures.insert(name(database, key), why)),
+                (Found::Contents(original), Found::Contents(copy)) if original.matches(&copy) => {}
+                (Found::Contents(original), _) => {
+                    let commands = original.into_commands(key);
+                    written.push((key, commands.len()));
+                    writes.extend(commands);
+                }
+                // The next pass deletes the copy.
+                (Found::Nothing, Found::Contents(_)) => pass.note_change(name(database, key)),
+                (Found::Nothing, _) => {}
+            }
+        }
+        let mut replies = self.target.pipeline(writes)?.into_iter();
+        for (key, count) in written {
+            let errors: Vec<_> = replies.by_ref().take(count).filter_map(server::error).collect();
+            match errors.into_iter().next() {
+                None => pass.note_change(name(database, key)),
+                Some(why) => {
+                    // Part of a value would be worse than none.
+                    self.target.call::<u64>(words![b"DEL", key])?;
+                    pass.failures.insert(name(database, key), why);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Libraries of functions. Scripts are only a cache, which clients fill again.
+    fn copy_libraries(&mut self, pass: &mut Pass) -> anyhow::Result<()> {
+        let copies = self.target.libraries()?;
+        for (library, code) in self.sources.masters[0].libraries()? {
+            if copies.get(&library) != Some(&code) {
+                let name = format!("library {library}");
+                match self.target.call::<String>(words![b"FUNCTION", b"LOAD", b"REPLACE", code]) {
+                    Ok(_) => pass.note_change(name),
+                    Err(error) => drop(pass.failures.insert(name, format!("{error:#}"))),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn name(database: u32, key: &[u8]) -> String {
+    format!("\"{}\" in database {database}", key.escape_ascii())
+}

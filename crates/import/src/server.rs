@@ -1,0 +1,216 @@
+//! A connection to Redis or to a gateway.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use redis::{ConnectionAddr, ConnectionInfo, FromRedisValue, Value, from_owned_redis_value};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How many keys or elements are asked for, or written, with one command.
+pub const PAGE: usize = 1000;
+/// Replies are read after this much has been sent. More might fill both ends' buffers.
+const MAX_UNANSWERED_BYTES: usize = 64 << 10;
+/// A run of keys that are read together ends once their values take this much.
+const BATCH_BYTES: usize = 16 << 20;
+
+/// A command's name and arguments.
+pub type Words = Vec<Vec<u8>>;
+
+type HostAndPort = (String, u16);
+
+macro_rules! words {
+    ($($word:expr),*) => { Words::from([$(AsRef::<[u8]>::as_ref(&$word).to_vec()),*]) };
+}
+pub(crate) use words;
+
+pub struct Server {
+    connection: redis::Connection,
+    address: ConnectionInfo,
+    /// Redis has `PEXPIRETIME` from 7.0, and deadlines on a hash's fields from 7.4.
+    pub has_exact_deadlines: bool,
+    pub has_field_deadlines: bool,
+}
+
+impl Server {
+    pub fn connect(address: &ConnectionInfo) -> anyhow::Result<Server> {
+        let mut address = address.clone();
+        (address.redis.db, address.redis.protocol) = (0, redis::ProtocolVersion::RESP2);
+        let connection = redis::Client::open(address.clone())?
+            .get_connection_with_timeout(CONNECT_TIMEOUT)
+            .with_context(|| format!("cannot connect to {}", address.addr))?;
+        connection.set_read_timeout(Some(REPLY_TIMEOUT))?;
+        let mut server =
+            Server { connection, address, has_exact_deadlines: false, has_field_deadlines: false };
+        let known: Vec<Value> =
+            server.call(words![b"COMMAND", b"INFO", b"PEXPIRETIME", b"HPEXPIRETIME"])?;
+        let has = |at| known.get(at).is_some_and(|it| *it != Value::Nil);
+        (server.has_exact_deadlines, server.has_field_deadlines) = (has(0), has(1));
+        Ok(server)
+    }
+
+    /// With this one's credentials. An empty host is this one's.
+    pub fn connect_to_sibling(&self, (new_host, new_port): &HostAndPort) -> anyhow::Result<Server> {
+        let mut address = self.address.clone();
+        if let ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. } =
+            &mut address.addr
+        {
+            *port = *new_port;
+            if !new_host.is_empty() {
+                host.clone_from(new_host);
+            }
+        }
+        Server::connect(&address)
+    }
+
+    /// One reply for each command. A command's own error is a [`Value`].
+    pub fn pipeline(
+        &mut self,
+        commands: impl IntoIterator<Item = Words>,
+    ) -> anyhow::Result<Vec<Value>> {
+        let (mut commands, mut replies) = (commands.into_iter().peekable(), Vec::new());
+        let lost = || format!("lost the connection to {}", self.address.addr);
+        while commands.peek().is_some() {
+            let (mut bytes, mut count) = (Vec::new(), 0);
+            while let Some(words) = commands.next_if(|_| bytes.len() < MAX_UNANSWERED_BYTES) {
+                bytes.extend(redis::Cmd::new().arg(words).get_packed_command());
+                count += 1;
+            }
+            self.connection.send_packed_command(&bytes).with_context(lost)?;
+            for _ in 0..count {
+                replies.push(self.connection.recv_response().with_context(lost)?);
+            }
+        }
+        Ok(replies)
+    }
+
+    pub fn call<T: FromRedisValue>(&mut self, command: Words) -> anyhow::Result<T> {
+        parse(self.pipeline([command])?.remove(0))
+    }
+
+    /// `None` if the server refuses it, as one does that lacks the command.
+    fn ask<T: FromRedisValue>(&mut self, command: Words) -> anyhow::Result<Option<T>> {
+        match self.pipeline([command])?.remove(0) {
+            Value::ServerError(error) if error.code() == "ERR" => Ok(None),
+            reply => parse(reply).map(Some),
+        }
+    }
+
+    pub fn select(&mut self, database: u32) -> anyhow::Result<()> {
+        self.call(words![b"SELECT", database.to_string()])
+    }
+
+    pub fn setting(&mut self, name: &str) -> anyhow::Result<Option<String>> {
+        let settings: Option<HashMap<String, String>> =
+            self.ask(words![b"CONFIG", b"GET", name])?;
+        Ok(settings.and_then(|mut settings| settings.remove(name)))
+    }
+
+    /// The last slot of each range, and its master's host and port. `None` if it is no cluster.
+    pub fn cluster_slots(&mut self) -> anyhow::Result<Option<Vec<(u16, HostAndPort)>>> {
+        if !self.call::<String>(words![b"INFO", b"cluster"])?.contains("cluster_enabled:1") {
+            return Ok(None);
+        }
+        let range = |range: Vec<Value>| {
+            let [_, last, Value::Array(master), ..] = &range[..] else { bail!("a bad range") };
+            let [host, port, ..] = &master[..] else { bail!("a bad master") };
+            let host = parse::<Option<String>>(host.clone())?.unwrap_or_default();
+            Ok((parse(last.clone())?, (host, parse(port.clone())?)))
+        };
+        let ranges: Vec<Value> = self.call(words![b"CLUSTER", b"SLOTS"])?;
+        ranges.into_iter().map(|it| range(parse(it)?)).collect::<Result<_, _>>().map(Some)
+    }
+
+    /// From lines such as `db0:keys=3,expires=1`.
+    pub fn key_counts(&mut self) -> anyhow::Result<Vec<(u32, u64)>> {
+        let count = |line: &str| {
+            let (database, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
+            Some((database.parse().ok()?, rest.split(',').next()?.parse().ok()?))
+        };
+        Ok(self.call::<String>(words![b"INFO", b"keyspace"])?.lines().filter_map(count).collect())
+    }
+
+    /// The next page of keys. Start with a cursor of `Some(0)`.
+    pub fn scan(&mut self, cursor: &mut Option<u64>) -> anyhow::Result<Option<Vec<Vec<u8>>>> {
+        let Some(from) = *cursor else { return Ok(None) };
+        let (next, keys) =
+            self.call(words![b"SCAN", from.to_string(), b"COUNT", PAGE.to_string()])?;
+        *cursor = Some(next).filter(|&next| next != 0);
+        Ok(Some(keys))
+    }
+
+    /// Divides keys into runs that are small enough to be read at once. A server holds all the
+    /// replies to a pipeline in its own memory. One that will not tell sizes gets a single run.
+    pub fn batches<'k>(&mut self, keys: &'k [Vec<u8>]) -> anyhow::Result<Vec<&'k [Vec<u8>]>> {
+        let sizes = self.pipeline(keys.iter().map(|key| words![b"MEMORY", b"USAGE", key]))?;
+        let (mut batches, mut start, mut bytes) = (Vec::new(), 0, 0);
+        for (size, end) in sizes.into_iter().zip(1..) {
+            bytes += parse(size).unwrap_or(0usize);
+            if bytes >= BATCH_BYTES || end == keys.len() {
+                batches.push(&keys[start..end]);
+                (start, bytes) = (end, 0);
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Each library's code, by its name.
+    pub fn libraries(&mut self) -> anyhow::Result<BTreeMap<String, Vec<u8>>> {
+        let list: Option<Vec<Fields>> = self.ask(words![b"FUNCTION", b"LIST", b"WITHCODE"])?;
+        let library =
+            |mut it| Ok((field(&mut it, "library_name")?, field(&mut it, "library_code")?));
+        list.into_iter().flatten().map(library).collect()
+    }
+}
+
+/// Reads one collection a page at a time. Tidemark refuses a reply that is too long, so a page that
+/// is refused is asked for again with fewer elements.
+pub struct Pages {
+    /// The reply for a first page of [`PAGE`], if that has been asked for already.
+    first: Option<Value>,
+    /// How many elements the last page was to have.
+    pub count: usize,
+}
+
+impl Pages {
+    pub fn new(first: Option<Value>) -> Pages {
+        Pages { first, count: PAGE }
+    }
+
+    pub fn next<T: FromRedisValue>(
+        &mut self,
+        server: &mut Server,
+        page_of: impl Fn(usize) -> Words,
+    ) -> anyhow::Result<T> {
+        loop {
+            let reply = match self.first.take() {
+                Some(reply) => reply,
+                None => server.pipeline([page_of(self.count)])?.remove(0),
+            };
+            if self.count == 1 || !matches!(reply, Value::ServerError(_)) {
+                return parse(reply);
+            }
+            self.count = self.count.div_ceil(8);
+        }
+    }
+}
+
+pub type Fields = HashMap<String, Value>;
+
+/// A missing field reads as nil.
+pub fn field<T: FromRedisValue>(fields: &mut Fields, name: &str) -> anyhow::Result<T> {
+    parse(fields.remove(name).unwrap_or(Value::Nil))
+}
+
+pub fn parse<T: FromRedisValue>(reply: Value) -> anyhow::Result<T> {
+    match reply {
+        Value::ServerError(_) => bail!(error(reply).expect("it is an error")),
+        reply => Ok(from_owned_redis_value(reply)?),
+    }
+}
+
+pub fn error(reply: Value) -> Option<String> {
+    let Value::ServerError(error) = reply else { return None };
+    Some(format!("{} {}", error.code(), error.details().unwrap_or_default()))
+}

@@ -1,0 +1,102 @@
+//! A stream's entries, counters, groups and pending entries, as the commands that would make them.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use redis::Value;
+
+use crate::contents::Contents;
+use crate::server::{Fields, Pages, Server, Words, field, parse, words};
+
+type Id = (u64, u64);
+
+fn id(text: &str) -> anyhow::Result<Id> {
+    let (ms, number) = text.split_once('-').context("a bad stream id")?;
+    Ok((ms.parse()?, number.parse()?))
+}
+
+fn text((ms, number): Id) -> String {
+    format!("{ms}-{number}")
+}
+
+/// Redis before 6.2 cannot leave a bound out of a range.
+fn after((ms, number): Id) -> Option<Id> {
+    number.checked_add(1).map(|number| (ms, number)).or_else(|| Some((ms.checked_add(1)?, 0)))
+}
+
+/// Pages through a range of ids. Each item starts with its id, and the rest of it is kept.
+fn by_id(
+    server: &mut Server,
+    page_from: impl Fn(String, String) -> Words,
+) -> anyhow::Result<BTreeMap<Id, Vec<Value>>> {
+    let (mut all, mut pages, mut next) = (BTreeMap::new(), Pages::new(None), Some((0, 0)));
+    while let Some(from) = next {
+        let page: Vec<Value> =
+            pages.next(server, |count| page_from(text(from), count.to_string()))?;
+        let is_full = page.len() == pages.count;
+        for item in page {
+            let mut item: Vec<Value> = parse(item)?;
+            all.insert(id(&parse::<String>(item.remove(0))?)?, item);
+        }
+        next = all.keys().next_back().filter(|_| is_full).and_then(|&last| after(last));
+    }
+    Ok(all)
+}
+
+/// `info` is the reply to `XINFO STREAM`.
+pub fn read(server: &mut Server, key: &[u8], mut info: Fields) -> anyhow::Result<Contents> {
+    let entries = by_id(server, |from, count| words![b"XRANGE", key, from, b"+", b"COUNT", count])?;
+    let entries = entries.into_iter().map(|(id, mut rest)| Ok((id, Some(parse(rest.remove(0))?))));
+    // `None` is an entry that was deleted while it was pending. It must exist to be claimed.
+    let mut entries: BTreeMap<Id, Option<Words>> = entries.collect::<anyhow::Result<_>>()?;
+    let (mut groups, mut contents) = (Vec::new(), Contents::default());
+
+    for mut group in server.call::<Vec<Fields>>(words![b"XINFO", b"GROUPS", key])? {
+        let name: Vec<u8> = field(&mut group, "name")?;
+        let delivered: String = field(&mut group, "last-delivered-id")?;
+        groups.push(words![b"XGROUP", b"CREATE", key, name, delivered]);
+        if let Some(read) = field::<Option<u64>>(&mut group, "entries-read")? {
+            let read = read.to_string();
+            let set = words![b"XGROUP", b"SETID", key, name, delivered, b"ENTRIESREAD", read];
+            contents.afterwards.push(set);
+        }
+        for mut consumer in server.call::<Vec<Fields>>(words![b"XINFO", b"CONSUMERS", key, name])? {
+            let consumer: Vec<u8> = field(&mut consumer, "name")?;
+            groups.push(words![b"XGROUP", b"CREATECONSUMER", key, name, consumer]);
+        }
+        let pending = |from, count| words![b"XPENDING", key, name, from, b"+", count];
+        for (id, rest) in by_id(server, pending)? {
+            let (consumer, idle_ms, deliveries): (Vec<u8>, u64, u64) = parse(Value::Array(rest))?;
+            let claim = words![b"XCLAIM", key, name, consumer, b"0", text(id), b"JUSTID"];
+            let force = words![b"FORCE", b"RETRYCOUNT", deliveries.to_string()];
+            groups.push([claim.clone(), force].concat());
+            // Claiming a deleted entry again would drop it from the group.
+            if entries.entry(id).or_default().is_some() {
+                contents.afterwards.push([claim, words![b"IDLE", idle_ms.to_string()]].concat());
+            }
+        }
+    }
+
+    let last: String = field(&mut info, "last-generated-id")?;
+    if entries.is_empty() {
+        // Only a group can make a stream that has never had an entry.
+        contents.commands.push(words![b"XGROUP", b"CREATE", key, b"", b"0", b"MKSTREAM"]);
+        contents.commands.push(words![b"XGROUP", b"DESTROY", key, b""]);
+    }
+    for (&id, fields) in &entries {
+        let fields = fields.clone().unwrap_or_else(|| words![b"", b""]);
+        contents.commands.push([words![b"XADD", key, text(id)], fields].concat());
+        if entries[&id].is_none() {
+            groups.push(words![b"XDEL", key, text(id)]);
+        }
+    }
+    contents.commands.extend(groups);
+    contents.commands.push(words![b"XSETID", key, last]);
+    // Redis before 7.0 has no such counters, so they cannot be compared.
+    if let Some(added) = field::<Option<u64>>(&mut info, "entries-added")? {
+        let deleted: String = field(&mut info, "max-deleted-entry-id")?;
+        let counters = words![b"ENTRIESADDED", added.to_string(), b"MAXDELETEDID", deleted];
+        contents.afterwards.insert(0, [words![b"XSETID", key, last], counters].concat());
+    }
+    Ok(contents)
+}

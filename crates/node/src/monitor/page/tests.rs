@@ -1,0 +1,94 @@
+use std::time::Duration;
+
+use tidemark_dpr::{Incarnation, ShardId, Version, WorldLine};
+use tidemark_proto::{
+    Copies, Member, Phase, Placement, Settings, ShardState, Stage, WorkerId, WorkerStatus,
+};
+
+use super::*;
+
+const NODES: u16 = 1000;
+const SHARDS: usize = 8192;
+/// About a month's worth.
+const VERSION: u64 = 50_000_000;
+
+/// The largest cluster that is supported, in three zones.
+fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
+    let worker = |node| WorkerId { node: NodeId(node % NODES), index: 0 };
+    let shard = |shard: ShardId| {
+        let [owner, replica] = [0, 333].map(|ahead| worker(shard.index() as u16 + ahead));
+        let problem = match () {
+            () if is_down(owner.node) => format!("waiting for {owner}, which is down or cut off"),
+            () => format!("2 of 3 copies: node {} is down or cut off", replica.node),
+        };
+        let state = ShardState { stage: Stage::Serving, operations: 1 << 36, ..Default::default() };
+        let committed = VERSION - if is_down(owner.node) { 9 } else { 2 };
+        ShardStatus {
+            shard,
+            worker: owner,
+            placement: Placement::new(Copies::from_iter([owner.node]), Phase::Serving),
+            version: Version(committed + 2),
+            persisted: Version(committed + 1),
+            committed: Version(committed),
+            state: Some(state).filter(|_| !is_down(owner.node)),
+            problem: Some(problem).filter(|_| is_down(owner.node) || is_down(replica.node)),
+            is_migrating: false,
+        }
+    };
+    let member = Member { address: ([127, 0, 0, 1], 1).into(), incarnation: Incarnation(1) };
+    let workers = (0..NODES).map(worker);
+    let second = Duration::from_secs(1);
+    let (shards, copies) = (SHARDS, 2);
+    ClusterStatus {
+        healthy: !(0..NODES).map(NodeId).any(&is_down),
+        worldline: WorldLine(1),
+        settings: Settings { shards, copies, max_loss: second, session_ttl: second, lease: second },
+        leader: NodeId(0),
+        draining: Vec::new(),
+        last_witnesses: Vec::new(),
+        workers: workers
+            .map(|worker| WorkerStatus { worker, member, is_up: !is_down(worker.node) })
+            .collect(),
+        shards: ShardId::all(SHARDS).map(shard).collect(),
+        readings: Default::default(),
+        lost_operations: 0,
+        rollbacks: Vec::new(),
+    }
+}
+
+fn summary_of(status: ClusterStatus) -> Value {
+    let node = |id| NodeConfig { id: NodeId(id), ..NodeConfig::default() };
+    let config = Config { nodes: (0..NODES).map(node).collect(), ..Config::default() };
+    let summary = summary(&Report::new(Vec::new(), Ok(status)), &config);
+    let bytes = summary.to_string().len();
+    assert!(bytes < 64 << 10, "the summary has {bytes} bytes");
+    summary
+}
+
+#[test]
+fn one_silent_node_among_a_thousand_shows_in_the_columns_of_its_shards() {
+    let summary = summary_of(status(|node| node == NodeId(777)));
+    let columns = summary["cluster"]["columns"].as_array().unwrap();
+    let marked = columns.iter().filter(|it| it["state"] == "holding");
+    let marked: Vec<_> = marked.map(|it| it["shard"].as_u64().unwrap()).collect();
+    assert_eq!(marked, (777..8192).step_by(1000).collect::<Vec<_>>());
+    assert_eq!(summary["cluster"]["zones"][0]["nodes"][777], json!([777, "silent", 8]));
+}
+
+#[test]
+fn a_lost_zone_is_a_few_problems_and_none_hides_the_shards_that_are_out() {
+    let summary = summary_of(status(|node| (334..667).contains(&node.0)));
+    let problems = summary["problems"].as_array().unwrap();
+    assert_eq!((problems.len(), &summary["more_problems"]), (2, &json!(0)));
+    assert!(problems[1]["what"].as_str().unwrap().contains("waiting for worker 0 of node 334"));
+    assert_eq!(problems[1]["others"], 332);
+}
+
+#[test]
+fn a_problem_of_thousands_of_scattered_shards_is_one_short_line() {
+    let mut status = status(|_| false);
+    status.healthy = false;
+    status.shards.iter_mut().step_by(2).for_each(|it| it.problem = Some("loading".into()));
+    let line = "shards 0,2,4,6,8,10,12,14 and others: loading";
+    assert_eq!(summary_of(status)["problems"][0]["what"], line);
+}
