@@ -74,7 +74,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { dir, port, shards, nodes, workers, copies, etcd, tuning, security } = args;
     let SecurityArgs { password_file, acl_file, tls_ca, tls_cert, tls_key } = security;
     let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
-    let options =
-        UpOptions { dir, port, shards, nodes, workers, copies, etcd, password_file, acl_file, tls, tuning };
+    let options = UpOptions {
+        dir,
+        port,
+        shards,
+        nodes,
+        workers,
+        copies,
+        etcd,
+        password_file,
+        acl_file,
+        tls,
+        tuning,
+    };
     Ok(up::up(&options)?)
 }

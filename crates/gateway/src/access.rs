@@ -99,7 +99,8 @@ impl Conversation {
         if args.len() > MAX_ACL_ARGS {
             return Err(Refusal::Other(format!("ACL takes at most {MAX_ACL_ARGS} arguments")));
         }
-        let args: Result<Vec<_>, _> = args.iter().map(|it| String::from_utf8(it.to_vec())).collect();
+        let args: Result<Vec<_>, _> =
+            args.iter().map(|it| String::from_utf8(it.to_vec())).collect();
         let (args, users) = (args.map_err(|_| Refusal::syntax())?, &turn.shared.users);
         let lines = match (Keyword::of(subcommand).bytes(), &args[..]) {
             (b"WHOAMI", []) => {
@@ -108,7 +109,8 @@ impl Conversation {
                 return Ok(Step::Taken);
             }
             (b"SETUSER", [name, rules @ ..]) => {
-                return self.edit_users(turn, Edit::Set { name: name.clone(), rules: rules.into() });
+                return self
+                    .edit_users(turn, Edit::Set { name: name.clone(), rules: rules.into() });
             }
             (b"DELUSER", [_, ..]) => return self.edit_users(turn, Edit::Delete { names: args }),
             (b"CAT", []) => CATEGORIES.map(str::to_owned).to_vec(),
@@ -151,7 +153,8 @@ fn admit<'a>(login: &mut Login, args: &[&'a [u8]]) -> Result<Option<Vec<Cow<'a, 
     let carries = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
     let (head, command) = match (args.first().and_then(|name| Verb::named(name)), args) {
         (Some(Verb::Session), [_, word, _token, _, ..]) if carries(word) => args.split_at(3),
-        (Some(Verb::Session | Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset), _) | (_, []) => {
+        (Some(Verb::Session | Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset), _)
+        | (_, []) => {
             return Ok(None);
         }
         _ => args.split_at(0),

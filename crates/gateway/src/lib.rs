@@ -52,6 +52,7 @@ mod shared;
 mod silence;
 mod stopping;
 mod sweep;
+mod tally;
 mod topics;
 mod users;
 mod watch;

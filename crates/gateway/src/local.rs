@@ -74,6 +74,13 @@ impl Conversation {
             }
             (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
             (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
+            // Libraries send `INFO` as they connect, so no other form of it waits for a shard.
+            (Verb::Info, [section]) if is(section, "COMMANDSTATS") => {
+                return self.data_command(turn, &[b"commandstats"]);
+            }
+            (Verb::Config, [reset]) if is(reset, "RESETSTAT") => {
+                return self.data_command(turn, &[b"commandstats", b"reset"]);
+            }
             (Verb::Info, sections) => {
                 let is_cluster = self.redirections.is_some();
                 catalog::info(&mut self.reply(), turn, is_cluster, sections);

@@ -21,6 +21,7 @@ use super::keyword::{Keyword, integer};
 use super::port::Port;
 use super::refusal::Refusal;
 use super::scripts::{Sources, changes_code};
+use super::tally::Tally;
 
 /// How long a cluster client may take to flush every worker, or to scan them all.
 const FLUSH_SPAN: Duration = Duration::from_secs(5);
@@ -66,6 +67,9 @@ enum Goal {
     },
     RandomKey,
     Scan,
+    Tally(Tally),
+    /// Each shard gives the same reply, and changes no data.
+    Same,
 }
 
 impl Sweep {
@@ -90,6 +94,15 @@ impl Sweep {
             }
             b"FUNCTION" | b"SCRIPT" => (Goal::AskFirst, all()),
             b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, own(Duration::ZERO)),
+            b"SLOWLOG" => match Keyword::of(args[1]).bytes() {
+                b"GET" => (Goal::Tally(Tally::highest(args.get(2))), own(Duration::ZERO)),
+                b"LEN" => (Goal::Size(0), own(Duration::ZERO)),
+                b"RESET" => (Goal::Same, own(Duration::ZERO)),
+                _ => (Goal::AskFirst, all()),
+            },
+            b"HOTKEYS" => (Goal::Tally(Tally::highest(args.get(1))), own(Duration::ZERO)),
+            b"COMMANDSTATS" if args.len() > 1 => (Goal::Same, own(Duration::ZERO)),
+            b"COMMANDSTATS" => (Goal::Tally(Tally::Calls(Default::default())), own(Duration::ZERO)),
             b"RANDOMKEY" => {
                 let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
                 let mut route = own(Duration::ZERO);
@@ -191,7 +204,13 @@ impl Sweep {
                     Item::Int((*is_here || *is_everywhere).into()).encode(&mut whole);
                 }
             }
-            (Goal::Write | Goal::RandomKey, item) => item.encode(&mut whole),
+            (Goal::Write | Goal::Same | Goal::RandomKey, item) => item.encode(&mut whole),
+            (Goal::Tally(tally), Item::Array(count)) => {
+                tally.add(count, &mut reader)?;
+                if is_last {
+                    tally.encode(&mut whole);
+                }
+            }
             (Goal::Size(total), Item::Int(size)) => {
                 *total = total.saturating_add(size);
                 Item::Int(*total).encode(&mut whole);

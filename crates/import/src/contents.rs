@@ -190,7 +190,14 @@ fn field_deadlines<'a>(
                 -1 => {}
                 // It has gone since it was read.
                 ..0 => commands.push(words![b"HDEL", key, field]),
-                _ => commands.push(words![b"HPEXPIREAT", key, at.to_string(), b"FIELDS", b"1", field]),
+                _ => commands.push(words![
+                    b"HPEXPIREAT",
+                    key,
+                    at.to_string(),
+                    b"FIELDS",
+                    b"1",
+                    field
+                ]),
             }
         }
     }

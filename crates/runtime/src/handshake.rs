@@ -223,7 +223,8 @@ impl Handshake {
         let (wants_peer, proves_peer) = (dialler.wants_peer != 0, dialler.proves_peer_secret());
         let secret = if proves_peer { "peer secret" } else { "password" };
         // Comparing a hash takes the same time wherever it differs.
-        let check = |it: &Self| it.proof(theirs, !it.is_dialler) == step[step.len() - PROOF_BYTES..];
+        let check =
+            |it: &Self| it.proof(theirs, !it.is_dialler) == step[step.len() - PROOF_BYTES..];
         if !self.is_dialler && self.keys.client.is_some() {
             for &key in ADMITTED_KEYS.read().unwrap().iter() {
                 self.keys.client = Some(key);

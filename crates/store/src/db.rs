@@ -9,6 +9,7 @@ use tidemark_command::{CrossSlot, Database, slot_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{WallTime, long_turn};
 
+use crate::activity::Activity;
 use crate::changes::Changes;
 use crate::commands::{Interpreter, WRONG_TYPE};
 use crate::data::{
@@ -99,6 +100,11 @@ impl<'s> Db<'s> {
     #[inline]
     pub fn is_refused(&self) -> bool {
         self.refusal.get().is_some()
+    }
+
+    #[inline(always)]
+    pub fn activity(&mut self) -> &mut Activity {
+        &mut self.keyspace.activity
     }
 
     /// So far.

@@ -13,6 +13,7 @@ use std::mem::swap;
 use tidemark_command::Database;
 use tidemark_dpr::probe::planted;
 
+use crate::activity::Activity;
 use crate::changes::Forgotten;
 use crate::data::{
     Cells, Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, MemberKey,
@@ -75,6 +76,7 @@ pub struct Keyspace {
     unselected: Vec<(Database, Entries, Timers)>,
     unselected_bytes: usize,
     pub observers: Observers,
+    pub activity: Activity,
     /// What sorted sets and fields' deadlines have spent on changes, beyond the usual price.
     pub unpaid_work: usize,
 }
@@ -88,6 +90,7 @@ impl Keyspace {
             unselected: Vec::new(),
             unselected_bytes: 0,
             observers: Observers::default(),
+            activity: Activity::default(),
             unpaid_work: 0,
         }
     }

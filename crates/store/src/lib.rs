@@ -12,6 +12,7 @@
 
 #![deny(unsafe_code)]
 
+mod activity;
 mod chain;
 mod changed_keys;
 mod changes;

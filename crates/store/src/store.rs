@@ -6,6 +6,7 @@ use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::{WallTime, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::activity::SLOW_WORK;
 use crate::changes::{Changes, Garbage, Undo};
 use crate::commands::Interpreter;
 use crate::data::{Collection, Entry, Fields, ROOT_BYTES, Value};
@@ -14,7 +15,7 @@ use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, MAX_BATCH, Reach, prefetch_batch};
 use crate::keyspace::Keyspace;
-use crate::limits::{Execution, Limits, Refusal, Trial};
+use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 use crate::observers::{KeyId, Takers};
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
@@ -103,9 +104,16 @@ impl Store {
         let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
         let mut breaks_promise = false;
         for command in std::iter::once(first).chain(others) {
+            let work_before = db.work();
             let run = || crate::commands::run_in_its_database(&mut db, command, reply, end);
             if let Some(first_roll) = self.dice.lend(self.undone_draws.take(command, now), run) {
                 draws.push((command, first_roll));
+            }
+            let work = db.work() - work_before;
+            // One that is refused under a lower limit will be run again.
+            if work >= SLOW_WORK && (!db.is_refused() || limits.work >= MAX_WORK) {
+                let now_ms = db.now_ms;
+                db.activity().note_slow(command, work, now_ms);
             }
             breaks_promise = !db.review_promises() && limits.keeps_promises;
             if db.is_refused() || breaks_promise {

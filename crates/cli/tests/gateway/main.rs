@@ -2,6 +2,7 @@
 //!
 //! With two shards on two nodes, keys tagged `{b}` are on node 0 and those tagged `{a}` on node 1.
 
+mod activity;
 mod blocking;
 mod chains;
 mod cluster;

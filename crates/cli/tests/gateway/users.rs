@@ -38,7 +38,10 @@ fn a_named_user_has_only_its_own_commands_keys_and_channels() {
         assert_starts(Raw::to(&cluster, 0).call(&format!("AUTH {login}")), "-WRONGPASS");
     }
     let mut game = as_user(&cluster, 0, "game sesame");
-    assert_eq!(game.call("ACL WHOAMI; SET player:1 x; GET config:a; PING"), "game; +OK; $-1; +PONG");
+    assert_eq!(
+        game.call("ACL WHOAMI; SET player:1 x; GET config:a; PING"),
+        "game; +OK; $-1; +PONG"
+    );
     let mut token = game.call("SESSION NEW");
     for forbidden in [
         "FLUSHALL",

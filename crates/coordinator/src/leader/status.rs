@@ -118,7 +118,9 @@ impl Reporter<'_> {
             worldline: ended.next(),
             at: recovery.at,
             cause: self.cx.rollback_causes.get(ended).cloned(),
-            failed_shards: ShardId::all(recovery.cut.shards()).filter(|&it| recovery.has_failed(it)).count(),
+            failed_shards: ShardId::all(recovery.cut.shards())
+                .filter(|&it| recovery.has_failed(it))
+                .count(),
         };
         latest.map(describe).collect()
     }

@@ -184,8 +184,12 @@ impl User {
                 self.password_hashes.push(rest.to_ascii_lowercase());
             }
             (_, "~") => add(&mut self.keys, keys(rest, true)),
-            (lower, "%") if lower.starts_with("%r~") => add(&mut self.keys, keys(&rule[3..], false)),
-            (lower, "%") if lower.starts_with("%rw~") => add(&mut self.keys, keys(&rule[4..], true)),
+            (lower, "%") if lower.starts_with("%r~") => {
+                add(&mut self.keys, keys(&rule[3..], false))
+            }
+            (lower, "%") if lower.starts_with("%rw~") => {
+                add(&mut self.keys, keys(&rule[4..], true))
+            }
             (_, "&") => add(&mut self.channels, rest.to_owned()),
             (lower, "+" | "-") => self.add_command_rule(first == "+", &lower[1..])?,
             _ => return Err(format!("`{rule}` is not a rule that Tidemark knows")),
@@ -283,8 +287,8 @@ impl Call<'_> {
     fn is_in(&self, category: &str) -> bool {
         let is_any_of = |names: &str| names.split(' ').any(|name| name == self.name);
         let is_about_data = || {
-            let is_else =
-                ["pubsub", "scripting", "transaction", "connection"].map(|it| self.is_in(it));
+            let is_else = ["pubsub", "scripting", "transaction", "connection", "admin"]
+                .map(|it| self.is_in(it));
             self.spec.filter(|spec| spec.keys != Keys::None && !is_else.contains(&true))
         };
         match category {
@@ -294,13 +298,15 @@ impl Call<'_> {
             "admin" => match self.name {
                 "acl" => !matches!(self.subcommand, "whoami" | "cat"),
                 "client" => matches!(self.subcommand, "list" | "kill" | "unblock"),
-                _ => is_any_of("config slowlog hotkeys"),
+                _ => is_any_of("config slowlog hotkeys commandstats"),
             },
             "dangerous" => {
                 let is_flush = is_any_of("script function") && self.subcommand == "flush";
                 is_flush || is_any_of("flushall flushdb keys sort info") || self.is_in("admin")
             }
-            "connection" => is_any_of("ping echo select client command wait waitaof readonly readwrite asking"),
+            "connection" => {
+                is_any_of("ping echo select client command wait waitaof readonly readwrite asking")
+            }
             "transaction" => is_any_of("multi exec discard watch unwatch"),
             "blocking" => matches!(Verb::named(self.name.as_bytes()), Some(Verb::Blocking)),
             "pubsub" => self.name.ends_with("subscribe") || is_any_of("publish spublish pubsub"),

@@ -16,6 +16,7 @@ use crate::effect::{Effect, Writer};
 use crate::{Limits, Loader, Refusal, SnapshotCursor, Store};
 
 const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V; !watch K M; !unwatch; time
+slowlog reset; hotkeys 0; commandstats reset
 memory usage K; object encoding K; xadd K ?maxlen,~,I 9-* M V; xclaim K C C I X X; script flush|kill; script load return
 script exists V; eval_ro return 0; evalsha 63143b6f8007b98c53ca2149822777b3566f9241 0
 evalsha_ro 63143b6f8007b98c53ca2149822777b3566f9241 0; fcall f 1 K; fcall_ro f 1 K
