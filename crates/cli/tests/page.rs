@@ -19,20 +19,16 @@ fn wait_for_summary(cluster: &Cluster, what: &str, holds: impl Fn(&Value) -> boo
 }
 
 #[test]
-fn the_page_shows_health_then_a_silent_machine_and_the_rollback_that_it_cost() {
+fn the_page_shows_health_and_the_rollback_that_a_dead_worker_cost() {
     let cluster = Cluster::up("--shards 6 --nodes 3 --workers 3 --copies 1 --on-crash rollback");
     cluster.connect().count(6);
     wait_for_summary(&cluster, "health", |it| it["healthy"] == true && it["cluster"]["keys"] == 6);
 
     let worker = cluster.status().pids_where(|p| p["role"] == "worker" && p["node"] == 2)[0];
-    signal(worker, Signal::STOP);
-    wait_for_summary(&cluster, "a silent node, with advice and a rollback", |it| {
-        let text = it.to_string();
-        it["healthy"] == false
-            && ["[2,\"silent\",2]", "check that machine"].iter().all(|it| text.contains(it))
-            && it["cluster"]["rollbacks"].to_string().contains("worker 0 of node 2 ")
+    signal(worker, Signal::KILL);
+    wait_for_summary(&cluster, "the rollback, and its cause", |it| {
+        it["cluster"]["rollbacks"].to_string().contains("worker 0 of node 2 ")
     });
-    signal(worker, Signal::CONT);
     wait_for_summary(&cluster, "health again", |it| it["healthy"] == true);
 }
 

@@ -135,15 +135,19 @@ impl Sweep {
 
     /// Its reply, if it has no shard to visit.
     pub fn reply_without_shards(&self) -> Option<Vec<u8>> {
-        let items: &[_] = match self.goal {
+        let mut reply = Vec::new();
+        let items: &[_] = match &self.goal {
             _ if !self.route.is_empty() => return None,
             Goal::Size(_) => &[Item::Int(0)],
             Goal::Keys { .. } => &[Item::Array(0)],
             Goal::RandomKey => &[Item::Nil],
             Goal::Scan => &[Item::Array(2), Item::Bulk(b"0"), Item::Array(0)],
+            Goal::Tally(tally) => {
+                tally.encode(&mut reply);
+                &[]
+            }
             _ => &[Item::Status("OK")],
         };
-        let mut reply = Vec::new();
         items.iter().for_each(|item| item.encode(&mut reply));
         Some(reply)
     }

@@ -14,7 +14,7 @@ fn seed(cluster: &Cluster, port: Port) -> Raw {
 }
 
 /// Where the seed sends a key.
-fn address_of(cluster: &Cluster, port: Port, key: &str) -> SocketAddr {
+pub fn address_of(cluster: &Cluster, port: Port, key: &str) -> SocketAddr {
     let moved = seed(cluster, port).call(&format!("GET {key}"));
     assert_starts(moved.clone(), "-MOVED ");
     moved.rsplit_once(' ').unwrap().1.parse().unwrap()

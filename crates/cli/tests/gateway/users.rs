@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_client::{Client, Config, Security, discover};
 use tidemark_gateway::Port;
 
+use crate::cluster::address_of;
 use crate::common::{Cluster, eventually};
 use crate::raw::{Raw, assert_starts};
 
@@ -141,6 +142,16 @@ fn a_change_to_a_user_reaches_what_its_connections_are_doing_and_outlasts_a_rest
     cluster.start(FLAGS);
     assert_eq!(Raw::to(&cluster, 1).call("AUTH kept p; ACL WHOAMI"), "+OK; kept");
     assert_starts(Raw::to(&cluster, 1).call("AUTH u p"), "-WRONGPASS");
+}
+
+#[test]
+fn a_workers_own_port_has_the_same_users_as_its_nodes_gateway() {
+    let cluster = with_users();
+    let mut game = Raw::at(address_of(&cluster, Port::Fast, "player:1"));
+    assert_eq!(game.call("AUTH game sesame; SET player:1 x"), "+OK; +OK");
+    assert_starts(game.call("GET secret{player:1}"), "-NOPERM");
+    assert_eq!(Raw::to(&cluster, 0).call("ACL SETUSER game -set"), "+OK");
+    eventually("the worker to follow", || game.call("SET player:1 x").starts_with("-NOPERM"));
 }
 
 #[test]

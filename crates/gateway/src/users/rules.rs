@@ -234,8 +234,8 @@ impl User {
             (None, None) => target == call.name,
         };
         let rule = self.commands.iter().rfind(|(_, target)| fits(target));
-        // A cluster client cannot find its way without this, and it tells nothing about the data.
-        call.name == "cluster" || rule.is_some_and(|&(allows, _)| allows)
+        // A cluster client cannot find its way without these, and they tell nothing about the data.
+        matches!(call.name, "cluster" | "asking") || rule.is_some_and(|&(allows, _)| allows)
     }
 
     fn check_keys<'a>(
@@ -305,7 +305,7 @@ impl Call<'_> {
                 is_flush || is_any_of("flushall flushdb keys sort info") || self.is_in("admin")
             }
             "connection" => {
-                is_any_of("ping echo select client command wait waitaof readonly readwrite asking")
+                is_any_of("ping echo select client command wait waitaof readonly readwrite")
             }
             "transaction" => is_any_of("multi exec discard watch unwatch"),
             "blocking" => matches!(Verb::named(self.name.as_bytes()), Some(Verb::Blocking)),

@@ -127,7 +127,8 @@ impl HostedGateway {
         let mut reactor = Reactor::connecting_as(Trust::Peer, client).map_err(io::Error::other)?;
         let (registry, links) = (hub.registry().try_clone()?, reactor.hub().registry().as_raw_fd());
         registry.register(&mut SourceFd(&links), LINKS, Interest::READABLE)?;
-        let gateway = Gateway::new(config.clone()).hosted(home.clone(), reactor.core());
+        let gateway = Gateway::new(config.clone()).sharing(crate::access::SHARED.clone());
+        let gateway = gateway.hosted(home.clone(), reactor.core());
         let arrivals = self.arrivals.take().expect("it starts once");
         let (count, strangers) = (self.count.clone(), max_strangers(max_clients()));
         let tls = self.tls.clone();

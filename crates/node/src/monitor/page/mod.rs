@@ -70,7 +70,7 @@ fn advice(problem: &str) -> &'static str {
         "Check the network between the nodes."
     } else if has(&["full", "read-only", "No space"]) {
         "Free some room on that disk, or drain the node."
-    } else if has(&["down or cut off", "not in touch", "is silent", "has not answered"]) {
+    } else if has(&["is down", "not in touch", "has not answered"]) {
         "If this lasts more than a few seconds, check that machine, its network and its log."
     } else if has(&["disk"]) {
         "Check that node's disk. If it stays slow, drain the node."

@@ -18,8 +18,8 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
     let shard = |shard: ShardId| {
         let [owner, replica] = [0, 333].map(|ahead| worker(shard.index() as u16 + ahead));
         let problem = match () {
-            () if is_down(owner.node) => format!("waiting for {owner}, which is down or cut off"),
-            () => format!("2 of 3 copies: node {} is down or cut off", replica.node),
+            () if is_down(owner.node) => format!("waiting for {owner}, which is down"),
+            () => format!("2 of 3 copies: node {} is down", replica.node),
         };
         let state = ShardState { stage: Stage::Serving, operations: 1 << 36, ..Default::default() };
         let committed = VERSION - if is_down(owner.node) { 9 } else { 2 };
@@ -82,6 +82,7 @@ fn a_lost_zone_is_a_few_problems_and_none_hides_the_shards_that_are_out() {
     assert_eq!((problems.len(), &summary["more_problems"]), (2, &json!(0)));
     assert!(problems[1]["what"].as_str().unwrap().contains("waiting for worker 0 of node 334"));
     assert_eq!(problems[1]["others"], 332);
+    assert!(problems[1]["advice"].as_str().unwrap().contains("check that machine"));
 }
 
 #[test]
