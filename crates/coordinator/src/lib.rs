@@ -57,6 +57,9 @@ use self::write_failure::WriteFailure;
 /// How long a leader that has resigned stays, for its last messages to leave.
 const RESIGNED_LINGER: Duration = Duration::from_millis(50);
 
+/// At its defaults etcd keeps 100,000 writes in memory, and takes about twice their size for that.
+pub const ETCD_BYTES_PER_SWAP: usize = 3000;
+
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
     pub node: NodeId,
@@ -92,6 +95,8 @@ pub struct CoordinatorConfig {
     pub min_checkpoint: Duration,
     /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
     pub large_above: usize,
+    /// How much of the commits' positions a swap may bring a shared store, on average.
+    pub store_bytes_per_swap: usize,
     /// Encrypts the record's key for tokens.
     pub sealing_key: SealingKey,
     /// From the peer secrets that this node had before.

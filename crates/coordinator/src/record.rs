@@ -1,5 +1,7 @@
 //! What the coordinator keeps in its store, split by how often each part changes.
 
+mod deltas;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -7,7 +9,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    ClusterId, Cut, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
+    ClusterId, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
 };
 use tidemark_proto::{
     Change, Copies, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement,
@@ -15,6 +17,7 @@ use tidemark_proto::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(super) use self::deltas::Deltas;
 use super::lost::LostOperations;
 use super::rewind::{GivenUp, Rewound};
 use super::sealing::SealedKey;
@@ -65,6 +68,8 @@ const LOST: &str = "lost-operations";
 const STREAMS: &str = "streams";
 /// Only a shared store has this. It names its coordinator too, since an earlier release leaves it behind.
 const LEADER_ADDRESS: &str = "leader-address";
+/// Only a shared store has this, while it lacks commits that the witnesses have.
+const AHEAD: &str = "witnesses-ahead";
 /// Only 496776a wrote these, and a claim deletes them.
 const RETIRED: [&str; 2] = ["store-node", "passed-over"];
 const RECOVERY_PREFIX: &str = "recovery/";
@@ -230,8 +235,8 @@ impl Record {
         }
         let Head { cluster, token_key, settings, worldline, fenced, leader, .. } =
             read(contents, HEAD)?;
-        let (cut, positions): (Cut, Vec<Position>) = read(contents, CUT)?;
-        let layout: Layout = read(contents, LAYOUT)?;
+        let ((cut, positions), layout) =
+            (deltas::read_cut(contents)?, deltas::read_layout(contents)?);
         if [cut.shards(), positions.len(), layout.shards.len()] != [settings.shards; 3] {
             return Err("its parts disagree about the number of shards".to_owned());
         }
@@ -416,6 +421,8 @@ impl Record {
                 .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
+                || name.as_str() == AHEAD
+                || deltas::is_delta(name)
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
         };
@@ -426,21 +433,26 @@ impl Record {
     }
 }
 
+/// Whether they move only the cut and the uptime.
+pub(super) fn is_commit(changes: &[Change]) -> bool {
+    changes.iter().all(|change| matches!(change, Change::Cut(_) | Change::Uptime(_)))
+}
+
 /// Fills `swap` with the parts of the record that `changes` touched. `view` has had them applied.
 pub(super) fn write(
     swap: &mut Swap,
-    view: &View,
-    positions: &[Position],
+    deltas: &mut Deltas,
+    (view, positions): (&View, &[Position]),
     leader: CoordinatorId,
     marking: &Marking,
     changes: &[Change],
 ) {
     swap.puts.extend([head(view, leader), entry(MARK, marking)]);
     if changes.iter().any(|change| matches!(change, Change::Cut(_))) {
-        swap.puts.push(entry(CUT, &(&view.frontier.cut, positions)));
+        deltas.write_cut(swap, &view.frontier.cut, positions);
     }
-    if changes.iter().any(|change| matches!(change, Change::Node(..) | Change::Shard(..))) {
-        swap.puts.push(entry(LAYOUT, &view.layout));
+    if !is_commit(changes) {
+        deltas.write_layout(swap, &view.layout);
     }
     if changes.iter().any(|change| matches!(change, Change::Restore(_) | Change::Restored(_))) {
         swap.puts.extend([entry(RESTORE, &view.restore), entry(RESTORED, &view.restored)]);
@@ -473,6 +485,25 @@ pub(super) fn unchecked(contents: &Contents) -> Vec<ShardId> {
 
 pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId]) {
     swap.puts.push(entry(UNCHECKED, &shards));
+}
+
+/// A change that the witnesses have accepted, and that the store's own record lacks.
+pub(super) fn ahead(contents: &Contents) -> Result<Option<Edition>, String> {
+    contents.entries.contains_key(AHEAD).then(|| read(contents, AHEAD)).transpose()
+}
+
+pub(super) fn write_ahead(swap: &mut Swap, edition: Option<Edition>) {
+    match edition {
+        Some(edition) => swap.puts.push(entry(AHEAD, &edition)),
+        None => swap.deletes.push(AHEAD.to_owned()),
+    }
+}
+
+/// Whether a sound store may be this far behind a witness's record, since a commit goes to both at once.
+pub(super) fn may_trail(contents: &Contents, newer: Edition) -> bool {
+    let own = || Some((read(contents, TERM).ok()?, read::<Marking>(contents, MARK).ok()?.mark));
+    let known = ahead(contents).ok().flatten().map(|it| (it.term, it.mark)).or_else(own);
+    known.is_some_and(|(term, mark)| term == newer.term && newer.mark.count <= mark.count + 1)
 }
 
 pub(super) fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {

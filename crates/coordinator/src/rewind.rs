@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
 use tidemark_proto::{Copies, EraId, Eras, Kept, Mark, Phase, Term};
 
-use super::record::{Lineage, Record, write_unchecked};
+use super::record::{Lineage, Record, ahead, write_unchecked};
 use super::sealing::SealedKey;
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
 use super::{Contents, Swap};
@@ -102,6 +102,25 @@ pub struct Rewind {
 impl Rewind {
     pub fn of(found: Contents) -> Result<Rewind, String> {
         Ok(Rewind { record: Record::decode(&found)?, found })
+    }
+
+    /// A change that the witnesses accepted, and that neither the store nor a given record has.
+    pub fn lacks(&self) -> Option<Mark> {
+        let ahead = ahead(&self.found).ok()??;
+        ahead.refutes(&self.record.marking.edition()).then_some(ahead.mark)
+    }
+
+    /// Takes a witness's record, if it has some of the commits that the store left to the witnesses.
+    pub fn catch_up(&mut self, kept: &Kept) {
+        let own = self.record.marking.edition();
+        if self.lacks().is_some()
+            && kept.edition.term == own.term
+            && kept.edition.refutes(&own)
+            && let Ok(mut record) = Record::decode_kept(kept)
+        {
+            record.view.revision = record.view.revision.max(self.found.revision);
+            self.record = record;
+        }
     }
 
     /// Of the last change that is kept.

@@ -103,8 +103,10 @@ pub enum Ask {
     Report { known: Option<Edition> },
     /// Refuse every lower term from now on.
     Promise,
-    /// Keep this record. An entry with no value is as it was in the last one on this link.
+    /// Keep this record. It begins with the `same` first entries as the last one on this link, and a
+    /// later entry with no value is as it was there too.
     Accept {
+        same: usize,
         entries: Vec<(String, Option<Bytes>)>,
         mark: Mark,
         revision: Revision,

@@ -119,6 +119,7 @@ impl StandIn {
             }
             CoordinatorToNode::Noted
             | CoordinatorToNode::Survey(_)
+            | CoordinatorToNode::KeepRoomFor(_)
             | CoordinatorToNode::OthersMayLog(_) => {}
             CoordinatorToNode::Grant(renewal) => {
                 let last = self.lease_until.replace(renewal.sent + LEASE);
@@ -137,7 +138,7 @@ impl StandIn {
                     self.states_at = Time::default();
                 }
             }
-            _ => bail!("the coordinator took a stand-in for dead; is the machine overloaded?"),
+            other => bail!("a stand-in was sent {other:?}; is the machine overloaded?"),
         }
         self.tend_at = now;
         Ok(None)

@@ -90,7 +90,7 @@ pub(super) struct Context {
     pub changes: Vec<Change>,
     /// The revision that they will have, at the earliest. No view has it without them.
     pub next_revision: Revision,
-    /// The stored change, and since when it has waited for the witnesses. No other is written
+    /// The newest change, and since when it has waited for the witnesses. No other is written
     /// meanwhile, so that a change of witnesses is never passed over.
     pub held: Option<(Time, Step)>,
     pub allowance: Allowance,

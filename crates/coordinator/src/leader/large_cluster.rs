@@ -14,8 +14,9 @@ use bytes::Bytes;
 use tidemark_dpr::{Cut, NodeId, Time, Version, WorldLine};
 use tidemark_proto::{Change, CoordinatorToNode, Feed, Link, Message, Revision, View};
 
-/// Two thirds of a gigabit link. A cluster of 32 workers can change every shard at once within it.
-const BYTES_PER_WINDOW: usize = 8_000_000;
+/// It leaves room on a gigabit link for the witnesses' record. A cluster of 32 workers can change every
+/// shard at once within it.
+const BYTES_PER_WINDOW: usize = 7_500_000;
 /// About what one node or one placement takes.
 const CHANGE_BYTES: usize = 25;
 const WINDOW: Duration = Duration::from_millis(100);

@@ -27,7 +27,7 @@ const NOTABLE_ROUND: Duration = Duration::from_millis(600);
 const ENOUGH_WITNESSES: usize = 3;
 
 pub(super) struct Marks {
-    /// As in the store. Only this is ever shown.
+    /// That of the newest change. Only this is ever shown.
     stored: Marking,
     /// The requests that the store has allowed, and since when each has waited for its round.
     requests: VecDeque<(Time, Requests)>,
@@ -102,8 +102,8 @@ impl Marks {
     }
 
     fn is_held_up(&self, cx: &Context, now: Time) -> bool {
-        cx.held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT)
-            || self.round_wait(now) > NOTABLE_ROUND
+        let is_late = cx.held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT);
+        (is_late && self.witnessed().is_none()) || self.round_wait(now) > NOTABLE_ROUND
     }
 
     /// For the next change, whose cut reaches `highest`.
@@ -121,7 +121,7 @@ impl Marks {
         Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked, disks }
     }
 
-    /// The store now has `step`, by `swap`, under `marking`.
+    /// Offers the witnesses `step`, which `swap` makes under `marking`.
     pub fn hold(
         &mut self,
         cx: &mut Context,
@@ -141,9 +141,27 @@ impl Marks {
         (self.stored, cx.held) = (marking, Some((now, step)));
     }
 
-    /// The held change, if it may now be announced.
+    /// Whether the witnesses may be offered a commit that the store lacks.
+    ///
+    /// With one copy, a node is judged by how far its record had got. A claim may not hear of a commit
+    /// that only some witnesses have, unless there is just the one.
+    pub fn may_go_ahead(&self, cx: &Context) -> bool {
+        !self.needs_change() && (cx.view.settings.copies > 1 || cx.view.layout.nodes.len() == 1)
+    }
+
+    /// Whether they keep a commit's positions through the loss of a disk, with no help from the store.
+    pub fn may_keep_alone(&self, cx: &Context) -> bool {
+        cx.view.settings.copies > 1 && self.stored.witnesses.len() >= ENOUGH_WITNESSES
+    }
+
+    /// The newest change, if enough witnesses have it.
+    pub fn witnessed(&self) -> Option<Edition> {
+        self.witnesses.have_synced(&self.stored).then(|| self.stored.edition())
+    }
+
+    /// The held change, if the witnesses allow it to be announced.
     pub fn release(&mut self, cx: &mut Context) -> Option<Step> {
-        let is_synced = self.witnesses.have_synced(&self.stored)
+        let is_synced = self.witnessed().is_some()
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
         let (_, step) = cx.held.take_if(|_| is_synced)?;

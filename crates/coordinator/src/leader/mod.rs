@@ -16,6 +16,7 @@
 //! | [`History`] | Notices a node from a history that went further |
 
 mod admission;
+mod backlog;
 mod commits;
 mod context;
 mod deletion;

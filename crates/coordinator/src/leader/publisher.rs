@@ -2,24 +2,26 @@
 //!
 //! One swap at a time carries what `view` has and `announced` lacks, along with the lease requests that
 //! came before it began. A round of the witnesses begins with it, and proves that this coordinator still
-//! led after they were made. While a change waits for them ([`Marks`]), swaps carry only such requests.
+//! led after they were made. While a change waits for them ([`Marks`]), swaps carry only such requests,
+//! and what the [`Backlog`] has for the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Incarnation, NodeId, Time};
 use tidemark_proto::{
     Change, CoordinatorToNode, Feed, Link, Links, RenewalRequest, Revision, Step, View, WorkerId,
 };
 
+use super::backlog::Backlog;
 use super::context::{Context, Timer};
 use super::large_cluster::HealthAskers;
 use super::marks::Marks;
 use super::retention::Retention;
 use super::stops::is_in_service;
 use crate::lost::LostOperations;
-use crate::record::Watched;
+use crate::record::{Deltas, Watched};
 use crate::witnesses::Marking;
 use crate::{Swap, record};
 
@@ -42,9 +44,8 @@ pub(super) struct LeaseRequest {
 /// What one swap will allow to be announced.
 #[derive(Default)]
 struct Batch {
-    changes: Vec<Change>,
-    /// If it changes the record.
-    marking: Option<(Marking, Swap)>,
+    /// A change that the witnesses are to be offered once the store has it.
+    change: Option<(Marking, Swap, Vec<Change>)>,
     requests: Requests,
 }
 
@@ -67,6 +68,8 @@ impl Requests {
 
 pub(super) struct Publisher {
     pub marks: Marks,
+    deltas: Deltas,
+    backlog: Backlog,
     /// The revision at which this leader began.
     pub term: Revision,
     /// The store's revision, which moves on without `announced` while nothing changes.
@@ -96,6 +99,8 @@ impl Publisher {
         cx.timers.set(Timer::Write, cx.config.is_store_shared.then_some(now + WRITE_EVERY));
         Publisher {
             marks,
+            deltas: Deltas::new(&cx.view, cx.finder.positions()),
+            backlog: Backlog::default(),
             term: cx.view.revision,
             stored: cx.view.revision,
             requests: Requests::default(),
@@ -131,9 +136,10 @@ impl Publisher {
         now: Time,
         links: &mut Links,
     ) -> BTreeMap<Link, NodeId> {
-        let (revision, Batch { changes, marking, mut requests }) =
+        let (revision, Batch { change, mut requests }) =
             self.writing.take().expect("a swap was out");
         self.stored = revision;
+        self.backlog.handle_swapped();
         // The only coordinator cannot have been deposed, so its status is never out of date.
         let health_askers = match cx.config.is_store_shared {
             true => BTreeMap::new(),
@@ -142,13 +148,18 @@ impl Publisher {
         if !requests.is_empty() {
             self.marks.hold_requests(now, requests);
         }
-        if let Some(marking) = marking {
-            let fenced = cx.announced.frontier.fenced;
-            self.marks.review_barred_node(cx);
-            self.marks.hold(cx, now, marking, Step { revision, changes, fenced });
+        if let Some(change) = change {
+            self.offer(cx, now, change);
             self.marks.ask(cx, now, links);
         }
         health_askers
+    }
+
+    fn offer(&mut self, cx: &mut Context, now: Time, change: (Marking, Swap, Vec<Change>)) {
+        let (marking, swap, changes) = change;
+        let step = Step { revision: swap.next, changes, fenced: cx.announced.frontier.fenced };
+        self.marks.review_barred_node(cx);
+        self.marks.hold(cx, now, (marking, swap), step);
     }
 
     /// Grants leases that the witnesses have confirmed.
@@ -224,20 +235,24 @@ impl Publisher {
                 || self.marks.needs_change()
                 || self.must_save(cx, now, is_resigning))
         {
-            batch.changes = std::mem::take(&mut cx.changes);
-            batch.changes.extend(begin_era_of_service(cx, now));
-            let uptime = self.retention.poll_uptime(&cx.view).map(Change::Uptime);
-            batch.changes.extend(uptime.inspect(|change| cx.view.apply(change)));
-            let marking = self.marks.next(now, cx.view.frontier.cut.highest());
-            let (positions, leader) = (cx.finder.positions(), cx.config.process_id());
-            record::write(&mut swap, &cx.view, positions, leader, &marking, &batch.changes);
-            self.save(now, is_resigning, &mut swap);
-            if marking.disks != self.marks.stored().disks {
-                record::write_disks(&mut swap, &marking.disks);
-            }
             swap.next = Revision(expected.0 + 1);
-            batch.marking = Some((marking, swap.clone()));
+            let (marking, change, changes) = self.next_change(cx, now, is_resigning, swap.clone());
+            self.backlog.add(change.clone());
+            if record::is_commit(&changes) && self.marks.may_go_ahead(cx) {
+                reached("coordinator: offers a commit that its store lacks");
+                self.offer(cx, now, (marking, change, changes));
+            } else {
+                batch.change = Some((marking, change, changes));
+            }
         }
+        let may_lag = batch.change.is_none()
+            && cx.config.is_store_shared
+            && !is_resigning
+            && self.marks.may_keep_alone(cx);
+        let credit_bytes = may_lag.then_some(cx.config.store_bytes_per_swap);
+        let early =
+            planted("the note precedes the witnesses").then(|| self.marks.stored().edition());
+        self.backlog.fill(&mut swap, credit_bytes, self.marks.witnessed().or(early));
         if !batch.requests.is_empty() {
             batch.requests.round = self.marks.witnesses.begin_lease_round();
         }
@@ -250,9 +265,38 @@ impl Publisher {
         Some(swap)
     }
 
+    /// Fills `swap` with what has been decided since the last change.
+    fn next_change(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        is_resigning: bool,
+        mut swap: Swap,
+    ) -> (Marking, Swap, Vec<Change>) {
+        let mut changes = std::mem::take(&mut cx.changes);
+        changes.extend(begin_era_of_service(cx, now));
+        let uptime = self.retention.poll_uptime(&cx.view).map(Change::Uptime);
+        changes.extend(uptime.inspect(|change| cx.view.apply(change)));
+        let marking = self.marks.next(now, cx.view.frontier.cut.highest());
+        let (state, leader) = ((&cx.view, cx.finder.positions()), cx.config.process_id());
+        record::write(&mut swap, &mut self.deltas, state, leader, &marking, &changes);
+        self.save(now, is_resigning, &mut swap);
+        if marking.disks != self.marks.stored().disks {
+            record::write_disks(&mut swap, &marking.disks);
+        }
+        (marking, swap, changes)
+    }
+
     pub fn announce_witnessed(&mut self, cx: &mut Context, now: Time, links: &mut Links) {
+        if self.backlog.needs_swap() && self.marks.witnessed().is_some() {
+            cx.write_within(now, Duration::ZERO);
+        }
+        if !self.backlog.knows_newest() && !planted("announce before the store knows") {
+            return;
+        }
         let Some(step) = self.marks.release(cx) else { return };
         if !step.changes.is_empty() {
+            reached("coordinator: announces a change");
             cx.view.revision = step.revision;
             announce(cx, step, links);
         }

@@ -68,6 +68,7 @@ impl Rig {
             max_memory_bytes: None,
             min_checkpoint: Duration::ZERO,
             large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,
+            store_bytes_per_swap: crate::ETCD_BYTES_PER_SWAP,
             sealing_key: Default::default(),
             former_sealing_keys: Vec::new(),
             entropy: [1; 32],
@@ -195,6 +196,7 @@ impl Rig {
     /// The store takes the next swap, if one is due.
     fn swap(&mut self) {
         if self.leader.poll_swap(self.now.time).is_some() {
+            self.leader.ask_witnesses(self.now.time, &mut self.links);
             self.leader.handle_swapped(self.now.time, &mut self.links);
         }
     }
@@ -268,10 +270,9 @@ fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "open bug D78:")]
 fn what_the_witnesses_are_sent_fits_within_a_turns_limits_too() {
     let most = (start_cold(), send_everyone_the_whole_view());
-    assert!(most.0 < 10_000_000 && most.1 < 18_000_000, "open bug D78: {most:?} bytes in a turn");
+    assert!(most.0 < 10_000_000 && most.1 < 18_000_000, "{most:?} bytes in a turn");
 }
 
 /// Returns the most bytes of any turn, with those for the witnesses.

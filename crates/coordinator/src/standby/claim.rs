@@ -10,7 +10,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Edition, Join, Link, Links, Revision, Term};
 
-use crate::record::Record;
+use crate::record::{Record, may_trail};
 use crate::witnesses::{Nodes, Witnesses};
 use crate::{Contents, CoordinatorStore, StoreRequest, Swap};
 
@@ -25,6 +25,8 @@ pub(super) struct Draft {
     pub source: Contents,
     /// Other nodes that must report, since its only witness [shares the store's disk](crate::alone).
     pub must_hear: Nodes,
+    /// A change that the store knows the witnesses to have accepted, if this record lacks it.
+    pub lacks: Option<Edition>,
 }
 
 impl Draft {
@@ -109,7 +111,10 @@ impl Claim {
     /// Puts the claim's term on the draft, and gives the swap that makes the store hold it.
     pub fn seal(&mut self) -> Swap {
         let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
-        if source.revision != Revision::default() && *source != self.found {
+        let is_stored = source.revision == Revision::default() || *source == self.found;
+        if !is_stored && may_trail(&self.found, record.marking.edition()) {
+            reached("coordinator: takes the last commits from a witness");
+        } else if !is_stored {
             reached("coordinator: writes a store again that has gone back");
             tracing::warn!(
                 "the coordinator's store has been emptied or put back; writing it again from the \

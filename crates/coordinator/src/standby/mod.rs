@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
     Answer, Edition, Join, Kept, Link, Links, Mark, Revision, Term, Verdict, View,
@@ -22,7 +23,7 @@ use self::claim::{Claim, Draft};
 use self::upgrade::Origins;
 use super::alone::nodes_to_hear;
 use super::leader::Vigil;
-use super::record::{Record, contents_of};
+use super::record::{Record, ahead, contents_of};
 use super::rewind::{GivenUp, Rewound};
 use super::witnesses::{Nodes, Witnesses};
 use super::wrong_disk::{self, two_histories};
@@ -591,14 +592,14 @@ impl Standby {
             |it: &Edition| draft.is_founding() || (it.term == Term::default() && it.refutes(&own));
         self.reported.values().chain(self.evidence.marks.values()).any(is_ahead)
             || heard > draft.record.view.revision
+            || draft.lacks.is_some()
     }
 
     fn explain_claim(&mut self, now: Time) {
-        let Some(claim @ Claim { draft: Some(Draft { record, .. }), witnesses, began, .. }) =
-            &self.claim
-        else {
+        let Some(claim @ Claim { draft: Some(draft), witnesses, began, .. }) = &self.claim else {
             return;
         };
+        let Draft { record, lacks, .. } = draft;
         if now < self.rivals.until.max(self.defers_until) {
             return self.excuse = "this coordinator is a standby".to_owned();
         }
@@ -612,6 +613,13 @@ impl Standby {
                  of its store, and they may have a newer record. Start each with its own disk. If one \
                  is gone for good, start a node with its id and an empty directory. One that holds no \
                  shard may instead be deleted from the config, before this node is restarted"
+            )
+        } else if let Some(Edition { mark, .. }) = lacks {
+            format!(
+                "etcd shows that the witnesses accepted change {} (version {}), and none has given \
+                 it: {excuses}. If every disk has gone back to a snapshot, put the newest back, or \
+                 delete the store in etcd to give up what came after the snapshot",
+                mark.count, mark.highest
             )
         } else if heard > stored {
             format!(
@@ -716,6 +724,9 @@ impl Standby {
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
         let must_hear = nodes_to_hear(config, &record);
+        let lacks = ahead(contents).map_err(unusable)?.filter(|it| {
+            it.refutes(&record.marking.edition()) && !planted("a claim ignores the store's note")
+        });
         record.begin_era(config, now);
         record.open_token_key(config);
         if self.is_elsewhere {
@@ -726,7 +737,7 @@ impl Standby {
                 record.lineage.copied_by = Some(config.process_id());
             }
         }
-        Ok(Plan::Claim(Box::new(Draft { record, source, must_hear })))
+        Ok(Plan::Claim(Box::new(Draft { record, source, must_hear, lacks })))
     }
 
     /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
@@ -850,7 +861,8 @@ impl Standby {
             config.first_nodes().into_iter().find(|node| !self.evidence.joined.contains(node))
         else {
             let (record, source) = (Record::found(config), Contents::default());
-            return Ok(Plan::Claim(Box::new(Draft { record, source, must_hear: Nodes::new() })));
+            let draft = Draft { record, source, must_hear: Nodes::new(), lacks: None };
+            return Ok(Plan::Claim(Box::new(draft)));
         };
         self.excuse = format!("the cluster is new, and waits for node {node} to join");
         self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
@@ -883,9 +895,13 @@ impl Standby {
 }
 
 fn decode(contents: &Contents) -> Result<Record, String> {
-    Record::decode(contents).map_err(|reason| {
-        format!("the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it")
-    })
+    Record::decode(contents).map_err(unusable)
+}
+
+fn unusable(reason: String) -> String {
+    format!(
+        "the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it"
+    )
 }
 
 /// A rewind leaps only past what its own machine has seen, so a witness's record may be `newer` still.

@@ -23,6 +23,7 @@ mod names;
 mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -127,9 +128,9 @@ struct Peer {
     asked: Option<u64>,
     ask_at: Time,
     asked_to_confirm: u64,
-    /// The count of the last record that it was sent.
-    sent: Option<u64>,
-    /// The same, but only since this run was cleared.
+    /// The last record that it was sent.
+    sent: Option<Arc<Offer>>,
+    /// Its count, but only since this run was cleared.
     offered: Option<u64>,
     /// Whether it has yet to answer that. No other is sent meanwhile.
     is_writing: bool,
@@ -184,7 +185,21 @@ struct Offer {
     disks: DiskNames,
     revision: Revision,
     /// Each with the count at which it last changed, in that order.
-    entries: Vec<(u64, String, Bytes)>,
+    entries: Vec<(u64, Arc<str>, Bytes)>,
+}
+
+impl Offer {
+    /// For a link that last carried `sent`, so that the question grows only with what has changed.
+    fn ask_after(&self, sent: Option<&Offer>, cleared: Option<Run>) -> Ask {
+        let pairs = self.entries.iter().zip(sent.into_iter().flat_map(|it| &it.entries));
+        let same = pairs.take_while(|(new, old)| (new.0, &new.1) == (old.0, &old.1)).count();
+        let part = |(changed, name, value): &(u64, Arc<str>, Bytes)| {
+            let is_new = sent.is_none_or(|it| *changed > it.mark.count);
+            (name.to_string(), is_new.then(|| value.clone()))
+        };
+        let entries = self.entries[same..].iter().map(part).collect();
+        Ask::Accept { same, entries, mark: self.mark, revision: self.revision, cleared }
+    }
 }
 
 pub(super) struct Witnesses {
@@ -196,7 +211,7 @@ pub(super) struct Witnesses {
     /// The latest round that a run's promise has begun, and the latest that a lease has.
     check_round: u64,
     lease_round: u64,
-    offer: Option<Offer>,
+    offer: Option<Arc<Offer>>,
     /// With one copy, the nodes that have had all their shards loaded since they last joined, and may
     /// therefore accept alone.
     pub proven: Nodes,
@@ -218,14 +233,15 @@ impl Witnesses {
     /// From now on they are offered the record as `swap` leaves it, which has this marking.
     pub fn offer(&mut self, marking: &Marking, swap: Swap) {
         let (mark, disks) = (marking.mark, marking.disks.clone());
-        let mut entries = self.offer.take().map(|it| it.entries).unwrap_or_default();
+        let mut entries = self.offer.take().map(|it| it.entries.clone()).unwrap_or_default();
         let mut puts = BTreeMap::from_iter(swap.puts);
-        entries.retain(|(_, name, value)| match puts.get(name) {
-            Some(new) => new[..] == value[..] && puts.remove(name).is_some(),
-            None => !swap.deletes.contains(name),
+        entries.retain(|(_, name, value)| match puts.get(&**name) {
+            Some(new) => new[..] == value[..] && puts.remove(&**name).is_some(),
+            None => !swap.deletes.iter().any(|it| **it == **name),
         });
-        entries.extend(puts.into_iter().map(|(name, value)| (mark.count, name, value.into())));
-        self.offer = Some(Offer { mark, disks, revision: swap.next, entries });
+        entries
+            .extend(puts.into_iter().map(|(name, value)| (mark.count, name.into(), value.into())));
+        self.offer = Some(Arc::new(Offer { mark, disks, revision: swap.next, entries }));
     }
 
     /// Begins a round for the leases, and the like, that have been asked for so far.
@@ -306,7 +322,7 @@ impl Witnesses {
             return;
         } else if peer.run.replace(run).is_none_or(|known| known != run) {
             if peer.promised_by.is_some() {
-                let (sent, is_writing) = (peer.sent, peer.is_writing);
+                let (sent, is_writing) = (peer.sent.take(), peer.is_writing);
                 *peer = Peer { run: Some(run), sent, is_writing, ..Peer::default() };
                 (witness.any.accepted, witness.on_record.accepted, witness.shown) =
                     (None, None, None);
@@ -559,9 +575,8 @@ impl Witness {
         }
     }
 
-    fn ask_to_accept(&mut self, now: Time, offer: &Offer, send: &mut impl FnMut(Link, Ask)) {
-        let &Offer { mark, revision, ref entries, .. } = offer;
-        let count = Some(mark.count);
+    fn ask_to_accept(&mut self, now: Time, offer: &Arc<Offer>, send: &mut impl FnMut(Link, Ask)) {
+        let count = Some(offer.mark.count);
         let is_due = std::mem::replace(&mut self.shown, count) != count || now >= self.show_at;
         if is_due {
             let owed_for = now - *self.owing_since.get_or_insert(now);
@@ -574,12 +589,8 @@ impl Witness {
             let is_behind =
                 peer.offered != count && (peer.is_suspect || self.owing_since.is_some());
             if is_chosen && !peer.is_writing && (is_due || is_behind) {
-                let part = |(changed, name, value): &(u64, String, Bytes)| {
-                    (name.clone(), (Some(*changed) > peer.sent).then(|| value.clone()))
-                };
-                let (entries, cleared) = (entries.iter().map(part).collect(), peer.run);
-                send(link, Ask::Accept { entries, mark, revision, cleared });
-                (peer.sent, peer.offered, peer.is_writing) = (count, count, true);
+                send(link, offer.ask_after(peer.sent.as_deref(), peer.run));
+                (peer.sent, peer.offered, peer.is_writing) = (Some(offer.clone()), count, true);
                 peer.ask_at = now + SHOW_EVERY;
             }
         }

@@ -61,17 +61,21 @@ impl Plan {
             return Err(RewindError::Running(node));
         }
         let mut store = open_store(cluster)?;
-        let rewind = match store.call(StoreRequest::Read) {
+        let mut rewind = match store.call(StoreRequest::Read) {
             StoreReply::Contents(found) if found.entries.is_empty() => Err(RewindError::NoStore),
             StoreReply::Contents(found) => Rewind::of(found).map_err(RewindError::Store),
             other => Err(failure(other)),
         }?;
-        let mark = rewind.mark();
         let open = |&node: &NodeId| (node, Arc::new(cluster.data_dir(node)) as Arc<dyn Volume>);
         let candidates = possible_owners(cluster);
         // A mark counts whoever's disk it is on. Each directory is unlocked before the next is opened.
-        let marks = candidates.values().flatten().map(open);
-        let marks = marks.flat_map(|(_, disk)| MarkFile::new(disk, 0, Incarnation(0)).traces());
+        let files = || {
+            let disks = candidates.values().flatten().map(open);
+            disks.map(|(_, disk)| MarkFile::new(disk, 0, Incarnation(0)))
+        };
+        files().filter_map(|it| it.record()).for_each(|kept| rewind.catch_up(&kept));
+        let (mark, marks) =
+            (rewind.mark(), files().flat_map(|it| it.traces()).chain(rewind.lacks()));
         let marks: Vec<_> = marks.filter(|it| it.cluster == mark.cluster).collect();
         let seen = marks.iter().copied().max_by_key(Mark::age_order);
         let seen_at = marks.iter().map(|it| it.at).max().unwrap_or(mark.at);

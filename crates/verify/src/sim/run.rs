@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_coordinator::ETCD_BYTES_PER_SWAP;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_gateway::Port;
@@ -57,6 +58,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
     let mut shape = Shape {
         is_large: seed % LARGE_CLUSTER_EVERY == LARGE_CLUSTER_EVERY - 1,
         min_checkpoint: Duration::from_secs(if seed % LARGE_CLUSTER_EVERY == 1 { 3600 } else { 0 }),
+        store_bytes_per_swap: if seed % 3 == 2 { 30 } else { ETCD_BYTES_PER_SWAP },
         on_crash: campaign.on_crash,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),

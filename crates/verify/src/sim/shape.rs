@@ -44,6 +44,8 @@ pub struct Shape {
     // it on, and so should a story about relays.
     /// Whether it is run as a large cluster is, with level cuts, and relays if it has two nodes.
     pub is_large: bool,
+    /// One seed in three has so few that its small commits are too heavy for a shared store.
+    pub store_bytes_per_swap: usize,
     // This tests that moves respect a memory limit
     // (journal/bug-D36-a-cut-fills-the-other-nodes.md). No gain was measured. It is off as
     // `max_memory` is. Set it in a story about room for moves.
@@ -122,6 +124,7 @@ impl Shape {
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
             is_large: false,
+            store_bytes_per_swap: tidemark_coordinator::ETCD_BYTES_PER_SWAP,
             room_for_moves: None,
             min_checkpoint: Duration::ZERO,
             length: dice.millis(1000..8000),

@@ -43,6 +43,7 @@ mod compaction;
 mod demand;
 mod dying_workers;
 mod full_shard;
+mod lagging_store;
 mod long_jobs;
 mod named_disks;
 mod old_store;
@@ -121,6 +122,7 @@ mod planted {
         a_halted_session_that_goes_on_is_caught: "go on after a halt",
         an_uncommitted_answer_to_a_stock_client_is_caught: "answer from memory before SESSION BEGIN",
         a_repeated_write_called_not_run_is_caught: "call a repeated write not run",
+        deltas_that_outlive_their_base_are_caught: "deltas outlive their base",
         an_old_store_claimed_unchecked_is_caught: "trust any store",
         a_durable_reply_before_its_commit_is_caught: "answer before the commit",
         a_durable_read_of_an_uncommitted_change_is_caught: "overlook a sealed change",

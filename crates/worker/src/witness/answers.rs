@@ -73,7 +73,12 @@ impl MarkFile {
     /// The newest edition that the node has any trace of.
     pub fn newest(&self) -> Option<Edition> {
         let noted = Slots::read(&*self.volume).ok()?.of_node().accepted;
-        noted.or_else(|| Some(Found::read(&*self.volume).ok()?.newest?.edition))
+        noted.or_else(|| Some(self.record()?.edition))
+    }
+
+    /// The newest that the node can give.
+    pub fn record(&self) -> Option<Kept> {
+        Found::read(&*self.volume).ok()?.newest
     }
 
     /// A file that cannot be read counts as none. Each answer reads it again.
@@ -86,7 +91,7 @@ impl MarkFile {
     /// The marks of the newest note and of the newest record. An earlier release writes only notes,
     /// so the record may be further on, in a history that was backed out.
     pub fn traces(&self) -> Vec<Mark> {
-        let recorded = Found::read(&*self.volume).ok().and_then(|it| Some(it.newest?.edition));
+        let recorded = self.record().map(|it| it.edition);
         self.newest().into_iter().chain(recorded).map(|edition| edition.mark).collect()
     }
 

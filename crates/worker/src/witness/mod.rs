@@ -6,6 +6,7 @@
 //! sync. They answer with a [`MarkFile`], which is made of `slots`, `records` and `stamps`.
 
 mod answers;
+mod image;
 mod records;
 mod slots;
 mod stamps;
@@ -62,7 +63,7 @@ pub(super) struct Witness {
     /// The record that is being written.
     offered: Option<Edition>,
     /// The entries of the last record on each link.
-    entries: BTreeMap<Link, BTreeMap<String, Bytes>>,
+    entries: BTreeMap<Link, Vec<(String, Bytes)>>,
 }
 
 impl Witness {
@@ -75,16 +76,16 @@ impl Witness {
     fn complete(
         &mut self,
         link: Link,
+        same: usize,
         entries: Vec<(String, Option<Bytes>)>,
     ) -> Option<Vec<(String, Bytes)>> {
         let last = self.entries.entry(link).or_default();
-        let fill = |(name, value): (String, Option<Bytes>)| {
-            let value = value.or_else(|| last.get(&name).cloned())?;
-            Some((name, value))
-        };
-        let whole: Vec<_> = entries.into_iter().map(fill).collect::<Option<_>>()?;
-        *last = whole.iter().cloned().collect();
-        Some(whole)
+        let mut rest: BTreeMap<_, _> = (same <= last.len()).then(|| last.drain(same..))?.collect();
+        for (name, value) in entries {
+            let value = value.or_else(|| rest.remove(&name))?;
+            last.push((name, value));
+        }
+        Some(last.clone())
     }
 
     /// Returns false if the record leaves out a value that was never sent. The link must then be closed.
@@ -95,8 +96,8 @@ impl Witness {
             Ask::Report { known } => Job::Report { known },
             Ask::Promise => Job::Promise,
             Ask::Stamp { from, to, highest } => Job::Stamp { from, to, highest },
-            Ask::Accept { entries, mark, revision, cleared } => {
-                let Some(entries) = self.complete(link, entries) else {
+            Ask::Accept { same, entries, mark, revision, cleared } => {
+                let Some(entries) = self.complete(link, same, entries) else {
                     return false;
                 };
                 let record = Kept { entries, edition: Edition { term, mark }, revision };

@@ -2,6 +2,8 @@
 //!
 //! It writes the two in turn, so that a torn write leaves the record before. Each is overwritten in
 //! place, from the first sector that differs. It is made with room to grow, for when the disk is full.
+//! A file is read back before each write, so that damage is mended. A large one is read back only now
+//! and then, so that a commit's cost does not grow with the record.
 //!
 //! After the record come the ids of the marks that a release from before there were terms had left on
 //! the disk by then. That release leaves these files alone, so any other mark of its own came later.
@@ -11,10 +13,13 @@ use std::io::{self, ErrorKind};
 use tidemark_log::{SECTOR_BYTES, Volume};
 use tidemark_proto::{Kept, Mark, Term};
 
+use super::image::{self, Image};
 use super::slots::{BareIds, Slots, read_file};
-use super::{decode, encode, split};
+use super::{decode, encode};
 
 pub const RECORD_PREFIX: &str = "record.";
+/// How much of a file is read back for each write, on average.
+const CHECKED_BYTES: usize = 64 << 10;
 
 /// One reading of all of a node's files.
 pub(super) struct Found {
@@ -33,7 +38,7 @@ impl Found {
         for (name, _) in volume.dir("").list()? {
             let Some(suffix) = name.strip_prefix(RECORD_PREFIX) else { continue };
             let bytes = read_file(volume, &name)?.unwrap_or_default();
-            let Some((record, rest)) = split::<Kept>(&bytes) else {
+            let Some((record, rest)) = image::split(&bytes) else {
                 found.are_intact = false;
                 continue;
             };
@@ -59,12 +64,22 @@ impl Found {
     }
 }
 
+/// What this process knows of a file whose last write it has synced. What a read gives of any other
+/// may be only in the page cache.
+#[derive(Clone, Copy)]
+struct Synced {
+    file_bytes: usize,
+    /// How much of the image it begins with.
+    same_bytes: usize,
+    /// How often it has been written since it was read back.
+    writes: usize,
+}
+
 /// One worker's two files.
 pub(super) struct Records {
     names: [String; 2],
-    /// Whether this process's last write to each was synced. If not, what a read gives may be only in
-    /// the page cache.
-    is_synced: [bool; 2],
+    synced: [Option<Synced>; 2],
+    image: Image,
     /// The one to write next.
     next: usize,
     /// What this process last synced.
@@ -77,62 +92,93 @@ pub(super) struct Records {
 impl Records {
     pub fn new(worker_index: u16) -> Records {
         let names = [0, 1].map(|turn| format!("{RECORD_PREFIX}{worker_index}.{turn}"));
-        Records { names, is_synced: [false; 2], next: 0, last: None, bare_ids: BareIds::new() }
+        let (synced, image, bare_ids) = Default::default();
+        Records { names, synced, image, next: 0, last: None, bare_ids }
     }
 
     /// Returns once `record` is durable. If it is already, this only reads it back.
     pub fn keep(&mut self, volume: &dyn Volume, record: Kept) -> io::Result<()> {
-        let bytes = [encode(&record), encode(&self.bare_ids)].concat();
+        let same_bytes = self.image.update(&record, &encode(&self.bare_ids));
+        for it in self.synced.iter_mut().flatten() {
+            it.same_bytes = it.same_bytes.min(same_bytes);
+        }
         if self.last.is_none() {
-            self.take_over(volume, &bytes)?;
+            self.take_over(volume)?;
         } else if self.last.as_ref().is_some_and(|last| last.edition == record.edition) {
             let found = read_file(volume, &self.names[1 - self.next])?;
-            if found.is_some_and(|found| found.starts_with(&bytes)) {
+            if found.is_some_and(|found| found.starts_with(self.image.bytes())) {
                 return Ok(());
             }
             // Whatever harmed one file may have harmed both.
-            self.write(volume, 1 - self.next, &bytes)?;
+            self.synced.iter_mut().flatten().for_each(|it| it.same_bytes = 0);
+            self.write(volume, 1 - self.next)?;
         }
-        self.write(volume, self.next, &bytes)?;
+        self.write(volume, self.next)?;
         (self.next, self.last) = (1 - self.next, Some(record));
         Ok(())
     }
 
     /// Syncs the newer file before the other is touched, since its writer may have died first. If
-    /// neither is intact, one is made with `otherwise`.
-    fn take_over(&mut self, volume: &dyn Volume, otherwise: &[u8]) -> io::Result<()> {
+    /// neither is intact, one is made with the image.
+    fn take_over(&mut self, volume: &dyn Volume) -> io::Result<()> {
         let mut intact = Vec::new();
         for (turn, name) in self.names.iter().enumerate() {
-            let record = read_file(volume, name)?.and_then(|bytes| decode::<Kept>(&bytes));
-            intact.extend(record.map(|record| (turn, record)));
-        }
-        let newer = intact.into_iter().max_by_key(|(_, record)| record.edition.age_order());
-        let (turn, bytes) = newer.map_or((0, otherwise.to_vec()), |(at, it)| (at, encode(&it)));
-        self.next = 1 - turn;
-        self.write(volume, turn, &bytes)
-    }
-
-    fn write(&mut self, volume: &dyn Volume, turn: usize, bytes: &[u8]) -> io::Result<()> {
-        let (name, was_synced) = (&self.names[turn], std::mem::take(&mut self.is_synced[turn]));
-        let found = read_file(volume, name)?;
-        if found.is_none() {
-            volume.dir("").remove(name)?;
-        }
-        let found = found.unwrap_or_default();
-        let sectors = bytes.chunks_exact(SECTOR_BYTES).zip(found.chunks(SECTOR_BYTES));
-        let from = SECTOR_BYTES * sectors.take_while(|(new, old)| was_synced && new == old).count();
-        let mut rest = bytes[from..].to_vec();
-        // It grows well before it must, since the disk may be full by then.
-        if bytes.len() + bytes.len() / 2 > found.len() {
-            rest.resize((2 * bytes.len() + SECTOR_BYTES).next_multiple_of(SECTOR_BYTES) - from, 0);
-        }
-        match volume.overwrite(name, from, &rest) {
-            Err(error) if error.kind() == ErrorKind::StorageFull => {
-                volume.overwrite(name, from, &bytes[from..])
+            let mut bytes = read_file(volume, name)?.unwrap_or_default();
+            if let Some((age, rest)) =
+                image::split(&bytes).map(|(it, rest)| (it.edition.age_order(), rest.len()))
+            {
+                bytes.truncate(bytes.len() - rest);
+                intact.push((age, turn, bytes));
             }
-            result => result,
-        }?;
-        self.is_synced[turn] = true;
+        }
+        let newer = intact.into_iter().max();
+        let (_, turn, bytes) =
+            newer.unwrap_or((Default::default(), 0, self.image.bytes().to_vec()));
+        (self.next, self.synced) = (1 - turn, [None; 2]);
+        let synced = write(volume, &self.names[turn], None, &bytes)?;
+        self.synced[turn] = Some(Synced { same_bytes: 0, ..synced });
         Ok(())
     }
+
+    fn write(&mut self, volume: &dyn Volume, turn: usize) -> io::Result<()> {
+        let known = self.synced[turn].take();
+        self.synced[turn] = Some(write(volume, &self.names[turn], known, self.image.bytes())?);
+        Ok(())
+    }
+}
+
+fn write(
+    volume: &dyn Volume,
+    name: &str,
+    known: Option<Synced>,
+    bytes: &[u8],
+) -> io::Result<Synced> {
+    let is_trusted =
+        |it: &Synced| it.same_bytes > 0 && (it.writes + 1) * CHECKED_BYTES < bytes.len();
+    let Synced { file_bytes, same_bytes, writes } = match known.filter(is_trusted) {
+        Some(trusted) => trusted,
+        None => {
+            let found = read_file(volume, name)?;
+            if found.is_none() {
+                volume.dir("").remove(name)?;
+            }
+            let found = found.unwrap_or_default();
+            let sectors = bytes.chunks_exact(SECTOR_BYTES).zip(found.chunks(SECTOR_BYTES));
+            let same = sectors.take_while(|(new, old)| known.is_some() && new == old).count();
+            Synced { file_bytes: found.len(), same_bytes: same * SECTOR_BYTES, writes: 0 }
+        }
+    };
+    let from = same_bytes - same_bytes % SECTOR_BYTES;
+    let mut rest = bytes[from..].to_vec();
+    // It grows well before it must, since the disk may be full by then. Deltas may double a record.
+    if 2 * bytes.len() + bytes.len() / 2 > file_bytes {
+        rest.resize((3 * bytes.len() + SECTOR_BYTES).next_multiple_of(SECTOR_BYTES) - from, 0);
+    }
+    let end = match volume.overwrite(name, from, &rest) {
+        Err(error) if error.kind() == ErrorKind::StorageFull => {
+            volume.overwrite(name, from, &bytes[from..]).map(|()| bytes.len())
+        }
+        result => result.map(|()| from + rest.len()),
+    }?;
+    Ok(Synced { file_bytes: file_bytes.max(end), same_bytes: bytes.len(), writes: writes + 1 })
 }

@@ -152,6 +152,29 @@ fn a_worker_whose_files_are_deleted_is_suspect_and_writes_them_again() {
 }
 
 #[test]
+fn a_large_record_reads_back_whole_as_entries_come_and_go_and_its_damage_is_mended() {
+    let disk = &MemDisk::new();
+    let witness = Witness::start(disk, 0);
+    witness.accept(edition(1, 1));
+    let mut entries = vec![("old".to_owned(), Bytes::from(vec![1; 300_000]))];
+    for count in 2..260 {
+        entries.push((count.to_string(), vec![count as u8; 100].into()));
+        match count {
+            100 => drop(entries.remove(50)),
+            150 => entries.truncate(20),
+            200 => [0, 1].into_iter().for_each(|turn| {
+                disk.overwrite(&format!("record.0.{turn}"), 1000, &[0x5a]).unwrap();
+            }),
+            _ => {}
+        }
+        let record = Kept { entries: entries.clone(), ..record(edition(1, count)) };
+        let job = Job::Accept { record: record.clone(), cleared: None };
+        assert_eq!(witness.ask(term(1), job).answer, Answer::Accepted(count));
+        assert!(witness.0.record() == Some(record) || (200..210).contains(&count), "{count}");
+    }
+}
+
+#[test]
 fn a_witness_goes_on_when_its_disk_is_full() {
     let disk = &MemDisk::new();
     Witness::start(disk, 0).accept(edition(1, 1));

@@ -34,7 +34,7 @@ fn end(world: &mut World) -> Result<(), String> {
 }
 
 /// It stops at once if so. It works only under `guards_against`.
-fn leads_within(world: &mut World, millis: u64) -> bool {
+pub(super) fn leads_within(world: &mut World, millis: u64) -> bool {
     let before = probe::times_reached(LEADS);
     (0..millis).any(|_| {
         play(world, 1);
@@ -177,7 +177,7 @@ fn start_a_snapshot_without_the_store(seed: u64) -> Result<(), String> {
 }
 
 /// Gives the disks that were taken out.
-fn restart_on(world: &mut World, mut disks: Vec<DiskImage>) -> Vec<DiskImage> {
+pub(super) fn restart_on(world: &mut World, mut disks: Vec<DiskImage>) -> Vec<DiskImage> {
     for (host, disk) in disks.iter_mut().enumerate() {
         world.power_off(host);
         let machine = &world.env.machines[host];

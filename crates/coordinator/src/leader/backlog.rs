@@ -1,0 +1,101 @@
+//! When the store gets each change. No change is announced before the store knows of it.
+//!
+//! | Change | Order |
+//! | --- | --- |
+//! | Of the layout, the world-line or the witnesses | The store, and then the witnesses |
+//! | A commit | Both at once, which saves a sync |
+//! | A commit that is too heavy for etcd | The witnesses, and then only its edition to the store |
+//!
+//! etcd keeps its last 100,000 writes in memory, so each swap earns a few kB of *credit*, and the
+//! commits that wait in the *backlog* are written together once that covers them. Until then the store
+//! has an older record, and a note that the witnesses are *ahead*. No claim takes a record from before
+//! that note, so etcd still shows if every disk has gone back. The note must follow the witnesses, or
+//! a blackout could leave one that no disk can meet. `models/lagging_store.py` searches these rules.
+
+use std::collections::BTreeMap;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_proto::Edition;
+
+use crate::{Swap, record};
+
+/// Enough for the positions of the most shards that a cluster can have, with their deltas.
+const MAX_CREDIT_BYTES: usize = 2 << 20;
+
+/// How far the store is with the newest change.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Progress {
+    Untold,
+    Writing,
+    #[default]
+    Told,
+}
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// What the store lacks. `None` is a deletion.
+    entries: BTreeMap<String, Option<Vec<u8>>>,
+    credit_bytes: usize,
+    has_note: bool,
+    progress: Progress,
+}
+
+impl Backlog {
+    /// Takes a new change. No swap may be out.
+    pub fn add(&mut self, change: Swap) {
+        self.entries.extend(change.deletes.into_iter().map(|name| (name, None)));
+        self.entries.extend(change.puts.into_iter().map(|(name, value)| (name, Some(value))));
+        self.progress = Progress::Untold;
+    }
+
+    pub fn knows_newest(&self) -> bool {
+        self.progress == Progress::Told
+    }
+
+    /// Whether it takes another swap to tell the store of the newest change.
+    pub fn needs_swap(&self) -> bool {
+        self.progress == Progress::Untold
+    }
+
+    /// Fills a swap, which earns `credit_bytes`. With `None`, the store must get all that it lacks.
+    /// `witnessed` is the newest change, if the witnesses have it.
+    pub fn fill(
+        &mut self,
+        swap: &mut Swap,
+        credit_bytes: Option<usize>,
+        witnessed: Option<Edition>,
+    ) {
+        self.credit_bytes = MAX_CREDIT_BYTES.min(self.credit_bytes + credit_bytes.unwrap_or(0));
+        let bytes: usize = self.entries.values().flatten().map(Vec::len).sum();
+        if credit_bytes.is_none() || bytes <= self.credit_bytes {
+            self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
+            for (name, value) in std::mem::take(&mut self.entries) {
+                match value {
+                    Some(value) => swap.puts.push((name, value)),
+                    None => swap.deletes.push(name),
+                }
+            }
+            if std::mem::take(&mut self.has_note) {
+                reached("coordinator: brings its store level with the witnesses");
+                record::write_ahead(swap, None);
+            }
+        } else if let Some(edition) = witnessed.filter(|_| self.needs_swap()) {
+            reached("coordinator: tells its store only that the witnesses are ahead");
+            self.has_note = true;
+            if !planted("the store lags with no note") {
+                record::write_ahead(swap, Some(edition));
+            }
+        } else {
+            return;
+        }
+        if self.needs_swap() {
+            self.progress = Progress::Writing;
+        }
+    }
+
+    pub fn handle_swapped(&mut self) {
+        if self.progress == Progress::Writing {
+            self.progress = Progress::Told;
+        }
+    }
+}
