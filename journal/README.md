@@ -163,6 +163,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 207 | [Merging the worker, the log and the receipts](207-merging-the-worker.md) |
 | 212 | [An independent check of the promises, and of the new commands](212-promises-and-new-commands.md) |
 | 210 | [Bringing back the clients' speed](210-the-clients-speed.md) |
+| 211 | [Zones, copy groups, and two machines at once](211-zones-and-two-machines.md) |
 | 213 | [The speed of the merged tree](213-the-speed-of-the-merged-tree.md) |
 | 214 | [What the full run found in the merged tree](214-what-the-full-run-found.md) |
 | 215 | [A test that raced, and the time that the checks take](215-a-test-that-raced.md) |

@@ -83,6 +83,7 @@ fn worker() -> Worker {
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address: address(Process::Worker), incarnation: Incarnation(1) },
         node_workers: 1,
+        zone: None,
         supervisor: Incarnation(0),
         dead: Vec::new(),
         coordinators: vec![address(Process::Coordinator)],

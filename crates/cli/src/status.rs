@@ -38,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "{}", headline(report))?;
     chains(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    zones(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     for problem in &report.problems {
         writeln!(out, "  ! {problem}")?;
     }
@@ -74,6 +75,17 @@ fn chains(report: &Report) -> Option<String> {
         line += &format!(", {failed} with a failed step (the workers' logs have them)");
     }
     (begun > 0).then_some(line)
+}
+
+fn zones(report: &Report) -> Option<String> {
+    let sizes =
+        report.zones().into_iter().map(|(zone, nodes)| format!("{} in {zone}", nodes.len()));
+    let mut line = format!("nodes by zone: {}", sizes.reduce(|all, it| format!("{all}, {it}"))?);
+    let unspread = report.unspread().len();
+    if unspread > 0 {
+        line += &format!("; {unspread} shards have too many of their copies in one zone");
+    }
+    Some(line)
 }
 
 pub fn headline(report: &Report) -> String {

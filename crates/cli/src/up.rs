@@ -20,6 +20,12 @@ pub struct Args {
     /// Stand-ins for machines, from 127.0.0.10 up [default: 1, or 3 with --copies 2]
     #[arg(long, value_name = "M")]
     nodes: Option<usize>,
+    // Zones are off as they are in a config (journal/211-zones-and-two-machines.md). Set this to
+    // rehearse the loss of one.
+    /// Node i of M is in zone i*Z/M, and a shard's copies lie in different zones [default: as it was
+    /// last time, or none]
+    #[arg(long, value_name = "Z")]
+    zones: Option<usize>,
     /// Shard-serving processes in all [default: as it was last time, or one for every two cores]
     #[arg(long, value_name = "W")]
     workers: Option<usize>,
@@ -71,7 +77,7 @@ struct SecurityArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, port, shards, nodes, workers, copies, etcd, tuning, security } = args;
+    let Args { dir, port, shards, nodes, zones, workers, copies, etcd, tuning, security } = args;
     let SecurityArgs { password_file, acl_file, tls_ca, tls_cert, tls_key } = security;
     let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
     let options = UpOptions {
@@ -79,6 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         port,
         shards,
         nodes,
+        zones,
         workers,
         copies,
         etcd,

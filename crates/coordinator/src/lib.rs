@@ -13,6 +13,7 @@
 mod abdications;
 mod alone;
 mod colleagues;
+mod domains;
 mod fallback;
 mod leader;
 mod log_checks;

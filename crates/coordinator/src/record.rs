@@ -12,12 +12,13 @@ use tidemark_dpr::{
     ClusterId, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
 };
 use tidemark_proto::{
-    Change, Copies, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement,
-    Revision, Settings, Term, TokenKey, Uptime, View,
+    Change, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement, Revision,
+    Settings, Term, TokenKey, Uptime, View,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) use self::deltas::Deltas;
+use super::domains::Domains;
 use super::lost::LostOperations;
 use super::rewind::{GivenUp, Rewound};
 use super::sealing::SealedKey;
@@ -70,6 +71,8 @@ const STREAMS: &str = "streams";
 const LEADER_ADDRESS: &str = "leader-address";
 /// Only a shared store has this, while it lacks commits that the witnesses have.
 const AHEAD: &str = "witnesses-ahead";
+/// A store from before there were zones lacks this.
+const ZONES: &str = "zones";
 /// Only 496776a wrote these, and a claim deletes them.
 const RETIRED: [&str; 2] = ["store-node", "passed-over"];
 const RECOVERY_PREFIX: &str = "recovery/";
@@ -179,17 +182,14 @@ impl CoordinatorConfig {
 }
 
 impl Record {
-    /// A new cluster. Each founder gets a run of shards, whose copies are spread over the others.
+    /// A new cluster. Each founder gets a run of shards, whose copies are spread over its group.
     pub fn found(config: &CoordinatorConfig) -> Record {
         let (shards, founders) = (config.settings.shards, config.founders.len());
-        let place = |shard: ShardId| {
-            let owner = shard.index() * founders.min(shards) / shards;
-            let others =
-                (0..founders - 1).map(|step| owner + 1 + (shard.index() + step) % (founders - 1));
-            let nodes = std::iter::once(owner).chain(others).take(config.settings.full_copies());
-            let copies: Copies = nodes.map(|node| NodeId((node % founders) as u16)).collect();
-            Placement::new(copies, Phase::Loading(Position::default()))
-        };
+        let domains = Domains::of((0..founders as u16).map(NodeId), &config.site.zones);
+        let owners =
+            (0..shards).map(|shard| NodeId((shard * founders.min(shards) / shards) as u16));
+        let copies = domains.first_copies(owners, config.settings.full_copies());
+        let place = |copies| Placement::new(copies, Phase::Loading(Position::default()));
         let node =
             |&workers: &u16| Node { workers: vec![None; workers.into()], is_draining: false };
         let nodes = (0..).map(NodeId).zip(config.founders.iter().map(node)).collect();
@@ -198,11 +198,12 @@ impl Record {
             cluster: ClusterId(config.derive_id("tidemark cluster id")),
             token_key: config.token_key(),
             settings: config.settings.clone(),
-            layout: Layout { founders, nodes, shards: ShardId::all(shards).map(place).collect() },
+            layout: Layout { founders, nodes, shards: copies.into_iter().map(place).collect() },
             frontier: Frontier::new(shards),
             restore: None,
             restored: None,
             streams: Default::default(),
+            zones: config.site.zones.clone(),
             eras: Default::default(),
             uptime: Uptime::default(),
         };
@@ -258,6 +259,8 @@ impl Record {
         let uptime = if has_uptime { read(contents, UPTIME)? } else { Uptime::default() };
         let has_streams = contents.entries.contains_key(STREAMS);
         let streams = if has_streams { read(contents, STREAMS)? } else { BTreeMap::new() };
+        let has_zones = contents.entries.contains_key(ZONES);
+        let zones = if has_zones { read(contents, ZONES)? } else { Default::default() };
         let revision = contents.revision;
         let view = View {
             revision,
@@ -271,6 +274,7 @@ impl Record {
             eras,
             uptime,
             streams,
+            zones,
         };
         let has_mark = contents.entries.contains_key(MARK);
         let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
@@ -402,6 +406,7 @@ impl Record {
             entry(MARK, marking),
             entry(ERAS, &view.eras),
             entry(UPTIME, &view.uptime),
+            entry(ZONES, &view.zones),
             entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
             entry(TERM, &marking.term),
             entry(DISKS, &marking.disks),
@@ -460,6 +465,9 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::Streams(_))) {
         swap.puts.push(entry(STREAMS, &view.streams));
     }
+    if changes.iter().any(|change| matches!(change, Change::Zone(..))) {
+        swap.puts.push(entry(ZONES, &view.zones));
+    }
     for change in changes {
         match change {
             Change::RolledBack(ended, recovery) => {
@@ -472,6 +480,7 @@ pub(super) fn write(
             | Change::Node(..)
             | Change::Shard(..)
             | Change::Streams(_)
+            | Change::Zone(..)
             | Change::Restore(_)
             | Change::Restored(_) => {}
         }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use tidemark_dpr::NodeId;
-use tidemark_proto::{Layout, Member, WorkerId};
+use tidemark_proto::{Layout, Member, WorkerId, Zones};
 
 /// Where this coordinator's config says that the cluster runs. The default trusts every address.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,8 @@ pub struct Site {
     pub address: Option<SocketAddr>,
     /// Whether this node's disk is a copy of one that ran at another address.
     pub is_copy: bool,
+    /// For a new cluster. Later each node names its own zone as it joins.
+    pub zones: Zones,
 }
 
 impl Site {

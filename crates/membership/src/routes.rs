@@ -1,8 +1,10 @@
 //! Which nodes relay, and for whom. Each worker works it out from its config, and they need not agree.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use tidemark_proto::WorkerId;
+use tidemark_dpr::NodeId;
+use tidemark_proto::{WorkerId, Zones};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// With fewer, losing one would leave no other.
@@ -23,17 +25,20 @@ pub fn choose_nodes<N: Copy>(
 }
 
 /// The order in which a worker tries the relays. Each has its own, so that the workers of a relay
-/// that is lost scatter over the rest.
-pub fn order_for(worker: WorkerId, mut relays: Vec<SocketAddr>) -> Vec<SocketAddr> {
-    relays.sort_by_cached_key(|relay| xxh3_64(format!("{worker} {relay}").as_bytes()));
-    relays
+/// that is lost scatter over the rest. Zones take turns in it, so that the next is outside a lost zone.
+pub fn order_for(
+    worker: WorkerId,
+    relays: &BTreeMap<NodeId, SocketAddr>,
+    zones: &Zones,
+) -> Vec<SocketAddr> {
+    let mut nodes: Vec<NodeId> = relays.keys().copied().collect();
+    nodes.sort_by_cached_key(|node| xxh3_64(format!("{worker} {}", relays[node]).as_bytes()));
+    zones.in_turns(nodes.into_iter()).into_iter().map(|(_, node)| relays[&node]).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
-
-    use tidemark_dpr::NodeId;
+    use std::collections::BTreeSet;
 
     use super::*;
 
@@ -41,10 +46,10 @@ mod tests {
     fn a_thousand_workers_share_the_relays_and_scatter_when_one_is_lost() {
         let nodes = choose_nodes(&(0..1024).collect::<Vec<u16>>(), |node| node < 3, 1024);
         assert!(nodes.len() == 32 && nodes.iter().all(|&node| node >= 3));
-        let relays: Vec<_> = nodes.iter().map(|&port| ([10, 0, 0, 1], port).into()).collect();
+        let relays = nodes.iter().map(|&it| (NodeId(it), ([10, 0, 0, 1], it).into())).collect();
         let mut seconds = BTreeMap::<_, Vec<_>>::new();
         for node in (0..1024).map(NodeId) {
-            let order = order_for(WorkerId { node, index: 0 }, relays.clone());
+            let order = order_for(WorkerId { node, index: 0 }, &relays, &Zones::default());
             seconds.entry(order[0]).or_default().push(order[1]);
         }
         for next in seconds.values() {

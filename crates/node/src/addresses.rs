@@ -22,8 +22,9 @@ impl Addresses {
     /// own, so that a slow name server never delays a worker's restart.
     pub fn follow(cluster: Arc<Cluster>, own: &[NodeId]) -> io::Result<Addresses> {
         let config = &cluster.config;
+        let coordinators = config.coordinators();
         let named: Vec<_> = (config.nodes.iter())
-            .filter(|node| config.runs_coordinator(node) && !own.contains(&node.id))
+            .filter(|node| coordinators.contains(&node.id) && !own.contains(&node.id))
             .filter(|node| node.address.parse::<IpAddr>().is_err())
             .cloned()
             .collect();
@@ -47,7 +48,7 @@ impl Addresses {
     /// A name that does not resolve keeps its last address.
     fn refresh(&self, node: &NodeConfig) {
         let mut cluster = self.cluster();
-        let Ok(machine) = Machine::resolve(&cluster.config, node) else { return };
+        let Ok(machine) = Machine::resolve(&cluster.config, node, true) else { return };
         let ip = machine.ip;
         if cluster.machines.get(&node.id).is_none_or(|known| known.ip != ip) {
             Arc::make_mut(&mut cluster).machines.insert(node.id, machine);

@@ -131,7 +131,7 @@ fn serve_shards(
     if let Some(bytes) = knobs.max_uncommitted_bytes {
         tuning.max_uncommitted_bytes = bytes.0 as usize;
     }
-    let (worker, relays) = (WorkerId { node: orders.node, index }, cluster.relays());
+    let worker = WorkerId { node: orders.node, index };
     if let Some(listen) = cluster.relay_listener(orders.node, orders.role) {
         let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
         spawn_relay(relay, listen, machine.ip, machine.source_ip(), &cluster.security())?;
@@ -154,6 +154,7 @@ fn serve_shards(
     Ok(worker::run(WorkerOptions {
         worker,
         node_workers: machine.workers,
+        zone: machine.zone.clone(),
         supervisor: machine.lock.into(),
         incarnation: orders.incarnation,
         dead: orders.dead,
@@ -162,7 +163,7 @@ fn serve_shards(
         advertise: machine.address(orders.role),
         source_ip: machine.source_ip(),
         coordinators: cluster.coordinators(),
-        relays: tidemark_membership::order_for(worker, relays),
+        relays: cluster.relays_for(worker),
         lease: cluster.config.settings().lease,
         dir: cluster.data_dir(orders.node),
         security: cluster.security(),
@@ -201,6 +202,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
                 .collect(),
             address: Some(machine.address(Role::Coordinator)),
             is_copy: machine.is_copy,
+            zones: config.zones(),
         },
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),

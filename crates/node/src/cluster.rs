@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_coordinator::SealingKey;
 use tidemark_dpr::NodeId;
 use tidemark_gateway::{Port, Ports};
+use tidemark_proto::{WorkerId, Zone};
 use tidemark_runtime::Security;
 
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
@@ -37,6 +38,7 @@ pub struct Machine {
     pub dir: PathBuf,
     pub data_dir: PathBuf,
     pub runs_coordinator: bool,
+    pub zone: Option<Zone>,
     /// Names this run of the node, whose workers share the lock on `data_dir`.
     pub(super) lock: LockId,
     /// Whether `data_dir` is a copy of one that ran at another address. Known only to its own node.
@@ -48,7 +50,11 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub(crate) fn resolve(config: &Config, node: &NodeConfig) -> Result<Machine, NodeError> {
+    pub(crate) fn resolve(
+        config: &Config,
+        node: &NodeConfig,
+        runs_coordinator: bool,
+    ) -> Result<Machine, NodeError> {
         let ip = resolve(&node.address)?;
         require(
             !ip.is_unspecified(),
@@ -63,7 +69,8 @@ impl Machine {
             workers: node.workers.unwrap_or(config.workers),
             data_dir: node.data_dir.clone().unwrap_or(dir.join(format!("node-{}", node.id))),
             dir,
-            runs_coordinator: config.runs_coordinator(node),
+            runs_coordinator,
+            zone: node.zone.clone(),
             lock: LockId::random(),
             is_copy: false,
             mount: Mount::default(),
@@ -119,14 +126,16 @@ impl Cluster {
     pub fn new(config: Config) -> Result<Cluster, NodeError> {
         config.validate()?;
         let (mut machines, mut unresolved_coordinator) = (BTreeMap::new(), None);
+        let coordinators = config.coordinators();
         for node in &config.nodes {
-            match Machine::resolve(&config, node) {
+            let runs_coordinator = coordinators.contains(&node.id);
+            match Machine::resolve(&config, node, runs_coordinator) {
                 Ok(machine) => drop(machines.insert(node.id, machine)),
                 // A dead machine's name may be gone, and must not keep the others from starting.
                 // If it comes back, its coordinator introduces itself.
                 Err(error @ NodeError::Resolve { .. }) => {
                     tracing::warn!("node {}: {error}", node.id);
-                    if config.runs_coordinator(node) {
+                    if runs_coordinator {
                         unresolved_coordinator = Some(error);
                     }
                 }
@@ -200,19 +209,26 @@ impl Cluster {
         machines.map(|machine| machine.address(Role::Coordinator)).collect()
     }
 
-    /// The relays that workers use. A small cluster has none.
-    pub fn relays(&self) -> Vec<SocketAddr> {
-        let machines: Vec<&Machine> = self.machines.values().collect();
-        let workers = machines.iter().map(|machine| usize::from(machine.workers)).sum();
+    /// The nodes whose relays workers use. A small cluster has none.
+    fn relay_nodes(&self) -> Vec<NodeId> {
+        let workers = self.machines.values().map(|machine| usize::from(machine.workers)).sum();
         if workers <= self.config.tuning.relay_above {
             return Vec::new();
         }
-        let chosen = tidemark_membership::choose_nodes(
-            &machines,
-            |machine| machine.runs_coordinator,
-            workers,
-        );
-        chosen.iter().map(|machine| SocketAddr::new(machine.ip, machine.relay_port())).collect()
+        // They are chosen at even steps, which in this order gives each zone its share.
+        let mut nodes: Vec<NodeId> = self.machines.keys().copied().collect();
+        nodes.sort_by_key(|node| &self.machines[node].zone);
+        let coordinates = |node| self.machines[&node].runs_coordinator;
+        tidemark_membership::choose_nodes(&nodes, coordinates, workers)
+    }
+
+    /// The relays, in the order in which `worker` tries them.
+    pub fn relays_for(&self, worker: WorkerId) -> Vec<SocketAddr> {
+        let relay = |node| {
+            (node, SocketAddr::new(self.machines[&node].ip, self.machines[&node].relay_port()))
+        };
+        let relays = self.relay_nodes().into_iter().map(relay).collect();
+        tidemark_membership::order_for(worker, &relays, &self.config.zones())
     }
 
     /// Every worker's address, starting with those of `near`. The config of a copied node may still
@@ -252,7 +268,7 @@ impl Cluster {
     /// first worker is ready to be one, since a node whose config lists more may choose differently.
     pub(super) fn relay_listener(&self, node: NodeId, role: Role) -> Option<SocketAddr> {
         let machine = &self.machines[&node];
-        (role == Role::Worker(0) && !self.relays().is_empty())
+        (role == Role::Worker(0) && !self.relay_nodes().is_empty())
             .then(|| SocketAddr::new(machine.listen_ip, machine.relay_port()))
     }
 }
@@ -288,6 +304,42 @@ mod tests {
             text += &format!("[[node]]\nid = {id}\naddress = '{address}'\n");
         }
         Cluster::new(toml::from_str(&text).unwrap())
+    }
+
+    fn in_zones(zones: &[&str]) -> Result<Cluster, NodeError> {
+        let mut text = "dir = 'data'\netcd = ['http://127.0.0.1:2379']\n".to_owned();
+        for (id, zone) in zones.iter().enumerate() {
+            text += &format!("[[node]]\nid = {id}\naddress = '127.0.0.{}'\n{zone}\n", id + 1);
+        }
+        Cluster::new(toml::from_str(&text).unwrap())
+    }
+
+    #[test]
+    fn coordinators_and_each_workers_first_relays_are_in_different_zones() {
+        let names = ["zone = 'a'", "zone = 7", "zone = 'c'"];
+        for zone_of in [|id| id % 3, |id| id / 48] as [fn(usize) -> usize; 2] {
+            let cluster = in_zones(&Vec::from_iter((0..144).map(|id| names[zone_of(id)]))).unwrap();
+            let count_zones = |addresses: &[SocketAddr]| {
+                let at = |ip| cluster.machines.values().find(|it| it.ip == ip).unwrap();
+                BTreeMap::from_iter(addresses.iter().map(|it| (&at(it.ip()).zone, ()))).len()
+            };
+            assert_eq!(
+                (cluster.coordinators().len(), count_zones(&cluster.coordinators())),
+                (3, 3)
+            );
+            for &node in cluster.machines.keys() {
+                assert_eq!(count_zones(&cluster.relays_for(WorkerId { node, index: 0 })[..3]), 3);
+            }
+        }
+    }
+
+    #[test]
+    fn a_zone_is_a_short_plain_name_that_every_node_has() {
+        let long = format!("zone = '{}'", "z".repeat(65));
+        for bad in ["", "zone = ''", "zone = 'a b'", &long] {
+            let refusal = in_zones(&["zone = 'a'", bad]).err().unwrap().to_string();
+            assert!(refusal.contains("node 1") && refusal.contains("zone"), "{refusal}");
+        }
     }
 
     #[test]

@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidemark_dpr::{Cut, NodeId};
 use tidemark_gateway::{Ports, WORKER_PORT_SHIFT};
 use tidemark_membership::LARGE_CLUSTER_WORKERS;
-use tidemark_proto::Settings;
+use tidemark_proto::{Settings, Zone, Zones};
 use tidemark_runtime::TlsFiles;
 
 use super::NodeError;
@@ -21,6 +21,7 @@ pub const RELAY_PORT_OFFSET: u16 = 3;
 /// A node's ports lie from its own to 999 above, and workers start at this one.
 pub const FIRST_WORKER_PORT_OFFSET: u16 = 10;
 const MAX_NODE_WORKERS: u16 = WORKER_PORT_SHIFT;
+const MAX_ZONE_BYTES: usize = 64;
 
 /// Relative paths start from the file's own directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,8 +98,28 @@ pub struct NodeConfig {
     // because several need etcd; no reason is recorded for stopping at three. Set it to move a
     // coordinator (journal/62-moving-a-coordinator.md). The gain from more than three was not
     // measured.
-    /// By default node 0 runs a coordinator, and with etcd so do nodes 1 and 2.
+    /// By default node 0 runs a coordinator, and with etcd so do nodes 1 and 2. If there are zones,
+    /// those three are the first nodes of three zones.
     pub coordinator: Option<bool>,
+    // With three zones, every shard serves again after any one is lost
+    // (journal/211-zones-and-two-machines.md). It is off because only you know which machines share
+    // a rack or a site. Set it wherever several can fail at once.
+    /// A name or a number that it shares with the nodes that may fail together with it.
+    #[serde(default, deserialize_with = "name_or_number")]
+    pub zone: Option<Zone>,
+}
+
+fn name_or_number<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Zone>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "a zone is a name in quotes, or a number")]
+    enum Written {
+        Name(String),
+        Number(u64),
+    }
+    Ok(Option::deserialize(deserializer)?.map(|written| match written {
+        Written::Name(name) => Zone(name),
+        Written::Number(number) => Zone(number.to_string()),
+    }))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -291,6 +312,10 @@ fn parse_span(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
 }
 
+fn is_plain(name: &str) -> bool {
+    !name.is_empty() && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+}
+
 pub(super) fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), NodeError> {
     if holds { Ok(()) } else { Err(NodeError::Invalid(otherwise.into())) }
 }
@@ -347,14 +372,25 @@ impl Config {
         Ports { fast, durable, ..usual }
     }
 
-    pub fn runs_coordinator(&self, node: &NodeConfig) -> bool {
-        node.coordinator.unwrap_or(node.id.0 < if self.etcd.is_empty() { 1 } else { 3 })
+    pub fn zones(&self) -> Zones {
+        self.nodes.iter().filter_map(|node| Some((node.id, node.zone.clone()?))).collect()
+    }
+
+    /// The nodes that run a coordinator.
+    pub fn coordinators(&self) -> BTreeSet<NodeId> {
+        let (zones, count) = (self.zones(), if self.etcd.is_empty() { 1 } else { 3 });
+        let mut usual: Vec<NodeId> = (0..count).map(NodeId).collect();
+        if count > 1 && !zones.is_empty() {
+            let ids: BTreeSet<NodeId> = self.nodes.iter().map(|node| node.id).collect();
+            usual = zones.choose_voters(ids.into_iter(), count.into());
+        }
+        let runs = |node: &&NodeConfig| node.coordinator.unwrap_or(usual.contains(&node.id));
+        self.nodes.iter().filter(runs).map(|node| node.id).collect()
     }
 
     pub fn validate(&self) -> Result<(), NodeError> {
-        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         require(
-            !self.name.is_empty() && self.name.chars().all(is_plain),
+            is_plain(&self.name),
             "the cluster's name may have only letters, digits, `-`, `_` and `.`",
         )?;
         require(
@@ -377,10 +413,21 @@ impl Config {
         require(self.founders() > 0, "a cluster needs at least one node")?;
         require(self.copies() == 1 || self.founders() >= 3, "2 copies need three or more nodes")?;
         let mut ids = BTreeSet::new();
+        let has_zones = self.nodes.iter().any(|node| node.zone.is_some());
         for node in &self.nodes {
             let (id, port) = (node.id, node.port.unwrap_or(self.port));
             let workers = node.workers.unwrap_or(self.workers);
             require(ids.insert(id), format!("there are two nodes with id {id}"))?;
+            require(
+                node.zone.is_some() == has_zones,
+                format!("node {id} has no `zone`; give every node one, or none"),
+            )?;
+            require(
+                node.zone.iter().all(|Zone(name)| is_plain(name) && name.len() <= MAX_ZONE_BYTES),
+                format!(
+                    "the zone of node {id} must be 1 to {MAX_ZONE_BYTES} letters, digits, `-`, `_` and `.`"
+                ),
+            )?;
             require(
                 (1..=MAX_NODE_WORKERS).contains(&workers),
                 format!("node {id} must have 1 to {MAX_NODE_WORKERS} workers, not {workers}"),
@@ -412,7 +459,7 @@ impl Config {
             self.founders.is_some() || ids.iter().map(|id| id.0).eq(0..ids.len() as u16),
             "number the nodes from 0, or set `founders` to how many the cluster began with",
         )?;
-        let coordinators = self.nodes.iter().filter(|node| self.runs_coordinator(node)).count();
+        let coordinators = self.coordinators().len();
         require(coordinators > 0, "no node runs a coordinator; set `coordinator = true` on one")?;
         require(
             coordinators == 1 || !self.etcd.is_empty(),

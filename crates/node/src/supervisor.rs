@@ -180,13 +180,8 @@ fn pin_event_loops(list: ProcessList) -> std::io::Result<Pinner> {
 fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<Workers> {
     let others = Workers::default();
     let (me, lease) = (WorkerId::supervisor(node), cluster.config.settings().lease);
-    let heartbeats = Heartbeats::new(
-        me,
-        &cluster.coordinators(),
-        &tidemark_membership::order_for(me, cluster.relays()),
-        lease,
-    )
-    .speaking_for(others.clone());
+    let heartbeats = Heartbeats::new(me, &cluster.coordinators(), &cluster.relays_for(me), lease)
+        .speaking_for(others.clone());
     spawn_heartbeats(heartbeats, cluster.machines[&node].source_ip(), &cluster.security())?;
     Ok(others)
 }

@@ -15,7 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use tidemark_dpr::NodeId;
-use tidemark_proto::even_share;
+use tidemark_proto::{Zone, even_share};
 use tidemark_worker::RECORD_PREFIX;
 
 use super::config::{DEFAULT_SHARDS, require};
@@ -40,6 +40,7 @@ pub struct UpOptions {
     pub port: u16,
     pub shards: Option<usize>,
     pub nodes: Option<usize>,
+    pub zones: Option<usize>,
     /// In all.
     pub workers: Option<usize>,
     // A second copy, etcd, the password and TLS are off unless `up` is asked for them. The fields
@@ -157,12 +158,21 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
     let shards = fixed("shards", options.shards, |old| old.shards)?.unwrap_or(DEFAULT_SHARDS);
     let copies = fixed("copies", options.copies, Config::copies)?.unwrap_or(1);
     let nodes = fixed("nodes", options.nodes, |old| old.nodes.len())?;
-    let nodes = nodes.unwrap_or(if copies > 1 { 3 } else { 1 });
+    let nodes = nodes.unwrap_or(options.zones.unwrap_or(1).max(if copies > 1 { 3 } else { 1 }));
     require((1..=MAX_NODES).contains(&nodes), format!("--nodes must be from 1 to {MAX_NODES}"))?;
     require(
         options.etcd.is_none() || old.as_ref().is_none_or(|old| !old.etcd.is_empty()),
         "this cluster was made without --etcd, and its store cannot move; choose another --dir",
     )?;
+    require(
+        options.zones.is_none_or(|zones| (1..=nodes).contains(&zones)),
+        format!("--zones must be from 1 to the number of nodes ({nodes})"),
+    )?;
+    let old_zones = old.as_ref().map(Config::zones).unwrap_or_default();
+    let zone_of = |index: usize| match options.zones {
+        Some(zones) => Some(Zone((index * zones / nodes).to_string())),
+        None => old_zones.of(NodeId(index as u16)).cloned(),
+    };
     let allowed = nodes..=shards.max(nodes);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     // With the same workers the config need not be written again, which a full disk would refuse.
@@ -177,6 +187,7 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         id: NodeId(index as u16),
         address: format!("127.0.0.{}", FIRST_HOST + index),
         workers: Some(even_share(workers, nodes, index).try_into().unwrap_or(u16::MAX)),
+        zone: zone_of(index),
         ..NodeConfig::default()
     };
     let (name, old_etcd) = old.map(|old| (old.name, old.etcd)).unzip();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{ClusterId, Epoch, Incarnation, ShardId};
 
-use crate::{DiskState, Edition, Member, Revision, WorkerId};
+use crate::{DiskState, Edition, Member, Revision, WorkerId, Zone};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Join {
@@ -11,6 +11,7 @@ pub struct Join {
     pub member: Member,
     /// How many workers its node runs.
     pub node_workers: u16,
+    pub zone: Option<Zone>,
     /// The same for every worker that one supervisor starts. It tells two machines with one id apart,
     /// though both give the same address.
     pub supervisor: Incarnation,

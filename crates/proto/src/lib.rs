@@ -31,6 +31,7 @@ mod token;
 pub mod trunk;
 mod uptime;
 mod view;
+mod zones;
 
 pub use backup::{BackupAsk, BackupPart, RestoreStep};
 pub use blocking::{BlockingHead, Intent, WaiterId};
@@ -71,3 +72,4 @@ pub use view::{
     Change, Copies, Feed, Layout, Member, MigrationTarget, Node, Outline, Phase, Placement,
     Restore, RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
 };
+pub use zones::{Zone, Zones};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, ShardId, Version, WallTime, WorldLine};
 
-use crate::{Member, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId};
+use crate::{Member, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId, Zone};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -41,6 +41,7 @@ pub struct WorkerStatus {
     pub worker: WorkerId,
     pub member: Member,
     pub is_up: bool,
+    pub zone: Option<Zone>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use tidemark_dpr::{
     ShardId, WorldLine,
 };
 
-use crate::{EraId, Eras, Point, TokenKey, Uptime};
+use crate::{EraId, Eras, Point, TokenKey, Uptime, Zone, Zones};
 
 const MAX_MARGIN: Duration = Duration::from_secs(600);
 const MAX_UPTIME_STEP: Duration = Duration::from_secs(60);
@@ -245,6 +245,7 @@ pub struct View {
     pub uptime: Uptime,
     /// The last that was recorded for each shard. It may be over, so read it by [`View::stream`].
     pub streams: BTreeMap<ShardId, MirrorStream>,
+    pub zones: Zones,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -262,6 +263,7 @@ pub enum Change {
     Era(Point, EraId),
     Uptime(Uptime),
     Streams(Vec<(ShardId, MirrorStream)>),
+    Zone(NodeId, Option<Zone>),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -355,10 +357,11 @@ impl View {
             eras,
             uptime: _,
             streams,
+            zones,
         } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
-        let rest = (rest, eras.oldest(), streams);
+        let rest = (rest, eras.oldest(), streams, zones);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 
@@ -399,6 +402,7 @@ impl View {
             Change::Era(end, next) => self.eras.begin_after(*end, *next),
             Change::Uptime(uptime) => self.uptime = *uptime,
             Change::Streams(streams) => self.streams.extend(streams.iter().copied()),
+            Change::Zone(node, zone) => self.zones.set(*node, zone.clone()),
         }
     }
 }

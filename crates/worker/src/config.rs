@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, ShardId, TombstoneLimits};
 use tidemark_log::{Limits, SharedLogLimits};
-use tidemark_proto::{DiskOrigin, Edition, Member, WorkerId};
+use tidemark_proto::{DiskOrigin, Edition, Member, WorkerId, Zone};
 
 use crate::WindowLimits;
 
@@ -73,6 +73,7 @@ pub struct WorkerConfig {
     pub worker: WorkerId,
     pub member: Member,
     pub node_workers: u16,
+    pub zone: Option<Zone>,
     /// Names this run of its node.
     pub supervisor: Incarnation,
     /// Earlier processes that are known to have exited.

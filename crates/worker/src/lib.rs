@@ -458,6 +458,7 @@ impl Worker {
             worker: config.worker,
             member: config.member,
             node_workers: config.node_workers,
+            zone: config.zone.clone(),
             supervisor: config.supervisor,
             dead: config.dead.clone(),
             is_blank: config.on_disk.is_empty(),

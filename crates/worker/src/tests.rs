@@ -72,6 +72,7 @@ impl Rig {
             worker: WorkerId { node: NodeId(0), index: 0 },
             member,
             node_workers: 1,
+            zone: None,
             supervisor: Incarnation(0),
             dead: Vec::new(),
             coordinators: vec![address],
@@ -228,6 +229,7 @@ fn founded(member: Member) -> View {
         restore: None,
         restored: None,
         streams: Default::default(),
+        zones: Default::default(),
         eras: Default::default(),
         uptime: Default::default(),
     }

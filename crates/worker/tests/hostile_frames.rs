@@ -39,6 +39,7 @@ fn a_message_that_only_peers_send_is_refused_before_it_is_decoded() {
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address, incarnation: Incarnation(1) },
         node_workers: 1,
+        zone: None,
         supervisor: Incarnation(0),
         dead: Vec::new(),
         coordinators: vec![address],

@@ -75,6 +75,7 @@ impl StandIn {
             // Nothing ever connects to a stand-in.
             member: Member { address: ([127, 0, 0, 1], 1).into(), incarnation },
             node_workers: 1,
+            zone: None,
             supervisor: Incarnation(0),
             dead: Vec::new(),
             is_blank: true,
@@ -161,6 +162,7 @@ impl StandIn {
             | Change::Streams(_)
             | Change::Restore(_)
             | Change::Restored(_)
+            | Change::Zone(..)
             | Change::Era(..) => {}
         }
         Ok(())

@@ -15,6 +15,7 @@ use super::disks::Disks;
 use super::large_cluster::Allowance;
 use super::roster::{Roster, Vigil};
 use crate::CoordinatorConfig;
+use crate::domains::Domains;
 
 /// However much is happening, decisions are batched this long.
 const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
@@ -97,6 +98,8 @@ pub(super) struct Context {
     /// For operators: why this leader ended each of the latest world-lines.
     pub rollback_causes: BTreeMap<WorldLine, String>,
     pub roster: Roster,
+    /// Of the nodes in `view`.
+    pub domains: Domains,
     pub disks: Disks,
     /// By shard.
     pub heard: Vec<Heard>,
@@ -136,6 +139,7 @@ impl Context {
             rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
             roster: Roster::new(&view, vigil, now),
+            domains: Domains::of(view.layout.nodes.keys().copied(), &view.zones),
             disks: Disks::new(config.mark_seed()),
             heard: vec![Heard::default(); view.settings.shards],
             preloads: Preloads::default(),
@@ -158,7 +162,11 @@ impl Context {
     /// Makes a change, to be announced once it is durable.
     pub fn decide(&mut self, change: Change) {
         self.allowance.spend_on(&change, self.roster.workers.len());
+        let nodes = self.view.layout.nodes.len();
         self.view.apply(&change);
+        if matches!(change, Change::Zone(..)) || self.view.layout.nodes.len() != nodes {
+            self.domains = Domains::of(self.view.layout.nodes.keys().copied(), &self.view.zones);
+        }
         self.changes.push(change);
         if !self.is_holding() {
             self.timers.set(Timer::Write, Time::default());

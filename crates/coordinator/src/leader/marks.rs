@@ -8,7 +8,8 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Now, ShardId, Time, Version, WallTime};
 use tidemark_proto::problems::{no_only_witness, still_a_witness};
 use tidemark_proto::{
-    CoordinatorToOperator, Edition, Link, Links, Mark, Phase, Placement, Risk, Stage, Step, Verdict,
+    CoordinatorToOperator, Edition, Link, Links, Mark, Phase, Placement, Risk, Stage, Step,
+    Verdict, Zones,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -320,22 +321,10 @@ impl Marks {
         };
 
         let current = &marks.stored.witnesses;
-        let mut wanted: Nodes =
-            current.iter().copied().filter(|&it| is_fit(it) && !is_overdue(it)).collect();
-        let (mut candidates, mut vacancies) = (Nodes::new(), MAX_WITNESSES - wanted.len());
-        let others = layout.nodes.keys().take_while(|_| vacancies > 0);
-        for node in in_turn(others.copied().filter(|it| !current.contains(it))) {
-            if vacancies == 0 {
-                break;
-            }
-            if is_fit(node) && !cx.roster.links_to(node).is_empty() {
-                candidates.insert(node);
-                if !is_overdue(node) {
-                    vacancies -= 1;
-                    wanted.extend(marks.witnesses.has_a_record(node).then_some(node));
-                }
-            }
-        }
+        let kept = current.iter().copied().filter(|&it| is_fit(it) && !is_overdue(it)).collect();
+        let is_eligible =
+            |it| !current.contains(&it) && is_fit(it) && !cx.roster.links_to(it).is_empty();
+        let (mut wanted, candidates) = marks.fill_up(cx, now, kept, is_eligible);
         let fewest = match barred {
             Some(own) if wanted.iter().all(|&node| node == own) => 2,
             _ => cx.view.settings.copies,
@@ -365,6 +354,35 @@ impl Marks {
         if self.needs_change() && !cx.is_holding() {
             cx.write_within(now, Duration::ZERO);
         }
+    }
+
+    /// The next witnesses, and the nodes that must be shown the record to become ones. A witness that is
+    /// `kept` makes way only for one in another zone, and only once all the newcomers have the record.
+    fn fill_up(
+        &self,
+        cx: &Context,
+        now: Time,
+        kept: Nodes,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> (Nodes, Nodes) {
+        let no_zones = Zones::default();
+        let zones =
+            if planted("choose witnesses in any zone") { &no_zones } else { &cx.view.zones };
+        if kept.len() == MAX_WITNESSES && zones.spare_a_majority(kept.iter().copied()) {
+            return (kept, Nodes::new());
+        }
+        let others = in_turn(cx.view.layout.nodes.keys().copied().filter(|&it| is_eligible(it)));
+        let (overdue, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|&it| self.witnesses.is_overdue(now, it));
+        let chosen = zones.choose_voters(kept.iter().copied().chain(others), MAX_WITNESSES);
+        let newcomers = chosen.iter().copied().filter(|it| !kept.contains(it));
+        let candidates = newcomers.clone().chain(overdue).collect();
+        let has_a_record = |node: &NodeId| self.witnesses.has_a_record(*node);
+        if newcomers.clone().all(|it| has_a_record(&it)) {
+            return (chosen.into_iter().collect(), candidates);
+        }
+        let ready = newcomers.filter(has_a_record);
+        (kept.iter().copied().chain(ready).take(MAX_WITNESSES).collect(), candidates)
     }
 
     /// The draining nodes that bring the witnesses up to three. More would be a danger, since each has

@@ -21,6 +21,7 @@ mod commits;
 mod context;
 mod deletion;
 mod disks;
+mod failures;
 mod feeds;
 mod histories;
 mod large_cluster;
@@ -425,7 +426,7 @@ impl Leader {
             };
             !self.cx.config.is_store_shared || self.publisher.marks.groups().all(has_majority)
         };
-        self.cx.roster.look(now, &self.cx.view.layout, signs, is_half_enough);
+        self.cx.roster.look(now, &self.cx.view, signs, is_half_enough);
     }
 
     pub fn next_deadline(&self, is_store_busy: bool) -> Option<Time> {

@@ -23,9 +23,10 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Recovery, ShardId, Time};
-use tidemark_proto::{Change, CoordinatorToNode, Links, Placement, ShardState, Stage, WorkerId};
+use tidemark_proto::{Change, CoordinatorToNode, Links, WorkerId};
 
 use super::context::Context;
+use super::failures::{LOST_ITS_COPIES, failed_shards};
 use super::mirrors::expects_offer;
 use super::placement::Placer;
 use super::status::MAX_ROLLBACKS;
@@ -86,7 +87,10 @@ impl Rollbacks {
         };
         for (shard, cause) in failed {
             failure.shards.insert(shard);
-            failure.causes.insert(cx.view.layout.owner(shard), cause);
+            let known = failure.causes.entry(cx.view.layout.owner(shard)).or_insert(cause);
+            if cause != LOST_ITS_COPIES {
+                *known = cause;
+            }
         }
         let is_done =
             |worker| failure.flushed.contains(worker) || failure.causes.contains_key(worker);
@@ -101,98 +105,6 @@ impl Rollbacks {
         }
         self.failure.is_none()
     }
-}
-
-/// The shards in service whose memory is gone, or out of reach, or cannot be made durable.
-fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static str)> {
-    let layout = &cx.view.layout;
-    let mut causes: BTreeMap<_, _> =
-        silent_workers(cx, now).map(|worker| (worker, "went silent")).collect();
-    let lacking = cx.unadmitted().filter(|join| !cx.has_every_tail(join));
-    for join in lacking.filter(|_| !planted("rejoin with no rollback")) {
-        causes.insert(join.worker, "restarted");
-        let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
-        if workers != usize::from(join.node_workers) {
-            let siblings = (0..workers as u16).map(|index| WorkerId { index, ..join.worker });
-            causes.extend(siblings.map(|worker| (worker, "restarted")));
-        }
-    }
-    causes.extend(layout.forgotten_owners().map(|owner| (owner, "ran at another address")));
-    let stalled = stalled_shards(cx, now);
-    let cause_of = |shard: ShardId| {
-        let is_stalled = stalled.contains(&shard);
-        let of_worker = (!causes.is_empty()).then(|| causes.get(&layout.owner(shard))).flatten();
-        if is_stalled {
-            reached("coordinator: evicts a stalled shard");
-        }
-        let state = cx.heard[shard.index()].state.as_ref();
-        let is_abandoned = state.is_some_and(|state| state.stage == Stage::Abandoned)
-            && !awaits_dead_replica_host(cx, now, shard);
-        if is_abandoned {
-            reached("coordinator: rolls back for a tail that cannot be persisted");
-        }
-        (of_worker.copied())
-            .or(is_abandoned.then_some("could not persist what its predecessor had run"))
-            .or(is_stalled.then_some("could not persist its log"))
-    };
-    let at_risk = cx.in_service().filter(|&shard| cx.last_version(shard).is_none());
-    at_risk.filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
-}
-
-/// Once a worker of a silent machine costs a rollback, the others go with it. They only spoke a
-/// little later, and would each cost one of their own. A worker that serves nothing costs none.
-/// Likewise, workers whose links are too slow go together.
-fn silent_workers(cx: &Context, now: Time) -> impl Iterator<Item = WorkerId> + '_ {
-    let layout = &cx.view.layout;
-    let members = || layout.members().map(|(worker, _)| worker);
-    let lost: BTreeSet<_> = members().filter(|&it| cx.roster.is_lost(now, it)).collect();
-    let owners = cx.in_service().take_while(|_| !lost.is_empty()).map(|it| layout.owner(it));
-    let nodes: BTreeSet<_> = owners.filter(|it| lost.contains(it)).map(|it| it.node).collect();
-    let is_for_slowness =
-        lost.iter().any(|&it| nodes.contains(&it.node) && cx.roster.is_out_of_reach(now, it));
-    members().filter(move |&it| {
-        lost.contains(&it)
-            || (nodes.contains(&it.node) && cx.roster.is_fading(now, it))
-            || (is_for_slowness && cx.roster.is_link_slow(it))
-    })
-}
-
-/// Once one shard has stalled for too long, those that are halfway there go with it. They share
-/// its disk and only report at other moments, and a rollback would restart their clocks. So do
-/// idle shards on the same disks, since the next write to each would cost another rollback.
-///
-/// An adopted shard is the judge of its own progress, which includes reading files.
-fn stalled_shards(cx: &Context, now: Time) -> BTreeSet<ShardId> {
-    let Some(limit) = cx.config.evict_stalled_after else { return BTreeSet::new() };
-    let states = || {
-        let states = cx.in_service().filter_map(|it| cx.heard[it.index()].state.as_ref());
-        states.filter(|state| state.stage != Stage::Adopted)
-    };
-    let disks =
-        |state: &ShardState| -> BTreeSet<_> { state.copies.iter().map(|copy| copy.node).collect() };
-    let is_at_fault = |state: &&ShardState| !awaits_dead_replica_host(cx, now, state.shard);
-    let overdue = states().filter(|state| state.stalled_for > limit);
-    let stalled_disks: BTreeSet<_> = overdue.filter(is_at_fault).map(disks).collect();
-    if stalled_disks.is_empty() {
-        return BTreeSet::new();
-    }
-    let would_stall = |state: &ShardState| {
-        let is_idle = now - cx.heard[state.shard.index()].persisted.1 > limit / 2;
-        let takes_writes = state.stage == Stage::Serving && !state.is_read_only;
-        is_idle && takes_writes && stalled_disks.contains(&disks(state))
-    };
-    let stalled = states().filter(|state| state.stalled_for > limit / 2 || would_stall(state));
-    stalled.filter(is_at_fault).map(|state| state.shard).collect()
-}
-
-/// Whether a copy on another node takes no blocks because its worker is still being freed.
-/// A new leader takes a lease to hear of that, whereas a shard's owner has timed the whole stall.
-fn awaits_dead_replica_host(cx: &Context, now: Time, shard: ShardId) -> bool {
-    let Placement { owner, copies, .. } = cx.placement(shard);
-    let mut others = copies.iter().filter(|&node| node != owner);
-    let is_new = now - cx.since < cx.view.settings.lease;
-    let is_freed = |node| cx.roster.is_being_freed(now, cx.view.layout.worker_on(node, shard));
-    others.any(|&node| is_new || is_freed(node))
 }
 
 /// A new leader waits a moment for everyone, so that a restart of the whole cluster is one
@@ -284,7 +196,7 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     for &shard in &failure.shards {
         placer.assign(cx, now.time, shard, cx.view.layout.shards[shard.index()].owner);
     }
-    for &worker in failure.causes.keys() {
+    for (&worker, _) in failure.causes.iter().filter(|(_, cause)| **cause != LOST_ITS_COPIES) {
         cx.roster.strike(now.time, worker);
     }
     let causes = failure

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
-use tidemark_proto::{Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId};
+use tidemark_proto::{Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId, Zones};
 
 /// A leader that goes this long between two looks at its workers was itself held up.
 const OWN_PAUSE: Duration = Duration::from_millis(150);
@@ -263,11 +263,11 @@ impl Roster {
     /// Works out whether silence is the workers' fault or the leader's. Call it often.
     ///
     /// It is the leader's if under half the nodes are heard, or just half and `is_half_enough` denies that
-    /// those will do. A worker is not heard if its link is too slow for a lease, or it cannot make one.
+    /// those will do. The same goes if one large zone is missing. A worker is not heard if its link is too slow for a lease, or it cannot make one.
     pub fn look(
         &mut self,
         now: Time,
-        layout: &Layout,
+        View { layout, zones, .. }: &View,
         signs: &SignsOfLife,
         is_half_enough: impl FnOnce(&BTreeSet<NodeId>) -> bool,
     ) {
@@ -291,7 +291,8 @@ impl Roster {
         let nodes = layout.nodes.values().filter(|node| !node.is_draining).count();
         let linked: BTreeSet<NodeId> = linked.map(|(worker, _)| worker.node).collect();
         self.are_most_linked = linked.len() * 2 > nodes;
-        if heard.len() * 2 > nodes || (heard.len() * 2 == nodes && is_half_enough(&heard)) {
+        let may_be_enough = || heard.len() * 2 == nodes || is_all_but_a_zone(layout, zones, &heard);
+        if heard.len() * 2 > nodes || (may_be_enough() && is_half_enough(&heard)) {
             self.isolated_since = None;
         } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_TIMEOUT {
             self.amnesty = now + RECONNECT_GRACE;
@@ -443,4 +444,13 @@ impl Roster {
             })
         })
     }
+}
+
+/// Whether there are enough zones, and every node that is not `heard` is in the same one.
+fn is_all_but_a_zone(layout: &Layout, zones: &Zones, heard: &BTreeSet<NodeId>) -> bool {
+    let staying = layout.nodes.iter().filter(|(_, it)| !it.is_draining).map(|(&node, _)| node);
+    let missing: BTreeSet<_> =
+        staying.filter(|it| !heard.contains(it)).map(|it| zones.of(it)).collect();
+    let others: BTreeSet<_> = heard.iter().map(|&it| zones.of(it)).collect();
+    missing.len() == 1 && others.difference(&missing).flatten().count() + 1 >= Zones::ENOUGH
 }

@@ -94,6 +94,7 @@ impl Rig {
                 worker,
                 member,
                 node_workers: 1,
+                zone: None,
                 supervisor: Incarnation(0),
                 dead: vec![],
                 is_blank: true,

@@ -35,6 +35,7 @@ fn blank_join() -> Join {
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address: ([10, 0, 0, 1], 1).into(), incarnation: Incarnation(1) },
         node_workers: 1,
+        zone: None,
         supervisor: Incarnation(0),
         dead: Vec::new(),
         tails: Default::default(),

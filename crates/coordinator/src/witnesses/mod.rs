@@ -85,8 +85,8 @@ impl Marking {
     pub fn first(view: &View) -> Marking {
         let (cluster, highest) = (view.cluster, view.frontier.cut.highest());
         let staying = view.layout.nodes.iter().filter(|(_, node)| !node.is_draining);
-        let witnesses: Nodes =
-            in_turn(staying.map(|(&id, _)| id)).into_iter().take(MAX_WITNESSES).collect();
+        let nodes = in_turn(staying.map(|(&id, _)| id)).into_iter();
+        let witnesses = Nodes::from_iter(view.zones.choose_voters(nodes, MAX_WITNESSES));
         let (term, mark) = (Term::default(), Mark { cluster, highest, ..Mark::default() });
         Marking {
             term,

@@ -446,6 +446,7 @@ fn first_view() -> View {
         restore: None,
         restored: None,
         streams: Default::default(),
+        zones: Default::default(),
         eras: Default::default(),
         uptime: Default::default(),
     }

@@ -75,6 +75,8 @@ pub struct Writer {
     limits: Limits,
     retained: Retained,
     copies: Vec<Follower>,
+    /// See [`Writer::set_twins`].
+    twins: Vec<(NodeId, NodeId)>,
     last_stream: StreamId,
     footprint: Footprint,
     /// The snapshot being produced. At least one stream is `in_snapshot`.
@@ -115,6 +117,7 @@ impl Writer {
             limits: Limits::default(),
             retained: Retained::new(committed),
             copies: Vec::new(),
+            twins: Vec::new(),
             last_stream: StreamId { epoch, number: 0 },
             footprint,
             producing: None,
@@ -174,6 +177,19 @@ impl Writer {
         self.settle();
     }
 
+    /// Pairs each copy that shares a zone with the first copy of that zone, as while one of them moves.
+    /// They count as one copy if the others leave a choice, so that no commit rests on a single zone.
+    pub fn set_twins(&mut self, twins: Vec<(NodeId, NodeId)>) {
+        self.twins = twins;
+    }
+
+    /// How many zones have a copy whose stream `is_so`.
+    fn count_zones(&self, is_so: impl Fn(&Stream) -> bool) -> usize {
+        let zone = |node| self.twins.iter().find(|it| it.0 == node).map_or(node, |it| it.1);
+        let copies = self.copies.iter().filter(|copy| copy.stream().is_some_and(&is_so));
+        copies.map(|copy| zone(copy.node)).collect::<std::collections::BTreeSet<_>>().len()
+    }
+
     /// Adds a block and returns its end. An empty payload adds nothing.
     pub fn append(&mut self, payload: Hashed) -> Position {
         if !payload.bytes.is_empty() {
@@ -221,6 +237,10 @@ impl Writer {
         let needed = if planted("count one copy as enough") { 1 } else { self.needed };
         self.streams().filter(|stream| stream.holds(position)).count() >= needed
             && self.retained.contains(position)
+            && (self.twins.is_empty()
+                || self.count_zones(|stream| stream.holds(position)) >= needed
+                || self.count_zones(|_| true) <= needed
+                || planted("commit in one zone"))
     }
 
     /// Whether `position` may be reported: it is persisted, or it confirms no write. So reads commit

@@ -1,6 +1,6 @@
 //! The coordinator's word on the shards, joined with the supervisors' word on the processes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use hyper::{Request, header};
 use serde_json::{Value, json};
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_proto::{ChainCounts, ClusterStatus, ShardStatus, WorkerId};
+use tidemark_proto::{ChainCounts, ClusterStatus, ShardStatus, WorkerId, Zone};
 use tidemark_runtime::Clock;
 
 use super::{ASK_TIMEOUT, Admin};
@@ -98,6 +98,29 @@ impl Report {
         (counts, counts.oldest_age(Clock::new().now().wall))
     }
 
+    /// The nodes of each zone.
+    pub fn zones(&self) -> BTreeMap<&Zone, BTreeSet<NodeId>> {
+        let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
+        for it in self.status.iter().flat_map(|status| &status.workers) {
+            it.zone
+                .iter()
+                .for_each(|zone| _ = zones.entry(zone).or_default().insert(it.worker.node));
+        }
+        zones
+    }
+
+    /// The shards that the loss of one zone would leave with fewer than two copies, though they have more.
+    pub fn unspread(&self) -> Vec<ShardId> {
+        let zones = self.zones();
+        let is_unspread = |shard: &&ShardStatus| {
+            let holders = shard.state.as_ref().map_or(&[][..], |state| &state.holders);
+            let outside =
+                |zone: &BTreeSet<NodeId>| holders.iter().filter(|it| !zone.contains(it)).count();
+            shard.placement.copies.len() > 2 && zones.values().any(|zone| outside(zone) < 2)
+        };
+        self.shards().iter().filter(is_unspread).map(|shard| shard.shard).collect()
+    }
+
     pub fn shards_of(&self, process: &Process) -> Vec<ShardId> {
         let owned = self.shards().iter().filter(|shard| Some(shard.worker) == worker_id(process));
         owned.map(|shard| shard.shard).collect()
@@ -120,6 +143,8 @@ impl Report {
             "worldline": status.map_or(0, |status| status.worldline.0),
             "leader": status.map(|status| status.leader),
             "draining": status.map_or(&[][..], |status| &status.draining),
+            "zones": self.zones(),
+            "unspread_shards": self.unspread(),
             "chains": {
                 "begun": chains.begun, "failed": chains.failed, "unfinished": chains.unfinished,
                 "oldest_ms": oldest_age.as_millis() as u64, "step_receipts": chains.step_receipts,

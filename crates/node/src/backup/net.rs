@@ -232,6 +232,7 @@ mod tests {
             restore: None,
             restored: None,
             streams: Default::default(),
+            zones: Default::default(),
             eras,
             uptime: Default::default(),
         }

@@ -1,5 +1,6 @@
 //! The cluster under test: `tidemark up`, its etcd and its disks, seen as an operator sees them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -41,6 +42,15 @@ pub struct Status {
     #[serde(default)]
     pub problems: Vec<String>,
     pub shards: Vec<ShardStatus>,
+    pub zones: BTreeMap<String, Vec<usize>>,
+    pub unspread_shards: Vec<usize>,
+}
+
+impl Status {
+    pub fn is_served_without(&self, nodes: &[usize]) -> bool {
+        !self.shards.is_empty()
+            && self.shards.iter().all(|it| it.serving && !nodes.contains(&it.node))
+    }
 }
 
 #[derive(Debug, Deserialize)]
@@ -48,6 +58,7 @@ pub struct ShardStatus {
     pub id: usize,
     pub node: usize,
     pub committed: u64,
+    pub serving: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,6 +183,7 @@ impl Cluster {
             let mut up = self.tidemark("up")?;
             up.args(flags.split(' ')).args(checkpoint_ms.map(|ms| format!("--checkpoint-ms={ms}")));
             up.args(checkpoint_ms.map(|ms| format!("--min-checkpoint-ms={ms}")));
+            up.args(self.shape.zones.map(|zones| format!("--zones={zones}")));
             up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
             up.args(self.shape.mirrors.then_some("--mirrors"));

@@ -117,6 +117,10 @@ struct Shape {
     shards: usize,
     #[arg(long, value_name = "M", default_value_t = 3)]
     nodes: usize,
+    // With three, a whole zone is lost or cut off (journal/211-zones-and-two-machines.md). It is off as
+    // it is for `up`. Use it with two copies, after changing placement or failure detection.
+    #[arg(long, value_name = "Z")]
+    zones: Option<usize>,
     #[arg(long, value_name = "W", default_value_t = 6)]
     workers: usize,
     // A second copy puts replication under faults, as in the runs that found the bugs of

@@ -11,7 +11,7 @@ use tidemark_dpr::{Incarnation, NodeId, Now, Time, WallTime};
 use tidemark_gateway::{Port, Ports};
 use tidemark_log::MemDisk;
 use tidemark_membership::BeingFreed;
-use tidemark_proto::{ClusterStatus, WorkerId};
+use tidemark_proto::{ClusterStatus, WorkerId, Zone, Zones};
 
 use super::dice::Dice;
 use super::network::{Host, Me, Network, Socket, address};
@@ -19,19 +19,19 @@ use super::shape::Shape;
 use super::tail::TailBytes;
 use crate::history::{History, Workload};
 
-/// The most that a random run grows to. A story may have eight.
+/// The most that a random run grows to. A story may have a thousand.
 pub const MAX_NODES: usize = 6;
 pub const MAX_GATEWAYS: usize = 3;
-pub const PLAYER_HOSTS: [Host; 2] = [8, 9];
+pub const PLAYER_HOSTS: [Host; 2] = [1024, 1025];
 /// Where a shared store runs.
-pub const STORE_HOST: Host = 10;
+pub const STORE_HOST: Host = 1026;
 /// It is never cut off, and its clock is right.
-pub const OPERATOR_HOST: Host = 11;
+pub const OPERATOR_HOST: Host = 1027;
 
 pub const GATEWAY_PORT: u16 = 6379;
 pub const COORDINATOR_PORT: u16 = 6380;
 pub const RELAY_PORT: u16 = 6382;
-const FIRST_WORKER_PORT: u16 = 6389;
+pub const FIRST_WORKER_PORT: u16 = 6389;
 const MAX_PAST_STORES: usize = 8;
 /// No store is put back in an instant.
 const STORE_DOWNTIME: Duration = Duration::from_millis(310);
@@ -270,10 +270,28 @@ impl Env {
     }
 
     pub fn relays_for(&self, worker: WorkerId) -> Vec<SocketAddr> {
-        tidemark_membership::order_for(
-            worker,
-            self.relays().into_iter().map(|it| address(it, RELAY_PORT)).collect(),
-        )
+        let relay = |host| (NodeId(host as u16), address(host, RELAY_PORT));
+        let relays = self.relays().into_iter().map(relay).collect();
+        tidemark_membership::order_for(worker, &relays, &self.zones())
+    }
+
+    pub fn zone_of(&self, host: Host) -> Option<Zone> {
+        let zones = self.shape.zones;
+        host.checked_rem(zones.len()).map(|place| Zone(zones[place].to_string()))
+    }
+
+    pub fn zones(&self) -> Zones {
+        (0..self.nodes)
+            .filter_map(|host| Some((NodeId(host as u16), self.zone_of(host)?)))
+            .collect()
+    }
+
+    /// The nodes that may fail together with this one, itself among them.
+    pub fn zone_around(&self, host: Host) -> Vec<Host> {
+        let zone = self.zone_of(host);
+        (0..self.nodes)
+            .filter(|&it| it == host || (zone.is_some() && self.zone_of(it) == zone))
+            .collect()
     }
 
     pub fn gateways(&self) -> Vec<SocketAddr> {

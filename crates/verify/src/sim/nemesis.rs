@@ -72,6 +72,8 @@ enum Fault {
     KillManyWorkers,
     PauseWorker,
     DamageTail,
+    /// Every node of a zone loses power, or is cut off from the other zones.
+    LoseZone,
 }
 
 const GENTLE: [Fault; 10] = {
@@ -188,6 +190,9 @@ impl Nemesis {
         if !faults.is_empty() && env.shape.on_crash == OnCrash::Recover {
             faults.extend([OF_SUPERVISORS; 3].as_flattened());
             faults.extend((env.shape.weather == Weather::Storm).then_some(Fault::DamageTail));
+        }
+        if env.shape.weather == Weather::Storm && !env.shape.zones.is_empty() {
+            faults.extend([Fault::LoseZone; 4]);
         }
         let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
         faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
@@ -323,6 +328,13 @@ impl Nemesis {
             Fault::PauseNode => pause_node(world, host, until),
             Fault::PowerLoss => return Some(lose_power(world, host)),
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
+            Fault::LoseZone if env.dice.chance(0.5) => {
+                return Some(Cure::Mend(cut_off_zone(env, host)));
+            }
+            Fault::LoseZone => {
+                let hosts = env.zone_around(host);
+                return Some(power_off(world, hosts));
+            }
             Fault::BadDisk if env.shape.settings.copies == 1 => {
                 return self.lend_wrong_disk(world, host);
             }
@@ -556,8 +568,9 @@ fn crash(world: &mut World, suits: impl Fn(Role) -> bool, at_most: Duration) -> 
     Some(())
 }
 
-fn power_off(world: &mut World, hosts: std::ops::Range<Host>) -> Cure {
-    let on: Vec<_> = hosts.filter(|host| !world.env.network.powered_off.contains(host)).collect();
+fn power_off(world: &mut World, hosts: impl IntoIterator<Item = Host>) -> Cure {
+    let on: Vec<_> =
+        hosts.into_iter().filter(|host| !world.env.network.powered_off.contains(host)).collect();
     on.iter().for_each(|&host| world.power_off(host));
     Cure::Boot(on)
 }
@@ -575,6 +588,16 @@ fn cut(world: &mut World, host: Host, from_all_nodes: bool) -> Cure {
     }
     env.network.cuts.extend(&cuts);
     Cure::Mend(cuts)
+}
+
+/// Players still reach it, so it may go on answering for shards that it has lost.
+pub fn cut_off_zone(env: &mut Env, host: Host) -> Vec<(Host, Host)> {
+    let inside = env.zone_around(host);
+    let outside = (0..env.nodes).filter(|it| !inside.contains(it)).chain([STORE_HOST]);
+    let pairs = outside.flat_map(|far| inside.iter().map(move |&near| (near, far)));
+    let cuts: Vec<_> = pairs.flat_map(|(near, far)| [(near, far), (far, near)]).collect();
+    env.network.cuts.extend(&cuts);
+    cuts
 }
 
 fn break_store(env: &mut Env) -> Cure {

@@ -36,7 +36,7 @@ pub struct Me {
 }
 
 pub fn address(host: Host, port: u16) -> SocketAddr {
-    SocketAddr::from(([10, 0, 0, host as u8], port))
+    SocketAddr::from(([10, 0, (host >> 8) as u8, host as u8], port))
 }
 
 /// One end of a connection: the even number dialled, and the odd one after it answered.
@@ -112,7 +112,7 @@ impl Network {
 
     pub fn connect(&mut self, me: Me, to: SocketAddr, now: Time, dice: &mut Dice) -> Socket {
         let IpAddr::V4(ip) = to.ip() else { unreachable!("no such address is given out") };
-        let (socket, named) = (Socket(self.ends.len()), ip.octets()[3].into());
+        let (socket, named) = (Socket(self.ends.len()), Host::from(ip.to_bits() as u16));
         let host = self.readdressed.get(&named).copied().unwrap_or(named);
         let (to, far) = (address(host, to.port()), (host, None, None));
         for (host, owner, dialled) in [(me.host, Some(me.pid), Some(to)), far] {

@@ -34,6 +34,8 @@ pub const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 const LARGE_CLUSTER_EVERY: u64 = 4;
 /// One seed in this many has a brittle store, if it is a storm and could do without that store.
 const BRITTLE_STORE_EVERY: u64 = 7;
+/// One seed in this many has three zones, if it has two copies.
+const ZONES_EVERY: u64 = 5;
 const STATES_AGE: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// What the status says of a copy that has been left behind twice running.
@@ -72,6 +74,9 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         && shape.coordinators > 1
         && shape.settings.copies > 1;
     shape.extras.has_chains = campaign.has_chains;
+    if seed % ZONES_EVERY == 4 && shape.settings.copies > 1 {
+        shape.zones = &[0, 1, 2];
+    }
     let world = &mut World::new(Env::new(shape, dice));
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {

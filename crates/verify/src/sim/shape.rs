@@ -28,6 +28,8 @@ pub struct Shape {
     pub weather: Weather,
     /// How many workers each founding node runs.
     pub founders: Vec<u16>,
+    /// The nodes' zones, repeated for as many nodes as there are. Empty if they have none.
+    pub zones: &'static [u8],
     pub settings: Settings,
     // `Recover` tests that a killed worker loses nothing (journal/100-a-worker-that-dies.md). No
     // gain was measured. It is off here because the older tests were written for rollbacks
@@ -117,6 +119,7 @@ impl Shape {
         Shape {
             weather,
             founders: (0..nodes).map(|_| dice.pick(&[1, 1, 2])).collect(),
+            zones: &[],
             settings,
             on_crash: OnCrash::Rollback,
             has_mirrors: false,

@@ -55,6 +55,7 @@ mod scripts;
 mod stops;
 mod token_ages;
 mod wrong_disks;
+mod zones;
 
 const SEEDS_PER_CORE: u64 = 334;
 

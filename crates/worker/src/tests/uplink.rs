@@ -20,6 +20,7 @@ fn new_worker(coordinators: u16, relays: &[SocketAddr]) -> Worker {
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address: address(100), incarnation: Incarnation(1) },
         node_workers: 1,
+        zone: None,
         supervisor: Incarnation(0),
         dead: Vec::new(),
         coordinators: (0..coordinators).map(address).collect(),
@@ -44,6 +45,7 @@ fn view_without_members() -> CoordinatorToNode {
         restore: None,
         restored: None,
         streams: Default::default(),
+        zones: Default::default(),
         eras: Default::default(),
         uptime: Default::default(),
     })))

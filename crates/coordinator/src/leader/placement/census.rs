@@ -20,11 +20,17 @@ pub(super) struct Tally {
     /// Counting moves under way as done.
     pub owned: usize,
     pub copies: usize,
+    /// How many of those are retiring.
+    pub retiring: usize,
+    /// One of its shards has a copy too many, which is being filled or retired.
+    pub has_extra_copy: bool,
     pub incoming: usize,
     /// All its workers are up, and it is neither draining nor flapping.
     pub is_willing: bool,
     /// It is draining, or has been away for long.
     pub is_going: bool,
+    /// It has gone silent, and may yet come back before it counts as going.
+    pub is_awaited: bool,
     /// Gateways on other nodes cannot reach it, so its shards are to move away.
     pub is_unreachable: bool,
     /// Its disk has lately failed a copy, and no drain has to make do with it.
@@ -34,6 +40,17 @@ pub(super) struct Tally {
     /// With one copy, a shard of its own has not loaded. If its disk is the wrong one, whatever
     /// moved there would be gone once its own was put back.
     pub may_have_wrong_disk: bool,
+}
+
+impl Tally {
+    pub fn kept(self) -> usize {
+        self.copies.saturating_sub(self.retiring)
+    }
+
+    /// Whether shards may move to it.
+    pub fn is_taker(self) -> bool {
+        self.is_willing && !self.is_shunned && !self.may_have_wrong_disk
+    }
 }
 
 /// By node id.
@@ -53,6 +70,9 @@ impl Census {
         for placement in &layout.shards {
             census.of(placement.owner).owned += 1;
             placement.copies.iter().for_each(|&node| census.of(node).copies += 1);
+            placement.retiring.iter().for_each(|&node| census.of(node).retiring += 1);
+            census.of(placement.owner).has_extra_copy |=
+                placement.copies.len() > cx.view.settings.full_copies();
         }
         if cx.view.settings.copies == 1 {
             for (placement, heard) in layout.shards.iter().zip(&cx.heard) {
@@ -78,6 +98,8 @@ impl Census {
             let tally = census.of(node);
             tally.is_going = record.is_draining
                 || workers.clone().any(|worker| cx.roster.silent_for(now, worker) > REBUILD_AFTER);
+            tally.is_awaited = !tally.is_going
+                && workers.clone().all(|it| cx.roster.silent_for(now, it) > cx.view.settings.lease);
             tally.is_unreachable =
                 workers.clone().any(|worker| complaints.is_unreachable(cx, worker));
             tally.is_willing = !record.is_draining
@@ -131,7 +153,7 @@ impl Census {
 
     /// The nodes that shards may move to.
     pub fn takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
-        self.willing().filter(|(_, tally)| !tally.is_shunned && !tally.may_have_wrong_disk)
+        self.willing().filter(|(_, tally)| tally.is_taker())
     }
 
     /// Those of them that are given shards which need not go to any node in particular.

@@ -1,15 +1,19 @@
 //! Which nodes keep a shard's log. A copy is always added before another is removed, and one that
 //! goes first *retires*: it stops counting, but keeps its files until the owner lets it go.
+//!
+//! A node that is away has a few seconds to come back before its copies are made again. A shard that
+//! cannot serve without one of them does not wait for that.
 
 use std::collections::BTreeMap;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{Copies, CopyState, CopyStatus, Phase, Revision, Stage};
 
 use super::ailing::Ailments;
-use super::census::Census;
+use super::census::{Census, Tally};
 use super::moves::Moves;
+use super::spread::Misfit;
 use crate::leader::context::Context;
 
 const MAX_COPIES: usize = 8;
@@ -33,13 +37,16 @@ impl CopyPlacer {
         census: &mut Census,
     ) {
         let (placement, full) = (cx.placement(shard), cx.view.settings.full_copies());
+        let mut going = lost_and_needed(cx, now, shard);
         let is_going =
             |node: &NodeId| census.get(*node).is_going || ailments.is_condemned(shard, *node);
-        let going: Copies = placement.copies.iter().copied().filter(is_going).collect();
-        let is_staying =
-            |node: &&NodeId| !going.contains(node) && Some(**node) != placement.retiring;
-        let staying = placement.copies.iter().filter(is_staying).count();
-        if staying < full && placement.retiring.is_some_and(|node| !going.contains(&node)) {
+        going.retain(|node| !is_going(node));
+        let is_node_going =
+            !going.is_empty() || placement.copies.iter().any(|&node| census.get(node).is_going);
+        going.extend(placement.copies.iter().copied().filter(is_going));
+        let is_staying = |node: &NodeId| !going.contains(node) && Some(*node) != placement.retiring;
+        let staying: Copies = placement.copies.iter().copied().filter(is_staying).collect();
+        if staying.len() < full && placement.retiring.is_some_and(|node| !going.contains(&node)) {
             // It was spare, but another has been lost since, and it may be the only one left.
             reached("coordinator: calls off a copy's retirement");
             return cx.update(shard, |placement| placement.retiring = None);
@@ -54,32 +61,36 @@ impl CopyPlacer {
             let has_failed = |copy: &CopyStatus| matches!(copy.state, CopyState::Failed(_));
             state.stage == Stage::Loading && state.copies.iter().any(has_failed)
         });
-        if staying < full && (full > 1 || is_stranded) && placement.copies.len() < MAX_COPIES {
+        if staying.len() < full && (full > 1 || is_stranded) && placement.copies.len() < MAX_COPIES
+        {
             // Only a live owner can fill a new copy.
             let others = census.willing().filter(|(node, _)| !placement.copies.contains(node));
             // One bad disk is not traded for another, but it may stand in for a lost node.
-            let is_node_going = going.iter().any(|node| census.get(*node).is_going);
             let others = others.filter(|&(node, tally)| {
                 (!tally.is_shunned || is_node_going) && !ailments.is_condemned(shard, node)
             });
+            let owner = moves.target_of(shard).unwrap_or(placement.owner);
+            let cost = |&(node, it): &(NodeId, Tally)| {
+                (it.is_shunned, Misfit::of(cx, node, owner, &staying), it.kept())
+            };
             if cx.roster.is_up(now, &cx.view.layout, cx.view.layout.owner(shard))
-                && let Some((node, _)) = others.min_by_key(|(_, it)| (it.is_shunned, it.copies))
+                && let Some((node, _)) = others.min_by_key(cost)
             {
                 census.of(node).copies += 1;
                 return cx.update(shard, |placement| placement.copies.push(node));
             }
         }
-        self.retire_spare_copy(cx, moves, now, shard, (&going, staying), census);
+        self.retire_spare_copy(cx, moves, now, shard, (&going, &staying), census);
     }
 
-    /// Begins or ends one retirement. `staying` counts the copies that are neither going nor retiring.
+    /// Begins or ends one retirement. `staying` are the copies that are neither going nor retiring.
     fn retire_spare_copy(
         &mut self,
         cx: &mut Context,
         moves: &Moves,
         now: Time,
         shard: ShardId,
-        (going, staying): (&Copies, usize),
+        (going, staying): (&Copies, &Copies),
         census: &mut Census,
     ) {
         let (placement, full) = (cx.placement(shard), cx.view.settings.full_copies());
@@ -107,19 +118,33 @@ impl CopyPlacer {
                     && state.holders.iter().filter(stays).filter(|held| *held != node).count()
                         >= full
             };
-            let urgency = |node: &NodeId| {
-                let tally = census.get(*node);
-                (going.contains(node), tally.copies)
+            let urgency = |&node: &NodeId| {
+                let tally = census.get(node);
+                (!stays(&&node), Misfit::of(cx, node, placement.owner, staying), tally.kept())
             };
-            // A copy that is staying is not let go while one that is going must be replaced.
-            let spare = placement.copies.iter().copied().filter(is_spare).max_by_key(urgency);
-            if let Some(node) = spare.filter(|node| going.contains(node) || staying > full) {
-                census.of(node).copies -= 1;
+            // Of those that are staying only the worst is let go, once the rest hold everything.
+            let others = staying.iter().copied().filter(|&node| node != placement.owner);
+            let worst = others.max_by_key(urgency).filter(|_| staying.len() > full);
+            let spare = going.iter().copied().filter(is_spare).max_by_key(urgency);
+            if let Some(node) = spare.or(worst.filter(is_spare)) {
+                census.of(node).retiring += 1;
                 self.retiring_since.insert(shard, cx.next_revision);
                 cx.update(shard, |placement| placement.retiring = Some(node));
             }
         }
     }
+}
+
+/// The copies on lost machines, if the shard is out of service and cannot return with the rest alone.
+fn lost_and_needed(cx: &Context, now: Time, shard: ShardId) -> Copies {
+    let (placement, needed) = (cx.placement(shard), cx.view.settings.copies);
+    if !matches!(placement.phase, Phase::Loading(_)) || needed == 1 {
+        return Copies::new();
+    }
+    let is_lost = |node: &NodeId| cx.roster.is_lost(now, cx.view.layout.worker_on(*node, shard));
+    let lost: Copies = placement.copies.iter().copied().filter(is_lost).collect();
+    let is_short = placement.copies.len() - lost.len() < needed;
+    if is_short && !planted("wait to replace a copy that is needed") { lost } else { Copies::new() }
 }
 
 /// Another node that has files of a shard that cannot be loaded. Disks with no label may have been

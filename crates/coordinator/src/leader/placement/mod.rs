@@ -5,7 +5,8 @@
 //!
 //! This file admits and dismisses workers, and finds an owner for each shard that is out of service.
 //! Shards that serve are sent to other nodes by `moves`, and to other workers of their node by
-//! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned.
+//! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned,
+//! and `spread` keeps them in different zones and evenly shared.
 //! `reach` finds the nodes that gateways cannot reach, and `problems` says what is wrong with a shard.
 
 mod ailing;
@@ -15,6 +16,7 @@ mod copies;
 mod moves;
 pub(super) mod problems;
 mod reach;
+mod spread;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,6 +32,7 @@ use self::copies::CopyPlacer;
 use self::moves::Moves;
 use self::problems::Problems;
 use self::reach::Complaints;
+use self::spread::Spread;
 use super::context::Context;
 use super::stops::is_in_service;
 
@@ -75,6 +78,7 @@ pub(super) struct Placer {
     pub moves: Moves,
     pub balance: Balance,
     copies: CopyPlacer,
+    spread: Spread,
 }
 
 impl Placer {
@@ -120,6 +124,7 @@ impl Placer {
             }
             self.copies.review(cx, &self.ailments, &self.moves, now, shard, &mut census);
         }
+        self.spread.review(cx, &self.ailments, &self.moves, now, &mut census);
     }
 
     /// Takes a shard out of service, if it is in, and gives it to `owner` under a new epoch.
@@ -169,6 +174,9 @@ impl Placer {
                 node.workers = vec![None; join.node_workers.into()];
             }
             node.workers[usize::from(join.worker.index)] = Some(join.member);
+            if cx.view.zones.of(join.worker.node) != join.zone.as_ref() {
+                cx.decide(Change::Zone(join.worker.node, join.zone.clone()));
+            }
             cx.decide(Change::Node(join.worker.node, node));
             let admitted = cx.next_revision;
             cx.roster.workers.entry(join.worker).or_default().admitted = admitted;

@@ -50,6 +50,8 @@ impl Moves {
         let may_avoid = census.trusted_takers().any(|(node, _)| !complaints.is_avoided(node));
         let avoided: Vec<_> =
             layout.nodes.keys().filter(|&&it| may_avoid && complaints.is_avoided(it)).collect();
+        // A move pauses its shard, and the shares would change again if that node came back.
+        let may_even_out = layout.nodes.keys().all(|&node| !census.get(node).is_awaited);
         loop {
             let takers = || census.trusted_takers().filter(|(node, _)| !avoided.contains(&node));
             let free = takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
@@ -61,7 +63,7 @@ impl Moves {
             let must_empty = |node: NodeId| is_draining(node) || census.get(node).is_unreachable;
             let has_surplus = |node: NodeId| {
                 let tally = census.get(node);
-                (tally.is_willing && tally.owned > emptiest.owned + 1)
+                (may_even_out && tally.is_willing && tally.owned > emptiest.owned + 1)
                     || (tally.owned > 0 && (must_empty(node) || avoided.contains(&&node)))
             };
             if !layout.nodes.keys().any(|&node| has_surplus(node)) {
@@ -83,7 +85,9 @@ impl Moves {
                 let is_home =
                     shard.index() * layout.founders / layout.shards.len() == usize::from(to.0);
                 let owned = census.get(placement.owner).owned;
-                (is_draining(placement.owner), is_home, placement.copies.contains(&to), owned)
+                let nearness =
+                    (placement.copies.contains(&to), cx.domains.share_a_group(placement.owner, to));
+                (is_draining(placement.owner), is_home, nearness, owned)
             };
             let Some(shard) =
                 ShardId::all(layout.shards.len()).filter(is_movable).max_by_key(merit)

@@ -18,7 +18,7 @@ use tidemark_dpr::Incarnation;
 use tidemark_log::SharedMemory;
 use tidemark_membership::Heartbeats;
 use tidemark_proto::trunk::Trunks;
-use tidemark_proto::{Link, Member, Trust, Verdict, WorkerId};
+use tidemark_proto::{Link, Member, Trust, Verdict, WorkerId, Zone};
 use tidemark_runtime::cores::{PollingPermit, mark_as_background, shorten_time_slice};
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
@@ -35,6 +35,7 @@ use crate::watchdog::{Condition, WatchdogFeeder};
 pub struct WorkerOptions {
     pub worker: WorkerId,
     pub node_workers: u16,
+    pub zone: Option<Zone>,
     /// Names this run of its node.
     pub supervisor: Incarnation,
     pub incarnation: Incarnation,
@@ -90,6 +91,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         worker,
         member,
         node_workers,
+        zone: options.zone,
         supervisor: options.supervisor,
         dead,
         coordinators,

@@ -57,18 +57,28 @@ impl Injector<'_> {
         node: usize,
         meanwhile: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
+        self.reboot_all(&[node], meanwhile)
+    }
+
+    pub(super) fn reboot_all(
+        &mut self,
+        nodes: &[usize],
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let began = self.load.now();
-        let (cluster, ip, others) = (&*self.cluster, [node_ip(node)], self.everyone_but(node));
+        let (cluster, others) = (&*self.cluster, self.everyone_but(nodes[0]));
+        let ip: Vec<_> = nodes.iter().copied().map(node_ip).collect();
+        let disks = || nodes.iter().flat_map(|&node| cluster.disks_of(node));
         host::halt(&cluster.supervisor(), Signal::STOP)?;
-        let pids = cluster.pids_on(node);
+        let pids: Vec<_> = nodes.iter().flat_map(|&node| cluster.pids_on(node)).collect();
         host::halt(&pids, Signal::STOP)?;
-        cluster.disks_of(node).try_for_each(Disk::fail)?;
+        disks().try_for_each(Disk::fail)?;
         if let Some(firewall) = &cluster.firewall {
             firewall.cut("dark", &ip, &others)?;
             firewall.cut("dark", &others, &ip)?;
         }
         host::halt(&pids, Signal::KILL)?;
-        cluster.disks_of(node).try_for_each(Disk::remount)?;
+        disks().try_for_each(Disk::remount)?;
         let result = meanwhile(self);
         self.cluster.firewall.iter().try_for_each(|firewall| firewall.heal("dark"))?;
         host::signal(&self.cluster.supervisor(), Signal::CONT);

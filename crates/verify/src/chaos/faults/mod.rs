@@ -5,6 +5,7 @@
 //! ruin a disk, begin from a healthy cluster and are given time to show their whole effect.
 
 mod disks;
+mod machines;
 mod mistakes;
 mod network;
 mod processes;
@@ -80,6 +81,8 @@ pub enum FaultKind {
     DiskError,
     /// A node stays dead until the others own its shards
     LoseMachine,
+    /// A zone loses power or is cut off, until the others serve every shard. One rollback at most
+    LoseZone,
     /// A node comes back with an empty disk
     Wipe,
     /// Every node does, each as soon as the cluster says that it is healthy
@@ -111,6 +114,7 @@ impl FaultKind {
             }
             LoseMachine | Wipe | WipeInTurn | Stale | Damage => shape.copies > 1,
             Drain | CrashInDrain => shape.nodes > shape.copies,
+            LoseZone => shape.copies > 1 && shape.zones >= Some(3) && cluster.firewall.is_some(),
             SwapDisks => shape.nodes > 1,
             Etcd | Quorum => shape.etcd,
             _ => true,
@@ -193,6 +197,7 @@ impl Injector<'_> {
             FaultKind::Drain => return self.without_rollback(|this| this.drain(node, false)),
             FaultKind::CrashInDrain => return self.drain(node, true),
             FaultKind::LoseMachine => return self.lose_machine(),
+            FaultKind::LoseZone => return self.lose_zone(),
             FaultKind::Wipe | FaultKind::Stale | FaultKind::Damage => {
                 return self.ruin_disk(node, kind);
             }

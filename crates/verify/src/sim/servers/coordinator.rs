@@ -34,6 +34,7 @@ impl CoordinatorProcess {
             site: Site {
                 coordinators: (0..env.shape.coordinators as u16).map(NodeId).collect(),
                 address: (!env.old_configs.is_empty()).then(|| address(me.host, COORDINATOR_PORT)),
+                zones: env.zones(),
                 ..Site::default()
             },
             colleagues: env

@@ -68,6 +68,7 @@ impl WorkerProcess {
             worker,
             member: Member { address, incarnation },
             node_workers: machine.workers,
+            zone: env.zone_of(me.host),
             supervisor: Incarnation(machine.power_losses),
             dead: dead.map(|&(_, incarnation)| incarnation).collect(),
             coordinators: env.coordinators_for(me.host),

@@ -32,6 +32,7 @@ impl Rig {
             worker: WorkerId { node: NODE, index: 0 },
             member: Member { address: ([127, 0, 0, 1], 1).into(), incarnation: Incarnation(1) },
             node_workers: 1,
+            zone: None,
             supervisor: Incarnation(0),
             dead: Vec::new(),
             coordinators: Vec::new(),

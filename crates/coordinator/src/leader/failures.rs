@@ -1,0 +1,134 @@
+//! Which shards have failed, and why.
+//!
+//! One fault should cost one rollback. So once a lost worker has made a rollback certain, the shards
+//! that the same fault would fail a little later are failed with it: those of every machine that has
+//! gone silent too, and those that have too few copies left to persist anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{ShardId, Time};
+use tidemark_proto::{CopyState, CopyStatus, Placement, ShardState, Stage, WorkerId};
+
+use super::context::Context;
+
+pub(super) const WENT_SILENT: &str = "went silent";
+/// The one cause that is no fault of the shard's owner.
+pub(super) const LOST_ITS_COPIES: &str = "has too few copies left";
+
+/// The shards in service whose memory is gone, or out of reach, or cannot be made durable.
+pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static str)> {
+    let layout = &cx.view.layout;
+    let silent = silent_workers(cx, now);
+    let mut causes: BTreeMap<_, _> = silent.iter().map(|&it| (it, WENT_SILENT)).collect();
+    let lacking = cx.unadmitted().filter(|join| !cx.has_every_tail(join));
+    for join in lacking.filter(|_| !planted("rejoin with no rollback")) {
+        causes.insert(join.worker, "restarted");
+        let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
+        if workers != usize::from(join.node_workers) {
+            let siblings = (0..workers as u16).map(|index| WorkerId { index, ..join.worker });
+            causes.extend(siblings.map(|worker| (worker, "restarted")));
+        }
+    }
+    causes.extend(layout.forgotten_owners().map(|owner| (owner, "ran at another address")));
+    let stalled = stalled_shards(cx, now);
+    let cause_of = |shard: ShardId| {
+        let is_stalled = stalled.contains(&shard);
+        let of_worker = (!causes.is_empty()).then(|| causes.get(&layout.owner(shard))).flatten();
+        if is_stalled {
+            reached("coordinator: evicts a stalled shard");
+        }
+        let state = cx.heard[shard.index()].state.as_ref();
+        let is_abandoned = state.is_some_and(|state| state.stage == Stage::Abandoned)
+            && !awaits_dead_replica_host(cx, now, shard);
+        if is_abandoned {
+            reached("coordinator: rolls back for a tail that cannot be persisted");
+        }
+        (of_worker.copied())
+            .or(is_abandoned.then_some("could not persist what its predecessor had run"))
+            .or(is_stalled.then_some("could not persist its log"))
+            .or_else(|| has_too_few_copies(cx, shard, &silent).then_some(LOST_ITS_COPIES))
+    };
+    let at_risk = cx.in_service().filter(|&shard| cx.last_version(shard).is_none());
+    at_risk.filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
+}
+
+/// The workers that have gone silent together, if one that is lost costs a rollback. A machine that has
+/// said nothing for half a lease only spoke a little later, and would cost a rollback of its own.
+/// Likewise, workers whose links are too slow go together.
+fn silent_workers(cx: &Context, now: Time) -> BTreeSet<WorkerId> {
+    let layout = &cx.view.layout;
+    let members = || layout.members().map(|(worker, _)| worker);
+    let lost: BTreeSet<_> = members().filter(|&it| cx.roster.is_lost(now, it)).collect();
+    let shards = cx.in_service().take_while(|_| !lost.is_empty());
+    let owners = shards.filter(|&it| cx.last_version(it).is_none()).map(|it| layout.owner(it));
+    let nodes: BTreeSet<_> = owners.filter(|it| lost.contains(it)).map(|it| it.node).collect();
+    if nodes.is_empty() {
+        return BTreeSet::new();
+    }
+    let is_for_slowness =
+        lost.iter().any(|&it| nodes.contains(&it.node) && cx.roster.is_out_of_reach(now, it));
+    let is_judged = |node| nodes.contains(&node) || !planted("fail one machine at a time");
+    let is_silent = |&it: &WorkerId| {
+        lost.contains(&it)
+            || (is_judged(it.node) && cx.roster.is_fading(now, it))
+            || (is_for_slowness && cx.roster.is_link_slow(it))
+    };
+    members().filter(is_silent).collect()
+}
+
+/// Whether the `silent` workers leave a shard unable to persist. It would hold up every commit until it
+/// was evicted as stalled. Out of service it stays in its owner's memory, and is soon given a new copy.
+fn has_too_few_copies(cx: &Context, shard: ShardId, silent: &BTreeSet<WorkerId>) -> bool {
+    let may_evict = !silent.is_empty()
+        && cx.config.evict_stalled_after.is_some()
+        && !planted("wait for a shard with too few copies");
+    let state = cx.heard[shard.index()].state.as_ref().filter(|_| may_evict);
+    state.is_some_and(|ShardState { stage, is_read_only, copies, .. }| {
+        let is_gone = |it: &CopyStatus| silent.contains(&cx.view.layout.worker_on(it.node, shard));
+        // One that is only opening again, as after a restart of its worker, will soon count.
+        let is_left = |it: &&CopyStatus| !is_gone(it) && !matches!(it.state, CopyState::Failed(_));
+        *stage == Stage::Serving
+            && !is_read_only
+            && copies.iter().any(is_gone)
+            && copies.iter().filter(is_left).count() < cx.view.settings.copies
+    })
+}
+
+/// Once one shard has stalled for too long, those that are halfway there go with it. They share
+/// its disk and only report at other moments, and a rollback would restart their clocks. So do
+/// idle shards on the same disks, since the next write to each would cost another rollback.
+///
+/// An adopted shard is the judge of its own progress, which includes reading files.
+fn stalled_shards(cx: &Context, now: Time) -> BTreeSet<ShardId> {
+    let Some(limit) = cx.config.evict_stalled_after else { return BTreeSet::new() };
+    let states = || {
+        let states = cx.in_service().filter_map(|it| cx.heard[it.index()].state.as_ref());
+        states.filter(|state| state.stage != Stage::Adopted)
+    };
+    let disks =
+        |state: &ShardState| -> BTreeSet<_> { state.copies.iter().map(|copy| copy.node).collect() };
+    let is_at_fault = |state: &&ShardState| !awaits_dead_replica_host(cx, now, state.shard);
+    let overdue = states().filter(|state| state.stalled_for > limit);
+    let stalled_disks: BTreeSet<_> = overdue.filter(is_at_fault).map(disks).collect();
+    if stalled_disks.is_empty() {
+        return BTreeSet::new();
+    }
+    let would_stall = |state: &ShardState| {
+        let is_idle = now - cx.heard[state.shard.index()].persisted.1 > limit / 2;
+        let takes_writes = state.stage == Stage::Serving && !state.is_read_only;
+        is_idle && takes_writes && stalled_disks.contains(&disks(state))
+    };
+    let stalled = states().filter(|state| state.stalled_for > limit / 2 || would_stall(state));
+    stalled.filter(is_at_fault).map(|state| state.shard).collect()
+}
+
+/// Whether a copy on another node takes no blocks because its worker is still being freed.
+/// A new leader takes a lease to hear of that, whereas a shard's owner has timed the whole stall.
+fn awaits_dead_replica_host(cx: &Context, now: Time, shard: ShardId) -> bool {
+    let Placement { owner, copies, .. } = cx.placement(shard);
+    let mut others = copies.iter().filter(|&node| node != owner);
+    let is_new = now - cx.since < cx.view.settings.lease;
+    let is_freed = |node| cx.roster.is_being_freed(now, cx.view.layout.worker_on(node, shard));
+    others.any(|&node| is_new || is_freed(node))
+}

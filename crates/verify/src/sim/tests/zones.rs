@@ -1,0 +1,312 @@
+//! Whole zones that are lost or cut off, two machines lost at once, and where copies are kept.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, WorldLine, probe};
+use tidemark_proto::{Phase, ShardStatus};
+
+use super::long_jobs::guards_against;
+use super::{allow_rollbacks, cluster_with, play, status};
+use crate::sim::env::FIRST_WORKER_PORT;
+use crate::sim::nemesis::cut_off_zone;
+use crate::sim::network::Host;
+use crate::sim::run::{await_health, finish};
+use crate::sim::world::{Role, World};
+
+type Outcome = Result<(), String>;
+
+const THREE_ZONES: &[u8] = &[0, 1, 2];
+
+/// As a real cluster does, it evicts a shard that has stalled.
+fn in_zones(seed: u64, nodes: usize, zones: &'static [u8]) -> World {
+    let mut world = cluster_with(seed, nodes, 2, 3, |shape| {
+        (shape.zones, shape.settings.shards, shape.roaming) = (zones, 12, 12);
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+        (shape.is_large, shape.max_think_us) = (seed % 2 == 1, 200_000);
+        shape.evict_stalled_after = Some(Duration::from_secs(4));
+        shape.retune = |_| Default::default();
+    });
+    allow_rollbacks(&mut world);
+    world
+}
+
+pub(super) fn within(
+    world: &mut World,
+    limit_ms: u64,
+    what: &str,
+    is_so: impl Fn(&World) -> bool,
+) -> Outcome {
+    let since = world.env.now;
+    while !is_so(world) {
+        if world.env.now - since > Duration::from_millis(limit_ms) {
+            let problems: BTreeSet<_> = status(world).shards.iter().map(|it| &it.problem).collect();
+            return Err(format!("after {limit_ms} ms it is not so that {what}: {problems:?}"));
+        }
+        play(world, 20);
+    }
+    Ok(())
+}
+
+/// Some seed must show the bug, and the story must pass without it on every seed up to that one.
+fn guards_in_some_seed(bug: &'static str, story: impl Fn(u64) -> Outcome) {
+    let is_caught = |&seed: &u64| probe::observe(Some(bug), || story(seed)).0.is_err();
+    let telling = (0..30).find(|seed| !cfg!(debug_assertions) || is_caught(seed));
+    (0..=telling.expect("it goes unnoticed")).try_for_each(story).unwrap();
+}
+
+fn is_spread(world: &World) -> bool {
+    status(world).shards.iter().all(|shard| {
+        let copies = &shard.placement.copies;
+        let zones: BTreeSet<_> = copies.iter().map(|it| world.env.zone_of(it.0.into())).collect();
+        (copies.len(), zones.len()) == (3, 3)
+    })
+}
+
+/// Every shard must serve within three seconds, and then commit, with no second rollback.
+fn outlast_one_rollback(world: &mut World) -> Outcome {
+    let next = status(world).worldline.next();
+    within(world, 3000, "every shard serves", |world| {
+        status(world).worldline >= next && status(world).shards.iter().all(ShardStatus::serves)
+    })?;
+    let before = status(world).shards.iter().map(|it| it.committed).max().unwrap();
+    within(world, 3000, "every shard commits", |world| {
+        status(world).shards.iter().all(|it| it.committed > before)
+    })?;
+    // Long enough for a stalled shard to be evicted, and for the missing copies to be made again.
+    play(world, 6000);
+    let last = status(world).worldline;
+    (last == next).then_some(()).ok_or(format!("it went on to world-line {last}"))
+}
+
+fn mend_and_finish(world: &mut World) -> Outcome {
+    world.env.network.cuts.clear();
+    world.env.network.lags.clear();
+    world.env.network.powered_off.clone().into_iter().for_each(|host| world.boot(host));
+    world.env.history.faults[0].ended = world.env.now;
+    let before = status(world).worldline;
+    await_health(world)?;
+    if !world.env.shape.zones.is_empty() {
+        within(world, 20_000, "the copies are spread", is_spread)?;
+    }
+    (status(world).worldline == before).then_some(()).ok_or("the return cost a rollback")?;
+    finish(world).map(drop)
+}
+
+fn lose_zone(world: &mut World, host: Host) {
+    world.env.zone_around(host).into_iter().for_each(|host| world.power_off(host));
+}
+
+#[test]
+fn a_zone_that_is_lost_or_cut_off_costs_one_rollback_and_gets_its_copies_back() {
+    for seed in 0..12 {
+        let world = &mut in_zones(seed, [6, 4][seed as usize / 6], THREE_ZONES);
+        assert!(is_spread(world));
+        match seed % 4 < 2 {
+            true => lose_zone(world, seed as usize % 3),
+            false => drop(cut_off_zone(&mut world.env, seed as usize % 3)),
+        }
+        assert_eq!(
+            outlast_one_rollback(world).and_then(|()| mend_and_finish(world)),
+            Ok(()),
+            "{seed}"
+        );
+    }
+}
+
+/// A flush waits for the second machine too, so only a seed whose traffic is dense can show the bug.
+#[test]
+fn machines_that_go_silent_a_moment_apart_cost_one_rollback() {
+    let story = |seed| {
+        let world = &mut cluster_with(seed, 5, 2, 1, |shape| {
+            (shape.zones, shape.settings.shards, shape.roaming) = (THREE_ZONES, 5, 5);
+            (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+            shape.retune = |_| Default::default();
+        });
+        allow_rollbacks(world);
+        for host in world.env.zone_around(1) {
+            world.power_off(host);
+            play(world, 200);
+        }
+        outlast_one_rollback(world)?;
+        mend_and_finish(world)
+    };
+    guards_in_some_seed("fail one machine at a time", story);
+}
+
+/// The second time, the witnesses are those that were chosen while the zone was away.
+#[test]
+fn a_zone_that_has_most_of_the_nodes_can_be_lost_again_and_again() {
+    guards_against("choose witnesses in any zone", |seed| {
+        let world = &mut in_zones(seed, 5, &[0, 1, 2, 0, 0]);
+        for host in [1, 0] {
+            lose_zone(world, host);
+            outlast_one_rollback(world)?;
+            world.env.zone_around(host).into_iter().for_each(|host| world.boot(host));
+            await_health(world)?;
+            within(world, 20_000, "the copies are spread", is_spread)?;
+            play(world, 1000);
+        }
+        mend_and_finish(world)
+    });
+}
+
+#[test]
+fn a_lost_nodes_copies_are_made_again_in_its_own_zone() {
+    guards_against("place copies in any zone", |seed| {
+        let world = &mut in_zones(seed, 6, THREE_ZONES);
+        world.power_off(4);
+        world.env.lost = Some(4);
+        outlast_one_rollback(world)?;
+        mend_and_finish(world)
+    });
+}
+
+/// Node 3 is drained, so its shards gain a second copy in its zone. The other two zones' copies lag.
+#[test]
+fn a_zone_that_is_lost_while_a_shard_moves_inside_it_takes_no_commit_with_it() {
+    guards_against("commit in one zone", |seed| {
+        let world = &mut in_zones(2 * seed, 6, THREE_ZONES);
+        // The preload takes long, so the copy on node 0 stays a fourth.
+        world.env.machines[0].read_time_per_kib = Duration::from_secs(10);
+        world.env.draining = Some(NodeId(3));
+        let twinned = |world: &World| {
+            let has_twins = |it: &&ShardStatus| {
+                let holders = it.state.as_ref().map_or(&[][..], |state| &state.holders);
+                it.placement.owner == NodeId(3)
+                    && holders.len() == 4
+                    && holders.contains(&NodeId(0))
+            };
+            status(world).shards.iter().find(has_twins).is_some()
+        };
+        within(world, 5000, "a shard has two copies in one zone", twinned)?;
+        for host in [1, 2, 4, 5] {
+            world.env.network.firewalls.push((3, host, FIRST_WORKER_PORT));
+        }
+        play(world, 900);
+        lose_zone(world, 0);
+        world.env.network.firewalls.clear();
+        (world.env.draining, world.env.machines[0].read_time_per_kib) = (None, Duration::ZERO);
+        outlast_one_rollback(world)?;
+        mend_and_finish(world)
+    });
+}
+
+#[test]
+fn zones_can_be_added_to_a_running_cluster_node_by_node() {
+    for seed in 0..2 {
+        let world = &mut in_zones(seed, 6, &[]);
+        world.env.shape.zones = THREE_ZONES;
+        assert!(!is_spread(world));
+        for host in 0..6 {
+            let worker =
+                world.processes().find(|it| (it.me.host, it.role) == (host, Role::Worker(0)));
+            world.stop(worker.unwrap().me.pid);
+            let is_named = |world: &World| status(world).workers[host].zone.is_some();
+            within(world, 10_000, "the node has its zone", is_named).unwrap();
+            await_health(world).unwrap();
+        }
+        within(world, 20_000, "the copies are spread", is_spread).unwrap();
+        assert_eq!(status(world).worldline, WorldLine(1));
+        lose_zone(world, seed as usize);
+        outlast_one_rollback(world).unwrap();
+        mend_and_finish(world).unwrap();
+    }
+}
+
+#[test]
+fn copies_are_evened_out_when_nodes_are_added() {
+    guards_against("leave copies uneven", |seed| {
+        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+            (shape.settings.shards, shape.max_think_us) = (18, 400_000);
+            shape.retune = |_| Default::default();
+        });
+        world.env.nodes = 6;
+        (3..6).for_each(|host| world.boot(host));
+        within(world, 15_000, "every node keeps about as many copies", |world| {
+            let mut kept = BTreeMap::<_, usize>::new();
+            let copies = status(world).shards.iter().flat_map(|it| &it.placement.copies);
+            copies.for_each(|node| *kept.entry(node).or_default() += 1);
+            kept.len() == 6 && kept.values().all(|count| (8..=10).contains(count))
+        })?;
+        play(world, 2000);
+        let copies = |world: &World| -> Vec<_> {
+            status(world).shards.iter().map(|it| it.placement.copies.clone()).collect()
+        };
+        let settled = copies(world);
+        play(world, 2000);
+        (copies(world) == settled).then_some(()).ok_or("the copies keep moving")?;
+        finish(world).map(drop)
+    });
+}
+
+/// They keep both the other copies of one shard, and one of them owns another that has a copy on the second.
+fn lose_two_machines(seed: u64) -> Outcome {
+    let world = &mut in_zones(seed, 6, &[]);
+    let leader = status(world).leader;
+    let mut pairs = status(world).shards.iter().map(|it| it.placement.copies[1..].to_vec());
+    let pair =
+        pairs.rfind(|pair| !pair.contains(&leader) && pair.iter().any(|it| it.0 > 2)).unwrap();
+    let is_spared = |it: &&ShardStatus| {
+        let lost = it.placement.copies.iter().filter(|node| pair.contains(node));
+        !pair.contains(&it.placement.owner) && lost.count() < 2
+    };
+    let epochs =
+        status(world).shards.iter().filter(is_spared).map(|it| (it.shard, it.placement.epoch));
+    let spared: Vec<_> = epochs.collect();
+    pair.iter().for_each(|node| world.power_off(node.0.into()));
+    let next = status(world).worldline.next();
+    let world_after = |world: &World| status(world).worldline == next;
+    within(world, 3000, "every shard serves", |it| {
+        world_after(it) && status(it).shards.iter().all(ShardStatus::serves)
+    })?;
+    for (shard, epoch) in spared {
+        let at = &status(world).shards[shard.index()].placement;
+        if (at.phase, at.epoch) != (Phase::Serving, epoch) {
+            return Err(format!(
+                "shard {shard} kept its copies without {pair:?}, and was paused: {at:?}, seed {seed}"
+            ));
+        }
+    }
+    play(world, 6000);
+    world_after(world).then_some(()).ok_or("there was a second rollback")?;
+    mend_and_finish(world)
+}
+
+/// A shard stalls only if it is written to.
+#[test]
+fn two_machines_that_share_a_shard_cost_one_rollback() {
+    guards_in_some_seed("wait for a shard with too few copies", lose_two_machines);
+}
+
+#[test]
+fn a_shard_that_has_lost_two_copies_gets_another_at_once() {
+    guards_against("wait to replace a copy that is needed", lose_two_machines);
+}
+
+/// What is committed is then on no machine that runs, so time must be lost and nothing else.
+#[test]
+fn a_shard_whose_only_copy_left_is_behind_waits_for_another_and_the_rest_serve() {
+    let story = |seed: u64| {
+        let world = &mut in_zones(2 * seed, 7, &[]);
+        let mut placements =
+            status(world).shards.iter().map(|it| (it.shard, it.placement.copies.clone()));
+        let (shard, copies) = placements.find(|(_, it)| it[0].0 > 2 && it[1].0 > 2).unwrap();
+        let [owner, second, third] = [0, 1, 2].map(|nth| Host::from(copies[nth].0));
+        world.env.network.firewalls.push((owner, third, FIRST_WORKER_PORT));
+        play(world, 1500);
+        [owner, second].into_iter().for_each(|host| world.power_off(host));
+        world.env.network.firewalls.clear();
+        play(world, 6000);
+        let down = status(world).shards.iter().filter(|it| !it.serves());
+        let is_of_all_three =
+            |it: &ShardStatus| copies.iter().all(|node| it.placement.copies.contains(node));
+        assert!(down.clone().any(|it| it.shard == shard) && down.clone().all(is_of_all_three));
+        world.boot(second);
+        within(world, 3000, "every shard serves", |it| {
+            status(it).shards.iter().all(ShardStatus::serves)
+        })?;
+        mend_and_finish(world)
+    };
+    (0..3).try_for_each(story).unwrap();
+}
