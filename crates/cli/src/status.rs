@@ -46,6 +46,12 @@ fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
         for &node in &status.last_witnesses {
             writeln!(out, "  {}", last_witness(status, node))?;
         }
+        for worker in status.unmirrored_workers() {
+            writeln!(out, "  {worker} has no mirror")?;
+        }
+        if let sessions @ 1.. = status.last_rollback_sessions() {
+            writeln!(out, "  sessions that the last rollback touched: {sessions}")?;
+        }
     }
     if report.processes.is_empty() {
         return Ok(());

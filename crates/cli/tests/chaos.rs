@@ -47,6 +47,12 @@ fn workers_that_are_killed_or_paused_under_load_cost_no_rollback() {
 }
 
 #[test]
+fn every_promise_holds_with_mirrors_while_nodes_are_killed_and_paused() {
+    let shape = "--shards 8 --nodes 4 --workers 4 --copies 2 --mirrors";
+    chaos(&format!("--seconds 5 --faults kill-node,pause-node {shape}"));
+}
+
+#[test]
 fn a_worker_whose_event_loop_is_held_up_costs_no_rollback() {
     for on_crash in ["rollback", "recover"] {
         let shape = format!("--shards 4 --nodes 2 --workers 2 --on-crash {on_crash}");

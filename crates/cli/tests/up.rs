@@ -228,6 +228,9 @@ fn a_rollback_counts_what_it_undoes_and_what_died_with_the_worker() {
     let kept = (0..2).find(|kept| told.contains(&format!("kept={kept} issued=8"))).expect(&told);
     let sample = format!("tidemark_lost_operations_total {}\n", 8 - kept);
     eventually("what the session lost", || get(&cluster, "/metrics").contains(&sample));
+    eventually("that one session", || cluster.status().0["last_rollback_sessions"] == 1);
+    let sample = "tidemark_rolled_back_sessions_total 1\n";
+    eventually("the metrics to count it", || get(&cluster, "/metrics").contains(sample));
 }
 
 #[test]

@@ -48,7 +48,9 @@ use table::{Goal, Key, Kind, Run, Table, Until};
 use tidemark_command::chain;
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ClientId, Now, Part, RanAt, Seq, Session, SessionId, ShardId, Stamp, Time};
+use tidemark_dpr::{
+    ClientId, Now, Part, RanAt, Rollback, Seq, Session, SessionId, ShardId, Stamp, Time,
+};
 use tidemark_proto::{
     ClientToWorker, Encoded, Event, Frame, FrameError, Frames, Link, Links, MAX_REQUEST_BYTES,
     Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
@@ -428,6 +430,11 @@ impl<T> Core<T> {
     fn await_confirmation(&mut self, key: Key) {
         let number = self.subscription.ask(&mut self.links);
         self.park(key, Until::Confirmed(number));
+    }
+
+    /// For the metrics, if the caller has found a session's loss by itself.
+    pub fn count_told(&mut self, loss: Rollback, session: &Session) {
+        self.meter.count_told(loss.worldline, session.id());
     }
 
     /// Tells a shard that it may drop a token session's receipt. It is only a hint, and may be lost.

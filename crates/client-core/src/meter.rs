@@ -3,10 +3,12 @@
 //! A request that is not timed costs a countdown, and an addition to its shard's count. No clock
 //! is read: the times are those that the core is handed anyway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::{Cut, Edge, Frontier, RanAt, Recovery, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{
+    Cut, Edge, Frontier, RanAt, Recovery, SessionId, ShardId, Time, Version, WorldLine,
+};
 use tidemark_proto::{Lost, Readings};
 
 use super::mirrors::Mirrored;
@@ -15,6 +17,9 @@ use super::table::Key;
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// About how many requests are timed between two reports. A quiet client times them all.
 const SAMPLES_PER_REPORT: u32 = 128;
+
+/// A session that is told of one loss again is counted again, if this many others were told meanwhile.
+const MAX_TOLD: usize = 1 << 14;
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -42,6 +47,8 @@ pub struct Meter {
     /// The same for earlier versions, until they commit. Shards' bounds on what is uncommitted
     /// bound this, and `awaiting_commit`.
     earlier: Vec<(Edge, u64)>,
+    /// The sessions that have lately been told of a loss.
+    told: BTreeSet<(WorldLine, SessionId)>,
     /// By the world-line that ended, until it is reported.
     pub lost: Vec<(WorldLine, Lost)>,
 }
@@ -80,6 +87,17 @@ impl Meter {
             self.earlier.push((Edge { shard, version }, count));
         }
         latest.1 += u64::from(operations);
+    }
+
+    /// A session is being told what it lost as `worldline` began.
+    #[cold]
+    pub fn count_told(&mut self, worldline: WorldLine, session: SessionId) {
+        if self.told.len() == MAX_TOLD {
+            self.told.clear();
+        }
+        if session != SessionId::NONE && self.told.insert((worldline, session)) {
+            self.readings.count_rolled_back(worldline);
+        }
     }
 
     /// Must hear of a new world-line before any answer from it is counted.

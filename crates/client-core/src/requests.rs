@@ -48,6 +48,7 @@ impl<T> Core<T> {
                 if rollback.worldline < view.frontier.worldline {
                     reached("client: a session sleeps through several rollbacks");
                 }
+                self.meter.count_told(rollback.worldline, session.id());
                 return self.complete(key, Err(Failure::Lost(rollback)));
             }
             Standing::Expired => {

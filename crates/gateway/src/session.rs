@@ -444,6 +444,10 @@ impl Conversation {
             }
             Verdict::Answer => Ok(()),
             Verdict::Confirm => Err(Refusal::CannotKnow),
+            Verdict::Refuse(Failure::Lost(rollback)) => {
+                turn.core.count_told(rollback, &session);
+                Err(rollback.into())
+            }
             Verdict::Refuse(failure) if is_own => Err(Refusal::of_connection(failure)),
             Verdict::Refuse(failure) => Err(Refusal::of_token(failure)),
             Verdict::NotRolledBack(worldline) => {

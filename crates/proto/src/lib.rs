@@ -58,7 +58,7 @@ pub use message::{
 };
 pub use mirror::{FromMirror, Keep, KeptOffer, NewStream, Parts, StopMirror, ToMirror};
 pub use progress::{
-    Detour, LastReports, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
+    Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
 };
 pub use questions::{Deletions, LogCheck, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};

@@ -119,6 +119,17 @@ pub struct ShardState {
     /// A sealed version is waiting for the disks.
     pub is_persisting: bool,
     pub chains: ChainCounts,
+    pub mirroring: Mirroring,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mirroring {
+    /// Its owner wants no mirror, or the shard does not serve.
+    #[default]
+    Off,
+    /// Losing its owner's machine would roll back all that depends on it.
+    Lacking,
+    By(NodeId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,12 +17,32 @@ pub struct Readings {
     pub reply: Latencies,
     /// From a reply until the client hears that it is committed.
     pub commit: Latencies,
+    /// The sessions that have been told of a loss.
+    pub rolled_back_sessions: u64,
+    /// The world-line that the latest of their rollbacks began, and how many of them it took.
+    pub last_rollback: (WorldLine, u64),
 }
 
 impl Readings {
     pub fn add(&mut self, other: &Readings) {
         self.reply.add(&other.reply);
         self.commit.add(&other.commit);
+        self.rolled_back_sessions =
+            self.rolled_back_sessions.saturating_add(other.rolled_back_sessions);
+        self.add_to_last_rollback(other.last_rollback);
+    }
+
+    /// Counts a session that lost operations as `worldline` began.
+    pub fn count_rolled_back(&mut self, worldline: WorldLine) {
+        self.rolled_back_sessions += 1;
+        self.add_to_last_rollback((worldline, 1));
+    }
+
+    fn add_to_last_rollback(&mut self, (worldline, sessions): (WorldLine, u64)) {
+        let (last, earlier) = self.last_rollback;
+        let earlier_in_it = if worldline == last { earlier } else { 0 };
+        self.last_rollback =
+            (last, earlier).max((worldline, earlier_in_it.saturating_add(sessions)));
     }
 
     /// Leaves it empty. `None` if it was already.

@@ -1,9 +1,13 @@
 //! The cluster's status, as the leader gives it to operators and supervisors.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, ShardId, Version, WallTime, WorldLine};
 
-use crate::{Member, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId, Zone};
+use crate::{
+    Member, Mirroring, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId, Zone,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -36,6 +40,20 @@ pub struct RollbackStatus {
     pub failed_shards: usize,
 }
 
+impl ClusterStatus {
+    /// The workers that want a mirror, and have a shard with none.
+    pub fn unmirrored_workers(&self) -> BTreeSet<WorkerId> {
+        let lacking = self.shards.iter().filter(|it| it.mirroring() == Mirroring::Lacking);
+        lacking.map(|shard| shard.worker).collect()
+    }
+
+    /// How many sessions have been told of a loss in the last rollback, under this leader.
+    pub fn last_rollback_sessions(&self) -> u64 {
+        let (worldline, sessions) = self.readings.last_rollback;
+        if worldline == self.worldline { sessions } else { 0 }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub worker: WorkerId,
@@ -61,6 +79,10 @@ pub struct ShardStatus {
 }
 
 impl ShardStatus {
+    pub fn mirroring(&self) -> Mirroring {
+        self.state.as_ref().map_or(Mirroring::Off, |state| state.mirroring)
+    }
+
     /// Whether the coordinator and the shard's owner agree that it is in service.
     pub fn serves(&self) -> bool {
         let is_serving = self.placement.phase == Phase::Serving

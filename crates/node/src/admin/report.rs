@@ -8,7 +8,7 @@ use std::time::Duration;
 use hyper::{Request, header};
 use serde_json::{Value, json};
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_proto::{ChainCounts, ClusterStatus, ShardStatus, WorkerId, Zone};
+use tidemark_proto::{ChainCounts, ClusterStatus, Mirroring, ShardStatus, WorkerId, Zone};
 use tidemark_runtime::Clock;
 
 use super::{ASK_TIMEOUT, Admin};
@@ -149,6 +149,8 @@ impl Report {
                 "begun": chains.begun, "failed": chains.failed, "unfinished": chains.unfinished,
                 "oldest_ms": oldest_age.as_millis() as u64, "step_receipts": chains.step_receipts,
             },
+            "workers_without_mirror": status.map(ClusterStatus::unmirrored_workers).unwrap_or_default(),
+            "last_rollback_sessions": status.map_or(0, ClusterStatus::last_rollback_sessions),
             "problems": self.problems,
             "processes": self.processes.iter().filter(|p| p.node.is_some()).map(process).collect::<Value>(),
             // `up` itself belongs to no node, and nothing restarts it.
@@ -166,6 +168,7 @@ fn shard_json(shard: &ShardStatus) -> Value {
         "uncommitted_bytes": state.map_or(0, |state| state.uncommitted_bytes),
         "serving": shard.serves(), "problem": shard.problem,
         "copies": shard.placement.copies,
+        "mirror": if let Mirroring::By(node) = shard.mirroring() { Some(node) } else { None },
         "holders": state.map_or(&[][..], |state| &state.holders),
         "stalled_ms": state.map_or(0, |state| state.stalled_for.as_millis() as u64),
         "keys": state.map_or(0, |state| state.keys),

@@ -44,6 +44,12 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus) {
     registry.register("rollbacks", "Rollbacks since the cluster was founded", rollbacks);
     let lost = ConstCounter::new(status.lost_operations);
     registry.register("lost_operations", "Answered, and then lost in a rollback", lost);
+    let sessions = ConstCounter::new(status.readings.rolled_back_sessions);
+    registry.register("rolled_back_sessions", "Sessions that were told of a loss", sessions);
+    let last = ConstGauge::new(status.last_rollback_sessions().min(i64::MAX as u64) as i64);
+    registry.register("last_rollback_sessions", "Those of them that the last rollback took", last);
+    let unmirrored = ConstGauge::new(status.unmirrored_workers().len() as i64);
+    registry.register("workers_without_mirror", "Workers that want one and lack it", unmirrored);
     let down = status.workers.iter().filter(|worker| !worker.is_up);
     let down = down.filter(|down| !status.draining.contains(&down.worker.node)).count();
     registry.register(
@@ -53,7 +59,7 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus) {
     );
 }
 
-fn readings(registry: &mut Registry, Readings { reply, commit }: &Readings) {
+fn readings(registry: &mut Registry, Readings { reply, commit, .. }: &Readings) {
     let (reply, commit) = (Histogram(reply.clone()), Histogram(commit.clone()));
     registry.register("reply_seconds", "From a client's request to its result", reply);
     registry.register("commit_seconds", "From a reply until the client knows it committed", commit);

@@ -12,8 +12,8 @@ use tidemark_node::OnCrash;
 use tidemark_worker::MarkFile;
 
 use super::env::{
-    COORDINATOR_PORT, Env, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS, REFUSED_WRITE_HANGS, RELAY_PORT,
-    STORE_HOST,
+    COORDINATOR_PORT, Env, FIRST_WORKER_PORT, MAX_NODES, OPERATOR_HOST, PLAYER_HOSTS,
+    REFUSED_WRITE_HANGS, RELAY_PORT, STORE_HOST,
 };
 use super::network::{Host, Pid};
 use super::shape::Weather;
@@ -144,6 +144,10 @@ const DELICATE_WITH_TAILS: [&str; 3] = [
 /// With no other fault in the way, the status shows meddling after this long.
 const NOTICED_WITHIN: Duration = Duration::from_secs(3);
 
+/// The longest that a player pauses in a rush, and how long that goes on before its fault.
+const RUSH_THINK_US: u64 = 4000;
+const RUSH_LEAD: Duration = Duration::from_millis(120);
+
 /// What ends a fault.
 #[derive(Debug)]
 enum Cure {
@@ -252,12 +256,41 @@ impl Nemesis {
         if world.env.shape.has_brittle_store && world.env.now > self.store_broken_until {
             self.inflict(world, Fault::BreakStore);
         }
+        let env = &mut world.env;
+        if env.shape.has_mirrors && env.shape.weather == Weather::Storm && env.dice.chance(0.25) {
+            self.outrun_mirror(world);
+        }
         self.inflict(world, fault);
     }
 
-    fn inflict(&mut self, world: &mut World, fault: Fault) {
+    /// A node answers a rush of requests that its mirrors do not hear of, and then it fails. Players
+    /// are otherwise too slow for a failure to find much that is not mirrored.
+    fn outrun_mirror(&mut self, world: &mut World) {
+        use Fault::*;
+        let usual_us = std::mem::replace(&mut world.env.shape.max_think_us, RUSH_THINK_US);
+        self.run_for(world, RUSH_LEAD);
         let env = &mut world.env;
-        let (host, until) = (env.dice.within(0..env.nodes), env.now + env.dice.millis(8..4000));
+        let (host, lag) = (env.dice.within(0..env.nodes), env.dice.millis(2..45));
+        env.network.muffle(host, FIRST_WORKER_PORT..FIRST_WORKER_PORT + 2, env.now, &mut env.dice);
+        let (what, began) = ("a mirror is outrun".into(), env.now);
+        let ended = began + Duration::from_millis(300);
+        env.history.faults.push(crate::history::Fault { what, began, ended, may_roll_back: true });
+        self.run_for(world, lag);
+        let fault =
+            world.env.dice.pick(&[PowerLoss, PowerLoss, PauseNode, Isolate, Ambush, Blackout]);
+        self.inflict_on(world, fault, host);
+        self.run_for(world, lag);
+        world.env.shape.max_think_us = usual_us;
+    }
+
+    fn inflict(&mut self, world: &mut World, fault: Fault) {
+        let host = world.env.dice.within(0..world.env.nodes);
+        self.inflict_on(world, fault, host);
+    }
+
+    fn inflict_on(&mut self, world: &mut World, fault: Fault, host: Host) {
+        let env = &mut world.env;
+        let until = env.now + env.dice.millis(8..4000);
         let until = if fault == Fault::BreakStore { until + Duration::from_secs(2) } else { until };
         if env.dice.chance(0.3) {
             self.backups.insert(host, (env.machines[host].disk.image(), env.store.copy()));

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -172,6 +173,20 @@ impl Network {
             let breaks_at = now + dice.micros(100..100_000);
             self.hold(socket, breaks_at + dice.millis(1..1500));
             self.alarms.push(Reverse((breaks_at, socket, Alarm::Break)));
+        }
+    }
+
+    /// Holds up what a host sends on the connections that it has dialled to these ports. Some of those
+    /// that others have dialled to its own lose their answers, and soon break.
+    pub fn muffle(&mut self, host: Host, ports: Range<u16>, now: Time, dice: &mut Dice) {
+        let until = now + dice.millis(10..300);
+        for socket in ports.flat_map(|port| self.dialled(port)).collect::<Vec<_>>() {
+            if self.ends[socket.0].host == host {
+                self.hold(socket, until);
+            } else if self.ends[socket.peer().0].host == host && dice.chance(0.3) {
+                self.hold(socket.peer(), until);
+                self.alarms.push(Reverse((now + dice.micros(1000..20_000), socket, Alarm::Break)));
+            }
         }
     }
 

@@ -45,6 +45,7 @@ mod dying_workers;
 mod full_shard;
 mod lagging_store;
 mod long_jobs;
+mod mirrors;
 mod named_disks;
 mod old_store;
 mod ports;

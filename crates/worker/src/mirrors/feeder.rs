@@ -101,6 +101,7 @@ impl Feeder {
             let earlier = shard.stream.take().inspect(|_| reached("mirrors: a stream is replaced"));
             shard.stream = Some(Box::new(ShardStream {
                 source: Source::new(stream, shard.versions.newest_used()),
+                node: peer.worker.node,
                 is_fed: true,
                 recorded: None,
                 trimmed: 0,

@@ -1,8 +1,8 @@
 //! One shard's stream, at its owner.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{MirrorStream, Part, RanAt, Seq, ShardId, Source, Version, WorldLine};
-use tidemark_proto::{Link, Links, Outcome, Parts, WorkerToClient};
+use tidemark_dpr::{MirrorStream, NodeId, Part, RanAt, Seq, ShardId, Source, Version, WorldLine};
+use tidemark_proto::{Link, Links, Mirroring, Outcome, Parts, WorkerToClient};
 
 use crate::context::Context;
 use crate::shard::Shard;
@@ -13,6 +13,8 @@ const MAX_PIECE_BYTES: usize = 4 << 20;
 
 pub(crate) struct ShardStream {
     pub source: Source,
+    /// Where its mirror is.
+    pub node: NodeId,
     /// False once it has ended. Until another begins, replies still name its parts, and sessions wait
     /// for commits.
     pub is_fed: bool,
@@ -44,6 +46,16 @@ impl ShardStream {
 }
 
 impl Shard {
+    pub fn mirroring(&self, is_wanted: bool) -> Mirroring {
+        match &self.stream {
+            _ if !(is_wanted && self.is_serving()) => Mirroring::Off,
+            Some(it) if it.is_fed && it.recorded == Some(it.source.stream()) => {
+                Mirroring::By(it.node)
+            }
+            _ => Mirroring::Lacking,
+        }
+    }
+
     /// The outcome of a request that has just run.
     #[inline(always)]
     pub fn ran(&self) -> Outcome {

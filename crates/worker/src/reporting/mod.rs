@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, ShardId, Time, Version, WorldLine};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Progress};
-use tidemark_proto::{Lost, LostCounts, ProgressReport, ShardReport, View};
+use tidemark_proto::{Lost, LostCounts, ProgressReport, ShardReport, ShardState, View};
 
 use self::demand::{Demand, Load};
 use self::detour::Detoured;
@@ -144,7 +144,11 @@ impl Reporter {
         let preloaded =
             ownership.preloads.outcomes().into_iter().chain(ownership.remote_preloads.outcomes());
         message.preloaded = Some(preloaded.chain(kept).collect());
-        message.states.extend(cx.shards.iter().map(|shard| shard.state(now, full_copies)));
+        let wants_mirrors = cx.config.tuning.mirrors && full_copies > 1;
+        message.states.extend(cx.shards.iter().map(|shard| ShardState {
+            mirroring: shard.mirroring(wants_mirrors),
+            ..shard.state(now, full_copies)
+        }));
         message.states.extend(ownership.loads.states());
         message.work_done = Some(work_done(cx, compacting));
         message.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));

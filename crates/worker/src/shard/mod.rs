@@ -19,7 +19,7 @@ use tidemark_dpr::{
     Time, Version, Versions, WallTime, WorldLine, long_turn,
 };
 use tidemark_log::{Footprint, RunningHash, Writer};
-use tidemark_proto::{CopyState, Revision, ShardState, Stage};
+use tidemark_proto::{CopyState, Mirroring, Revision, ShardState, Stage};
 use tidemark_store::{Audience, Changes, Store, Undo};
 
 use self::adoption::Adoption;
@@ -529,6 +529,7 @@ impl Shard {
             undone_operations: self.counts.undone_operations,
             load_per_s: self.load_meter.per_s(),
             chains: self.chain_counts(),
+            mirroring: Mirroring::Off,
             is_tapped: self.tap.is_some(),
             is_persisting: self.versions.oldest_unpersisted().is_some(),
         }
