@@ -1,5 +1,6 @@
 """Machines that run `tidemark node`. Each has one disk for all that it keeps: shards, store and any member of etcd."""
 
+import json
 import os
 import shutil
 import signal
@@ -22,11 +23,11 @@ PORT = 9000
 class Fleet(Machines):
     """`settings` are those of the config's top level. Use it in a `with`, which ends every process and frees the disks."""
 
-    def __init__(self, binary, root, nodes, etcd=False, tuning={}, disk_bytes=1 << 30, hosts=None, **settings):
+    def __init__(self, binary, root, nodes, etcd=False, tuning={}, disk_bytes=1 << 30, hosts=None, zones={}, **settings):
         os.makedirs(root)
         self.binary, self.root, self.tuning, self.running, self.environment = binary, root, tuning, {}, {}
         self.settings = dict(shards=8, workers=1, founders=nodes, port=PORT) | settings
-        self.hosts = dict(enumerate(hosts or map(host, range(nodes))))
+        self.hosts, self.zones = dict(enumerate(hosts or map(host, range(nodes)))), zones
         self.disks = [Disk(f"{root}/{n}.img", f"{root}/disk-{n}", disk_bytes) for n in range(nodes)]
         for name, secret in [("password", PASSWORD), ("peer-secret", PEER_SECRET)]:
             with open(f"{root}/{name}", "w", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
@@ -41,10 +42,11 @@ class Fleet(Machines):
 
     def configure(self):
         """Writes the config again. A node reads it when it next starts."""
-        lines = lambda table: "".join(f"{name} = {value!r}\n" for name, value in table.items())
+        lines = lambda table: "".join(f"{name} = {json.dumps(value)}\n" for name, value in table.items())
         config = f"{SECRETS}{lines(self.settings)}[tuning]\n{lines(self.tuning)}"
         for node, address in self.hosts.items():
-            config += "[[node]]\n" + lines(dict(id=node, address=address, dir=f"{self.disks[node].path}/tidemark"))
+            zone = dict(zone=self.zones[node]) if node in self.zones else {}
+            config += "[[node]]\n" + lines(dict(id=node, address=address, dir=f"{self.disks[node].path}/tidemark", **zone))
         with open(f"{self.root}/new.toml", "w") as file:
             file.write(config)
         os.rename(f"{self.root}/new.toml", f"{self.root}/tidemark.toml")

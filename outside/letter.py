@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 import traceback
+from collections.abc import Callable
 
 from cluster import Cluster, Disk, drop, host, is_dead, kill, pause, send_signal, sh, until
 from resp import Connection, Error, as_map, code, key_on, slot
@@ -20,7 +21,7 @@ WORKLOAD = f"{sys.path[0]}/../workloads/tidewater.toml"
 A, B = key_on(0, 4, "a"), key_on(3, 4, "b")
 
 
-def rule(**flags):
+def rule(**flags: object) -> Callable[[Callable[[Cluster], None]], None]:
     """Registers a rule, with the flags of the cluster that it gets. A dead worker is a rollback, unless they say otherwise."""
     return lambda body: RULES.append((body, dict(shards=4, workers=2, on_crash="rollback") | flags))
 

@@ -60,7 +60,8 @@ PROOFS = dict(balance_above=["shifts", "shifts in calm"], lockers=["locks that e
               goods=["transactions replayed", "debits refused", "debits that outlived their credits"])
 # Rules that take one case at a time, by the modules that hold them.
 RULEBOOKS = {"letter": ["letter", "disks", "expiry", "guide", "ports", "tls"], "limits": ["limits", "upkeep"], "stops": ["stops"],
-             "hosts": ["hosts"], "slowness": ["slowness"], "callers": ["callers"], "upgrades": ["upgrades"]}
+             "hosts": ["hosts"], "slowness": ["slowness"], "callers": ["callers"], "upgrades": ["upgrades"],
+             "features": ["features.runs"]}
 
 
 def record(cluster, faults, lockers, with_goods, options):
@@ -169,7 +170,7 @@ def check_shape(shape, root, options):
 
 def inside(shape, root, options):
     sh("ip", "link", "set", "lo", "up")
-    os.environ["XDG_STATE_HOME"] = f"{root}/state"
+    os.environ.update(XDG_STATE_HOME=f"{root}/state", OUTSIDE_SEED=str(options.seed))
     if shape in RULEBOOKS:
         for module in RULEBOOKS[shape]:
             importlib.import_module(module)
