@@ -47,7 +47,6 @@ use suspensions::Suspensions;
 use table::{Goal, Key, Kind, Run, Table, Until};
 use tidemark_command::chain;
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
     ClientId, Now, Part, RanAt, Rollback, Seq, Session, SessionId, ShardId, Stamp, Time,
 };
@@ -649,9 +648,7 @@ impl<T> Core<T> {
     fn handle_news(&mut self, now: Time, news: News) {
         let view = self.subscription.view.as_ref().expect("news is of it");
         self.meter.follow(now, &view.frontier, &self.mirrored);
-        if (news.has_worldline && !planted("an acknowledgement outlives its world-line"))
-            || news.has_era
-        {
+        if news.has_worldline || news.has_era {
             self.mirrored.clear();
         }
         self.mirrored.resize_with(view.layout.shards.len(), Mirrored::default);

@@ -6,6 +6,7 @@ mod common;
 mod doubt;
 mod feed;
 mod lanes;
+mod mirrors;
 mod readings;
 mod rollback;
 mod script;

@@ -1,62 +1,28 @@
-//! The owner's side. It has one mirror for all its shards, and chooses it, since it is the one that
-//! sees a mirror fail. It takes the nodes that follow its own in turn, and stays with one that answers.
+//! The owner's side. It has one mirror for all its shards.
 //!
 //! Whatever goes wrong, the cure is the same: the shard seals its version and begins another stream.
 
 use std::time::Duration;
 
-use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{MirrorStream, NodeId, Seq, ShardId, Source, Time};
-use tidemark_proto::{
-    CopyState, FromMirror, Link, Links, Member, NewStream, NodeToCoordinator, Pieces, ToMirror,
-    View, WorkerId, WorkerToWorker,
-};
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{MirrorStream, Seq, ShardId, Source, Time};
+use tidemark_proto::{CopyState, FromMirror, Link, NewStream, NodeToCoordinator, ToMirror};
 
 use super::ShardStream;
-use crate::context::{CHORES_EVERY, Context};
+use super::search::{Peer, Search};
+use crate::context::Context;
 use crate::shard::Shard;
 
-/// A mirror is replaced once it has owed an answer for this long, and for a few of its round trips.
-const ACK_TIMEOUT: Duration = Duration::from_millis(40);
-const ROUND_TRIPS: u32 = 3;
-/// The time to connect, and the pause before the next attempt. Both double with each that fails.
-const GREETING_TIMEOUT: Duration = Duration::from_millis(50);
-const FIRST_PAUSE: Duration = Duration::from_millis(1);
-const MAX_DOUBLINGS: u32 = 6;
 /// A longer gap between two reviews was this worker's own pause, and is not held against the mirror.
 const MAX_REVIEW_GAP: Duration = Duration::from_millis(10);
-const MAX_UNSENT_BYTES: usize = 64 << 20;
 const RECORD_EVERY: Duration = Duration::from_millis(100);
 /// The mirror keeps at most this much of a shard's committed log, for a copy that lags.
 const MAX_LAG_BYTES: u64 = 4 << 20;
 
-struct Peer {
-    worker: WorkerId,
-    member: Member,
-    link: Link,
-    /// How long its first answer took, once that has come.
-    round_trip: Option<Duration>,
-    unanswered: usize,
-    waited: Duration,
-}
-
-impl Peer {
-    /// Pieces count as requests, so those that wait for an answer leave together.
-    #[inline]
-    fn send(&mut self, records: &[u8], links: &mut Links) {
-        Pieces(records).encode(links.request(self.link));
-        self.unanswered += 1;
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Feeder {
     peer: Option<Peer>,
-    /// The node that was tried last.
-    tried: Option<NodeId>,
-    /// How many in a row have never answered.
-    failures: u32,
-    connect_at: Time,
+    search: Search,
     reviewed_at: Time,
     record_at: Time,
     streams_begun: u64,
@@ -79,8 +45,7 @@ impl Feeder {
     pub fn review(&mut self, cx: &mut Context, now: Time) -> bool {
         self.review_peer(cx, now);
         self.ask_to_record(cx, now);
-        let has_mirror = self.peer.as_ref().is_some_and(|peer| peer.round_trip.is_some());
-        if !(has_mirror && cx.is_open_for_work() && cx.shards.iter().any(needs_stream)) {
+        if !(self.peer.is_some() && cx.is_open_for_work() && cx.shards.iter().any(needs_stream)) {
             return false;
         }
         for shard in cx.shards.iter_mut().filter(|shard| needs_stream(shard)) {
@@ -114,34 +79,16 @@ impl Feeder {
 
     fn review_peer(&mut self, cx: &mut Context, now: Time) {
         let gap = (now - std::mem::replace(&mut self.reviewed_at, now)).min(MAX_REVIEW_GAP);
-        let Some(view) = cx.view.as_ref().filter(|view| view.settings.copies > 1) else { return };
-        if let Some(peer) = &mut self.peer {
-            let timeout = match peer.round_trip {
-                Some(round_trip) => ACK_TIMEOUT + round_trip * ROUND_TRIPS,
-                None => GREETING_TIMEOUT * (1 << self.failures),
-            };
-            peer.waited += if peer.unanswered > 0 { gap } else { Duration::ZERO };
-            let is_overdue = peer.waited > timeout
-                || (peer.unanswered > 0 && cx.links.out(peer.link).len() > MAX_UNSENT_BYTES);
-            if is_overdue || view.layout.member(peer.worker) != Some(peer.member) {
-                let link = peer.link;
-                cx.close(now, link);
-                self.handle_closed(cx, now, link);
-            } else if peer.unanswered > 0 {
-                cx.tend_by(now + CHORES_EVERY);
-            }
-        } else if now < self.connect_at {
-            cx.tend_by(self.connect_at);
-        } else if cx.shards.iter().next().is_some()
-            && let Some((worker, member)) = choose(view, cx.config.worker, self.tried)
+        if let Some(peer) = &mut self.peer
+            && peer.has_failed(cx, now, gap)
         {
-            let link = cx.links.connect(member.address);
-            cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
-            let waited = Duration::ZERO;
-            let peer = Peer { worker, member, link, round_trip: None, unanswered: 0, waited };
-            self.peer.insert(peer).send(&[], &mut cx.links);
-            self.tried = Some(worker.node);
-            cx.tend_by(now + CHORES_EVERY);
+            let link = peer.link;
+            cx.close(now, link);
+            self.handle_closed(cx, now, link);
+        }
+        let has_copies = cx.view.as_ref().is_some_and(|view| view.settings.copies > 1);
+        if has_copies && cx.shards.iter().next().is_some() {
+            self.search.review(cx, now, gap, self.peer.as_ref().map(|peer| peer.worker.node));
         }
     }
 
@@ -193,16 +140,14 @@ impl Feeder {
     }
 
     pub fn handle_answer(&mut self, cx: &mut Context, now: Time, link: Link, answer: FromMirror) {
+        if let Some(found) = self.search.handle_answer(link) {
+            self.peer.replace(found).into_iter().for_each(|earlier| cx.close(now, earlier.link));
+            end_streams(cx, now);
+        }
         let Some(peer) = self.peer.as_mut().filter(|peer| peer.link == link) else { return };
         match answer {
             FromMirror::Received(acks) => {
-                cx.links.note_replies(link, 1);
-                if peer.round_trip.is_none() {
-                    (peer.round_trip, self.failures) = (Some(peer.waited), 0);
-                    cx.tend_by(now);
-                }
-                (peer.unanswered, peer.waited) =
-                    (peer.unanswered.saturating_sub(1), Duration::ZERO);
+                peer.note_answer(&mut cx.links);
                 acks.into_iter().for_each(|ack| handle_ack(cx, ack));
             }
             FromMirror::Ended(id, number) => {
@@ -216,17 +161,18 @@ impl Feeder {
     }
 
     pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {
+        self.search.handle_closed(cx, now, link);
         let Some(peer) = self.peer.take_if(|peer| peer.link == link) else { return };
-        if peer.round_trip.is_some() {
-            reached("mirrors: an owner leaves its mirror");
-            tracing::info!("looking for another mirror, since {} does not answer", peer.worker);
-        } else {
-            self.connect_at = now + FIRST_PAUSE * (1 << self.failures);
-            self.failures = MAX_DOUBLINGS.min(self.failures + 1);
-        }
-        cx.shards.for_each_untouched(|it| it.stream.iter_mut().for_each(|it| it.is_fed = false));
-        cx.tend_by(now);
+        reached("mirrors: an owner leaves its mirror");
+        tracing::info!("looking for another mirror, since {} does not answer", peer.worker);
+        self.search.note_failed(peer.worker.node);
+        end_streams(cx, now);
     }
+}
+
+fn end_streams(cx: &mut Context, now: Time) {
+    cx.shards.for_each_untouched(|it| it.stream.iter_mut().for_each(|it| it.is_fed = false));
+    cx.tend_by(now);
 }
 
 #[inline]
@@ -235,25 +181,10 @@ fn handle_ack(cx: &mut Context, (id, number, through): (ShardId, u64, Seq)) {
         return;
     };
     let own = stream.source.stream();
-    let through =
-        if planted("pass on what was only sent") { stream.source.published() } else { through };
     stream.source.handle_ack(MirrorStream { number, ..own }, through);
     stream.tell_askers(id, &mut cx.links);
 }
 
 fn needs_stream(shard: &Shard) -> bool {
     shard.is_serving() && shard.stream.as_ref().is_none_or(|stream| !stream.is_fed)
-}
-
-/// The worker like `me` on the next node after the one `tried`, or else after its own.
-fn choose(view: &View, me: WorkerId, tried: Option<NodeId>) -> Option<(WorkerId, Member)> {
-    let layout = &view.layout;
-    let others =
-        layout.nodes.iter().filter(|&(&node, it)| node != me.node && !it.workers.is_empty());
-    let candidates = others.filter_map(|(&node, it)| {
-        let worker = WorkerId { node, index: me.index % it.workers.len() as u16 };
-        Some((worker, layout.member(worker)?))
-    });
-    let last = tried.unwrap_or(me.node);
-    candidates.min_by_key(|(it, _)| it.node.0.wrapping_sub(last.0).wrapping_sub(1))
 }

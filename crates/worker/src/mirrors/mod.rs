@@ -7,7 +7,8 @@
 //! | Part | What it does |
 //! | --- | --- |
 //! | [`stream`] | One shard's stream: the parts that replies name, and who waits to hear of them |
-//! | [`feeder`] | Chooses this worker's mirror, replaces it, and begins streams |
+//! | [`feeder`] | Begins streams, feeds them, and takes their acknowledgements |
+//! | [`search`] | Chooses this worker's mirror, and notices when it fails |
 //! | [`host`] | Receives other workers' streams, and stops them |
 //! | [`received`] | What is kept of one stream |
 //! | [`offers`] | Takes a stopped stream to the disks, and then to the leader |
@@ -16,6 +17,7 @@ mod feeder;
 mod host;
 mod offers;
 mod received;
+mod search;
 mod stream;
 
 pub(crate) use self::feeder::Feeder;

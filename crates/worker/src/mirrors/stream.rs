@@ -29,7 +29,9 @@ pub(crate) struct ShardStream {
 impl ShardStream {
     #[inline]
     pub fn mirrored(&self) -> Seq {
-        self.source.mirrored(self.recorded).unwrap_or_default()
+        let acknowledged = self.source.mirrored(self.recorded);
+        let sent = acknowledged.filter(|_| planted("pass on what was only sent"));
+        sent.map(|_| self.source.published()).or(acknowledged).unwrap_or_default()
     }
 
     /// Call it whenever more may be mirrored.

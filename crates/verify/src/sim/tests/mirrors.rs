@@ -3,9 +3,12 @@
 use tidemark_proto::Mirroring;
 use tidemark_worker::Tuning;
 
+use super::zones::within;
 use super::*;
 use crate::history::Ask;
+use crate::sim::Summary;
 use crate::sim::env::FIRST_WORKER_PORT;
+use crate::sim::nemesis::cut_off_zone;
 
 const SEEDS_PER_CORE: u64 = 2;
 const NODES: usize = 5;
@@ -29,12 +32,17 @@ fn every_promise_holds_with_mirrors_through_random_faults() {
 
 /// Every session roams over every shard, so all that is uncommitted soon depends on all the rest.
 fn busy_cluster(seed: u64, has_mirrors: bool) -> World {
+    busy_cluster_with(seed, has_mirrors, |_| {})
+}
+
+fn busy_cluster_with(seed: u64, has_mirrors: bool, adjust: impl FnOnce(&mut Shape)) -> World {
     let mut world = cluster_with(seed, NODES, 2, 3, |shape| {
         (shape.settings.shards, shape.roaming, shape.has_mirrors) =
             (2 * NODES, 2 * NODES, has_mirrors);
         (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (300, 2000, 2000);
         (shape.max_think_us, shape.impatience) = (10_000, 0.0);
         shape.retune = |drawn| Tuning { mirrors: drawn.mirrors, ..Tuning::default() };
+        adjust(shape);
     });
     allow_rollbacks(&mut world);
     play(&mut world, 300);
@@ -145,9 +153,109 @@ fn a_worker_that_is_cut_off_only_from_its_mirror_takes_another() {
     assert_eq!(finish(world).unwrap().rollbacks, 0);
 }
 
+#[test]
+fn mirrors_are_in_other_zones_so_a_whole_zone_costs_a_session_its_last_request_at_most() {
+    let are_all_apart = |world: &World| {
+        let zone_of = |node: NodeId| world.env.zone_of(node.0.into());
+        status(world).shards.iter().all(|it| {
+            matches!(it.mirroring(), Mirroring::By(node) if zone_of(node) != zone_of(it.worker.node))
+        })
+    };
+    let world = &mut busy_cluster_with(0, true, |shape| shape.zones = &[0, 1, 2, 2, 0]);
+    assert!(are_all_apart(world));
+    cut_off_zone(&mut world.env, 3);
+    time_to_rollback(world);
+    play(world, 300);
+    world.env.network.cuts.clear();
+    world.env.history.faults[0].ended = world.env.now;
+    // Meanwhile the two that were cut off had only each other.
+    within(world, 10_000, "the mirrors are apart again", are_all_apart).unwrap();
+    finish(world).unwrap();
+    assert_eq!(most_requests_lost(world), 1);
+}
+
+/// A machine answers what its mirror never hears of.
+fn outrun(seed: u64, has_chains: bool) -> World {
+    let mut world = busy_cluster_with(seed, true, |shape| {
+        (shape.extras.has_chains, shape.min_checkpoint) = (has_chains, Duration::from_secs(1));
+    });
+    let Env { network, now, dice, .. } = &mut world.env;
+    network.muffle(VICTIM, FIRST_WORKER_PORT..FIRST_WORKER_PORT + 1, *now, dice);
+    play(&mut world, 25);
+    world
+}
+
+fn lose(mut world: World) -> Result<Summary, String> {
+    world.power_off(VICTIM);
+    time_to_rollback(&mut world);
+    world.boot(VICTIM);
+    finish(&mut world)
+}
+
+fn outrun_and_lose(seed: u64) -> Result<Summary, String> {
+    lose(outrun(seed, false))
+}
+
+fn outrun_with_chains_and_lose(seed: u64) -> Result<Summary, String> {
+    lose(outrun(seed, true))
+}
+
+/// It stands still and is held, and then another worker's death brings a rollback.
+fn outrun_and_stand_still(seed: u64) -> Result<Summary, String> {
+    let world = &mut outrun(seed, false);
+    world.hold(worker_on(world, VICTIM), world.env.now + Duration::from_millis(900));
+    play(world, 250);
+    world.kill(worker_on(world, 2), true, Duration::from_millis(10));
+    time_to_rollback(world);
+    finish(world)
+}
+
+#[test]
+fn every_promise_holds_when_a_mirror_is_outrun() {
+    for story in [outrun_and_lose, outrun_with_chains_and_lose, outrun_and_stand_still] {
+        story(0).unwrap();
+    }
+}
+
+/// Each bug is sought in the story that shows it soonest. `sim --mirrors --plant` finds them too, and
+/// those of `dpr`'s model check, but takes up to some hundreds of seeds.
 #[cfg(debug_assertions)]
 mod planted {
+    use std::panic::catch_unwind;
+
     use super::*;
+
+    fn is_caught(bug: &'static str, story: fn(u64) -> Result<Summary, String>) {
+        let fails = |&seed: &u64| {
+            probe::observe(Some(bug), || !matches!(catch_unwind(|| story(seed)), Ok(Ok(_)))).0
+        };
+        let seed = (0..200).find(fails).expect("it goes unnoticed");
+        story(seed).expect("the seed fails without the bug too");
+    }
+
+    macro_rules! are_caught_in_a_story {
+        ($($test:ident: $bug:literal, $story:ident;)*) => {$(
+            #[test]
+            fn $test() {
+                is_caught($bug, $story);
+            }
+        )*};
+    }
+
+    are_caught_in_a_story! {
+        a_session_that_does_not_wait_is_caught: "a session does not wait", outrun_and_lose;
+        a_chain_that_does_not_wait_is_caught: "chains: a step does not wait for the mirror", outrun_with_chains_and_lose;
+        an_acknowledgement_of_what_was_only_sent_is_caught: "pass on what was only sent", outrun_and_lose;
+        a_repeat_that_does_not_wait_is_caught: "answer a repeat before it is mirrored", outrun_and_lose;
+        a_lane_judged_by_whole_versions_is_caught: "judge a lane by whole versions", outrun_and_lose;
+        a_last_request_without_its_part_is_caught: "the last request keeps no part", outrun_and_lose;
+        a_span_that_needs_its_whole_version_is_caught: "a span needs its whole version", outrun_and_lose;
+        a_partial_block_that_is_not_kept_is_caught: "keep no partial block", outrun_and_lose;
+        a_partial_block_without_receipts_is_caught: "offer half a record", outrun_and_lose;
+        a_partial_block_called_whole_is_caught: "the mirror seals as a successor does", outrun_and_lose;
+        an_old_cut_that_forgets_the_part_is_caught: "the old cut forgets the part", outrun_and_lose;
+        a_held_shard_that_is_not_loaded_again_is_caught: "a held shard keeps its version", outrun_and_stand_still;
+    }
 
     #[test]
     fn an_offer_that_lets_no_commit_pass_is_caught() {
