@@ -1,6 +1,6 @@
 # E54. A clean stop while etcd is down loses answered writes
 
-**Open, unless a coordinator runs on through the stop and comes to lead.** A tester of the fixes for clean stops found it, on real processes. 253b789 does the same.
+**Open only where no coordinator can lead without etcd,** since [entry 246](246-a-stop-without-etcd.md). A tester of the fixes for clean stops found it, on real processes. 253b789 does the same.
 
 **How it showed.** etcd's members were stopped, and the nodes were stopped up to 4 s later. The next start rolled back, and 4 to 236 answered writes were lost in each of 13 runs. That breaks P52.
 Sessions were told, and nothing that was committed was lost. Machines that run both did this at every shutdown, until `deploy/tidemark.service` was ordered after `etcd.service`.
@@ -58,12 +58,7 @@ The tester judged the tests that the fix had changed to be as strict as before, 
 
 ## What is left
 
-If every coordinator is stopped too, or dies, nobody knows what the workers had run, and the next start rolls back.
-The same happens if the stopped node's own coordinator wins the lead when it returns, since the standbys do not pass the reports on. That tester saw it in four runs of nine.
-With two copies, stopping workers could stay until a coordinator [does without etcd](bug-D33-old-member-breaks-etcd.md), which takes 10 s or more. That has not been built.
+A stop now waits for a coordinator to [do without etcd](246-a-stop-without-etcd.md). None can under `up`, or with one copy and fewer than three witnesses, or while they all keep dying.
+Then, if every coordinator is stopped too, nobody knows what the workers had run, and the next start rolls back.
 
-These tests in `sim/tests/stops.rs` are expected to fail:
-
-- `a_stop_just_after_the_shared_store_has_gone_costs_no_rollback`
-- `nor_does_that_of_a_cluster_which_starts_again_without_one_node`
-- `a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback`
+`a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback` in `sim/tests/stops.rs` is expected to fail.

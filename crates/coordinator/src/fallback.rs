@@ -10,9 +10,10 @@
 //!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
 //! - While it leads so, it keeps trying to write its record to the real store. Once it has, it steps
 //!   down, and the next claim is an ordinary one.
+//! - Workers that are stopping are asked to stay until it leads, so that all they answered commits.
 //!
-//! That needs two copies. With one, a change may be on a single witness, and then only the store shows
-//! that its disk has gone back.
+//! With one copy, one of two witnesses may have a change alone, and then only the store shows that its
+//! disk has gone back. So such a cluster does this only for a stop, and only while it has three.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Revision, Term};
 
 use super::record::Record;
+use super::witnesses::ENOUGH_WITNESSES;
 use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest};
 
 /// It outlasts an election of etcd's. A claim with the store in memory is also given this long.
@@ -32,6 +34,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How long it counts that the store has moved, that a coordinator knows no leader, or that an
 /// operator accepts the risk. So that order ends with the command that repeats it.
 const SIGN_LASTS: Duration = Duration::from_secs(1);
+/// A stopping worker repeats its last reports each second.
+const STOP_LASTS: Duration = Duration::from_secs(3);
+/// Stopping workers are kept for this many timeouts at most, which allows for a claim that expires.
+const TIMEOUTS_FOR_A_STOP: u32 = 3;
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(90);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
@@ -39,6 +45,11 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 pub(super) struct Fallback {
     /// `None` if it never does without the store.
     timeout: Option<Duration>,
+    is_only_for_stops: bool,
+    /// Since when, and until when, workers have been stopping with no leader.
+    stop: Option<(Time, Time)>,
+    /// When the real store last answered.
+    answered_at: Time,
     /// When it last led, or had a sign that another does.
     led_at: Time,
     /// When each other coordinator last said that it knows no leader.
@@ -70,9 +81,19 @@ pub(super) struct Fallback {
 
 impl Fallback {
     pub fn new(now: Time, config: &CoordinatorConfig) -> Fallback {
-        let may = config.settings.copies > 1 || planted("do without the store with one copy");
+        let is_only_for_stops =
+            config.settings.copies == 1 && !planted("do without the store with one copy");
+        let may = !is_only_for_stops || config.nodes.len() >= ENOUGH_WITNESSES;
         let timeout = config.fall_back_after.filter(|_| may);
-        Fallback { timeout, led_at: now, switched_at: now, ..Fallback::default() }
+        let (led_at, switched_at, answered_at) = (now, now, now);
+        Fallback {
+            timeout,
+            is_only_for_stops,
+            led_at,
+            switched_at,
+            answered_at,
+            ..Fallback::default()
+        }
     }
 
     pub fn is_active(&self) -> bool {
@@ -121,10 +142,47 @@ impl Fallback {
     /// Whether a standby should take the store in memory. One that is only cut off from the store and
     /// the leader must not, so most of the `coordinators` have to agree that there is none.
     pub fn is_needed(&self, now: Time, coordinators: usize) -> bool {
-        let others = self.leaderless.values().filter(|&&at| now - at < SIGN_LASTS);
         self.is_long(now - self.led_at.max(self.switched_at))
-            && self.failure.as_ref().is_some_and(|(at, ..)| now - *at < FAILURE_LASTS)
-            && 2 * (others.count() + 1) > coordinators
+            && self.has_failed(now)
+            && self.do_most_agree(now, coordinators)
+            && (!self.is_only_for_stops || self.stop_began(now).is_some())
+    }
+
+    fn has_failed(&self, now: Time) -> bool {
+        self.failure.as_ref().is_some_and(|(at, ..)| now - *at < FAILURE_LASTS)
+    }
+
+    fn do_most_agree(&self, now: Time, coordinators: usize) -> bool {
+        let others = self.leaderless.values().filter(|&&at| now - at < SIGN_LASTS);
+        2 * (others.count() + 1) > coordinators
+    }
+
+    fn stop_began(&self, now: Time) -> Option<Time> {
+        self.stop.filter(|&(_, last)| now - last < STOP_LASTS).map(|(first, _)| first)
+    }
+
+    /// Takes note of a stopping worker's last reports. Gives `true` if it should stay, since the store
+    /// does not work and a coordinator may soon lead without it.
+    pub fn handle_stop(&mut self, now: Time, coordinators: usize) -> bool {
+        let began = self.stop_began(now).unwrap_or(now);
+        self.stop = Some((began, now));
+        let Some(timeout) = self.timeout else { return false };
+        let leaderless_for = now - self.led_at;
+        (self.has_failed(now) || now - self.answered_at > SIGN_LASTS)
+            && leaderless_for > SIGN_LASTS
+            && (leaderless_for < timeout + SIGN_LASTS || self.do_most_agree(now, coordinators))
+            && now - began.max(self.led_at) < TIMEOUTS_FOR_A_STOP * timeout
+            && !planted("a stop does not wait for a leader without the store")
+    }
+
+    /// The fewest witnesses that a record may have, if the store in memory is in use.
+    pub fn fewest_witnesses(&self) -> usize {
+        let is_bound = self.is_active() && self.is_only_for_stops;
+        if is_bound && !planted("a stop does without the store and a third witness") {
+            ENOUGH_WITNESSES
+        } else {
+            0
+        }
     }
 
     /// Whether a standby should go back to the real store, which may work by now.
@@ -193,6 +251,9 @@ impl Fallback {
 
     /// And of each reply, unless the store in memory is in use.
     pub fn note_reply(&mut self, now: Time, reply: &StoreReply) {
+        if !matches!(reply, StoreReply::Failed(_)) {
+            self.answered_at = now;
+        }
         let revision = match reply {
             StoreReply::Failed(reason) => return self.note_failure(now, reason),
             StoreReply::Swapped | StoreReply::Conflict => return self.failure = None,

@@ -123,7 +123,7 @@ pub struct Coordinator {
     /// Those of them that relays carry.
     channels: RelayChannels,
     signs: SignsOfLife,
-    /// When, as a standby, it may next tell stopping workers to wait for a dead one's successor.
+    /// When, as a standby, it may next tell stopping workers to wait for a leader.
     ask_to_stay_at: Time,
     /// The latest from each worker that has stopped with no leader at work, for whenever this one leads.
     last_reports: BTreeMap<WorkerId, LastReports>,
@@ -388,7 +388,7 @@ impl Coordinator {
         tracing::info!(revision = record.view.revision.0, "leading");
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
-        leader.set_store_problem(self.fallback.problem());
+        leader.set_store_problem(self.fallback.problem(), self.fallback.fewest_witnesses());
         // Of two machines with one id, the one on record must come first, so that the other is held back.
         let visitors = self.visitors.iter();
         let mut joins: Vec<_> =
@@ -442,6 +442,7 @@ impl Coordinator {
             _ if self.exit_at.is_some() => None,
             Role::Standby(standby) if may_ask => {
                 standby.needs_sound_witness = self.fallback.needs_sound_witness(now.time);
+                standby.fewest_witnesses = self.fallback.fewest_witnesses();
                 standby.poll_store(now.time, &self.config, self.visitors.values().flatten())
             }
             Role::Standby(_) => None,
@@ -610,7 +611,7 @@ impl Coordinator {
         }
     }
 
-    /// Nobody may be able to lead until a dead worker's successor has started, since it is a witness.
+    /// Somebody may soon lead: without the store, or once a dead worker's successor is a witness again.
     fn ask_workers_to_stay(&mut self, now: Time) {
         const EVERY: Duration = Duration::from_secs(1);
         if now >= self.ask_to_stay_at {

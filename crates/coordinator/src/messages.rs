@@ -90,6 +90,10 @@ impl Coordinator {
                     leader.handle_last_reports(now, &last);
                 }
                 self.last_reports.insert(last.detour.worker, last);
+                let coordinators = self.config.site.coordinators.len();
+                if self.may_fall_back() && self.fallback.handle_stop(now, coordinators) {
+                    self.ask_workers_to_stay(now);
+                }
             }
             (NodeToCoordinator::Survey(survey), _) => self.handle_survey(now, link, &survey),
             (NodeToCoordinator::HearsMore(node), Role::Leader(leader)) => {

@@ -186,7 +186,7 @@ pub enum CoordinatorToNode {
     /// its disks could log this much at once, if each copied its largest shard there.
     OthersMayLog(u64),
     /// The leader to a worker that is stopping: a shard needs it, and the disks are still at work or a dead
-    /// worker is being freed. A standby says it too in that last case.
+    /// worker is being freed. A standby says it too in that last case, and if it may soon do without its store.
     StillNeeded,
     /// No shard in service needs it to commit, and none that does will be put in service.
     MayExit,

@@ -18,14 +18,14 @@ use super::publisher::Requests;
 use super::stops::may_count_on;
 use crate::Swap;
 use crate::alone::{barred_node, is_drained};
-use crate::witnesses::{DiskNames, MAX_WITNESSES, Marking, Nodes, Stamps, Witnesses, in_turn};
+use crate::witnesses::{
+    DiskNames, ENOUGH_WITNESSES, MAX_WITNESSES, Marking, Nodes, Stamps, Witnesses, in_turn,
+};
 
 /// A change that has waited this long for its witnesses is worth an operator's attention.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 /// So is a round that has taken this long. An operator who waits for it gives up after a second.
 const NOTABLE_ROUND: Duration = Duration::from_millis(600);
-/// The fewest that can do without any one of them.
-const ENOUGH_WITNESSES: usize = 3;
 
 pub(super) struct Marks {
     /// That of the newest change. Only this is ever shown.
@@ -37,6 +37,8 @@ pub(super) struct Marks {
     pub witnesses: Witnesses,
     /// Who should be the witnesses from the next change on.
     wanted: Nodes,
+    /// They never become fewer than this.
+    pub fewest: usize,
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
     /// The store's node, while an operator lets it confirm changes alone.
@@ -62,6 +64,7 @@ impl Marks {
             witnesses,
             wanted,
             candidates,
+            fewest: 0,
             waived: None,
             seed,
             wall,
@@ -343,6 +346,7 @@ impl Marks {
         // A leader that is cut off must not leave its successor with only the witnesses on its side.
         let may_change = (wanted.len() > 1
             || wanted.first().is_some_and(|&only| marks.witnesses.may_accept_alone(only)))
+            && wanted.len() >= marks.fewest
             && may_count_on(cx, marks, now, &wanted)
             && [current, &wanted].iter().all(|nodes| marks.witnesses.are_prompt(now, nodes));
         let wanted = if may_change { wanted } else { current.clone() };

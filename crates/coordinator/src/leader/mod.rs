@@ -120,8 +120,9 @@ impl Leader {
         }
     }
 
-    pub fn set_store_problem(&mut self, problem: Option<String>) {
-        self.notes.store_problem = problem;
+    /// For one that [does without its store](crate::fallback).
+    pub fn set_store_problem(&mut self, problem: Option<String>, fewest_witnesses: usize) {
+        (self.notes.store_problem, self.publisher.marks.fewest) = (problem, fewest_witnesses);
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -14,8 +14,8 @@
 //! So a cluster that has stopped has no shard in service, and its next start needs no new world-line.
 //! The rules look only at how things stand, so a new leader carries on where the last one left off.
 //!
-//! While nothing can commit, as when the store is down, a stopping worker gives up waiting. It leaves its
-//! last reports with the coordinators, in case one of them comes to lead.
+//! While nothing can commit, a stopping worker leaves its last reports with the coordinators, in case one
+//! of them comes to lead. It gives up waiting, unless one may soon [do without the store](crate::fallback).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

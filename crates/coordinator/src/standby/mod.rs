@@ -189,6 +189,8 @@ pub(super) struct Standby {
     origins: Origins,
     /// Whether it must not claim if every witness has restarted, since it [cannot read](super::fallback) the store.
     pub needs_sound_witness: bool,
+    /// Nor may it then claim a record that has fewer witnesses than this.
+    pub fewest_witnesses: usize,
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
@@ -225,6 +227,7 @@ impl Standby {
             outliver: None,
             origins: Origins::default(),
             needs_sound_witness: false,
+            fewest_witnesses: 0,
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             excuse,
@@ -402,7 +405,10 @@ impl Standby {
         let is_outranked = claim.has_term() && rivals.promised > claim.witnesses.term();
         let is_vouched_for = matches!(self.step, Step::Check(_)) && claim.is_vouched_for();
         claim.lacks_sound_witness = is_vouched_for && claim.have_all_restarted();
-        if claim.lacks_sound_witness && self.needs_sound_witness {
+        let mut groups = claim.draft.iter().flat_map(|it| it.record.marking.groups());
+        let has_too_few = groups.any(|group| group.len() < self.fewest_witnesses);
+        drop(groups);
+        if has_too_few || (claim.lacks_sound_witness && self.needs_sound_witness) {
             return None;
         }
         if !is_outranked && !is_vouched_for {

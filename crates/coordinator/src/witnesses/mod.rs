@@ -41,6 +41,8 @@ use super::Swap;
 
 /// So that a large cluster goes on when any four machines are lost at once.
 pub(super) const MAX_WITNESSES: usize = 9;
+/// The fewest that can do without any one of them.
+pub(super) const ENOUGH_WITNESSES: usize = 3;
 /// One worker answers for its node. If it has not by now, they are all asked.
 const ASK_ALL_AFTER: Duration = Duration::from_millis(50);
 /// A question is repeated this often, so that an idle cluster knows how its witnesses are.

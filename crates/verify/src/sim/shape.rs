@@ -46,6 +46,8 @@ pub struct Shape {
     // it on, and so should a story about relays.
     /// Whether it is run as a large cluster is, with level cuts, and relays if it has two nodes.
     pub is_large: bool,
+    /// Whether a coordinator may do without a shared store, as it may unless it runs under `up`.
+    pub may_fall_back: bool,
     /// One seed in three has so few that its small commits are too heavy for a shared store.
     pub store_bytes_per_swap: usize,
     // This tests that moves respect a memory limit
@@ -127,6 +129,7 @@ impl Shape {
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
             is_large: false,
+            may_fall_back: true,
             store_bytes_per_swap: tidemark_coordinator::ETCD_BYTES_PER_SWAP,
             room_for_moves: None,
             min_checkpoint: Duration::ZERO,

@@ -46,7 +46,7 @@ impl CoordinatorProcess {
             founders: env.shape.founders.clone(),
             nodes: (0..env.nodes).map(|it| NodeId(it as u16)).collect(),
             is_store_shared: env.shape.coordinators > 1,
-            fall_back_after: Some(env.shape.fall_back_after()),
+            fall_back_after: env.shape.may_fall_back.then(|| env.shape.fall_back_after()),
             balance_above: env.shape.balance_above,
             max_memory_bytes: env.shape.room_for_moves,
             evict_stalled_after: env.shape.evict_stalled_after,

@@ -369,18 +369,50 @@ fn expect_open_bug(outcome: Result<(), String>) {
 }
 
 #[test]
-#[should_panic(expected = "open bug E54:")]
 fn a_stop_just_after_the_shared_store_has_gone_costs_no_rollback() {
-    let world = &mut cluster(0, 3, 2, 3);
-    allow_rollbacks(world);
-    cut_off_the_store(world);
-    play(world, 200);
-    stop_or_give_up(world, &[(0, 0), (1, 0), (2, 0)]);
-    expect_open_bug(go_on(world, &[0, 1, 2], 0));
+    long_jobs::guards_against("a stop does not wait for a leader without the store", |seed| {
+        let world = &mut cluster(seed, 3, 2, 3);
+        allow_rollbacks(world);
+        cut_off_the_store(world);
+        play(world, 200);
+        stop_or_give_up(world, &[(0, 0), (1, 0), (2, 0)]);
+        go_on(world, &[0, 1, 2], 0)
+    });
 }
 
-fn without_its_store(seed: u64, nodes: usize, copies: usize) -> World {
+#[test]
+fn nor_does_that_of_one_node_after_another_while_the_store_stays_away() {
+    for (seed, copies) in (0..3).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let world = &mut without_its_store(seed, 3, copies, true);
+        let plan = [0, 1, 2].map(|turn| ((seed as usize + turn) % 3, 7000 * turn as u64));
+        stop_nodes(world, &plan).unwrap();
+        go_on(world, &[0, 1, 2], 0).unwrap_or_else(|why| panic!("{seed}, {copies}: {why}"));
+    }
+}
+
+/// One node of three has gone, so either of the two witnesses may have a change alone.
+#[test]
+fn with_one_copy_a_stop_does_without_the_store_only_if_there_are_three_witnesses() {
+    long_jobs::guards_against("a stop does without the store and a third witness", |seed| {
+        let world = &mut cluster_with(seed, 3, 1, 3, |shape| shape.settings.shards = 3);
+        allow_rollbacks(world);
+        let gone = (leader(world) + 1) % 3;
+        world.power_off(gone);
+        play(world, 5000);
+        cut_off_the_store(world);
+        play(world, 200);
+        let before = probe::times_reached("coordinator: takes the lead");
+        stop_or_give_up(world, &[1, 2].map(|step| ((gone + step) % 3, 0)));
+        match probe::times_reached("coordinator: takes the lead") == before {
+            true => Ok(()),
+            false => Err("it leads with two witnesses and no store".into()),
+        }
+    });
+}
+
+fn without_its_store(seed: u64, nodes: usize, copies: usize, may_fall_back: bool) -> World {
     let mut world = cluster_with(seed, nodes, copies, 3, |shape| {
+        shape.may_fall_back = may_fall_back;
         (shape.settings.shards, shape.roaming) = (nodes + 2, nodes + 2);
         shape.on_crash = if seed == 1 { OnCrash::Rollback } else { OnCrash::Recover };
         shape.founders[1] = 2;
@@ -407,7 +439,7 @@ fn go_on(world: &mut World, hosts: &[Host], late_ms: u64) -> Result<(), String> 
 fn nor_does_that_of_a_node_which_is_still_away_when_the_store_is_back() {
     for copies in [1, 2] {
         long_jobs::guards_against("leave no last reports", |seed| {
-            let world = &mut without_its_store(seed, 3, copies);
+            let world = &mut without_its_store(seed, 3, copies, false);
             let host = (leader(world) + seed as usize) % 3;
             stop_or_give_up(world, &[(host, 0)]);
             go_on(world, &[host], 8000)
@@ -420,6 +452,7 @@ fn nor_does_that_of_a_node_whose_lease_outlasts_its_stop() {
     long_jobs::guards_against("wait out a long lease", |seed| {
         let world = &mut cluster_with(seed, 3, 1 + seed as usize % 2, 3, |shape| {
             (shape.settings.shards, shape.settings.lease) = (3, Duration::from_secs(6));
+            shape.may_fall_back = false;
         });
         allow_rollbacks(world);
         cut_off_the_store(world);
@@ -435,7 +468,7 @@ fn nor_does_that_of_a_node_whose_lease_outlasts_its_stop() {
 fn nor_does_that_of_a_node_whose_last_reports_go_by_a_relay() {
     for seed in 0..12 {
         let world = &mut cluster_with(seed, 4, 1, 3, |shape| {
-            (shape.settings.shards, shape.is_large) = (4, true);
+            (shape.settings.shards, shape.is_large, shape.may_fall_back) = (4, true, false);
         });
         allow_rollbacks(world);
         world.env.store.stalled_until = world.env.now + Duration::from_secs(9);
@@ -446,12 +479,11 @@ fn nor_does_that_of_a_node_whose_last_reports_go_by_a_relay() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E54:")]
 fn nor_does_that_of_a_cluster_which_starts_again_without_one_node() {
-    let world = &mut without_its_store(0, 5, 1);
+    let world = &mut without_its_store(0, 5, 1, true);
     stop_or_give_up(world, &[0, 1, 2, 3, 4].map(|host| (host, 0)));
     (0..4).for_each(|host| world.boot(host));
-    expect_open_bug(go_on(world, &[4], 8000));
+    go_on(world, &[4], 8000).unwrap();
 }
 
 /// The standby says that it could follow, so no shard is released. It then dies before each claim is done.
@@ -491,6 +523,7 @@ fn a_start_from_disks_commits_no_version_of_a_worker_that_gave_up_waiting() {
         let world = &mut cluster_with(seed, 5, 1, 3, |shape| {
             (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 1000, 1000);
             (shape.settings.shards, shape.settings.lease) = (5, Duration::from_secs(3));
+            shape.may_fall_back = false;
         });
         allow_rollbacks(world);
         cut_off_the_store(world);
