@@ -110,6 +110,9 @@ impl Worker {
                 self.subscribers.unreachable.insert((node, process));
             }
             ClientToWorker::Unreachable(..) => {}
+            // Its history may be another, with the same numbers.
+            ClientToWorker::AwaitMirror(..)
+                if visitor.client.is_none() || visitor.is_misdirected => {}
             ClientToWorker::AwaitMirror(worldline, shard, seq) => {
                 mirrors::handle_await(cx, link, worldline, RanAt::new(shard, seq));
             }
