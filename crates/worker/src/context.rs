@@ -28,6 +28,8 @@ pub(super) enum Timer {
     /// Timeouts, expiry, loads, scrubs, tidying and the planning of snapshots.
     Chores,
     SnapshotStep,
+    /// The next job may go to another node's copy.
+    Outflow,
     /// Chains that were refused or have gone unanswered.
     Chains,
 }

@@ -398,6 +398,9 @@ impl Worker {
         if self.cx.timers.take(Timer::Tend, now.time) {
             self.tend(now);
         }
+        if self.cx.timers.take(Timer::Outflow, now.time) {
+            self.replication.let_out(&mut self.cx, now.time);
+        }
         if !self.requests.waiters.is_empty() {
             self.requests.waiters.review(&mut self.cx, now);
         }

@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{Ack, Job, Link, Member, WorkerId, WorkerToWorker};
 
-use crate::context::Context;
+use super::outflow::Outflow;
+use crate::context::{Context, Timer};
 use crate::disk::Work;
 
 #[derive(Default)]
 pub(crate) struct Replication {
     /// The links that this worker has opened to replica hosts.
     hosts: BTreeMap<WorkerId, (Link, Member)>,
+    outflow: Outflow<(Link, WorkerToWorker)>,
 }
 
 impl Replication {
@@ -29,6 +31,15 @@ impl Replication {
         for (shard, (node, job)) in jobs {
             self.send_job(cx, now, shard, node, job);
         }
+        self.let_out(cx, now);
+    }
+
+    /// Sends the jobs whose time has come. One whose link has closed is lost, as if on the way.
+    pub fn let_out(&mut self, cx: &mut Context, now: Time) {
+        while let Some((link, job)) = self.outflow.pop(now) {
+            cx.links.send(link, &job);
+        }
+        cx.timers.set(Timer::Outflow, self.outflow.next_at());
     }
 
     fn send_job(&mut self, cx: &mut Context, now: Time, shard: ShardId, node: NodeId, job: Job) {
@@ -55,7 +66,8 @@ impl Replication {
                 return shard.writer.handle_link_down(node, now);
             }
         };
-        cx.links.send(link, &WorkerToWorker::Job(shard, revision, job));
+        let bytes = job.bytes();
+        self.outflow.push(now, (link, WorkerToWorker::Job(shard, revision, job)), bytes);
     }
 
     pub fn handle_ack(
