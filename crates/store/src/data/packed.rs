@@ -1,6 +1,7 @@
 //! A small hash or set, laid out inside its key's entry in the order that fields were added:
-//! a count, then for each field its name and an encoded [`Scalar`]. A name is a length byte and
-//! that many bytes or, if it is how a small number prints, that number in one byte or two.
+//! a count, then for each field its name and an encoded [`Scalar`]. The count is a byte, or [`WIDE`]
+//! and two more. A name is a length byte and that many bytes or, if it is how a small number prints,
+//! that number in one byte or two.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -9,9 +10,14 @@ use tidemark_command::{parse_int, varint};
 
 use super::scalar::{NUMBERS, SHORT, encode_int, numeral};
 use super::table::same;
-use super::{EntryMut, Scalar, Value};
+use super::{EntryMut, Kind, Scalar, Value};
 
-const MAX_FIELDS: usize = if cfg!(test) { 4 } else { 128 };
+/// A table takes ten times the memory for a counter, and a cache miss for each when it is read whole.
+const MAX_FIELDS: usize = if cfg!(test) { 4 } else { 512 };
+/// A set is mostly asked for one member, which a table finds sooner.
+const MAX_MEMBERS: usize = if cfg!(test) { 4 } else { 128 };
+/// A count of this or more follows it, in two bytes.
+const WIDE: u8 = u8::MAX;
 const MAX_BYTES: usize = 2048;
 const MAX_NAME_BYTES: usize = 64;
 /// A name's first byte is a length below this, and from here on a number.
@@ -41,7 +47,7 @@ impl<'a> Packed<'a> {
     /// Bytes from outside.
     #[inline]
     pub fn checked(bytes: &'a [u8]) -> Option<Self> {
-        let (&count, mut rest) = bytes.split_first()?;
+        let (count, mut rest) = split_count(bytes)?;
         for _ in 0..count {
             take_field(&mut rest)?;
         }
@@ -55,18 +61,23 @@ impl<'a> Packed<'a> {
 
     #[inline]
     pub fn len(self) -> usize {
-        self.0[0].into()
+        split_count(self.0).map_or(0, |(count, _)| count)
+    }
+
+    #[inline(always)]
+    fn fields(self) -> &'a [u8] {
+        split_count(self.0).map_or(&[], |(_, fields)| fields)
     }
 
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = (&'a [u8], Scalar<'a>)> {
-        Iter(&self.0[1..])
+        Iter(self.fields())
     }
 
     /// Visits each name and each value. A name that is kept as a number is given as one.
     #[inline(always)]
     pub fn for_each_scalar(self, mut visit: impl FnMut(Scalar<'a>)) {
-        let mut rest = &self.0[1..];
+        let mut rest = self.fields();
         loop {
             // The commonest field is a byte of name and a byte of value.
             while let [name @ ONE_BYTE..TWO_BYTES, value @ ..SHORT, ref after @ ..] = *rest {
@@ -87,12 +98,17 @@ impl<'a> Packed<'a> {
 
     #[inline]
     pub fn find(self, name: &[u8]) -> Option<Found<'a>> {
-        let (mut rest, number) = (&self.0[1..], number_of(name));
+        let (mut rest, number) = (self.fields(), number_of(name));
         let mark = number.and_then(one_byte_for).unwrap_or(0);
         loop {
             // The commonest field is a byte of name and a byte of value.
             while let [name @ ONE_BYTE..TWO_BYTES, ..SHORT, after @ ..] = rest
                 && *name != mark
+            {
+                rest = after;
+            }
+            while let [high @ TWO_BYTES..=u8::MAX, low, ..SHORT, ref after @ ..] = *rest
+                && number != Some(u16::from_be_bytes([high - TWO_BYTES, low]))
             {
                 rest = after;
             }
@@ -119,12 +135,17 @@ impl<'a> Packed<'a> {
         value: Option<Scalar>,
         replacing: impl FnOnce(Option<Scalar>),
     ) -> bool {
-        let Value::Packed(_, packed) = entry.value() else { return false };
+        let Value::Packed(kind, packed) = entry.value() else { return false };
         let (found, count, end) = (packed.find(name), packed.len(), packed.0.len());
+        let count_bytes = 0..end - packed.fields().len();
         if let Some(value) = value {
             let most = if let Scalar::Bytes(bytes) = value { bytes.len() + 3 } else { 9 };
-            let full = found.is_none() && count >= MAX_FIELDS;
-            if full || name.len() > MAX_NAME_BYTES || end + 1 + name.len() + most > MAX_BYTES {
+            let max_count = if kind == Kind::Set { MAX_MEMBERS } else { MAX_FIELDS };
+            let widening = if count + 1 == usize::from(WIDE) { 2 } else { 0 };
+            if (found.is_none() && count >= max_count)
+                || name.len() > MAX_NAME_BYTES
+                || end + widening + 1 + name.len() + most > MAX_BYTES
+            {
                 return false;
             }
         }
@@ -133,7 +154,7 @@ impl<'a> Packed<'a> {
             (Some(Found { value_bytes, .. }), Some(value)) => put(entry, value_bytes, value),
             (Some(Found { start, value_bytes, .. }), None) => {
                 entry.splice(start..value_bytes.end, &[]);
-                entry.splice(0..1, &[count as u8 - 1]);
+                put_count(entry, count_bytes, count - 1);
             }
             (None, Some(value)) => {
                 let (first, rest) = encode_name(name);
@@ -142,11 +163,29 @@ impl<'a> Packed<'a> {
                 entry.splice(end..end + 1, &[first]);
                 entry.splice(end + 1..value_at, &rest);
                 put(entry, value_at..value_at + 1, value);
-                entry.splice(0..1, &[count as u8 + 1]);
+                put_count(entry, count_bytes, count + 1);
             }
             (None, None) => {}
         }
         true
+    }
+}
+
+#[inline(always)]
+fn split_count(bytes: &[u8]) -> Option<(usize, &[u8])> {
+    match *bytes {
+        [count, ref fields @ ..] if count < WIDE => Some((count.into(), fields)),
+        [WIDE, low, high, ref fields @ ..] => {
+            Some((u16::from_le_bytes([low, high]).into(), fields))
+        }
+        _ => None,
+    }
+}
+
+fn put_count(entry: &mut EntryMut, part: Range<usize>, count: usize) {
+    match (count as u16).to_le_bytes() {
+        [low, 0] if low < WIDE => entry.splice(part, &[low]),
+        [low, high] => entry.splice(part, &[WIDE, low, high]),
     }
 }
 
