@@ -153,7 +153,7 @@ impl<T> Core<T> {
     #[inline(always)]
     fn send(&mut self, now: Time, key: Key) {
         let (pending, commands) = self.table.with_commands(key);
-        let Pending { session, goal: Goal::Run(run), place, .. } = pending else {
+        let Pending { session, goal: Goal::Run(run), place, deadline, .. } = pending else {
             unreachable!("only requests are sent")
         };
         let lane = &mut self.lanes[run.shard.index()];
@@ -187,6 +187,8 @@ impl<T> Core<T> {
             attempt,
             asks_last_change: run.asks_last_change,
             versions_waited: waited as u8,
+            is_near_deadline: run.may_plead
+                && deadline.is_some_and(|due| due - now < self.max_exposure),
             reply_limit: run.reply_limit,
             token: match run.kind {
                 Kind::Native => None,
@@ -330,7 +332,10 @@ impl<T> Core<T> {
     /// crowd of long requests holds up the rest.
     #[cold]
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
+        let has_long =
+            self.table[key].deadline.is_some_and(|due| due - now > 2 * self.max_exposure);
         let run = self.table[key].run();
+        run.may_plead |= has_long;
         if run.on_deferral == OnDeferral::Fail && !run.is_doubtful() {
             self.complete(key, Err(Failure::Deferred));
         } else {

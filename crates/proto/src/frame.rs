@@ -28,9 +28,10 @@ const KIND_BITS: u8 = 3;
 const KIND_MASK: u8 = (1 << KIND_BITS) - 1;
 /// Set beside a request's attempt.
 const ASKS_LAST_CHANGE: u8 = 0x80;
-/// The versions waited lie between that bit and the attempt.
+const IS_NEAR_DEADLINE: u8 = 0x04;
+/// The versions waited lie between those two bits.
 const WAITED_SHIFT: u8 = 3;
-const ATTEMPT_MASK: u8 = (1 << WAITED_SHIFT) - 1;
+const ATTEMPT_MASK: u8 = IS_NEAR_DEADLINE - 1;
 const CHANNEL_HEAD: [u8; 5] = [3, 0, 0, 0, CHANNEL];
 
 #[derive(Debug, thiserror::Error)]
@@ -109,6 +110,8 @@ pub struct Request<'a> {
     /// How far the shard's cut has moved while the request has waited to run, up to
     /// [`MAX_VERSIONS_WAITED`](Self::MAX_VERSIONS_WAITED).
     pub versions_waited: u8,
+    /// It has been deferred for long, and will soon time out.
+    pub is_near_deadline: bool,
     pub reply_limit: ReplyLimit,
     /// Present if the receipt is to be kept under the session's name rather than the slot's.
     pub token: Option<TokenClaim>,
@@ -233,6 +236,7 @@ impl<'a> Request<'a> {
             kind: kind | (ReplyLimit::NONE.0 - self.reply_limit.0) << KIND_BITS,
             code: self.attempt as u8
                 | (self.versions_waited << WAITED_SHIFT)
+                | if self.is_near_deadline { IS_NEAR_DEADLINE } else { 0 }
                 | if self.asks_last_change { ASKS_LAST_CHANGE } else { 0 },
             shard: self.shard.0.into(),
             worldline: self.worldline.0.into(),
@@ -304,6 +308,7 @@ impl<'a> RequestFrame<'a> {
                 _ => Attempt::Retry,
             },
             versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
+            is_near_deadline: head.code & IS_NEAR_DEADLINE != 0,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
             reply_limit: ReplyLimit(ReplyLimit::NONE.0 - (head.kind >> KIND_BITS)),
             token: self.claim.map(|tail| TokenClaim {

@@ -33,7 +33,7 @@ prop_compose! {
         slot in 0..tidemark_dpr::MAX_SLOTS as u16,
         after in option::of(edge()),
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
-        (asks_last_change, versions_waited) in (any::<bool>(), 0..=Request::MAX_VERSIONS_WAITED),
+        (asks_last_change, is_near_deadline, versions_waited) in (any::<bool>(), any::<bool>(), 0..=Request::MAX_VERSIONS_WAITED),
         reply_limit in any::<u32>().prop_map(|it| ReplyLimit::at_least(1 << (it % 32))),
         claim in option::of(any::<(u128, u64, u32)>()),
         commands in vec(any::<u8>(), 0..80),
@@ -41,7 +41,7 @@ prop_compose! {
         let token = claim.map(|(id, number, made_in)| TokenClaim { session: SessionId(id), number, made_in: WorldLine(made_in) });
         let (worldline, shard, stamp) = (WorldLine(worldline), ShardId(shard), Stamp(stamp));
         let commands = commands.leak();
-        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, reply_limit, token, commands }
+        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, is_near_deadline, reply_limit, token, commands }
     }
 }
 

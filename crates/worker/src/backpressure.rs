@@ -9,11 +9,16 @@
 //!
 //! The window follows what was written, and never a guess at what could be. So the windows of all
 //! the workers that share a disk add up to no more than that disk can take.
+//!
+//! A burst may still be more than a slow disk takes within a timeout. So for a moment, once in each
+//! spell of deferrals, writes that are about to time out pass the window. A burst then only commits
+//! late. A lasting overload gets no second such moment, so it cannot keep the small writes waiting.
 
 use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
+use tidemark_proto::Request;
 
 use crate::shard::Shards;
 
@@ -101,6 +106,10 @@ pub(super) struct Backpressure {
     admitted_at: Time,
     /// Whether no large write has run for so long that one may pass the window.
     is_one_due: bool,
+    deferred_at: Time,
+    /// When the first write passed the window for its deadline's sake, in this spell of deferrals.
+    reprieved_at: Option<Time>,
+    is_reprieve_over: bool,
 }
 
 impl Backpressure {
@@ -127,6 +136,8 @@ impl Backpressure {
         let least = MIN_WINDOW_WRITES * self.limits.large_write_bytes as u64;
         self.window_bytes = Some(least.max((usual + extra / sharers.max(1) as f64) as u64));
         self.is_one_due = now - self.admitted_at >= max_loss.mul_f64(WINDOW_SHARE);
+        self.reprieved_at.take_if(|at| self.is_idle && now - self.deferred_at.max(*at) >= max_loss);
+        self.is_reprieve_over = self.reprieved_at.is_some_and(|at| now - at >= max_loss);
         (self.unpersisted_bytes, self.has_large_writes) = (logs.unpersisted_bytes, false);
     }
 
@@ -144,9 +155,20 @@ impl Backpressure {
 
     /// Whether a new write request is large, and must wait.
     #[inline(always)]
-    pub fn defers(&mut self, bytes: usize, commands: u32, versions_waited: u8) -> bool {
+    pub fn defers(&mut self, request: &Request, commands: u32) -> bool {
+        let bytes = request.commands.len();
         bytes >= self.limits.large_write_bytes * commands as usize
-            && !self.admit(bytes, versions_waited > 0)
+            && !self.admit(bytes, request.versions_waited > 0)
+            && !(request.is_near_deadline && self.reprieve(bytes))
+    }
+
+    /// Whether a write that is about to time out may pass the window. If so, it is counted.
+    fn reprieve(&mut self, bytes: usize) -> bool {
+        if !self.is_reprieve_over {
+            self.reprieved_at.get_or_insert(self.reviewed_at);
+            self.unpersisted_bytes += bytes as u64;
+        }
+        !self.is_reprieve_over
     }
 
     /// Whether a large write may run now. If so, it is counted. The last may overshoot the window.
@@ -160,6 +182,7 @@ impl Backpressure {
             self.unpersisted_bytes += bytes as u64;
             (self.admitted_at, self.is_one_due) = (self.reviewed_at, false);
         } else {
+            self.deferred_at = self.reviewed_at;
             reached("worker: defers a large write");
         }
         self.has_large_writes = true;
@@ -231,9 +254,9 @@ mod tests {
         assert_eq!((0..3000).filter(runs).count(), 10);
     }
 
-    /// Each write is for a shard of its own, so no shard's own limits hold any back.
+    /// Each write is for a shard of its own, so no shard's own limits hold any back. Their client
+    /// has the default timeout of three seconds, so it says that their deadline is near after 2.1.
     #[test]
-    #[should_panic(expected = "open bug E75:")]
     fn no_write_of_one_burst_is_deferred_until_it_times_out() {
         let (write_bytes, disk_bytes_per_ms, writes) = (1_000_000, 12_000, 60);
         let (mut pressure, mut ran_at) = (Backpressure::default(), Vec::new());
@@ -247,11 +270,32 @@ mod tests {
                 waiting_since: counted.min(),
             };
             pressure.review(now, logs, MAX_LOSS, 1);
-            while ran_at.len() < writes && pressure.admit(write_bytes as usize, true) {
+            let bytes = write_bytes as usize;
+            while ran_at.len() < writes
+                && (pressure.admit(bytes, true) || (ms > 2100 && pressure.reprieve(bytes)))
+            {
                 ran_at.push(now);
             }
         }
-        assert_eq!(ran_at.len(), writes, "open bug E75: some still wait after three seconds");
+        assert_eq!(ran_at.len(), writes, "some still wait after three seconds");
+    }
+
+    #[test]
+    fn writes_near_their_deadlines_pass_only_once_until_the_disks_have_caught_up() {
+        let mut pressure = Backpressure::default();
+        let mut passes = |second: u64, is_overloaded: bool| {
+            let at = |ms| Time(0) + Duration::from_millis(second * 1000 + ms);
+            let count = (0..1000).step_by(100).filter(|&ms| {
+                let (unpersisted_bytes, waiting_since) = (1 << 30, is_overloaded.then_some(at(0)));
+                let logs = Logs { persisted_bytes: 0, unpersisted_bytes, waiting_since };
+                pressure.review(at(ms), logs, MAX_LOSS, WORKERS);
+                is_overloaded && !pressure.admit(1 << 20, false) && pressure.reprieve(1 << 20)
+            });
+            count.count()
+        };
+        let seconds = [true, true, true, false, false, true, true].into_iter().zip(0..);
+        let passed: Vec<_> = seconds.map(|(is_so, second)| passes(second, is_so)).collect();
+        assert_eq!(passed, [10, 0, 0, 0, 0, 10, 0]);
     }
 
     #[test]

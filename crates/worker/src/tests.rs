@@ -175,6 +175,7 @@ impl Rig {
             attempt,
             asks_last_change: false,
             versions_waited: self.versions_waited,
+            is_near_deadline: false,
             reply_limit: self.reply_limit,
             token: self.has_token.then_some(TokenClaim { session: self.session, number, made_in }),
             commands: &commands,

@@ -163,6 +163,24 @@ fn a_deferred_request_says_how_many_versions_it_has_waited() {
 }
 
 #[test]
+fn a_request_that_has_long_been_deferred_says_when_its_deadline_is_near() {
+    let pleas = |timeout_ms: u64| {
+        let mut script = Script::new();
+        let deadline = script.now.time + std::time::Duration::from_millis(timeout_ms);
+        script.start(0, Mode::Native, Some(deadline));
+        let attempt = |_| {
+            let sent = script.one_sent();
+            script.answer(sent, Outcome::Deferred);
+            script.pass(timeout_ms / 10);
+            sent.request.is_near_deadline
+        };
+        (0..10).map(attempt).collect::<Vec<_>>()
+    };
+    assert_eq!(pleas(3000), [[false; 8].as_slice(), &[true; 2]].concat());
+    assert_eq!(pleas(600), [false; 10]);
+}
+
+#[test]
 fn a_retry_that_waits_for_memory_holds_up_no_other_request() {
     let mut script = Script::new();
     script.start(0, Mode::Retry { stamp: Stamp(9) }, None);

@@ -92,9 +92,7 @@ impl Chains {
             let opened = match fit {
                 _ if home.lacks_memory_for_chain(with.budget, &run) => Err(Outcome::OutOfMemory),
                 Fit::OutOfMemory => Err(Outcome::OutOfMemory),
-                Fit::Fits(_)
-                    if with.budget.disks.defers(commands.len(), run.count, versions_waited) =>
-                {
+                Fit::Fits(_) if with.budget.disks.defers(request, run.count) => {
                     Err(Outcome::Deferred)
                 }
                 Fit::Fits(bytes) if home.admits_chain(now.time, versions_waited, window) => home

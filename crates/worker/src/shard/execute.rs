@@ -119,8 +119,7 @@ impl Shard {
                 false => self.refuse_at_limit(now, claim(), &frame.decode(), run, budget, out),
             });
         }
-        let is_deferred =
-            budget.disks.defers(frame.commands.len(), run.count, frame.decode().versions_waited);
+        let is_deferred = budget.disks.defers(&frame.decode(), run.count);
         is_deferred.then(|| self.not_run(now, claim(), Outcome::Deferred))
     }
 
