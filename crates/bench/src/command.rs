@@ -37,10 +37,9 @@ pub struct Args {
     /// How the measured operations reach Tidemark
     #[arg(long, value_enum, default_value = "reactor", conflicts_with = "redis")]
     client: ClientKind,
-    // A rate of 0 is a closed loop, which finds the peak: 16.3M operations a second in one run
-    // (docs/performance.md). It is off because it times operations from when they are sent, and
-    // understated Redis's peak (journal/42-measuring-against-redis.md). Use it for a peak rate, and
-    // not for reply times.
+    // A rate of 0 is a closed loop, which finds the peak that docs/performance.md gives. It is off
+    // because it times operations from when they are sent, and understated Redis's peak
+    // (journal/42-measuring-against-redis.md). Use it for a peak rate, and not for reply times.
     /// Operations offered a second; 0 is as fast as it goes [default: the workload's]
     #[arg(long, value_name = "OPS")]
     rate: Option<f64>,
@@ -102,11 +101,9 @@ pub struct Args {
 enum ClientKind {
     /// The low-level Rust API
     Reactor,
-    // This and `Resp` measure what an application gets (journal/89-one-generator-three-clients.md).
-    // They gain no speed: this one peaked at 3.1 to 3.9M operations a second, where the low-level
-    // API served 11M (journal/88-futures-that-do-their-own-io.md), and `Resp` at 2.2M
-    // (docs/performance.md). They are off because they cannot see the cut, so they time only a
-    // sample of commits. Choose the one that your application uses.
+    // This and those below measure what an application gets (journal/89-one-generator-three-clients.md).
+    // They gain no speed: docs/performance.md has each one's peak. They are off because they cannot
+    // see the cut, so they time only a sample of commits. Choose the one that your application uses.
     /// The async Rust API
     Async,
     /// Token sessions over the Redis protocol, through the gateways
