@@ -145,10 +145,10 @@ class Redis:
 
 
 @contextlib.contextmanager
-def redis(masters, fsync="everysec"):
+def redis(masters, fsync="everysec", *server):
     script = ROOT / "scripts/redis-cluster.sh"
     with scratch() as work:
-        output(script, "start", work, masters, fsync, PORT)
+        output(script, "start", work, masters, fsync, PORT, *server)
         try:
             yield Redis(work)
         finally:

@@ -181,6 +181,33 @@ fn every_answer_is_right_through_those_deaths_with_tokens() {
 }
 
 #[test]
+fn every_answer_is_right_through_those_deaths_with_tokens_sent_straight_to_the_workers() {
+    run_through_deaths_on(
+        &format!("{WORKLOAD}\nsale = 5"),
+        "--seconds 10 --threads 2 --client cluster",
+    );
+}
+
+#[test]
+fn both_cluster_clients_follow_shards_that_move() {
+    let cluster = Cluster::up("--shards 8 --nodes 3 --workers 3");
+    let plain = format!("--redis 127.0.0.10:{}", cluster.ports.first + 6);
+    for (node, client) in [("1", "--client cluster"), ("2", &plain)] {
+        let mut bench = Bench::start(&cluster, "run", &format!("--seconds 3 --threads 2 {client}"));
+        bench.wait_until_measuring();
+        assert!(
+            tidemark(["drain", node, "--dir"])
+                .arg(cluster.dir())
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+        assert_eq!(bench.clean_report()["rollbacks"], 0);
+    }
+}
+
+#[test]
 fn gold_and_goods_are_conserved_through_those_deaths_when_sales_are_chains() {
     for client in ["reactor", "async", "resp"] {
         let flags = format!("--seconds 6 --threads 2 --client {client}");

@@ -169,7 +169,13 @@ impl<C> Pipe<C> {
         loop {
             reply.clear();
             let unread = &self.input[self.parsed..self.filled];
-            let Some(length) = resp::read_replies(unread, 1, reply)? else { return Ok(None) };
+            let Some(length) = resp::read_replies(unread, 1, reply).with_context(|| {
+                let start = unread[..unread.len().min(80)].escape_ascii();
+                format!("{} sent what is not a reply: {start}", self.address)
+            })?
+            else {
+                return Ok(None);
+            };
             self.parsed += length;
             if !std::mem::take(&mut self.is_greeting_owed) && !self.pop_asking() {
                 break;

@@ -151,7 +151,7 @@ impl<C> Router<C> {
                 && let Some(server) = redirection(error, asked)
             {
                 let (is_asked, request) = (error.starts_with("ASK"), request.to_vec());
-                self.redirect(sent, &request, (server, QUEUES[index % QUEUES.len()]), is_asked);
+                self.redirect(index, (sent, &request), server, is_asked);
             } else {
                 let Sent { call, slot, .. } = sent;
                 take(Outcome { call, slot, request, reply: Some(&self.reply) })?;
@@ -161,21 +161,29 @@ impl<C> Router<C> {
         Ok(())
     }
 
+    /// `index` is the pipe that answered.
     #[cold]
     fn redirect(
         &mut self,
-        sent: Sent<C>,
-        request: &[u8],
-        (server, queue): (SocketAddr, Queue),
+        index: usize,
+        (sent, request): (Sent<C>, &[u8]),
+        server: SocketAddr,
         is_asked: bool,
     ) {
-        let first = self.pipes_of(server);
+        let (slot, queue) = (usize::from(sent.slot), index % QUEUES.len());
+        let mut first = self.pipes_of(server);
         self.directory.refresh();
-        if is_asked {
-            return self.pipes[usize::from(first) + queue as usize].push_asking(sent, request);
+        if !is_asked {
+            self.owners[slot] = first;
+            return self.send((sent.slot, QUEUES[queue]), sent.call, |_, out| {
+                out.extend_from_slice(request)
+            });
         }
-        self.owners[usize::from(sent.slot)] = first;
-        self.send((sent.slot, queue), sent.call, |_, out| out.extend_from_slice(request));
+        // A server names itself to keep this request behind earlier ones that it has sent elsewhere.
+        if server == self.pipes[index].address {
+            first = self.owners[slot];
+        }
+        self.pipes[usize::from(first) + queue].push_asking(sent, request);
     }
 
     /// Closes a connection. If none of its requests had left, they wait for the next.
