@@ -19,10 +19,13 @@ import redis
 
 
 def reserve_ports() -> tuple[int, socket.socket]:
-    """Twenty ports that no other test has. The claim is on one of them that no cluster uses."""
+    """Sixteen ports that no other test has. The claim is on one of them that no cluster uses.
+
+    A worker also listens 330 and 660 ports higher, so the range is narrower than that.
+    """
     while True:
         # Below the range that the kernel hands out, and above the Rust tests'.
-        port = random.randrange(31_600, 32_700, 20)
+        port = random.randrange(31_600, 31_920, 16)
         try:
             return port, socket.create_server(("127.0.0.1", port + 9))
         except OSError as error:
@@ -79,6 +82,14 @@ class Cluster:
         status = subprocess.check_output([self._binary, "status", "--dir", self._data, "--json"])
         found = (process for process in json.loads(status)["processes"] if process["role"] == role)
         return sorted(found, key=lambda process: process["node"])
+
+    def drain(self, node: int) -> None:
+        command = [self._binary, "drain", "--dir", self._data, str(node)]
+        subprocess.run(command, check=True, capture_output=True)
+
+    def cluster_ports(self) -> list[tuple[str, int]]:
+        """Where the workers take tokens."""
+        return [(host.decode(), port) for _, _, (host, port, *_) in self.call(("TIDEMARK", "SLOTS"))]
 
     def pid(self, role: str, node: int) -> int:
         return self.processes(role)[node]["pid"]

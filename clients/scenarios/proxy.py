@@ -24,6 +24,8 @@ class Rule:
     answer: bytes | None = None
     # Leave alone the requests to every other node.
     node: int | None = None
+    # And those to every other port.
+    port: int | None = None
 
     matches: int = 0
     # Whether a cut let all of the bytes through first.
@@ -70,16 +72,16 @@ class Proxy:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 reply_rules: list[Rule] = []
                 node = int(target[0].rpartition(".")[2]) - 10
-                _spawn(self._requests, node, client, server, reply_rules)
+                _spawn(self._requests, node, target[1], client, server, reply_rules)
                 _spawn(self._replies, client, server, reply_rules)
 
     def _requests(
-        self, node: int, client: socket.socket, server: socket.socket, armed: list[Rule]
+        self, node: int, port: int, client: socket.socket, server: socket.socket, armed: list[Rule]
     ) -> None:
         with suppress(OSError):
             while data := client.recv(1 << 16):
                 rules = (r for r in self._rules if r.node in (None, node) and not r.has_cut)
-                rule = next((r for r in rules if r.marker in data), None)
+                rule = next((r for r in rules if r.port in (None, port) and r.marker in data), None)
                 if rule is not None:
                     rule.matches += 1
                     if rule.answer is not None:

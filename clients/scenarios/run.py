@@ -20,22 +20,23 @@ RUST_EXAMPLES = Path(os.environ.get("RUST_EXAMPLES", ROOT / "target/debug/exampl
 NATIVE_BUILD = Path(os.environ.get("NATIVE_BUILD", ROOT / "target/debug/clients"))
 
 # Each library's driver, its trade example, and its traits. One with `gateways` goes through them
-# with tokens. The others talk to the workers, and take the patience as each call's timeout.
+# with tokens, and with `routes` it skips them where it can.
+# The others talk to the workers, and take the patience as each call's timeout.
 LIBRARIES = {
     "python": (
         [sys.executable, HERE / "drivers/driver.py", "blocking"],
         [sys.executable, ROOT / "examples/trade.py"],
-        {"gateways", "fork", "pipelining"},
+        {"gateways", "routes", "fork", "pipelining"},
     ),
     "asyncio": (
         [sys.executable, HERE / "drivers/driver.py", "asyncio"],
         [sys.executable, ROOT / "examples/trade.py"],
-        {"gateways", "fork", "pipelining"},
+        {"gateways", "routes", "fork", "pipelining"},
     ),
     "typescript": (
         ["node", NODE_BUILD / "clients/scenarios/drivers/driver.mjs"],
         ["node", NODE_BUILD / "examples/trade.mjs"],
-        {"gateways", "pipelining"},
+        {"gateways", "routes", "pipelining"},
     ),
     "rust": (
         [RUST_EXAMPLES / "scenario-driver"],

@@ -28,13 +28,17 @@ PASSWORD = "the-password-of-this-cluster"
 
 
 def needs(trait: str):
-    """Marks a scenario that cannot arise in a library without the trait."""
+    """Marks a scenario that cannot arise in a library without the trait.
+
+    In one that needs gateways, the workers' cluster ports are out of the library's reach.
+    """
 
     def mark(scenario):
         @wraps(scenario)
         def marked(self):
             if trait not in self.traits:
                 self.skipTest(f"the library has no {trait}")
+            self.reaches_cluster_ports = trait != "gateways"
             scenario(self)
 
         return marked
@@ -48,12 +52,14 @@ class Scenarios(unittest.TestCase):
     example: list[str]
     traits: set[str]
     preload: str
+    reaches_cluster_ports = True
 
     def start(self, *options: str, password: str | None = None, **settings: Any) -> Session:
         self.cluster = Cluster(*options, password=password)
         self.addCleanup(self.cluster.stop)
         servers = self.cluster.processes("gateway") + self.cluster.processes("worker")
         addresses = [server["address"].split(":") for server in servers]
+        addresses += self.cluster.cluster_ports() if self.reaches_cluster_ports else []
         self.proxy = Proxy([(host, int(port)) for host, port in addresses])
         self.addCleanup(self.proxy.close)
         self.driver = self.new_driver()
@@ -253,6 +259,62 @@ class Scenarios(unittest.TestCase):
         inherited, *counted = ann("fork")
         self.assertEqual((inherited.get("error"), counted), ("ended", [True, True]))
         self.assertIsNone(ann.execute("GET", "n"))
+
+    # Straight to the workers
+
+    def until_routed(self, call, marker: str, node: int, **mishap: Any) -> None:
+        """Repeats a call until a request with the marker goes to the node's worker."""
+        port = self.cluster.cluster_ports()[0][1]
+        with self.proxy.rule(marker, node=node, port=port, **mishap) as routed:
+            until(lambda: (call(), routed.matches)[1])
+
+    def find_route(self, session: Session, key: str, node: int) -> None:
+        self.until_routed(lambda: session.execute("EXISTS", key), key, node)
+
+    @needs("routes")
+    def test_commands_go_to_the_worker_of_their_first_key_and_waits_follow_them(self):
+        ann = self.start(*QUICK_COMMITS)
+        for node, key in [(0, "b"), (1, "a"), (0, "é{b}{a}"), (1, "{a}{b}")]:
+            self.find_route(ann, key, node)
+            self.until_routed(lambda: ann.execute("EVAL", "return 1", 1, key), "EVAL", node)
+            self.until_routed(lambda: (ann.execute("INCR", key), ann("wait")), "WAIT", node)
+        self.until_routed(lambda: ann("transact", "{a}", "{a}"), "TRANSACTION", 1)
+
+    @needs("routes")
+    def test_a_command_runs_once_whatever_its_worker_says_or_fails_to_say(self):
+        ann, counts = self.start(*QUICK_COMMITS), itertools.count(1)
+        count = lambda: self.assertEqual(ann.execute("INCR", "counter{a}"), next(counts))
+        answers = [b"-MOVED 15495 127.0.0.10:1\r\n", EXPIRED, b"-INDOUBT no\r\n", b"-ERR no\r\n"]
+        for mishap in [{"cut_reply": 0}, {"cut_request": 20}, *({"answer": it} for it in answers)]:
+            self.until_routed(count, "counter", 1, **mishap)
+
+    @needs("routes")
+    def test_commands_follow_a_shard_that_moves(self):
+        ann = self.start()
+        self.find_route(ann, "{b}", 0)
+        self.assertEqual(ann.execute("INCR", "{b}"), 1)
+        self.cluster.drain(0)
+        self.assertEqual(ann.execute("INCR", "{b}"), 2)
+        self.find_route(ann, "{b}", 1)
+
+    def outlast_a_silent_machine(self, ann: Session):
+        """No timeout ends in this scenario's time, so the library must notice the silence."""
+        with self.proxy.rule("", hold_request=True, node=0) as held:
+            self.assertEqual([ann.execute("INCR", key) for key in ("{a}", "{b}")], [1, 1])
+            self.assertTrue(ann("wait"))
+            self.assertEqual(Session(self.driver, "bob").execute("INCR", "{b}"), 2)
+        self.assertTrue(held.matches)
+        self.assertEqual([ann.execute("GET", key) for key in ("{a}", "{b}")], [b"1", b"2"])
+
+    @needs("routes")
+    def test_no_session_waits_out_its_timeout_for_a_silent_worker(self):
+        ann = self.start(timeout_ms=600_000)
+        self.find_route(ann, "{b}", 0)
+        self.outlast_a_silent_machine(ann)
+
+    @needs("gateways")
+    def test_no_session_waits_out_its_timeout_for_a_silent_gateway(self):
+        self.outlast_a_silent_machine(self.start(timeout_ms=600_000))
 
     # Gateways that fail, and retries that are refused
 

@@ -266,7 +266,7 @@ class Python(unittest.TestCase):
         self.assertEqual((resumed.issued, resumed.committed), (1, 1))
 
     def test_a_wait_keeps_its_timeout_while_the_gateways_are_paused(self):
-        client = self.connect(socket_timeout=60)
+        client = self.connect(socket_timeout=60, direct=False)
         session = client.session()
         session.incr("waited")
 
@@ -286,7 +286,7 @@ class Python(unittest.TestCase):
 
     def test_so_does_an_asyncio_wait(self):
         async def play():
-            async with tidemark.asyncio.Client(*self.cluster.urls, socket_timeout=None) as client:
+            async with tidemark.asyncio.Client(*self.cluster.urls, socket_timeout=None, direct=False) as client:
                 session = await client.session()
                 await session.incr("awaited")
                 with paused(*(self.cluster.pid("gateway", node) for node in range(2))):
@@ -310,7 +310,7 @@ class Python(unittest.TestCase):
 
     def test_a_second_call_is_refused_and_closing_leaves_the_first_in_doubt(self):
         async def play():
-            client = tidemark.asyncio.Client(*self.cluster.urls)
+            client = tidemark.asyncio.Client(*self.cluster.urls, direct=False)
             session = await client.session()
             with paused(self.cluster.pid("gateway", 0)):
                 first = asyncio.create_task(session.execute("INCR", "calls"))

@@ -1,8 +1,9 @@
 """The blocking client."""
 
+import math
 import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Literal
 
 import redis
@@ -10,7 +11,17 @@ import redis
 from ._action import ActionLog
 from ._commands import Commands, Conversion
 from ._errors import Command, TidemarkError
-from ._gateways import Gateways, NoAnswer, NotSent, Request, copy_of, failure
+from ._gateways import (
+    SUSPECT_AFTER_S,
+    Gateways,
+    NoAnswer,
+    NotSent,
+    Request,
+    Server,
+    aside,
+    copy_of,
+    failure,
+)
 from ._protocol import ONE_AT_A_TIME, BaseSession, Batch, Outcome, Progress, Steps, T
 
 # Requests are written this much at a time, and then their replies are read. The kernel takes that
@@ -23,6 +34,8 @@ class Client:
 
     A call tries one gateway after another for `patience_s`. Other options go to redis-py;
     `socket_timeout` should be longer than the cluster's `--op-timeout-ms`.
+
+    Commands go straight to the workers that can be reached. With `direct=False`, all go by gateways.
     """
 
     # A password and TLS (`rediss://`) are off because they must match the cluster. Put them in the
@@ -30,12 +43,12 @@ class Client:
     # redis-py's `decode_responses` gives text for bytes. It is off as in redis-py, whose replies
     # this client keeps (journal/97-typed-commands.md). Set it if your values are text. No gain was
     # measured for any of these.
-    def __init__(self, *urls: str, patience_s: float = 30.0, **options: Any):
-        self._gateways = Gateways(redis.ConnectionPool, urls, options)
+    def __init__(self, *urls: str, patience_s: float = 30.0, direct: bool = True, **options: Any):
+        self._gateways = Gateways(redis.ConnectionPool, urls, options, direct)
         self._patience_s = patience_s
-        # By process and gateway. A connection is here only while it is owed no reply: a call takes
+        # By process, server and `is_aside`. A connection is here only while it is owed no reply: a call takes
         # it out, and puts it back only after reading. A call that ends early drops it.
-        self._idle: dict[tuple[int, int], list[redis.Connection]] = {}
+        self._idle: dict[tuple[int, Server, bool], list[redis.Connection]] = {}
 
     def session(self) -> "Session":
         session = Session(self)
@@ -71,7 +84,7 @@ class Client:
             batch.is_running = False
 
     def close(self) -> None:
-        self._gateways.is_closed = True
+        self._gateways.close()
         idle, self._idle = self._idle, {}
         for connections in idle.values():
             for connection in connections:
@@ -86,41 +99,61 @@ class Client:
     def _perform(self, step: Request | float) -> Any:
         if not isinstance(step, Request):
             return time.sleep(step) if step else None
-        return self._exchange(step.gateway, [step.packed], step.timeout_s)[0]
+        return self._exchange(step)[0]
 
     def _perform_all(self, steps: dict["Call", Request | float]) -> dict["Call", Any]:
         results: dict[Call, Any] = dict.fromkeys(steps)
-        requests = {call: step for call, step in steps.items() if isinstance(step, Request)}
-        for gateway in range(self._gateways.count):
-            due = {c: it.packed for c, it in requests.items() if it.gateway == gateway}
-            if due:
-                timeout_s = max(requests[call].timeout_s for call in due)
-                results.update(zip(due, self._exchange(gateway, list(due.values()), timeout_s)))
+        calls: dict[tuple[Server, bool], list[Call]] = {}
+        for call, step in steps.items():
+            if isinstance(step, Request):
+                calls.setdefault((step.server, step.is_aside), []).append(call)
+        replies: dict[tuple[Server, bool], list[Any]] = {it: [] for it in calls}
+        # Every server is written to before any is waited for.
+        going = [self._converse([steps[c] for c in calls[it]], replies[it]) for it in calls]
+        while going:
+            going = [conversation for conversation in going if next(conversation, False)]
+        for it, due in calls.items():
+            results.update(zip(due, replies[it]))
         self._perform(max((it for it in steps.values() if not isinstance(it, Request)), default=0))
         return results
 
-    def _exchange(self, gateway: int, requests: list[bytes], timeout_s: float) -> list[Any]:
-        """Sends each request once, on one connection, and returns what came of each."""
-        idle = self._idle.setdefault((os.getpid(), gateway), [])
+    def _exchange(self, request: Request) -> list[Any]:
         results: list[Any] = []
+        for _ in self._converse([request], results):
+            pass
+        return results
+
+    def _converse(self, requests: list[Any], results: list[Any]) -> Iterator[bool]:
+        """Sends each request once, on one connection, and adds what came of each to `results`.
+        It yields after each write."""
+        server, _, _, timeout_s, has_fallback, is_aside = requests[0]
+        for request in requests[1:]:
+            timeout_s = max(timeout_s, request.timeout_s)
+            has_fallback &= request.has_fallback
+        idle = self._idle.setdefault((os.getpid(), server, is_aside), [])
         sent, connection = 0, None
-        shorter = self._gateways.shorter_timeouts(gateway, timeout_s)
+        shorter = self._gateways.shorter_timeouts(server, timeout_s)
         try:
             connection = self._take(idle)
             # One that is made with shorter timeouts is of no use to other calls.
-            is_kept = connection is not None or not shorter
+            is_kept = connection is not None or not shorter or is_aside
             if connection is None:
-                connection = self._gateways.new_connection(gateway, **shorter)
+                if has_fallback:
+                    self._check_answers(server)
+                connection = self._gateways.new_connection(server, **shorter)
                 connection.connect()
             while sent < len(requests):
-                burst = bytearray(requests[sent])
+                burst = bytearray(requests[sent].packed)
                 sent += 1
-                while sent < len(requests) and len(burst) + len(requests[sent]) <= MAX_BURST_BYTES:
-                    burst += requests[sent]
+                while sent < len(requests) and len(burst) + len(requests[sent].packed) <= MAX_BURST_BYTES:
+                    burst += requests[sent].packed
                     sent += 1
                 connection.send_packed_command([burst])
+                yield True
                 while len(results) < sent:
-                    if shorter and not connection.can_read(timeout_s):
+                    if has_fallback and not connection.can_read(SUSPECT_AFTER_S):
+                        self._await_suspect(connection, server, timeout_s)
+                    elif shorter and not connection.can_read(timeout_s):
                         raise redis.TimeoutError(f"no reply within {timeout_s} s")
                     try:
                         results.append(connection.read_response(disable_decoding=True))
@@ -130,12 +163,27 @@ class Client:
             if connection is not None:
                 connection.disconnect()
             results += [failure(NoAnswer, error)] * (sent - len(results))
-            return results + [failure(NotSent, error)] * (len(requests) - sent)
+            results += [failure(NotSent, error)] * (len(requests) - sent)
+            return
         if is_kept:
             idle.append(connection)
         else:
             connection.disconnect()
-        return results
+
+    def _await_suspect(self, connection: redis.Connection, server: Server, timeout_s: float) -> None:
+        """Waits for a slow reply for as long as its server answers others."""
+        timeout_s = min(timeout_s, self._gateways.timeout_s(server) or math.inf)
+        deadline = time.monotonic() + timeout_s - SUSPECT_AFTER_S
+        while (left_s := deadline - time.monotonic()) > 0:
+            self._check_answers(server)
+            if connection.can_read(min(left_s, SUSPECT_AFTER_S)):
+                return
+        raise redis.TimeoutError(f"no reply within {timeout_s} s")
+
+    def _check_answers(self, server: Server) -> None:
+        [result] = self._exchange(aside(server))
+        if isinstance(result, (NotSent, NoAnswer)):
+            raise result.__cause__
 
     def _take(self, idle: list[redis.Connection]) -> redis.Connection | None:
         while True:

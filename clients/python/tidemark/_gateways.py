@@ -9,6 +9,7 @@ from redis import ConnectionPool, Redis, exceptions
 
 from ._commands import Conversion
 from ._errors import Command
+from ._routes import Routes, Worker
 
 # The first connection would import the two modules above, to read redis-py's version and to encode a
 # host's name. A child that another thread forked meanwhile would wait for ever for their locks.
@@ -19,6 +20,13 @@ MAX_REQUEST_ARGUMENTS = 1 << 20
 
 DATABASES = range(16)
 
+# A machine that has lost power breaks no connection. So a server that has owed a reply for this long
+# is sent a PING on another connection, and is silent if that is not answered in time either.
+SUSPECT_AFTER_S, ASIDE_TIMEOUT_S = 0.25, 1.0
+
+# A gateway, by its number, or a worker.
+Server = int | Worker
+
 # redis-py's settings that decide the shape of a typed command's reply.
 _REPLY_SETTINGS = ("protocol", "legacy_responses")
 
@@ -28,26 +36,35 @@ _REMOVED_CODES = {
     exceptions.TryAgainError: "TRYAGAIN",
     exceptions.ClusterCrossSlotError: "CROSSSLOT",
     exceptions.OutOfMemoryError: "OOM",
+    exceptions.MovedError: "MOVED",
 }
 
 
 class Request(NamedTuple):
-    """Bytes to send once, to one gateway. The result is a reply, or an error as a value."""
+    """Bytes to send once, to one server. The result is a reply, or an error as a value."""
 
-    gateway: int
+    server: Server
     packed: bytes
     # A connection's replies come in order, so these are kept apart from the quick ones.
     may_wait: bool
     # How long its caller can bear a silence, if that may be less than the connection's own timeout.
     timeout_s: float = math.inf
+    # Its caller can turn to another server, and so gives this one up as soon as it is silent.
+    has_fallback: bool = False
+    # The client's own question, which neither holds up nor uses up a connection of the sessions'.
+    is_aside: bool = False
+
+
+def aside(server: Server, packed: bytes = b"*1\r\n$4\r\nPING\r\n") -> Request:
+    return Request(server, packed, may_wait=False, timeout_s=ASIDE_TIMEOUT_S, is_aside=True)
 
 
 class NotSent(Exception):
-    """No connection could be set up, so no gateway has seen the request."""
+    """No connection could be set up, so no server has seen the request."""
 
 
 class NoAnswer(Exception):
-    """The request may have reached the gateway, and its reply will never be read."""
+    """The request may have reached the server, and its reply will never be read."""
 
 
 def failure(kind: type[Exception], cause: BaseException) -> Exception:
@@ -66,9 +83,9 @@ def text_of(error: Exception) -> str:
 
 
 class Gateways:
-    """How to reach each gateway, which one to try first, and how values are encoded."""
+    """How to reach each gateway and worker, which to try first, and how values are encoded."""
 
-    def __init__(self, pool_class: Any, urls: tuple[str, ...], options: dict[str, Any]):
+    def __init__(self, pool_class: Any, urls: tuple[str, ...], options: dict[str, Any], direct: bool):
         if not urls:
             raise ValueError("give at least one gateway's URL")
         # The pools only read the URLs and options. redis-py's own would lend out a connection that
@@ -82,22 +99,35 @@ class Gateways:
         shape = {name: settings[name] for name in _REPLY_SETTINGS if name in settings}
         # This client never connects. It knows how replies are converted under these settings.
         self._converters = Redis(connection_pool=ConnectionPool(**shape)).response_callbacks
+        # A numbered database is on one shard, whatever its keys, and cluster ports have only 0.
+        has_routes = direct and int(settings.get("db", 0)) == 0 and "path" not in settings
+        self.routes = Routes(self._encoder.encode) if has_routes else None
         self.count = len(urls)
         self.preferred = 0
         self.is_closed = False
 
-    def timeout_s(self, gateway: int) -> float | None:
-        return self._pools[gateway].connection_kwargs["socket_timeout"]
+    def close(self) -> None:
+        self.is_closed = True
+        if self.routes:
+            self.routes.close()
 
-    def new_connection(self, gateway: int, **overrides: Any) -> Any:
-        pool = self._pools[gateway]
+    def _pool(self, server: Server) -> Any:
+        return self._pools[server if isinstance(server, int) else server.gateway]
+
+    def timeout_s(self, server: Server) -> float | None:
+        return self._pool(server).connection_kwargs["socket_timeout"]
+
+    def new_connection(self, server: Server, **overrides: Any) -> Any:
+        pool = self._pool(server)
         plain = {"retry": None, "retry_on_timeout": False, "retry_on_error": []}
         options = {**pool.connection_kwargs, **plain, "health_check_interval": 0, **overrides}
+        if isinstance(server, Worker):
+            options.update(host=server.host, port=server.port)
         return pool.connection_class(**options)
 
-    def shorter_timeouts(self, gateway: int, timeout_s: float) -> dict[str, float]:
+    def shorter_timeouts(self, server: Server, timeout_s: float) -> dict[str, float]:
         """The overrides that make a connection give up in that time, if it would not anyway."""
-        given = self._pools[gateway].connection_kwargs
+        given = self._pool(server).connection_kwargs
         if timeout_s >= (given["socket_timeout"] or math.inf):
             return {}
         connect_s = min(timeout_s, given.get("socket_connect_timeout") or math.inf)

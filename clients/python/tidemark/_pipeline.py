@@ -7,25 +7,33 @@ awaits a future, so cancelling it can neither leave half a request nor shift the
 import asyncio
 import math
 from collections import deque
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import redis
 
-from ._gateways import Gateways, NoAnswer, NotSent, Request, failure
+from ._gateways import SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
 
 # Replies come in order, so new requests avoid a connection whose oldest has waited this long.
 STALLED_AFTER_S = 0.05
 # To each gateway, for quick requests and again for those that may wait.
 MAX_CONNECTIONS = 16
+# Workers are many, and are sent no command that waits.
+MAX_WORKER_CONNECTIONS = 4
 
 
 class Pipeline:
-    """One connection. Once it fails it is never used again."""
+    """One connection. Once it fails it is never used again.
 
-    def __init__(self, gateways: Gateways, gateway: int):
+    With a way to `ping` its server, it fails as soon as that is silent.
+    """
+
+    def __init__(self, gateways: Gateways, server: Server, ping: Callable[[], asyncio.Future[Any]] | None):
         self._loop = asyncio.get_running_loop()
-        self._timeout_s = gateways.timeout_s(gateway)
-        self._connection = gateways.new_connection(gateway, socket_timeout=None)
+        self._timeout_s = gateways.timeout_s(server) or math.inf
+        self._ping = ping
+        self._connection = gateways.new_connection(server, socket_timeout=None)
         # When each request was made, and who waits for it. The last few are also in `_unsent`.
         self._owed: deque[tuple[float, asyncio.Future[Any]]] = deque()
         self._unsent: list[bytes] = []
@@ -61,12 +69,23 @@ class Pipeline:
 
     def _watch(self) -> None:
         self._timer = None
-        if self._owed and self._timeout_s is not None:
-            left_s = self._timeout_s - self.waited_s()
-            if left_s > 0:
-                self._timer = self._loop.call_later(left_s, self._watch)
-            else:
-                self.fail(redis.TimeoutError(f"no reply within {self._timeout_s} s"))
+        if not self._owed:
+            return
+        waited_s = self.waited_s()
+        left_s = self._timeout_s - waited_s
+        if left_s <= 0:
+            return self.fail(redis.TimeoutError(f"no reply within {self._timeout_s} s"))
+        if self._ping:
+            left_s = min(left_s, SUSPECT_AFTER_S)
+            if waited_s >= SUSPECT_AFTER_S:
+                self._ping().add_done_callback(partial(self._judge, self._owed[0]))
+        if left_s < math.inf:
+            self._timer = self._loop.call_later(left_s, self._watch)
+
+    def _judge(self, oldest: object, pong: asyncio.Future[Any]) -> None:
+        is_still_owed = self._owed and self._owed[0] is oldest
+        if is_still_owed and isinstance(pong.result(), (NotSent, NoAnswer)):
+            self.fail(redis.TimeoutError(f"the server is silent: {pong.result()}"))
 
     async def _run(self) -> None:
         writer = None
@@ -81,7 +100,7 @@ class Pipeline:
                 except redis.ResponseError as error:
                     reply = error
                 if len(self._owed) == len(self._unsent):
-                    raise redis.ConnectionError(f"the gateway said, unasked: {reply}")
+                    raise redis.ConnectionError(f"the server said, unasked: {reply}")
                 _, result = self._owed.popleft()
                 if not result.done():
                     result.set_result(reply)
@@ -114,14 +133,25 @@ class Pipelines:
 
     def __init__(self, gateways: Gateways):
         self._gateways = gateways
-        self._groups: dict[tuple[int, bool], list[Pipeline]] = {}
+        self._groups: dict[tuple[Server, bool, bool, bool], list[Pipeline]] = {}
+        self._pongs: dict[Server, asyncio.Future[Any]] = {}
+
+    def _ping(self, server: Server) -> asyncio.Future[Any]:
+        """One at a time."""
+        if server not in self._pongs or self._pongs[server].done():
+            self._pongs[server] = self.send(aside(server))
+        return self._pongs[server]
 
     def send(self, request: Request) -> asyncio.Future[Any]:
-        group = self._groups.setdefault((request.gateway, request.may_wait), [])
+        server, _, may_wait, _, has_fallback, is_aside = request
+        most = MAX_CONNECTIONS if isinstance(server, int) else MAX_WORKER_CONNECTIONS
+        most = 1 if is_aside else most
+        group = self._groups.setdefault((server, may_wait, has_fallback, is_aside), [])
         group[:] = (pipeline for pipeline in group if pipeline.is_open)
         best = min(group, key=Pipeline.waited_s, default=None)
-        if best is None or (best.waited_s() > STALLED_AFTER_S and len(group) < MAX_CONNECTIONS):
-            best = Pipeline(self._gateways, request.gateway)
+        if best is None or (best.waited_s() > STALLED_AFTER_S and len(group) < most):
+            check = partial(self._ping, server) if has_fallback else None
+            best = Pipeline(self._gateways, server, check)
             group.append(best)
         result = best.send(request.packed)
         if request.timeout_s < math.inf:

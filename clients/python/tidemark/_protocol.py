@@ -38,9 +38,11 @@ from ._gateways import (
     NoAnswer,
     NotSent,
     Request,
+    aside,
     copy_of,
     text_of,
 )
+from ._routes import LIST_SLOTS, Worker
 
 T = TypeVar("T")
 Steps = Generator[Request | float, Any, T]
@@ -55,6 +57,8 @@ RENEW_AFTER_S = 20.0
 WAIT_SLICE_S = 1.0
 # A gateway may take a second past a wait's time to confirm its figure. After this, it is given up.
 WAIT_GRACE_S = 1.5
+# With less patience left than this, a call has no time to find a gateway silent and try another.
+FALLBACK_S = 3.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 
 ONE_AT_A_TIME = "a session runs one call at a time"
@@ -128,6 +132,8 @@ class SessionState:
         self._used_at_s = time.monotonic()
         # How to convert the reply to the latest command, also if `resolve` gives it.
         self._conversion: Conversion | None = None
+        # The worker of the latest command, which is also the first to be asked about the session.
+        self._worker: Worker | None = None
 
     @property
     def is_closed(self) -> bool:
@@ -152,6 +158,7 @@ class SessionState:
         # A gateway would take it for the end of a repeat, and doubt it for ever.
         if isinstance(command[0], (str, bytes)) and command[0].upper() in ("EXEC", b"EXEC"):
             raise exceptions.ResponseError("a session runs only data commands")
+        slot = yield from self._route(command)
         yield from self._renew()
         packed = self._gateways.pack("SESSION", "DO", self.progress.token, *command)
         # What could not be retried must not be tried.
@@ -163,11 +170,22 @@ class SessionState:
         before, result, self._conversion = self.progress, None, conversion
         self._commands[before.issued + 1] = command, len(packed)
         self._command_bytes += len(packed)
+        if self._worker:
+            self.progress = before._replace(in_doubt=command)
+            result = yield Request(self._worker, packed, False, math.inf, True)
+            if self._is_workers_answer(result):
+                return self._answered(command, result, is_committed=False)
+            if isinstance(result, NoAnswer) or _code(result) == "INDOUBT":
+                return (yield from self.resolve())
+            self.progress = before
+            if _code(result) == "MOVED" and text_of(result).startswith(f"MOVED {slot} "):
+                self._gateways.routes.forget(slot)
         refusals = Refusals(self._gateways.count)
-        for pause_s, gateway in self._attempts(self._patience_s, refusals):
+        for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals):
             yield pause_s
             self.progress = before._replace(in_doubt=command)
-            result = yield Request(gateway, packed, may_wait=pause_s > 0 or _is_chain(command))
+            may_wait = pause_s > 0 or _is_chain(command)
+            result = yield Request(gateway, packed, may_wait, has_fallback=has_fallback)
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=False)
             if isinstance(result, NoAnswer) or _code(result) == "INDOUBT":
@@ -192,9 +210,9 @@ class SessionState:
         # can tell, because the session's progress is no longer the object that it left.
         self.progress = self.progress._replace()
         result, refusals = None, Refusals(self._gateways.count)
-        for pause_s, gateway in self._attempts(self._patience_s, refusals):
+        for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals):
             yield pause_s
-            result = yield Request(gateway, packed, may_wait=True)
+            result = yield Request(gateway, packed, may_wait=True, has_fallback=has_fallback)
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=True)
             code = _code(result)
@@ -256,6 +274,29 @@ class SessionState:
             raise UnresolvedError(progress.in_doubt)
         return progress.token
 
+    def _route(self, command: Command) -> Steps[int | None]:
+        """Chooses the worker to send the command to, if any. Returns the command's slot."""
+        routes, self._worker = self._gateways.routes, None
+        if routes is None or (slot := routes.slot_for(command)) is None:
+            return None
+        self._worker = routes.worker_at(slot)
+        if not self._worker and (gateway := routes.claim_listing(self._gateways.count)) is not None:
+            listing = yield aside(gateway, LIST_SLOTS)
+            if isinstance(listing, list):
+                routes.learn(listing, gateway)
+                self._worker = routes.worker_at(slot)
+        return slot
+
+    def _is_workers_answer(self, result: Any) -> bool:
+        """No error of a worker's is believed. It is left to the gateways to say what is wrong."""
+        if not isinstance(result, Exception):
+            self._worker.note_answer()
+            return True
+        worker, self._worker = self._worker, None
+        if _code(result) in (None, "BADTOKEN", "NOAUTH"):
+            worker.note_failure()
+        return False
+
     def _renew(self) -> Steps[None]:
         """Replaces a token that has been idle for long. No command may be in doubt, since the old
         token is what marks its attempts. If this fails, the command finds out why."""
@@ -288,12 +329,21 @@ class SessionState:
         """Sends something that is safe to repeat until a gateway answers. Patience only limits when
         an attempt may start. A wait's `deadline` also ends the one that is under way."""
         packed, result, wrong_passwords = self._gateways.pack("SESSION", *args), None, 0
+        # Renewing and trimming have no patience of their own, since a command can do without them.
+        is_optional = patience_s == 0 and deadline == math.inf and self._patience_s > 0
         patience_s = self._patience_s if patience_s is None else patience_s
         refusals = Refusals(self._gateways.count)
-        for pause_s, gateway in self._attempts(patience_s, refusals):
+        if self._worker and self._worker.is_reachable:
+            timeout_s = max(0.0, deadline - time.monotonic()) + WAIT_GRACE_S
+            result = yield Request(self._worker, packed, True, timeout_s, has_fallback=True)
+            if self._is_workers_answer(result):
+                return result
+            if time.monotonic() >= deadline + WAIT_GRACE_S:
+                raise UnavailableError(f"no worker answered SESSION {args[0]}") from result
+        for pause_s, gateway, has_fallback in self._attempts(patience_s, refusals):
             yield pause_s
             timeout_s = max(0.0, deadline - time.monotonic()) + WAIT_GRACE_S
-            result = yield Request(gateway, packed, may_wait=args[0] != "NEW", timeout_s=timeout_s)
+            result = yield Request(gateway, packed, args[0] != "NEW", timeout_s, has_fallback or is_optional)
             if not isinstance(result, Exception):
                 return result
             if _code(result) == "BADTOKEN":
@@ -310,14 +360,17 @@ class SessionState:
             raise self._translate(refusal)
         raise UnavailableError(f"no gateway answered SESSION {args[0]}: {result}") from result
 
-    def _attempts(self, patience_s: float, refusals: Refusals) -> Iterator[tuple[float, int]]:
-        """How long to sleep before each attempt, and where to send it, until patience runs out or
-        every gateway has refused. After a gateway's first refusal, the next is always asked."""
+    def _attempts(self, patience_s: float, refusals: Refusals) -> Iterator[tuple[float, int, bool]]:
+        """How long to sleep before each attempt, where to send it, and whether an untried gateway
+        would follow, until patience runs out or every gateway has refused. After a gateway's first
+        refusal, the next is always asked."""
         deadline = time.monotonic() + patience_s
         pause_s, gateway = 0.0, self._gateways.preferred
+        untried = self._gateways.count
         while not self._gateways.is_closed:
             refused_before = len(refusals.by_gateway)
-            yield pause_s, gateway
+            untried -= 1
+            yield pause_s, gateway, untried > 0 and time.monotonic() + FALLBACK_S < deadline
             gateway = self._pass_over(gateway)
             pause_s = min(max(2 * pause_s, FIRST_PAUSE_S), LONGEST_PAUSE_S)
             is_new_refusal = len(refusals.by_gateway) > refused_before

@@ -20,6 +20,8 @@ class Client:
 
     A call tries one gateway after another for `patience_s`. Other options go to redis-py;
     `socket_timeout` should be longer than the cluster's `--op-timeout-ms`.
+
+    Commands go straight to the workers that can be reached. With `direct=False`, all go by gateways.
     """
 
     # A password and TLS (`rediss://`) are off because they must match the cluster. Put them in the
@@ -27,8 +29,8 @@ class Client:
     # redis-py's `decode_responses` gives text for bytes. It is off as in redis-py, whose replies
     # this client keeps (journal/97-typed-commands.md). Set it if your values are text. No gain was
     # measured for any of these.
-    def __init__(self, *urls: str, patience_s: float = 30.0, **options: Any):
-        self._gateways = Gateways(redis.asyncio.ConnectionPool, urls, options)
+    def __init__(self, *urls: str, patience_s: float = 30.0, direct: bool = True, **options: Any):
+        self._gateways = Gateways(redis.asyncio.ConnectionPool, urls, options, direct)
         self._patience_s = patience_s
         # A forked child keeps its parent's entries, untouched: even closing those connections would
         # take them out of the event loop's poll set, which the two processes share.
@@ -46,7 +48,7 @@ class Client:
         return session
 
     async def close(self) -> None:
-        self._gateways.is_closed = True
+        self._gateways.close()
         await self._own_pipelines().close()
 
     async def __aenter__(self) -> "Client":

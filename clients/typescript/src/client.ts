@@ -7,6 +7,8 @@ import { Session } from "./session.js";
 export interface ClientOptions {
   /** How long a call tries one gateway after another. The default is 30 s. */
   patienceMs?: number;
+  /** Commands go straight to the workers that can be reached. With `false`, all go by gateways. */
+  direct?: boolean;
   // A password and TLS (`rediss://`) are off because they must match the cluster. Give them if it
   // has them; they keep out strangers and eavesdroppers (journal/18-links-over-tcp.md).
   // `stringNumbers` gives every integer as a string. It is off as in ioredis, and integers are
@@ -23,7 +25,7 @@ export class Client {
 
   constructor(urls: string[], options: ClientOptions = {}) {
     if (urls.length === 0) throw new TidemarkError("give at least one gateway's URL");
-    this.#gateways = new Gateways(urls, options.redis ?? {});
+    this.#gateways = new Gateways(urls, options.redis ?? {}, options.direct ?? true);
     this.#patienceMs = options.patienceMs ?? 30_000;
   }
 

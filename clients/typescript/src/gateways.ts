@@ -1,14 +1,12 @@
-/** Many sessions' requests on a few connections to each gateway. */
+/** How to reach each gateway and worker, and which to try first. */
 
 import { Redis, type RedisOptions } from "ioredis";
 
 import { type Argument, TidemarkError } from "./errors.js";
+import { Routes } from "./routes.js";
+import { type Result, Server } from "./server.js";
 
 const DATABASES = 16;
-/** Replies come in order, so new requests avoid a connection whose oldest has waited this long. */
-const STALLED_AFTER_MS = 50;
-/** To each gateway, for quick requests and again for those that may wait. */
-const MAX_CONNECTIONS = 16;
 
 /** These override the application's options, and its URLs'. */
 const REQUIRED = {
@@ -27,83 +25,16 @@ const REQUIRED = {
   protocol: 2,
 } satisfies RedisOptions;
 
-/** What came of sending a request once. */
-export type Result =
-  | { kind: "reply"; reply: unknown }
-  /** The gateway's error, whose first word is `code`. */
-  | { kind: "refused"; code: string; error: Error }
-  /** No connection could be set up, so no gateway has seen the request. */
-  | { kind: "not sent"; code?: undefined; error: Error }
-  /** The request may have reached the gateway, and its reply will never be read. */
-  | { kind: "no answer"; code?: undefined; error: Error };
-
-/** One connection. Once it fails it is never used again. */
-class Pipeline {
-  readonly #redis: Redis;
-  /** Gives the reason, if it could not be set up. */
-  readonly #setUp: Promise<Error | undefined>;
-  /** When each unanswered request was made, oldest first. */
-  readonly #owed = new Set<{ sinceMs: number }>();
-  isOpen = true;
-
-  constructor(options: RedisOptions) {
-    const redis = (this.#redis = new Redis(options));
-    redis.on("close", () => (this.isOpen = false));
-    // The event has the reason, such as a wrong password; `connect` says only that it failed.
-    const failure = new Promise<never>((_, reject) => redis.on("error", reject));
-    this.#setUp = Promise.race([failure, redis.connect()]).then(
-      () => undefined,
-      (error: Error) => (this.close(), error),
-    );
-  }
-
-  get waitedMs(): number {
-    for (const { sinceMs } of this.#owed) return performance.now() - sinceMs;
-    return 0;
-  }
-
-  async send(args: Argument[]): Promise<Result> {
-    const request = { sinceMs: performance.now() };
-    this.#owed.add(request);
-    try {
-      const error = await this.#setUp;
-      if (error || !this.isOpen) {
-        return { kind: "not sent", error: error ?? new Error("the connection has closed") };
-      }
-      // All that the sessions send before the event loop next turns goes out in one write.
-      const { stream } = this.#redis;
-      if (!stream.writableCorked) {
-        stream.cork();
-        process.nextTick(() => stream.uncork());
-      }
-      return { kind: "reply", reply: await this.#redis.callBuffer("SESSION", args as string[]) };
-    } catch (thrown) {
-      const error = thrown as Error;
-      if (error.name === "ReplyError") {
-        return { kind: "refused", code: error.message.split(" ", 1)[0], error };
-      }
-      this.close();
-      return { kind: "no answer", error };
-    } finally {
-      this.#owed.delete(request);
-    }
-  }
-
-  close(): void {
-    if (this.isOpen) this.#redis.disconnect();
-    this.isOpen = false;
-  }
-}
-
 export class Gateways {
-  readonly #gateways: { options: RedisOptions; quick: Pipeline[]; waiting: Pipeline[] }[];
+  readonly #gateways: Server[];
+  readonly routes?: Routes;
   /** Whether the application asked for every integer as a string. */
   readonly stringNumbers: boolean;
   /** The gateway to try first. */
   preferred = 0;
   isClosed = false;
 
-  constructor(urls: string[], given: RedisOptions) {
+  constructor(urls: string[], given: RedisOptions, direct: boolean) {
     const all = urls.map((url) => {
       // Only ioredis can say what a URL and its options come to.
       const merged = { commandTimeout: 10_000, ...given, lazyConnect: true };
@@ -122,24 +53,18 @@ export class Gateways {
       throw new TidemarkError("give every gateway's URL the same database");
     }
     this.stringNumbers = Boolean(all[0].stringNumbers);
-    this.#gateways = all.map((it) => ({ options: { ...it, ...REQUIRED }, quick: [], waiting: [] }));
+    this.#gateways = all.map((it) => new Server({ ...it, ...REQUIRED }));
+    // A numbered database is on one shard, whatever its keys, and cluster ports have only 0.
+    if (direct && !all[0].db && !all[0].path) this.routes = new Routes(this.#gateways);
   }
 
   get count(): number {
     return this.#gateways.length;
   }
 
-  /** Sends a `SESSION` command once. Those that `mayWait` are kept from holding up the others. */
-  async send(index: number, args: Argument[], mayWait: boolean): Promise<Result> {
-    if (this.isClosed) return { kind: "not sent", error: new Error("the client is closed") };
-    const [gateway, kind] = [this.#gateways[index], mayWait ? "waiting" : "quick"] as const;
-    const group = (gateway[kind] = gateway[kind].filter((pipeline) => pipeline.isOpen));
-    let best: Pipeline | undefined = group[0];
-    for (const pipeline of group) if (pipeline.waitedMs < best.waitedMs) best = pipeline;
-    if (!best || (best.waitedMs > STALLED_AFTER_MS && group.length < MAX_CONNECTIONS)) {
-      group.push((best = new Pipeline(gateway.options)));
-    }
-    return best.send(args);
+  /** Sends a `SESSION` command once, as `Server.send` does. */
+  send(index: number, args: Argument[], mayWait: boolean, hasFallback: boolean): Promise<Result> {
+    return this.#gateways[index].send(args, mayWait, hasFallback);
   }
 
   /** Returns the gateway to try after one that failed. */
@@ -151,8 +76,7 @@ export class Gateways {
 
   close(): void {
     this.isClosed = true;
-    for (const { quick, waiting } of this.#gateways) {
-      for (const pipeline of [...quick, ...waiting]) pipeline.close();
-    }
+    for (const gateway of this.#gateways) gateway.close();
+    this.routes?.close();
   }
 }

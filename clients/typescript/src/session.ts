@@ -20,7 +20,9 @@ import {
   UnavailableError,
   UnresolvedError,
 } from "./errors.js";
-import type { Gateways, Result } from "./gateways.js";
+import type { Gateways } from "./gateways.js";
+import type { Worker } from "./routes.js";
+import { type Result, within } from "./server.js";
 import { copyOf, decode, packedBytes } from "./values.js";
 
 /** How many more commands are remembered before a gateway is asked which can be forgotten. */
@@ -34,8 +36,8 @@ const RENEW_AFTER_MS = 20_000;
 const WAIT_SLICE_MS = 1000;
 /** A gateway may take a second past a wait's time to confirm its figure. Then it is given up. */
 const WAIT_GRACE_MS = 1500;
-/** A timer that is set for longer fires at once. */
-const MAX_TIMER_MS = 2 ** 31 - 1;
+/** With less patience left than this, a call has no time to find a gateway silent and try another. */
+const FALLBACK_MS = 3000;
 const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 500;
 /** A gateway's limits on one request. */
@@ -114,6 +116,8 @@ export class Session {
   /** Why the session is over. */
   #ended?: string;
   #isInUse = false;
+  /** The worker of the latest command, which is also the first to be asked about the session. */
+  #worker?: Worker;
 
   private constructor(
     private readonly gateways: Gateways,
@@ -253,6 +257,7 @@ export class Session {
     }
     // Nothing can stop the call from here on, so its token must not be handed over.
     this.#inDoubt = call;
+    this.#worker = this.gateways.routes?.workerFor(call.command);
     let result;
     try {
       if (performance.now() >= this.#usedAtMs + RENEW_AFTER_MS) await this.#renew();
@@ -275,11 +280,20 @@ export class Session {
 
   /** Sends a command until it is answered or may have run. It throws only if it has no effect. */
   async #sendFirst(command: Command): Promise<Result> {
+    const [worker, args] = [this.#worker, ["DO", this.#token, ...command]];
+    if (worker) {
+      const result = await worker.send(args, false);
+      if (result.kind === "reply") return result;
+      // No error of a worker's is believed. It is left to the gateways to say what is wrong.
+      this.#worker = undefined;
+      if (result.kind === "no answer" || result.code === "INDOUBT") return result;
+      this.gateways.routes?.noteRefusal(worker, result.error);
+    }
     let cause;
     const refusals = new Refusals(this.gateways.count);
-    for await (const gateway of this.#attempts(this.patienceMs, refusals)) {
-      const args = ["DO", this.#token, ...command];
-      const result = await this.gateways.send(gateway, args, cause !== undefined || isChain(command));
+    for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals)) {
+      const mayWait = cause !== undefined || isChain(command);
+      const result: Result = await this.gateways.send(gateway, args, mayWait, hasFallback);
       if (result.kind === "reply") return result;
       if (result.kind === "no answer" || result.code === "INDOUBT") {
         this.gateways.passOver(gateway);
@@ -296,9 +310,9 @@ export class Session {
   async #resolve(call: Call): Promise<unknown> {
     let cause;
     const refusals = new Refusals(this.gateways.count);
-    for await (const gateway of this.#attempts(this.patienceMs, refusals)) {
+    for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals)) {
       const args = ["RETRY", this.#token, ...call.command];
-      const result = await this.gateways.send(gateway, args, true);
+      const result = await this.gateways.send(gateway, args, true, hasFallback);
       if (result.kind === "reply") {
         // A retry is answered only once it is committed.
         this.#learn(this.#issued + 1);
@@ -352,9 +366,20 @@ export class Session {
   async #ask(args: Argument[], patienceMs = this.patienceMs, deadline = Infinity): Promise<unknown> {
     let [cause, wrongPasswords] = [undefined as Error | undefined, 0];
     const refusals = new Refusals(this.gateways.count);
-    for await (const gateway of this.#attempts(patienceMs, refusals)) {
-      const timeoutMs = Math.max(0, deadline - performance.now()) + WAIT_GRACE_MS;
-      const result = await within(timeoutMs, this.gateways.send(gateway, args, args[0] !== "NEW"));
+    const timeoutMs = () => Math.max(0, deadline - performance.now()) + WAIT_GRACE_MS;
+    if (this.#worker?.isReachable) {
+      const result = await within(timeoutMs(), this.#worker.send(args, true));
+      if (result.kind === "reply") return result.reply;
+      this.#worker = undefined;
+      if (performance.now() >= deadline + WAIT_SLICE_MS) {
+        throw new UnavailableError(`no worker answered SESSION ${args[0]}`, { cause: result.error });
+      }
+    }
+    // Renewing and trimming have no patience of their own, since a command can do without them.
+    const isOptional = patienceMs === 0 && deadline === Infinity && this.patienceMs > 0;
+    for await (const [gateway, hasFallback] of this.#attempts(patienceMs, refusals)) {
+      const sent = this.gateways.send(gateway, args, args[0] !== "NEW", hasFallback || isOptional);
+      const result = await within(timeoutMs(), sent);
       if (result.kind === "reply") return result.reply;
       if (result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
       else if (!mayDoBetter(result)) throw this.#translate(result);
@@ -371,14 +396,15 @@ export class Session {
 
   /**
    * Yields each gateway in turn, after ever longer pauses, until patience runs out or every gateway
-   * has refused. After a gateway's first refusal, the next is always asked.
+   * has refused. After a gateway's first refusal, the next is always asked. With each, it says
+   * whether an untried one would follow.
    */
-  async *#attempts(patienceMs: number, refusals: Refusals): AsyncGenerator<number> {
+  async *#attempts(patienceMs: number, refusals: Refusals): AsyncGenerator<[number, boolean]> {
     const deadline = performance.now() + patienceMs;
-    let gateway = this.gateways.preferred;
+    let [gateway, untried] = [this.gateways.preferred, this.gateways.count];
     for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const refusedBefore = refusals.byGateway.size;
-      yield gateway;
+      yield [gateway, --untried > 0 && performance.now() + FALLBACK_MS < deadline];
       gateway = this.gateways.passOver(gateway);
       const isNewRefusal = refusals.byGateway.size > refusedBefore;
       const isLate = performance.now() + pauseMs >= deadline;
@@ -457,16 +483,6 @@ export class Session {
 
 function isChain(command: Command): boolean {
   return /^chain$/i.test(`${command[0]}`);
-}
-
-/** Gives up on a request after that long. It keeps its place on the connection. */
-function within(timeoutMs: number, sent: Promise<Result>): Promise<Result> {
-  if (!(timeoutMs <= MAX_TIMER_MS)) return sent;
-  return new Promise((settle, reject) => {
-    const giveUp = () => settle({ kind: "no answer", error: new Error("no reply in time") });
-    const timer = setTimeout(giveUp, timeoutMs);
-    sent.then(settle, reject).finally(() => clearTimeout(timer));
-  });
 }
 
 /** Whether another gateway, or a later attempt, may be answered. */

@@ -1,0 +1,173 @@
+/** Many sessions' requests on a few connections to one gateway or worker. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Redis, type RedisOptions } from "ioredis";
+
+import type { Argument } from "./errors.js";
+
+/** Replies come in order, so new requests avoid a connection whose oldest has waited this long. */
+const STALLED_AFTER_MS = 50;
+/** To each gateway, for quick requests and again for those that may wait. */
+const MAX_CONNECTIONS = 16;
+/** Workers are many, and are sent no command that waits. */
+const MAX_WORKER_CONNECTIONS = 4;
+/**
+ * A machine that has lost power breaks no connection. So a server that has owed a reply for this
+ * long is sent a PING on another connection, and is silent if that is not answered in time either.
+ */
+const SUSPECT_AFTER_MS = 250;
+const ASIDE_TIMEOUT_MS = 1000;
+/** A timer that is set for longer fires at once. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
+
+/** What came of sending a request once. */
+export type Result =
+  | { kind: "reply"; reply: unknown }
+  /** The server's error, whose first word is `code`. */
+  | { kind: "refused"; code: string; error: Error }
+  /** No connection could be set up, so no server has seen the request. */
+  | { kind: "not sent"; code?: undefined; error: Error }
+  /** The request may have reached the server, and its reply will never be read. */
+  | { kind: "no answer"; code?: undefined; error: Error };
+
+/**
+ * One connection. Once it fails it is never used again. With a way to `ping` its server, it fails as
+ * soon as that is silent.
+ */
+class Pipeline {
+  readonly #redis: Redis;
+  /** Gives the reason, if it could not be set up. */
+  readonly #setUp: Promise<Error | undefined>;
+  /** When each unanswered request was made, oldest first. */
+  readonly #owed = new Set<{ sinceMs: number }>();
+  /** Ends the setting up, if that is still under way. */
+  #abort!: (error: Error) => void;
+  #isWatched = false;
+  isOpen = true;
+
+  constructor(
+    options: RedisOptions,
+    private readonly ping?: () => Promise<Result>,
+  ) {
+    const redis = (this.#redis = new Redis(options));
+    redis.on("close", () => (this.isOpen = false));
+    // The event has the reason, such as a wrong password; `connect` says only that it failed.
+    const failure = new Promise<never>((_, reject) => redis.on("error", (this.#abort = reject)));
+    this.#setUp = Promise.race([failure, redis.connect()]).then(
+      () => undefined,
+      (error: Error) => (this.close(), error),
+    );
+  }
+
+  get waitedMs(): number {
+    for (const { sinceMs } of this.#owed) return performance.now() - sinceMs;
+    return 0;
+  }
+
+  async send(name: string, args: Argument[]): Promise<Result> {
+    const request = { sinceMs: performance.now() };
+    this.#owed.add(request);
+    if (this.ping && !this.#isWatched) void this.#watch(this.ping);
+    try {
+      const error = await this.#setUp;
+      if (error || !this.isOpen) {
+        return { kind: "not sent", error: error ?? new Error("the connection has closed") };
+      }
+      // All that the sessions send before the event loop next turns goes out in one write.
+      const { stream } = this.#redis;
+      if (!stream.writableCorked) {
+        stream.cork();
+        process.nextTick(() => stream.uncork());
+      }
+      return { kind: "reply", reply: await this.#redis.callBuffer(name, args as string[]) };
+    } catch (thrown) {
+      const error = thrown as Error;
+      if (error.name === "ReplyError") {
+        return { kind: "refused", code: error.message.split(" ", 1)[0], error };
+      }
+      this.close();
+      return { kind: "no answer", error };
+    } finally {
+      this.#owed.delete(request);
+    }
+  }
+
+  async #watch(ping: () => Promise<Result>): Promise<void> {
+    this.#isWatched = true;
+    while (this.isOpen && this.#owed.size > 0) {
+      await sleep(SUSPECT_AFTER_MS, undefined, { ref: false });
+      if (this.waitedMs < SUSPECT_AFTER_MS) continue;
+      const [oldest] = this.#owed;
+      const { kind } = await ping();
+      if ((kind === "not sent" || kind === "no answer") && this.#owed.has(oldest)) this.close();
+    }
+    this.#isWatched = false;
+  }
+
+  close(): void {
+    if (this.isOpen) this.#redis.disconnect();
+    this.#abort(new Error("the connection has closed"));
+    this.isOpen = false;
+  }
+}
+
+export class Server {
+  /** By whether their requests may wait, and whether those have a fallback. */
+  readonly #groups: Pipeline[][] = [[], [], [], []];
+  #aside?: Pipeline;
+  #pong?: Promise<Result>;
+  #isClosed = false;
+
+  constructor(
+    private readonly options: RedisOptions,
+    private readonly maxConnections = MAX_CONNECTIONS,
+  ) {}
+
+  workerAt(host: string, port: number): Server {
+    return new Server({ ...this.options, host, port }, MAX_WORKER_CONNECTIONS);
+  }
+
+  /**
+   * Sends a `SESSION` command once. Those that `mayWait` are kept from holding up the others. One whose
+   * caller `hasFallback` is given up as soon as the server is silent.
+   */
+  async send(args: Argument[], mayWait: boolean, hasFallback: boolean): Promise<Result> {
+    if (this.#isClosed) return { kind: "not sent", error: new Error("the client is closed") };
+    const kind = 2 * Number(mayWait) + Number(hasFallback);
+    const group = (this.#groups[kind] = this.#groups[kind].filter((pipeline) => pipeline.isOpen));
+    let best: Pipeline | undefined = group[0];
+    for (const pipeline of group) if (pipeline.waitedMs < best.waitedMs) best = pipeline;
+    if (!best || (best.waitedMs > STALLED_AFTER_MS && group.length < this.maxConnections)) {
+      group.push((best = new Pipeline(this.options, hasFallback ? () => this.ping() : undefined)));
+    }
+    return best.send("SESSION", args);
+  }
+
+  /** Asks a question of the client's own, on a connection that carries no session's. */
+  async askAside(name: string, ...args: Argument[]): Promise<Result> {
+    if (this.#isClosed) return { kind: "not sent", error: new Error("the client is closed") };
+    if (!this.#aside?.isOpen) this.#aside = new Pipeline(this.options);
+    return within(ASIDE_TIMEOUT_MS, this.#aside.send(name, args));
+  }
+
+  /** One at a time. */
+  ping(): Promise<Result> {
+    return (this.#pong ??= this.askAside("PING").finally(() => (this.#pong = undefined)));
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const pipeline of [...this.#groups.flat(), this.#aside]) pipeline?.close();
+  }
+}
+
+/** Gives up on a request after that long. It keeps its place on the connection. */
+export function within(timeoutMs: number, sent: Promise<Result>): Promise<Result> {
+  if (!(timeoutMs <= MAX_TIMER_MS)) return sent;
+  return new Promise((settle, reject) => {
+    const giveUp = () => settle({ kind: "no answer", error: new Error("no reply in time") });
+    const timer = setTimeout(giveUp, timeoutMs);
+    sent.then(settle, reject).finally(() => clearTimeout(timer));
+  });
+}
