@@ -28,7 +28,7 @@ fn sessions_that_lose_operations_to_crashes_are_told_exactly() {
     );
     assert!(!said.contains("\n0 rollbacks told"), "{said}");
     // Each stock client either runs or is said to be skipped.
-    assert!(said.contains("redis-py") && said.contains("ioredis"), "{said}");
+    assert!(["redis-py", "ioredis", "glide"].iter().all(|name| said.contains(name)), "{said}");
 }
 
 #[test]

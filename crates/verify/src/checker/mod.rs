@@ -282,9 +282,13 @@ impl<'a> Checker<'a> {
 
     /// A stock client may send a command again only after its connection really broke.
     fn check_disconnection(&mut self, disconnection: &Disconnection) {
-        let &Disconnection { ref what, last_heard, ended, resent } = disconnection;
+        let &Disconnection { ref what, last_heard, ended, resent, is_to_cluster_port } =
+            disconnection;
         let explains = |&(from, to): &(Time, Time)| from <= ended && last_heard <= to + TIME_TO_DIE;
-        if self.history.outages.iter().any(explains) {
+        let mut faults = self.history.faults.iter().map(|fault| (fault.began, fault.ended));
+        if self.history.outages.iter().any(explains)
+            || (is_to_cluster_port && faults.any(|it| explains(&it)))
+        {
             return;
         }
         let (rule, summary) = match resent {

@@ -108,6 +108,8 @@ pub struct Disconnection {
     pub ended: Time,
     /// How many of its commands the client then sent again by itself.
     pub resent: u32,
+    /// It was to a cluster port, and so ends with its worker. Any fault may do that.
+    pub is_to_cluster_port: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,12 @@ use tidemark_dpr::{Rollback, WorldLine};
 
 use crate::history::{Ask, Outcome, Words, Workload};
 
+/// How far the fast and durable ports are above the session port, and their cluster ports.
+pub const FAST: u16 = 4;
+pub const DURABLE: u16 = 5;
+pub const CLUSTER_FAST: u16 = 6;
+pub const CLUSTER_DURABLE: u16 = 7;
+
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 /// Longer than any pause that the runner injects and the gateway's own timeout together.
 pub const TIMEOUT: Duration = Duration::from_secs(15);
@@ -68,8 +74,11 @@ impl Redis {
             self.0.get_ref().set_read_timeout(Some(timeout))?;
         }
         // If one of these is an error, so is the reply to `EXEC`.
-        (0..queued).try_for_each(|_| read_value(&mut self.0, &mut Vec::new()).map(drop))?;
-        read_value(&mut self.0, &mut Vec::new())
+        let queued = (0..queued).map(|_| read_value(&mut self.0, &mut Vec::new()));
+        let mut queued = queued.collect::<io::Result<Vec<_>>>()?.into_iter();
+        let reply = read_value(&mut self.0, &mut Vec::new())?;
+        let is_aborted = matches!(&reply, Reply::Error(error) if error.starts_with("EXECABORT"));
+        Ok(queued.find(|it| is_aborted && redirection(it).is_some()).unwrap_or(reply))
     }
 }
 
@@ -97,12 +106,21 @@ pub fn read_value(input: &mut impl BufRead, raw: &mut Vec<u8>) -> io::Result<Rep
             bytes.truncate(length as usize);
             Reply::Bulk(bytes)
         }
-        ("*" | "%", Ok(count @ 0..)) => {
+        ("*" | "%" | "~", Ok(count @ 0..)) => {
             let items = 0..if kind == "%" { 2 * count } else { count };
             Reply::Array(items.map(|_| read_value(input, raw)).collect::<Result<_, _>>()?)
         }
         _ => Reply::Error(format!("not RESP: {line:?}")),
     })
+}
+
+/// Where a `MOVED` or an `ASK` points. The command that it answers has not run.
+pub fn redirection(reply: &Reply) -> Option<SocketAddr> {
+    let Reply::Error(error) = reply else { return None };
+    let ["MOVED" | "ASK", _slot, server] = error.split(' ').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    server.parse().ok()
 }
 
 /// `SESSION`, then the rest.

@@ -1,18 +1,24 @@
-//! Sessions that are tokens, sending each request to a different gateway. Besides the doubt that
+//! Sessions that are tokens, sending each request to a different gateway, or by way of its cluster
+//! port to a worker. Besides the doubt that
 //! faults bring they make their own: they ignore replies, and let attempts arrive long overdue.
 //!
 //! Through a stock client, it is the library that picks the connection and decides when to give up.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use hashbrown::HashMap;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use tidemark_command::Reply;
 use tidemark_dpr::{Time, WorldLine};
 
-use super::resp::{Redis, TIMEOUT, outcome, session_command, value};
+use super::resp::{
+    CLUSTER_DURABLE, CLUSTER_FAST, Redis, TIMEOUT, outcome, redirection, session_command, value,
+};
 use super::stock::Client;
 use super::{Habit, Shared};
 use crate::history::{Ask, Event, OpId, Outcome, SessionKind, SessionLog};
@@ -21,12 +27,12 @@ use crate::history::{Ask, Event, OpId, Outcome, SessionKind, SessionLog};
 const MAX_OVERDUE: usize = 8;
 /// An impatient request is retried elsewhere while it still waits in a paused gateway.
 const IMPATIENCE: Duration = Duration::from_millis(300);
-/// How long to avoid a gateway that could not be reached or did not answer.
+/// How long to avoid a server that could not be reached or did not answer.
 const SHUN: Duration = Duration::from_secs(1);
 
 pub fn run(shared: &Shared, rng: SmallRng, stock: Option<Client>) -> Vec<SessionLog> {
-    let gateways = shared.target.gateways.iter().map(|_| (None, Instant::now())).collect();
-    let mut pool = Pool { shared, rng, stock, gateways, abandoned: VecDeque::new() };
+    let (servers, abandoned) = Default::default();
+    let mut pool = Pool { shared, rng, stock, servers, abandoned };
     let mut logs = Vec::new();
     while !shared.is_stopping() {
         let (began, Ok(Reply::Bulk(token))) = pool.call(session_command(["NEW"]), IMPATIENCE)
@@ -55,7 +61,7 @@ struct Pool<'a> {
     rng: SmallRng,
     stock: Option<Client<'a>>,
     /// An idle connection to each, and when it may next be used.
-    gateways: Vec<(Option<Redis>, Instant)>,
+    servers: HashMap<SocketAddr, (Option<Redis>, Instant)>,
     abandoned: VecDeque<Redis>,
 }
 
@@ -65,16 +71,36 @@ impl Pool<'_> {
         if let Some(client) = self.stock {
             return (self.shared.now(), client.call_one(command).ok_or(Outcome::Unknown));
         }
-        let Some((index, mut redis)) = self.take() else {
-            return (self.shared.now(), Err(Outcome::Unknown));
-        };
+        let mut owner = None;
+        while !self.shared.has_given_up() {
+            let server = owner.take().unwrap_or_else(|| self.draw_server());
+            let Some(redis) = self.take(server) else {
+                sleep(Duration::from_millis(1));
+                continue;
+            };
+            let (sent, reply) = self.exchange((server, redis), &command, timeout);
+            owner = reply.as_ref().ok().and_then(redirection);
+            if owner.is_none() {
+                return (sent, reply);
+            }
+        }
+        (self.shared.now(), Err(Outcome::Unknown))
+    }
+
+    fn exchange(
+        &mut self,
+        (server, mut redis): (SocketAddr, Redis),
+        command: &Vec<String>,
+        timeout: Duration,
+    ) -> (Time, Result<Reply, Outcome>) {
+        let (idle, usable_at) = self.servers.get_mut(&server).expect("it was taken from there");
         let sent = self.shared.now();
-        let reply = redis.send(&[command]).and_then(|()| redis.receive(timeout));
+        let reply = redis.send(std::slice::from_ref(command)).and_then(|()| redis.receive(timeout));
         if reply.is_ok() {
-            self.gateways[index].0 = Some(redis);
+            *idle = Some(redis);
         } else {
             if timeout >= IMPATIENCE {
-                self.gateways[index].1 = Instant::now() + SHUN;
+                *usable_at = Instant::now() + SHUN;
             }
             self.abandoned.push_front(redis);
             self.abandoned.truncate(MAX_OVERDUE);
@@ -83,23 +109,30 @@ impl Pool<'_> {
         (sent, reply.map_err(|_| silence))
     }
 
-    fn take(&mut self) -> Option<(usize, Redis)> {
+    /// Half of the requests start at a cluster port, or at a worker that one has named.
+    fn draw_server(&mut self) -> SocketAddr {
         let target = &self.shared.target;
-        while !self.shared.has_given_up() {
-            let index = self.rng.random_range(0..self.gateways.len());
-            let (idle, usable_at) = &mut self.gateways[index];
-            if Instant::now() < *usable_at {
-                sleep(Duration::from_millis(1));
-                continue;
-            }
-            let connect =
-                || Redis::connect(target.gateways[index], target.security.password.as_deref());
-            match idle.take().filter(|redis| !redis.is_closed()).map_or_else(connect, Ok) {
-                Ok(redis) => return Some((index, redis)),
-                Err(_) => *usable_at = Instant::now() + SHUN,
-            }
+        let mut server = *target.gateways.choose(&mut self.rng).expect("there is a gateway");
+        if target.has_plain_ports && self.rng.random_bool(0.5) {
+            let known: Vec<_> = self.servers.keys().copied().collect();
+            let above = if self.rng.random_bool(0.8) { CLUSTER_FAST } else { CLUSTER_DURABLE };
+            server.set_port(server.port() + above);
+            server = *known
+                .choose(&mut self.rng)
+                .filter(|_| self.rng.random_bool(0.5))
+                .unwrap_or(&server);
         }
-        None
+        server
+    }
+
+    fn take(&mut self, server: SocketAddr) -> Option<Redis> {
+        let (idle, usable_at) = self.servers.entry(server).or_insert((None, Instant::now()));
+        if Instant::now() < *usable_at {
+            return None;
+        }
+        let connect = || Redis::connect(server, self.shared.target.security.password.as_deref());
+        let redis = idle.take().filter(|redis| !redis.is_closed()).map_or_else(connect, Ok);
+        redis.inspect_err(|_| *usable_at = Instant::now() + SHUN).ok()
     }
 }
 

@@ -149,7 +149,13 @@ fn only_an_outage_may_end_a_connection_or_make_a_client_send_again() {
             s.history.outages.push((Time(0), Time(1)));
             s.calm_down();
             let (what, last_heard) = ("a client".into(), if broken { s.now } else { Time(0) });
-            s.history.disconnections.push(Disconnection { what, last_heard, ended: s.now, resent });
+            s.history.disconnections.push(Disconnection {
+                what,
+                last_heard,
+                ended: s.now,
+                resent,
+                is_to_cluster_port: false,
+            });
         });
     }
 }

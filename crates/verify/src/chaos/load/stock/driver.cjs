@@ -6,8 +6,9 @@ const Redis = require("ioredis");
 const clients = new Map();
 const say = (value) => console.log(JSON.stringify(value));
 
-function connect(port) {
-  const client = new Redis({ host: "127.0.0.1", port, password: process.env.PASSWORD });
+function connect(port, isCluster) {
+  const [address, redisOptions] = [{ host: "127.0.0.1", port }, { password: process.env.PASSWORD }];
+  const client = isCluster ? new Redis.Cluster([address], { redisOptions }) : new Redis({ ...address, ...redisOptions });
   return client.on("error", () => {});
 }
 
@@ -19,7 +20,10 @@ function describe(reply) {
 }
 
 async function run(client, commands) {
-  if (commands.length === 1) return [await client.call(...commands[0]).catch((error) => error)];
+  // A cluster's pipeline takes the keys of only one node, so there the calls are just made together.
+  if (commands.length === 1 || client.isCluster) {
+    return Promise.all(commands.map((words) => client.call(...words).catch((error) => error)));
+  }
   const pipeline = commands.reduce((queued, words) => queued.call(...words), client.pipeline());
   return (await pipeline.exec()).map(([error, reply]) => error ?? reply);
 }
@@ -27,8 +31,8 @@ async function run(client, commands) {
 say(require("ioredis/package.json").version);
 createInterface({ input: process.stdin })
   .on("line", async (line) => {
-    const [number, port, commands] = JSON.parse(line);
-    if (!clients.has(port)) clients.set(port, connect(port));
+    const [number, port, isCluster, commands] = JSON.parse(line);
+    if (!clients.has(port)) clients.set(port, connect(port, isCluster));
     say([number, describe(await run(clients.get(port), commands))]);
   })
   .on("close", () => process.exit());

@@ -1,6 +1,7 @@
 """Makes the fault runner's calls with redis-py, at its default options. See library.rs."""
 
 import json
+import logging
 import os
 import sys
 import threading
@@ -8,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import redis
 
-clients, output = {}, threading.Lock()
+clients, connecting, output = {}, threading.Lock(), threading.Lock()
+# On a connection, or on finding a slot's worker.
+GAVE_UP = (redis.ConnectionError, redis.TimeoutError, redis.exceptions.RedisClusterException, redis.exceptions.AskError)
 
 
 def say(value):
@@ -17,6 +20,8 @@ def say(value):
 
 
 def describe(reply):
+    if isinstance(reply, GAVE_UP) or type(reply) is redis.exceptions.ClusterError:
+        return {"broken": True}
     if isinstance(reply, redis.ResponseError):
         # redis-py takes the first word off the errors that it has a class for.
         text, code = str(reply), getattr(reply, "status_code", None) or ""
@@ -35,7 +40,7 @@ def run(client, commands):
     if len(commands) == 1:
         try:
             return [issue(client, commands[0])]
-        except redis.ResponseError as error:
+        except (redis.ResponseError, redis.exceptions.ClusterError) as error:
             return [error]
     pipeline = client.pipeline(transaction=False)
     for words in commands:
@@ -43,21 +48,27 @@ def run(client, commands):
     return pipeline.execute(raise_on_error=False)
 
 
-def call(number, client, commands):
+def client_for(port, is_cluster):
+    with connecting:
+        if port not in clients:
+            kind = redis.RedisCluster if is_cluster else redis.Redis
+            clients[port] = kind("127.0.0.1", port, password=os.environ.get("PASSWORD"))
+        return clients[port]
+
+
+def call(number, port, is_cluster, commands):
     try:
-        replies = describe(run(client, commands))
-    except (redis.ConnectionError, redis.TimeoutError):
+        replies = describe(run(client_for(port, is_cluster), commands))
+    except GAVE_UP:
         replies = [{"broken": True}] * len(commands)
     except Exception as error:
         replies = [{"error": f"redis-py raised {error!r}"}] * len(commands)
     say([number, replies])
 
 
+logging.disable()
 say(redis.__version__)
 threads = ThreadPoolExecutor(max_workers=64)
 for line in sys.stdin:
-    number, port, commands = json.loads(line)
-    if port not in clients:
-        clients[port] = redis.Redis("127.0.0.1", port, password=os.environ.get("PASSWORD"))
-    threads.submit(call, number, clients[port], commands)
+    threads.submit(call, *json.loads(line))
 os._exit(0)

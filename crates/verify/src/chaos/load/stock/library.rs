@@ -1,7 +1,7 @@
 //! A Python or Node process that makes calls with a stock client library.
 //!
-//! It first prints the library's version. Then it reads lines of `[number, port, commands]`, makes
-//! those calls side by side, and prints `[number, replies]` for each. Calls to one port share one
+//! It first prints the library's version. Then it reads lines of `[number, port, is_cluster, commands]`,
+//! makes those calls side by side, and prints `[number, replies]` for each. Calls to one port share one
 //! client object, which for redis-py is a pool and for ioredis a single connection.
 
 use std::io::{BufRead, BufReader, Write};
@@ -25,11 +25,14 @@ pub enum LibraryName {
     RedisPy,
     /// Needs `node` to find it, as on NODE_PATH
     Ioredis,
+    /// valkey-glide, for `python3` too. It uses only the cluster ports
+    Glide,
 }
 
 pub struct Library {
     /// With its version.
     pub name: String,
+    pub which: LibraryName,
     calls: Arc<Mutex<Calls>>,
     /// Its input is written under a lock that the reader of its output never takes.
     child: Mutex<Child>,
@@ -46,6 +49,7 @@ impl Library {
         let (name, program, script) = match which {
             LibraryName::RedisPy => ("redis-py", "python3", ["-c", include_str!("driver.py")]),
             LibraryName::Ioredis => ("ioredis", "node", ["-e", include_str!("driver.cjs")]),
+            LibraryName::Glide => ("glide", "python3", ["-c", include_str!("glide_driver.py")]),
         };
         let mut command = Command::new(program);
         command.args(script).env_remove("PASSWORD").envs(password.map(|it| ("PASSWORD", it)));
@@ -73,18 +77,18 @@ impl Library {
             answered.lock().unwrap().waiting.clear();
         });
         let name = format!("{name} {}", version.trim_matches('"'));
-        Ok(Library { name, calls, child: Mutex::new(child) })
+        Ok(Library { name, which, calls, child: Mutex::new(child) })
     }
 
     /// Several commands go as a pipeline. The receiver is disconnected if the process has died.
-    pub fn call(&self, port: u16, commands: &[Vec<String>]) -> Receiver<Replies> {
+    pub fn call(&self, port: u16, is_cluster: bool, commands: &[Vec<String>]) -> Receiver<Replies> {
         let (caller, replies) = channel();
         let mut calls = self.calls.lock().unwrap();
         calls.count += 1;
         let number = calls.count;
         calls.waiting.insert(number, caller);
         drop(calls);
-        let line = format!("{}\n", json!([number, port, commands]));
+        let line = format!("{}\n", json!([number, port, is_cluster, commands]));
         let mut child = self.child.lock().unwrap();
         if child.stdin.as_mut().expect("it is piped").write_all(line.as_bytes()).is_err() {
             self.calls.lock().unwrap().waiting.remove(&number);

@@ -1,9 +1,10 @@
-//! Unmodified redis-py and ioredis, at their default options, in processes of their own.
+//! Unmodified redis-py, ioredis and GLIDE, at their default options, in processes of their own.
 //!
-//! Each `library` makes a client for each way of using a gateway, and each client reaches the
-//! gateways through a `proxy` of its own. The application is here: threads that share those
+//! Each `library` makes a client for each way of using a cluster, and each client reaches the
+//! servers through a `proxy` of its own. The application is here: threads that share those
 //! clients, and object if a library hands them anything but the gateway's last reply.
 
+mod doors;
 mod library;
 mod proxy;
 
@@ -12,7 +13,7 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -20,7 +21,7 @@ use tidemark_command::Reply;
 
 pub use self::library::{Library, LibraryName};
 use self::proxy::Proxy;
-use super::resp::{outcome, session_command};
+use super::resp::{CLUSTER_DURABLE, CLUSTER_FAST, DURABLE, FAST, outcome, session_command};
 use super::{Habit, Records, Shared, token};
 use crate::history::{Ask, Outcome, SessionKind, SessionLog};
 
@@ -29,16 +30,17 @@ const MAX_PIPELINE: usize = 12;
 const CALLERS: usize = 3;
 /// Of the rate, for one library.
 const SHARE: f64 = 0.1;
-/// How far the fast and durable ports are above the session port.
-const FAST: u16 = 4;
-const DURABLE: u16 = 5;
+/// A shorter run may end before a client has connected.
+const LONG_RUN: Duration = Duration::from_secs(30);
 
 pub fn run(shared: &Shared, library: &Library, mut rng: SmallRng) -> Result<Records> {
     let mut uses = vec![(SessionKind::Connection, 0), (SessionKind::Token, 0)];
     if shared.target.has_plain_ports {
         uses[1].1 = *[0, FAST, DURABLE].choose(&mut rng).expect("there are three");
         uses.extend([(SessionKind::Fast, FAST), (SessionKind::Durable, DURABLE)]);
+        uses.extend([(SessionKind::Fast, CLUSTER_FAST), (SessionKind::Durable, CLUSTER_DURABLE)]);
     }
+    uses.retain(|&(_, above)| library.which != LibraryName::Glide || above >= CLUSTER_FAST);
     let proxies =
         uses.into_iter().map(|(kind, above)| Proxy::new(shared, &library.name, kind, above));
     let proxies: Vec<_> = proxies.collect::<Result<_, _>>()?;
@@ -66,7 +68,13 @@ pub fn run(shared: &Shared, library: &Library, mut rng: SmallRng) -> Result<Reco
     proxies.iter().for_each(|proxy| proxy.finish(&mut records));
     let commands = records.sessions.iter().flat_map(|log| &log.events).count();
     let resent: u64 = proxies.iter().map(|proxy| proxy.resent.load(Relaxed)).sum();
-    println!("{}: {commands} commands, {kept} with tokens; it sent {resent} again", library.name);
+    let direct: u64 = proxies.iter().map(|proxy| proxy.answered_by_workers.load(Relaxed)).sum();
+    let name = &library.name;
+    println!(
+        "{name}: {commands} commands, {kept} with tokens and {direct} on cluster ports; it sent {resent} again"
+    );
+    let is_due = shared.target.has_plain_ports && shared.began.elapsed() > LONG_RUN;
+    ensure!(direct > 0 || !is_due, "{name} got no answer from a cluster port");
     Ok(records)
 }
 
@@ -102,7 +110,7 @@ impl Client<'_> {
 
     /// Waits as long as the library does, which for ioredis is for ever.
     fn call(self, commands: &[Vec<String>]) -> Vec<Option<Reply>> {
-        let replies = self.library.call(self.proxy.port, commands);
+        let replies = self.library.call(self.proxy.port, self.proxy.is_cluster, commands);
         let why = loop {
             match replies.recv_timeout(Duration::from_secs(1)) {
                 Ok(replies) => return replies,
@@ -160,7 +168,7 @@ impl<'a> Caller<'a> {
                 }
                 _ => {}
             }
-            sleep(shared.think(&mut self.rng, 2 * CALLERS + 1, operations, SHARE));
+            sleep(shared.think(&mut self.rng, 4 * CALLERS + 1, operations, SHARE));
         }
         self.objections
     }
@@ -176,7 +184,8 @@ impl<'a> Caller<'a> {
             let words = workload.command(op).0;
             batch.extend(proxy.expect(Ask::Do(op), &words).then_some((Ask::Do(op), words)));
         }
-        if rng.random_bool(0.1) {
+        // A wait speaks for one connection, and a cluster client would choose any.
+        if rng.random_bool(0.1) && !proxy.is_cluster {
             let ms = (rng.random_range(0..2) * 1000 + 1 + self.number).to_string();
             let wait = match self.kind.is_plain() && rng.random_bool(0.5) {
                 true => ["WAITAOF", "1", "0", &ms].map(String::from).into(),

@@ -4,7 +4,8 @@
 //! promises depend on both. So each connection's log is written here. A command that the client
 //! sends again may run twice, which the checker could not tell from the cluster's own mistakes. So
 //! the proxy puts a new operation of the same form in its place, and records why it was sent again.
-//! Token commands go through unchanged, since repeating those must be harmless.
+//! Token commands go through unchanged, since repeating those must be harmless. So does a command
+//! that follows `MOVED` or `ASK`, since that says that it did not run.
 //!
 //! Now and then the proxy breaks a connection itself, at the two worst moments: after a command has
 //! run, and before it is delivered, which it then is long after the client has sent it again.
@@ -12,9 +13,9 @@
 use std::collections::VecDeque;
 use std::io::{self, BufReader, Write};
 use std::mem::{discriminant, replace, take};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Scope, sleep};
 use std::time::Duration;
@@ -27,7 +28,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tidemark_command::Reply;
 use tidemark_dpr::Time;
 
-use crate::chaos::load::resp::{CONNECT_TIMEOUT, outcome, read_value, write_command};
+use super::doors::{Door, Doors};
+use crate::chaos::load::resp::{
+    CLUSTER_FAST, CONNECT_TIMEOUT, outcome, read_value, redirection, write_command,
+};
 use crate::chaos::load::{Records, Shared};
 use crate::history::{Ask, Disconnection, Outcome, SessionKind, SessionLog};
 
@@ -36,7 +40,8 @@ const BREAK_EVERY: Duration = Duration::from_secs(4);
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(5)).with_interval(Duration::from_secs(5));
 /// What the libraries say by themselves, and `SESSION` commands that are not recorded here.
-const PASSED_ON: [&str; 6] = ["HELLO", "AUTH", "CLIENT", "INFO", "PING", "SESSION"];
+const PASSED_ON: [&str; 10] =
+    ["HELLO", "AUTH", "CLIENT", "INFO", "PING", "QUIT", "COMMAND", "CLUSTER", "ASKING", "SESSION"];
 
 pub struct Proxy<'a> {
     shared: &'a Shared,
@@ -44,14 +49,14 @@ pub struct Proxy<'a> {
     name: String,
     /// With `Token`, the application keeps the logs.
     pub kind: SessionKind,
-    gateways: Vec<SocketAddr>,
-    listener: TcpListener,
+    pub is_cluster: bool,
+    doors: Doors,
     pub port: u16,
-    is_closing: AtomicBool,
     /// The commands whose replies the application waits for.
     expected: Mutex<HashMap<Vec<String>, Expected>>,
     connections: Mutex<Vec<Arc<Connection>>>,
     pub resent: AtomicU64,
+    pub answered_by_workers: AtomicU64,
 }
 
 struct Expected {
@@ -62,6 +67,7 @@ struct Expected {
 struct Attempt {
     connection: Arc<Connection>,
     ask: Ask,
+    words: Vec<String>,
     sent: Time,
     reply: Mutex<Option<Reply>>,
 }
@@ -86,6 +92,7 @@ struct State {
 enum Asked {
     Recorded(Arc<Attempt>),
     Reset,
+    Slots,
     Other,
 }
 
@@ -104,19 +111,19 @@ impl<'a> Proxy<'a> {
         kind: SessionKind,
         above: u16,
     ) -> io::Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let doors = Doors::default();
         let at_port = |it: &SocketAddr| SocketAddr::new(it.ip(), it.port() + above);
         Ok(Proxy {
             shared,
-            name: format!("{library} ({kind:?})"),
+            name: format!("{library} ({kind:?}, P+{above})"),
             kind,
-            gateways: shared.target.gateways.iter().map(at_port).collect(),
-            port: listener.local_addr()?.port(),
-            listener,
-            is_closing: AtomicBool::new(false),
+            is_cluster: above >= CLUSTER_FAST,
+            port: doors.port_for(shared.target.gateways.iter().map(at_port).collect())?,
+            doors,
             expected: Mutex::default(),
             connections: Mutex::default(),
             resent: AtomicU64::new(0),
+            answered_by_workers: AtomicU64::new(0),
         })
     }
 
@@ -134,29 +141,36 @@ impl<'a> Proxy<'a> {
 
     /// Returns after [`close`](Self::close).
     pub fn serve(&self, mut rng: SmallRng) {
-        thread::scope(|scope| {
-            let clients = self.listener.incoming().flatten();
-            for client in clients.take_while(|_| !self.is_closing.load(Relaxed)) {
-                // With no gateway to be had, the client is turned away before it sends a command.
-                let _ = self.connect(scope, client, &mut rng);
-            }
-            self.connections.lock().unwrap().iter().for_each(|it| self.end(it, End::Proxy));
-        });
+        thread::scope(|scope| self.serve_fresh_doors(scope, &mut rng));
+    }
+
+    fn serve_fresh_doors<'s>(&'s self, scope: &'s Scope<'s, '_>, rng: &mut SmallRng) {
+        for Door { listener, servers } in self.doors.take_fresh() {
+            let mut rng = SmallRng::from_rng(rng);
+            scope.spawn(move || {
+                for client in listener.incoming().flatten().take_while(|_| !self.doors.is_closed())
+                {
+                    // With no server to be had, the client is turned away before it sends a command.
+                    let _ = self.connect(scope, client, &servers, &mut rng);
+                }
+            });
+        }
     }
 
     /// Call it before the client's process ends.
     pub fn close(&self) {
-        self.is_closing.store(true, Relaxed);
-        let _wakes_the_listener = TcpStream::connect((Ipv4Addr::LOCALHOST, self.port));
+        self.doors.close();
+        self.connections.lock().unwrap().iter().for_each(|it| self.end(it, End::Proxy));
     }
 
     fn connect<'s>(
         &'s self,
         scope: &'s Scope<'s, '_>,
         client: TcpStream,
+        servers: &[SocketAddr],
         rng: &mut SmallRng,
     ) -> io::Result<()> {
-        let (mut gateways, last_heard) = (self.gateways.clone(), self.shared.now());
+        let (mut gateways, last_heard) = (servers.to_vec(), self.shared.now());
         gateways.shuffle(rng);
         let dial = |address| TcpStream::connect_timeout(address, CONNECT_TIMEOUT).ok();
         let gateway = gateways.iter().find_map(dial).ok_or(io::ErrorKind::ConnectionRefused)?;
@@ -167,10 +181,13 @@ impl<'a> Proxy<'a> {
         let state = State { asked, log: self.new_log(), earlier_logs, last_heard, end, resent };
         let connection = Arc::new(Connection { client, gateway, state: Mutex::new(state) });
         self.connections.lock().unwrap().push(connection.clone());
+        if self.doors.is_closed() {
+            self.end(&connection, End::Proxy);
+        }
         let [up, down] = [(); 2].map(|()| Breaks::new(SmallRng::from_rng(rng), last_heard));
         let other = connection.clone();
         scope.spawn(move || self.end(&connection, self.carry_commands(&connection, up)));
-        scope.spawn(move || self.end(&other, self.carry_replies(&other, down)));
+        scope.spawn(move || self.end(&other, self.carry_replies(scope, &other, down)));
         Ok(())
     }
 
@@ -227,20 +244,34 @@ impl<'a> Proxy<'a> {
         words.first_mut()?.make_ascii_uppercase();
         let mut expected = self.expected.lock().unwrap();
         let Some(Expected { ask, latest }) = expected.get_mut(words) else {
-            let asked = if words == &["SESSION", "RESET"] { Asked::Reset } else { Asked::Other };
+            let asked = match &*words.join(" ").to_uppercase() {
+                "SESSION RESET" => Asked::Reset,
+                "CLUSTER SLOTS" => Asked::Slots,
+                _ => Asked::Other,
+            };
             return PASSED_ON.contains(&&*words[0]).then_some(asked);
         };
         let mut ask = *ask;
-        if let Some(earlier) = latest {
-            self.blame(&earlier.connection, End::Client);
-            earlier.connection.state.lock().unwrap().resent += 1;
+        let reply = latest.as_ref().and_then(|earlier| earlier.reply.lock().unwrap().clone());
+        if let Some(earlier) =
+            latest.as_ref().filter(|_| reply.as_ref().and_then(redirection).is_some())
+        {
+            (ask, *words) = (earlier.ask, earlier.words.clone());
+        } else if let Some(earlier) = latest {
+            // A cluster client also sends again what got `TRYAGAIN`, and keeps the connection.
+            let is_refused = matches!(reply, Some(Reply::Error(it)) if it.starts_with("TRYAGAIN"));
+            if !(self.is_cluster && is_refused) {
+                self.blame(&earlier.connection, End::Client);
+                earlier.connection.state.lock().unwrap().resent += 1;
+            }
             self.resent.fetch_add(1, Relaxed);
             if self.kind != SessionKind::Token {
                 (ask, *words) = self.replacement(ask, take(words));
             }
         }
         let (connection, sent) = (connection.clone(), self.shared.now());
-        let attempt = Arc::new(Attempt { connection, ask, sent, reply: Mutex::default() });
+        let (words, reply) = (words.clone(), Mutex::default());
+        let attempt = Arc::new(Attempt { connection, ask, words, sent, reply });
         *latest = Some(attempt.clone());
         Some(Asked::Recorded(attempt))
     }
@@ -258,9 +289,24 @@ impl<'a> Proxy<'a> {
         }
     }
 
-    fn carry_replies(&self, connection: &Connection, mut breaks: Breaks) -> End {
+    fn carry_replies<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        connection: &Connection,
+        mut breaks: Breaks,
+    ) -> End {
         let (mut input, mut bytes) = (BufReader::new(&connection.gateway), Vec::new());
-        while let Ok(reply) = read_value(&mut input, &mut bytes) {
+        loop {
+            let start = bytes.len();
+            let Ok(reply) = read_value(&mut input, &mut bytes) else { return End::Gateway };
+            let is_listing =
+                matches!(connection.state.lock().unwrap().asked.front(), Some(Asked::Slots));
+            if is_listing || redirection(&reply).is_some() {
+                let text = String::from_utf8_lossy(&bytes.split_off(start)).into_owned();
+                let Ok(text) = self.doors.disguise(&reply, text) else { return End::Proxy };
+                bytes.extend(text.bytes());
+                self.serve_fresh_doors(scope, &mut breaks.rng);
+            }
             if self.record(connection, &reply) && breaks.is_due(self.shared) {
                 self.blame(connection, End::Proxy);
                 breaks.pause(1000);
@@ -271,7 +317,6 @@ impl<'a> Proxy<'a> {
                 let _ = (&connection.client).write_all(&take(&mut bytes));
             }
         }
-        End::Gateway
     }
 
     /// Returns whether the reply is to one of the application's commands.
@@ -281,6 +326,10 @@ impl<'a> Proxy<'a> {
         match state.asked.pop_front() {
             Some(Asked::Recorded(attempt)) => {
                 *attempt.reply.lock().unwrap() = Some(reply.clone());
+                if self.is_cluster && redirection(reply).is_some() {
+                    return false;
+                }
+                self.answered_by_workers.fetch_add(self.is_cluster.into(), Relaxed);
                 if self.kind != SessionKind::Token {
                     let outcome = self.judge(&attempt, now, reply);
                     state.log.record(attempt.sent, now, attempt.ask, outcome);
@@ -288,7 +337,7 @@ impl<'a> Proxy<'a> {
                 return true;
             }
             Some(Asked::Reset) => state.earlier_logs.push(replace(&mut state.log, self.new_log())),
-            Some(Asked::Other) => {}
+            Some(Asked::Slots | Asked::Other) => {}
             None => {
                 let error = Outcome::Error(format!("nothing asked for {reply:?}").into());
                 state.log.record(now, now, Ask::Info, error);
@@ -328,10 +377,18 @@ impl<'a> Proxy<'a> {
             }
             let logs = take(&mut state.earlier_logs).into_iter().chain([state.log.clone()]);
             records.sessions.extend(logs.filter(|log| !log.events.is_empty()));
-            if let Some((who @ (End::Gateway | End::Client), ended)) = state.end {
+            // A cluster client closes connections as it sees fit, as when another of them breaks.
+            let end = state.end.filter(|&(who, _)| !self.is_cluster || who == End::Gateway);
+            if let Some((who @ (End::Gateway | End::Client), ended)) = end {
                 let what = format!("{}: the {who:?} closed it", self.name);
                 let State { last_heard, resent, .. } = *state;
-                records.disconnections.push(Disconnection { what, last_heard, ended, resent });
+                records.disconnections.push(Disconnection {
+                    what,
+                    last_heard,
+                    ended,
+                    resent,
+                    is_to_cluster_port: self.is_cluster,
+                });
             }
         }
     }
