@@ -88,7 +88,7 @@ class ClusterClients(unittest.TestCase):
     def counting(self, offset: int) -> Iterator[Callable[[], None]]:
         """Every library counts on every shard. Gives a wait until each has been answered anew."""
         keys = {name: [f"{name}:{{{tag}}}" for tag in TAGS] for name in COUNTERS}
-        every_key, is_over = sum(keys.values(), []), threading.Event()
+        every_key, is_over = [key for own in keys.values() for key in own], threading.Event()
         watcher: Any = self.enterContext(redis.Redis(HOST, self.cluster.port + FAST, socket_timeout=PATIENCE_S))
 
         def counts() -> list[int]:

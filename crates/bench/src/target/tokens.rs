@@ -2,7 +2,7 @@
 //! the workers' cluster ports.
 //!
 //! A thread pipelines all its sessions' commands on one connection to each server. Whatever has to
-//! wait for a commit goes on a second: waits, retries and acknowledgements.
+//! wait for a commit goes on a second: chains, waits, retries and acknowledgements.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -273,11 +273,13 @@ impl<T> Link<T> for TokenLink<T> {
     #[inline]
     fn submit(&mut self, session: Session, shard: ShardId, command: &[u8], _: u32, tag: T) {
         let (to, call) = (self.slots[shard.index()], Call { session, tag, verb: Verb::Do });
-        self.router.send((to, Queue::Commands), call, |call, out| {
+        let is_chain = command.starts_with(&chain::PREFIX);
+        let queue = if is_chain { Queue::Waits } else { Queue::Commands };
+        self.router.send((to, queue), call, |call, out| {
             let (history, token) = call.session.parts();
             history.worldline = self.worldline;
             history.prefetch();
-            if command.starts_with(&chain::PREFIX) {
+            if is_chain {
                 return resp::write_chain(&[b"SESSION", b"DO", token], command, out);
             }
             let (command, _) = Command::parse(command).expect("the generator's own command");
