@@ -39,7 +39,7 @@ fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "{}", headline(report))?;
     chains(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     zones(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
-    for problem in &report.problems {
+    for problem in report.problems.iter().chain(&report.warnings()) {
         writeln!(out, "  ! {problem}")?;
     }
     if let Some(status) = &report.status {

@@ -14,6 +14,8 @@ pub(super) enum Cause {
     Slowed,
     /// A standby hears more nodes.
     Outdone,
+    /// Its machine is slow or keeps pausing.
+    Sick,
 }
 
 impl Cause {
@@ -21,6 +23,7 @@ impl Cause {
         match self {
             Cause::CutOff | Cause::Slowed => "it hears from too few nodes",
             Cause::Outdone => "a standby hears from more nodes",
+            Cause::Sick => "its machine is slow or keeps pausing",
         }
     }
 }
@@ -54,7 +57,7 @@ impl Abdications {
     pub fn allow(&self, now: Time, cause: Cause) -> bool {
         now >= match cause {
             Cause::CutOff => self.if_cut_off_at,
-            Cause::Slowed => self.if_slowed.until,
+            Cause::Slowed | Cause::Sick => self.if_slowed.until,
             Cause::Outdone => self.if_outdone.until,
         }
     }
@@ -62,7 +65,7 @@ impl Abdications {
     pub fn record(&mut self, now: Time, cause: Cause) {
         match cause {
             Cause::CutOff => self.if_cut_off_at = now + AT_MOST_EVERY,
-            Cause::Slowed => self.if_slowed.begin(now),
+            Cause::Slowed | Cause::Sick => self.if_slowed.begin(now),
             Cause::Outdone => self.if_outdone.begin(now),
         }
     }

@@ -414,7 +414,11 @@ impl Coordinator {
         let (Role::Leader(leader), None) = (&self.role, self.exit_at) else { return };
         let isolation = if leader.is_slowed() { Cause::Slowed } else { Cause::CutOff };
         let isolation = leader.is_isolated(now).then_some(isolation);
-        let mut causes = isolation.into_iter().chain(leader.is_outdone().then_some(Cause::Outdone));
+        let (outdone, sick) = (
+            leader.is_outdone().then_some(Cause::Outdone),
+            leader.is_sick(now).then_some(Cause::Sick),
+        );
+        let mut causes = [isolation, outdone, sick].into_iter().flatten();
         let Some(cause) = causes.find(|&cause| self.abdications.allow(now, cause)) else { return };
         reached("coordinator: abdicates");
         self.abdications.record(now, cause);

@@ -38,6 +38,10 @@ impl Coordinator {
             }
             // It is repeated, so a new leader soon hears it.
             (NodeToCoordinator::Freeing(_), _) => self.ask_workers_to_stay(now),
+            (NodeToCoordinator::Late(worker, lateness), Role::Leader(leader)) => {
+                leader.handle_lateness(now, worker, lateness)
+            }
+            (NodeToCoordinator::Late(..), Role::Standby(_)) => {}
             (NodeToCoordinator::Ping(sent), _) => {
                 self.links.send(link, &CoordinatorToNode::Echo(sent))
             }

@@ -10,11 +10,13 @@
 //! link that brings none. In a large cluster it speaks through two relays at once instead, so that
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
 //!
+//! A worker's heartbeat also times the echoes, and says so if those of every other machine are often late.
+//!
 //! A supervisor's heartbeat also speaks for any of its workers whose memory the kernel is still freeing,
 //! and says whether that has made progress lately. It keeps saying so, since a new leader must know it too.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -22,6 +24,11 @@ use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
 use tidemark_proto::{CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, WorkerId};
 
+use crate::lapses::{Expected, Lapses};
+use crate::relay::MAX_ECHO_GAP;
+
+/// Less lateness than this share of a lease is not worth a message.
+const NOTABLE_SHARE_OF_LEASE: u32 = 2;
 const SIGNS_PER_LEASE: u32 = 4;
 /// How long progress in freeing a dead worker is reported for. The leader waits 3 leases more.
 const LEASES_FOR_PROGRESS: u32 = 12;
@@ -39,11 +46,21 @@ struct Hearer {
     /// The first is kept too, until either answers: it may only be slow, and a new one slower.
     spare: Option<Link>,
     echoes_owed: u64,
+    lapses: Lapses,
+    /// The count that a link last had.
+    retransmissions: Option<(Link, u32)>,
 }
 
 impl Hearer {
     fn new(&address: &SocketAddr) -> Hearer {
-        Hearer { address, link: None, spare: None, echoes_owed: 0 }
+        Hearer {
+            address,
+            link: None,
+            spare: None,
+            echoes_owed: 0,
+            lapses: Lapses::default(),
+            retransmissions: None,
+        }
     }
 
     fn tell(&mut self, message: &NodeToCoordinator, links: &mut Links) {
@@ -64,7 +81,13 @@ impl Hearer {
     }
 
     /// Returns whether it has answered.
-    fn handle_event(&mut self, event: &Event, links: &mut Links) -> bool {
+    fn handle_event(
+        &mut self,
+        now: Time,
+        event: &Event,
+        expected: Expected,
+        links: &mut Links,
+    ) -> bool {
         let (&Event::Received(link, _) | &Event::Closed(link)) = event else { return false };
         let other = match Some(link) {
             it if it == self.link => self.spare.take(),
@@ -77,6 +100,13 @@ impl Hearer {
             (self.link, self.echoes_owed) = (Some(link), 0);
         } else {
             self.link = other;
+        }
+        if let Event::Received(_, bytes) = event {
+            for frame in Frames(bytes).map_while(Result::ok) {
+                if let Some(CoordinatorToNode::Echo(sent)) = frame.message() {
+                    self.lapses.note_answer(now, sent, expected);
+                }
+            }
         }
         has_answered
     }
@@ -96,6 +126,8 @@ pub struct Heartbeats {
     /// Whether a relay has answered since the last sign.
     is_relayed: bool,
     unrelayed_at: Time,
+    /// Its own machine, if it is to say how late the others' echoes are.
+    timed_from: Option<IpAddr>,
     interval: Duration,
     sign_at: Time,
 }
@@ -117,6 +149,7 @@ impl Heartbeats {
             relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
             is_relayed: !relays.is_empty(),
             unrelayed_at: Time::default(),
+            timed_from: None,
             interval: lease / SIGNS_PER_LEASE,
             sign_at: Time::default(),
         }
@@ -127,16 +160,46 @@ impl Heartbeats {
         Heartbeats { others, ..self }
     }
 
+    /// Has it say how late its echoes are. It runs on the machine with this address.
+    pub fn timing_from(self, own: IpAddr) -> Heartbeats {
+        Heartbeats { timed_from: Some(own), ..self }
+    }
+
+    /// That of the promptest hearer, since any one may be slow itself. A coordinator on its own machine says
+    /// nothing about the network, and counts only if there is no other.
+    fn lateness(&self, now: Time) -> Option<Duration> {
+        let (own, lease) = (self.timed_from?, self.interval * SIGNS_PER_LEASE);
+        let hearers = if self.relays.is_empty() { &self.coordinators } else { &self.relays };
+        let has_other = self.relays.is_empty() && hearers.iter().any(|it| it.address.ip() != own);
+        let timed = hearers.iter().filter(|it| it.address.ip() != own || !has_other);
+        let least = timed.filter_map(|it| it.lapses.total(now, lease)).min();
+        least.filter(|&it| it >= lease / NOTABLE_SHARE_OF_LEASE)
+    }
+
     pub fn links(&mut self) -> &mut Links {
         &mut self.links
     }
 
-    pub fn handle_event(&mut self, event: &Event) {
+    /// Tells it how many packets a link has had to send again in all. Call it before the link's event.
+    pub fn handle_retransmissions(&mut self, link: Link, count: u32) {
+        let mut hearers = self.coordinators.iter_mut().chain(&mut self.relays);
+        if let Some(hearer) = hearers.find(|it| it.link == Some(link))
+            && hearer.retransmissions.replace((link, count)) != Some((link, count))
+            && count > 0
+        {
+            hearer.lapses.note_loss();
+        }
+    }
+
+    pub fn handle_event(&mut self, now: Time, event: &Event) {
+        let (lease, every) = (self.interval * SIGNS_PER_LEASE, self.interval);
+        let direct = Expected { lease, every, held_for: Duration::ZERO };
+        let relayed = Expected { held_for: MAX_ECHO_GAP, ..direct };
         for coordinator in &mut self.coordinators {
-            coordinator.handle_event(event, &mut self.links);
+            coordinator.handle_event(now, event, direct, &mut self.links);
         }
         for relay in &mut self.relays {
-            self.is_relayed |= relay.handle_event(event, &mut self.links);
+            self.is_relayed |= relay.handle_event(now, event, relayed, &mut self.links);
         }
         let Event::Received(_, bytes) = event else { return };
         for frame in Frames(bytes).map_while(Result::ok) {
@@ -165,14 +228,18 @@ impl Heartbeats {
         self.progress.extend(advanced.map(|(&it, _)| (it, now)));
         let recent = self.interval * SIGNS_PER_LEASE * LEASES_FOR_PROGRESS;
         self.progress.retain(|_, at| now - *at <= recent);
-        let signs: Vec<_> =
-            alive.chain(self.progress.keys().map(|&it| NodeToCoordinator::Freeing(it))).collect();
+        let freeing = self.progress.keys().map(|&it| NodeToCoordinator::Freeing(it));
+        let late = self.lateness(now).map(|it| NodeToCoordinator::Late(self.worker, it));
+        let signs: Vec<_> = alive.chain(freeing).chain(late).collect();
         self.told = others;
         let sign = |hearer: &mut Hearer, links: &mut Links| {
             signs.iter().for_each(|sign| hearer.tell(sign, links));
         };
         let links = &mut self.links;
-        self.relays.iter_mut().for_each(|relay| sign(relay, links));
+        for relay in &mut self.relays {
+            sign(relay, links);
+            relay.tell(&NodeToCoordinator::Ping(now), links);
+        }
         if !std::mem::take(&mut self.is_relayed) {
             if self.relays.is_empty() {
                 self.coordinators.iter_mut().for_each(|it| it.ask_for_echo(now, links));

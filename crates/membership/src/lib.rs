@@ -3,6 +3,7 @@
 //! These are state machines, with no sockets, threads or clock.
 
 mod heartbeats;
+mod lapses;
 mod relay;
 mod routes;
 mod uplink;

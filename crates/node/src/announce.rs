@@ -17,7 +17,10 @@ use crate::admin::{Admin, Report};
 const FIRST_POLL: Duration = Duration::from_millis(10);
 const SLOWEST_POLL: Duration = Duration::from_millis(500);
 /// However many nodes wait on one coordinator, it is asked no more often than this in all.
-const POLL_PER_NODE: Duration = Duration::from_millis(3);
+const POLL_PER_NODE: Duration = Duration::from_millis(5);
+/// Each question opens a link to every coordinator, so the gap grows while they are slow to start.
+const BACK_OFF_OVER: Duration = Duration::from_secs(3);
+const MAX_BACKOFF: f64 = 4.0;
 /// Starting takes a moment, which needs no explaining.
 const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
 const MAX_EXPLAINED_PROBLEMS: usize = 8;
@@ -77,7 +80,8 @@ fn wait(cluster: &Cluster, nodes: &[NodeId], list: &ProcessList) -> usize {
             report.problems.iter().for_each(|problem| say(&format!("waiting: {problem}")));
             (explained_at, explained) = (Instant::now(), report.problems);
         }
-        let share = POLL_PER_NODE * (cluster.machines.len() / nodes.len()) as u32;
+        let backoff = (1.0 + start.elapsed().div_duration_f64(BACK_OFF_OVER)).min(MAX_BACKOFF);
+        let share = POLL_PER_NODE.mul_f64(backoff) * (cluster.machines.len() / nodes.len()) as u32;
         thread::sleep((start.elapsed() / 20).clamp(FIRST_POLL, SLOWEST_POLL).max(share));
     }
 }

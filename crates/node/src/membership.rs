@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use tidemark_dpr::Time;
 use tidemark_membership::{Heartbeats, Relay};
-use tidemark_proto::Trust;
+use tidemark_proto::{Event, Trust};
 use tidemark_runtime::{Clock, Hub, Security};
 
 /// Whole views pass through now and then, and leave large buffers behind.
@@ -61,7 +61,15 @@ pub(crate) fn spawn_heartbeats(
                 "only the event loop now shows that this worker lives: {error}"
             );
         }
-        events.drain(..).for_each(|event| heartbeats.handle_event(&event));
+        let now = clock.now().time;
+        for event in events.drain(..) {
+            if let Event::Received(link, _) = event
+                && let Some(count) = hub.retransmissions(link)
+            {
+                heartbeats.handle_retransmissions(link, count);
+            }
+            heartbeats.handle_event(now, &event);
+        }
     };
     thread::Builder::new().name("heartbeat".to_owned()).spawn(run).map(drop)
 }

@@ -2,6 +2,7 @@
 //! New variants and fields go at the end.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
@@ -140,6 +141,8 @@ pub enum NodeToCoordinator {
     /// A supervisor's heartbeat to every coordinator: this worker has died, and the kernel has made
     /// progress in freeing its memory lately. A successor will start once that is done.
     Freeing(WorkerId),
+    /// A worker's heartbeat to every coordinator: it has lately waited this long in all for answers.
+    Late(WorkerId, Duration),
     /// A worker to a relay, first on the link: carry the rest to this coordinator.
     Via(SocketAddr),
     /// From a relay.

@@ -1,6 +1,7 @@
 //! The cluster's status, as the leader gives it to operators and supervisors.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, ShardId, Version, WallTime, WorldLine};
@@ -60,6 +61,8 @@ pub struct WorkerStatus {
     pub member: Member,
     pub is_up: bool,
     pub zone: Option<Zone>,
+    /// If its machine is slow or keeps pausing, how long that must now be well before it has shards again.
+    pub out_for: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

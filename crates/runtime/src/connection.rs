@@ -87,6 +87,11 @@ impl Connection {
         }
     }
 
+    pub fn retransmissions(&mut self) -> Option<u32> {
+        let Transport::Tcp(stream) = &mut self.stream else { return None };
+        crate::os::retransmissions(stream.socket())
+    }
+
     /// Closing is not enough while a child process, not yet past its exec, shares the socket.
     pub fn deregister(&mut self, registry: &Registry) {
         match &mut self.stream {

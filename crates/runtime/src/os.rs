@@ -54,6 +54,18 @@ pub fn unacknowledged_bytes(socket: &TcpStream) -> io::Result<usize> {
     }
 }
 
+/// How many packets the socket has had to send again.
+pub(super) fn retransmissions(socket: &TcpStream) -> Option<u32> {
+    // SAFETY: it has only integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (fd, mut size) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the pointer and size describe `info`, which outlives the call.
+    let status = unsafe {
+        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    (status == 0).then_some(info.tcpi_total_retrans)
+}
+
 /// A non-blocking listener that a restarted process can bind again at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {

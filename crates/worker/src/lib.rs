@@ -85,6 +85,10 @@ use self::witness::Witness;
 pub use self::witness::{MarkFile, Question, RECORD_PREFIX, STAMP_FILE};
 
 const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
+/// A worker that waits for a leader, or for its first shard, wakes ever more seldom. A long wait may be for
+/// want of processors, and hundreds of workers that kept waking would prolong it.
+const CHORES_PER_WAIT: u32 = 32;
+const BRIEF_WAIT: Duration = Duration::from_secs(2);
 /// Left to requests between two steps of expiry, while more keys are due.
 const EXPIRY_PAUSE: Duration = Duration::from_micros(100);
 
@@ -119,6 +123,8 @@ pub struct Worker {
     early_hellos: BTreeMap<Link, (ClientId, ClusterId)>,
     /// What coordinators have asked for, until the driver takes it.
     log_checks: Vec<(Link, LogCheck)>,
+    /// Since when it has had no leader, or no shard in service.
+    waiting_since: Option<Time>,
     exit: Option<Exit>,
 }
 
@@ -143,6 +149,7 @@ impl Worker {
             shutdown: Shutdown::default(),
             early_hellos: BTreeMap::new(),
             log_checks: Vec::new(),
+            waiting_since: None,
             exit: None,
             cx: Context::new(config, now.time),
         }
@@ -509,10 +516,16 @@ impl Worker {
             && cx.uplink.has_leader()
             && !self.space.is_any_short()
             && cx.shards.iter().all(|shard| shard.is_quiet(now.wall, IDLE_CHORES_EVERY));
+        let is_waiting = !cx.is_stopping
+            && !is_quiet
+            && (!cx.uplink.has_leader() || !cx.shards.iter().any(Shard::is_in_service));
+        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(now.time));
+        let waited = now.time - self.waiting_since.unwrap_or(now.time);
         let pause = match is_quiet {
             _ if has_more_to_expire => EXPIRY_PAUSE,
             true => IDLE_CHORES_EVERY,
-            false => CHORES_EVERY,
+            false => (waited.saturating_sub(BRIEF_WAIT) / CHORES_PER_WAIT)
+                .clamp(CHORES_EVERY, IDLE_CHORES_EVERY),
         };
         cx.timers.set(Timer::Chores, now.time + pause);
         cx.tend_by(now.time);

@@ -14,6 +14,7 @@ use tidemark_proto::{Change, Join, Phase, Placement, Revision, ShardState, Step,
 use super::disks::Disks;
 use super::large_cluster::Allowance;
 use super::roster::{Roster, Vigil};
+use super::sickness::Sickness;
 use crate::CoordinatorConfig;
 use crate::domains::Domains;
 
@@ -98,6 +99,7 @@ pub(super) struct Context {
     /// For operators: why this leader ended each of the latest world-lines.
     pub rollback_causes: BTreeMap<WorldLine, String>,
     pub roster: Roster,
+    pub sickness: Sickness,
     /// Of the nodes in `view`.
     pub domains: Domains,
     pub disks: Disks,
@@ -139,6 +141,7 @@ impl Context {
             rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
             roster: Roster::new(&view, vigil, now),
+            sickness: Sickness::new(view.settings.lease),
             domains: Domains::of(view.layout.nodes.keys().copied(), &view.zones),
             disks: Disks::new(config.mark_seed()),
             heard: vec![Heard::default(); view.settings.shards],
@@ -253,6 +256,13 @@ impl Context {
         !join.tails.is_empty()
             && workers == usize::from(join.node_workers)
             && self.in_service().filter(|&shard| layout.owner(shard) == join.worker).all(has_tail)
+    }
+
+    /// Whether a node that is not sick keeps a copy of the shard, and could take it from its owner.
+    pub fn has_well_copy(&self, now: Time, shard: ShardId) -> bool {
+        let Placement { owner, copies, .. } = self.placement(shard);
+        let is_fit = |node| self.is_fit(now, self.view.layout.worker_on(node, shard));
+        copies.iter().any(|&it| it != *owner && !self.sickness.is_out(now, it) && is_fit(it))
     }
 
     pub fn is_fit(&self, now: Time, worker: WorkerId) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! One fault should cost one rollback. So once a lost worker has made a rollback certain, the shards
 //! that the same fault would fail a little later are failed with it: those of every machine that has
-//! gone silent too, and those that have too few copies left to persist anything.
+//! gone silent too or has yet to start, and those that have too few copies left to persist anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,9 @@ use tidemark_proto::{CopyState, CopyStatus, Placement, ShardState, Stage, Worker
 
 use super::context::Context;
 
-pub(super) const WENT_SILENT: &str = "went silent";
+const WENT_SILENT: &str = "went silent";
+const IS_TOO_SLOW: &str = "is too slow to hand its shards over";
+const HAS_NOT_JOINED: &str = "has not joined";
 /// The one cause that is no fault of the shard's owner.
 pub(super) const LOST_ITS_COPIES: &str = "has too few copies left";
 
@@ -32,6 +34,12 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
     }
     causes.extend(layout.forgotten_owners().map(|owner| (owner, "ran at another address")));
     let stalled = stalled_shards(cx, now);
+    let at_risk = || cx.in_service().filter(|&shard| cx.last_version(shard).is_none());
+    if !causes.is_empty() && at_risk().any(|shard| causes.contains_key(&layout.owner(shard))) {
+        for worker in absent_workers(cx, now) {
+            causes.entry(worker).or_insert(HAS_NOT_JOINED);
+        }
+    }
     let cause_of = |shard: ShardId| {
         let is_stalled = stalled.contains(&shard);
         let of_worker = (!causes.is_empty()).then(|| causes.get(&layout.owner(shard))).flatten();
@@ -47,10 +55,10 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
         (of_worker.copied())
             .or(is_abandoned.then_some("could not persist what its predecessor had run"))
             .or(is_stalled.then_some("could not persist its log"))
+            .or_else(|| is_on_sick_machine(cx, now, shard).then_some(IS_TOO_SLOW))
             .or_else(|| has_too_few_copies(cx, shard, &silent).then_some(LOST_ITS_COPIES))
     };
-    let at_risk = cx.in_service().filter(|&shard| cx.last_version(shard).is_none());
-    at_risk.filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
+    at_risk().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
 }
 
 /// The workers that have gone silent together, if one that is lost costs a rollback. A machine that has
@@ -75,6 +83,43 @@ fn silent_workers(cx: &Context, now: Time) -> BTreeSet<WorkerId> {
             || (is_for_slowness && cx.roster.is_link_slow(it))
     };
     members().filter(is_silent).collect()
+}
+
+/// The workers whose recorded processes this leader has never heard from, if most are such. The cluster
+/// has then been started again, and each machine would cost a rollback as it came up.
+fn absent_workers(cx: &Context, now: Time) -> Vec<WorkerId> {
+    let layout = &cx.view.layout;
+    let members = layout.members().map(|(worker, _)| worker);
+    let (known, mut absent): (Vec<_>, Vec<_>) =
+        members.partition(|&it| cx.roster.admitted(layout, it).is_some());
+    if absent.len() <= known.len() || planted("fail each worker as it joins") {
+        return Vec::new();
+    }
+    let with_tails = cx.unadmitted().filter(|join| cx.has_every_tail(join));
+    let with_tails: BTreeSet<_> = with_tails.map(|join| join.worker).collect();
+    absent.retain(|&it| !with_tails.contains(&it) && !cx.roster.is_being_freed(now, it));
+    absent
+}
+
+/// Whether its owner has had its time to hand the shard over, and another node can load it.
+fn is_on_sick_machine(cx: &Context, now: Time, shard: ShardId) -> bool {
+    cx.sickness.is_overdue(now, cx.placement(shard).owner)
+        && cx.view.settings.copies > 1
+        && cx.has_well_copy(now, shard)
+}
+
+/// Holds a rollback against the worker that caused it, and against its machine.
+pub(super) fn blame(cx: &mut Context, now: Time, worker: WorkerId, cause: &str) {
+    if cause == LOST_ITS_COPIES {
+        return;
+    }
+    cx.roster.strike(now, worker);
+    let join = cx.roster.workers[&worker].join.as_ref();
+    if cause == IS_TOO_SLOW || cx.roster.is_link_slow(worker) {
+        cx.sickness.note_eviction(now, worker.node);
+    } else if let Some(join) = join.filter(|_| cause == WENT_SILENT) {
+        cx.sickness.note_silence(now, &cx.view, worker.node, join.supervisor);
+    }
 }
 
 /// Whether the `silent` workers leave a shard unable to persist. It would hold up every commit until it

@@ -34,6 +34,7 @@ mod resignation;
 mod retention;
 mod rollback;
 mod roster;
+mod sickness;
 mod space;
 mod status;
 mod stops;
@@ -146,6 +147,16 @@ impl Leader {
         self.cx.config.is_store_shared
             && self.cx.roster.isolated_for(now) > ABDICATE_AFTER
             && !self.stops.must_lead(&self.cx, &self.publisher.marks, now)
+    }
+
+    /// Whether its own machine is sick, and another coordinator's is up and well.
+    pub fn is_sick(&self, now: Time) -> bool {
+        let (cx, own) = (&self.cx, self.cx.config.node);
+        let is_well =
+            |&node: &NodeId| !cx.sickness.is_out(now, node) && cx.does_node_stay(now, node);
+        cx.sickness.is_sick(now, own)
+            && cx.config.site.coordinators.iter().any(is_well)
+            && !self.stops.must_lead(cx, &self.publisher.marks, now)
     }
 
     pub fn is_outdone(&self) -> bool {
@@ -301,6 +312,10 @@ impl Leader {
         self.cx.roster.workers.entry(worker).or_default().freeing_at = Some(now);
     }
 
+    pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Duration) {
+        self.cx.sickness.handle_lateness(now, worker, lateness);
+    }
+
     pub fn handle_hears_more(&mut self, now: Time, standby: NodeId) {
         self.surveys.handle_hears_more(now, standby);
     }
@@ -386,6 +401,7 @@ impl Leader {
         let Leader { cx, commits, rollbacks, placer, stops, publisher, .. } = self;
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + REVIEW_EVERY);
+        cx.sickness.review(now, &cx.view);
         placer.review_complaints(cx, now);
         commits.count_connections(cx, links);
         cx.allowance.renew(now);

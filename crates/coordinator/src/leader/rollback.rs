@@ -26,7 +26,7 @@ use tidemark_dpr::{Now, Recovery, ShardId, Time};
 use tidemark_proto::{Change, CoordinatorToNode, Links, WorkerId};
 
 use super::context::Context;
-use super::failures::{LOST_ITS_COPIES, failed_shards};
+use super::failures::{LOST_ITS_COPIES, blame, failed_shards};
 use super::mirrors::expects_offer;
 use super::placement::Placer;
 use super::status::MAX_ROLLBACKS;
@@ -196,9 +196,7 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     for &shard in &failure.shards {
         placer.assign(cx, now.time, shard, cx.view.layout.shards[shard.index()].owner);
     }
-    for (&worker, _) in failure.causes.iter().filter(|(_, cause)| **cause != LOST_ITS_COPIES) {
-        cx.roster.strike(now.time, worker);
-    }
+    failure.causes.iter().for_each(|(&worker, cause)| blame(cx, now.time, worker, cause));
     let causes = failure
         .causes
         .iter()

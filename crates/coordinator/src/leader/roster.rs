@@ -37,8 +37,6 @@ const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
 /// And while its link is too slow for a lease. If the leader's own is the slow one, the other workers
 /// have said so by then.
 const LEASES_FOR_A_SLOW_LINK: u32 = 5;
-/// How long a link that has cost a rollback must not have been called slow, to be trusted again.
-const DOUBT_LASTS: Duration = Duration::from_secs(45);
 /// However long a worker has been silent, it gets this part of a lease to answer a new leader.
 const WELCOME_SHARE_OF_LEASE: u32 = 4;
 /// A worker that has not failed for this long starts with a clean sheet.
@@ -84,10 +82,6 @@ pub(super) struct Presence {
     pub is_stopping: bool,
     /// Since when it has said that its link is too slow to bring a lease.
     pub slow_since: Option<Time>,
-    /// When it last said so.
-    slow_at: Option<Time>,
-    /// Whether it has cost a rollback in that spell of slowness.
-    has_failed_slow: bool,
     /// Whether it is still trying other relays for a better one.
     pub is_rerouting: bool,
     /// Its count of the work done on loads, and when that last changed.
@@ -101,13 +95,6 @@ pub(super) struct Presence {
 impl Presence {
     pub fn note_link(&mut self, now: Time, is_slow: bool) {
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
-        if is_slow {
-            (self.has_failed_slow, self.slow_at) = (self.is_doubted(now), Some(now));
-        }
-    }
-
-    fn is_doubted(&self, now: Time) -> bool {
-        self.has_failed_slow && self.slow_at.is_some_and(|at| now - at < DOUBT_LASTS)
     }
 }
 
@@ -315,12 +302,6 @@ impl Roster {
         self.workers.get(&worker).is_some_and(|presence| presence.slow_since.is_some())
     }
 
-    /// Whether a slow link has cost the node its shards, and has not been well for long since.
-    /// One that is close to the limit brings a lease now and then.
-    pub fn is_doubted(&self, now: Time, node: NodeId) -> bool {
-        self.workers_of(node).any(|presence| presence.is_doubted(now))
-    }
-
     /// Whether its link has been too slow for so long that another node should have its shards.
     pub fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
         let presence = self.workers.get(&worker).filter(|presence| !presence.is_rerouting);
@@ -432,7 +413,6 @@ impl Roster {
         let presence = self.workers.entry(worker).or_default();
         let earlier = if now - presence.struck_at < STRIKES_LAST { presence.strikes } else { 0 };
         (presence.strikes, presence.struck_at) = (earlier + 1, now);
-        presence.has_failed_slow |= presence.slow_since.is_some();
     }
 
     /// Whether a worker that keeps failing has sat out `times` its penalty.

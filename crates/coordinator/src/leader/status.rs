@@ -94,6 +94,7 @@ impl Reporter<'_> {
             worker,
             member,
             is_up: self.cx.roster.is_up(now, layout, worker),
+            out_for: self.cx.sickness.out_for(now, worker.node),
             zone: self.cx.announced.zones.of(worker.node).cloned(),
         });
         let draining = layout.nodes.iter().filter(|(_, node)| node.is_draining);

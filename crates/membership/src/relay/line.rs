@@ -15,7 +15,7 @@ use tidemark_proto::{Bundle, Link, Links, NodeToCoordinator, RelayChannel, Worke
 const BUNDLE_GAP: Duration = Duration::from_millis(5);
 /// Heartbeats' signs leave with the echoes, so these must be frequent.
 const ECHOES_PER_LEASE: u32 = 12;
-const MAX_ECHO_GAP: Duration = Duration::from_millis(50);
+pub(crate) const MAX_ECHO_GAP: Duration = Duration::from_millis(50);
 /// A connection is replaced when an echo is this late, in time for signs to get through on the next.
 const SILENT_SHARE_OF_LEASE: u32 = 3;
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -45,6 +45,7 @@ pub(super) struct Line {
     closed: Vec<RelayChannel>,
     signs: BTreeSet<WorkerId>,
     freeing: BTreeSet<WorkerId>,
+    late: BTreeMap<WorkerId, Duration>,
     has_news: bool,
     bundle_at: Time,
     echo_at: Time,
@@ -63,6 +64,7 @@ impl Line {
             closed: Vec::new(),
             signs: BTreeSet::new(),
             freeing: BTreeSet::new(),
+            late: BTreeMap::new(),
             has_news: false,
             bundle_at: Time::default(),
             echo_at: Time::default(),
@@ -105,6 +107,10 @@ impl Line {
 
     pub fn note_freeing(&mut self, worker: WorkerId) {
         self.freeing.insert(worker);
+    }
+
+    pub fn note_lateness(&mut self, worker: WorkerId, lateness: Duration) {
+        self.late.insert(worker, lateness);
     }
 
     /// Passes a bundle on. Returns the links that the coordinator has closed.
@@ -165,6 +171,9 @@ impl Line {
             }
             for worker in std::mem::take(&mut self.freeing) {
                 links.send(link, &NodeToCoordinator::Freeing(worker));
+            }
+            for (worker, lateness) in std::mem::take(&mut self.late) {
+                links.send(link, &NodeToCoordinator::Late(worker, lateness));
             }
             links.send(link, &NodeToCoordinator::Ping(now));
         }

@@ -20,13 +20,14 @@ use tidemark_proto::{
 };
 
 use self::line::Line;
+pub(crate) use self::line::MAX_ECHO_GAP;
 
 #[derive(Clone, Copy)]
 enum Visitor {
     /// It has yet to say anything, or is a heartbeat whose signs have all been answered.
     Idle,
-    /// A heartbeat, with when its oldest unanswered sign came.
-    Signed(Time),
+    /// A heartbeat, with when its oldest unanswered sign came, and when it says that it sent that.
+    Signed(Time, Time),
     /// A worker's link to the coordinator on this line.
     Carried(usize, RelayChannel),
 }
@@ -90,10 +91,15 @@ impl Relay {
                 return;
             }
             match frames.next_message() {
-                Some(NodeToCoordinator::Alive(worker)) => {
+                Some(NodeToCoordinator::Ping(sent)) => {
                     if let Visitor::Idle = visitor {
-                        *visitor = Visitor::Signed(now);
+                        *visitor = Visitor::Signed(now, sent);
                     }
+                }
+                Some(NodeToCoordinator::Late(worker, lateness)) => {
+                    self.lines.iter_mut().for_each(|line| line.note_lateness(worker, lateness));
+                }
+                Some(NodeToCoordinator::Alive(worker)) => {
                     self.lines.iter_mut().for_each(|line| line.note_sign(worker));
                 }
                 Some(NodeToCoordinator::Freeing(worker)) => {
@@ -143,9 +149,11 @@ impl Relay {
     /// A coordinator has had the signs that came by `sent`.
     fn answer_signs(&mut self, sent: Time) {
         for (&link, visitor) in &mut self.visitors {
-            if matches!(*visitor, Visitor::Signed(at) if at <= sent) {
+            if let Visitor::Signed(at, theirs) = *visitor
+                && at <= sent
+            {
                 *visitor = Visitor::Idle;
-                self.links.send(link, &CoordinatorToNode::Noted);
+                self.links.send(link, &CoordinatorToNode::Echo(theirs));
             }
         }
     }

@@ -56,7 +56,7 @@ fn a_heartbeat_dials_ever_fewer_spares_to_a_coordinator_that_is_stalled() {
         while let Some(Action::Connect(link, _)) = heartbeats.links().poll_action() {
             dials += 1;
             if dials > 1 {
-                heartbeats.handle_event(&Event::Closed(link));
+                heartbeats.handle_event(Time(0), &Event::Closed(link));
             }
         }
     }

@@ -98,6 +98,23 @@ impl Report {
         (counts, counts.oldest_age(Clock::new().now().wall))
     }
 
+    /// The nodes that are slow or keep pausing, each with how long it must now be well.
+    fn slow(&self) -> BTreeMap<NodeId, Duration> {
+        let workers = self.status.iter().flat_map(|status| &status.workers);
+        workers.filter_map(|it| Some((it.worker.node, it.out_for?))).collect()
+    }
+
+    /// What is wrong, though every shard may be well.
+    pub fn warnings(&self) -> Vec<String> {
+        let line = |(node, wait): (NodeId, Duration)| {
+            let seconds = wait.as_secs() + 1;
+            format!(
+                "node {node} is slow or keeps pausing, and takes no shards until it has been well for {seconds} s"
+            )
+        };
+        self.slow().into_iter().map(line).collect()
+    }
+
     /// The nodes of each zone.
     pub fn zones(&self) -> BTreeMap<&Zone, BTreeSet<NodeId>> {
         let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
@@ -143,6 +160,8 @@ impl Report {
             "worldline": status.map_or(0, |status| status.worldline.0),
             "leader": status.map(|status| status.leader),
             "draining": status.map_or(&[][..], |status| &status.draining),
+            "warnings": self.warnings(),
+            "slow": self.slow().into_keys().collect::<Vec<_>>(),
             "zones": self.zones(),
             "unspread_shards": self.unspread(),
             "chains": {

@@ -552,6 +552,12 @@ impl Hub {
         self.key_by_link[link.index()] = key;
     }
 
+    /// How many packets the link has had to send again, if it is open and over TCP.
+    pub fn retransmissions(&mut self, link: Link) -> Option<u32> {
+        let key = self.key_of(link)?;
+        self.connections[key].retransmissions()
+    }
+
     fn key_of(&self, link: Link) -> Option<usize> {
         let key = *self.key_by_link.get(link.index())?;
         (self.connections.get(key)?.link == Some(link)).then_some(key)

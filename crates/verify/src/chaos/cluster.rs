@@ -43,6 +43,7 @@ pub struct Status {
     pub problems: Vec<String>,
     pub shards: Vec<ShardStatus>,
     pub zones: BTreeMap<String, Vec<usize>>,
+    pub slow: Vec<usize>,
     pub unspread_shards: Vec<usize>,
 }
 

@@ -74,6 +74,9 @@ enum Fault {
     DamageTail,
     /// Every node of a zone loses power, or is cut off from the other zones.
     LoseZone,
+    LosePackets,
+    /// A node is paused again and again.
+    Stutter,
 }
 
 const GENTLE: [Fault; 10] = {
@@ -155,6 +158,9 @@ enum Cure {
     Boot(Vec<Host>),
     Mend(Vec<(Host, Host)>),
     Hasten(Host),
+    StopLosses(Host),
+    /// The next pause of a stutter, until then.
+    Pause(Host, Time),
     HealDisk(Host),
     ReturnDisk(Host),
     HealStore,
@@ -196,7 +202,8 @@ impl Nemesis {
             faults.extend((env.shape.weather == Weather::Storm).then_some(Fault::DamageTail));
         }
         if env.shape.weather == Weather::Storm && !env.shape.zones.is_empty() {
-            faults.extend([Fault::LoseZone; 4]);
+            faults
+                .extend([[Fault::LoseZone, Fault::LosePackets, Fault::Stutter]; 3].as_flattened());
         }
         let (always, share) = (env.dice.any(faults.clone()), env.dice.pick(&[0.15, 0.4, 1.0]));
         faults.retain(|&fault| Some(fault) == always || env.dice.chance(share));
@@ -361,6 +368,17 @@ impl Nemesis {
             Fault::PauseNode => pause_node(world, host, until),
             Fault::PowerLoss => return Some(lose_power(world, host)),
             Fault::Blackout => return Some(power_off(world, 0..world.env.nodes)),
+            Fault::LosePackets => {
+                env.network.losses.insert(host, env.dice.pick(&[0.1, 0.4]));
+                return Some(Cure::StopLosses(host));
+            }
+            Fault::Stutter => {
+                let pause = env.dice.millis(100..1000);
+                let starts = (0..).map(|nth| env.now + 2 * pause * nth);
+                for at in starts.take_while(|&at| at < until) {
+                    self.schedule(at, Cure::Pause(host, until.min(at + pause)));
+                }
+            }
             Fault::LoseZone if env.dice.chance(0.5) => {
                 return Some(Cure::Mend(cut_off_zone(env, host)));
             }
@@ -548,7 +566,7 @@ fn kill_many_workers(world: &mut World) {
     }
 }
 
-fn pause_node(world: &mut World, host: Host, until: Time) {
+pub fn pause_node(world: &mut World, host: Host, until: Time) {
     let on_host = world.processes().filter(|process| process.me.host == host);
     let pids: Vec<_> = on_host.map(|process| process.me.pid).collect();
     pids.into_iter().for_each(|pid| world.pause(pid, until));
@@ -671,6 +689,8 @@ fn apply(world: &mut World, cure: Cure, own_disk: &mut Option<DiskImage>) {
             }
         }
         Cure::Hasten(host) => drop(env.network.delays.remove(&host)),
+        Cure::StopLosses(host) => drop(env.network.losses.remove(&host)),
+        Cure::Pause(host, until) => pause_node(world, host, until),
         Cure::HealDisk(host) => env.machines[host].disk.heal(),
         Cure::ReturnDisk(host) => {
             let cure = power_off(world, host..host + 1);

@@ -17,6 +17,9 @@ use super::dice::Dice;
 
 /// What the real sockets are set to.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+/// It doubles with each loss of the same packet.
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
+const MAX_RETRANSMISSIONS: u32 = 3;
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A machine. Nodes come first, then the clients' machines.
@@ -97,6 +100,8 @@ pub struct Network {
     pub delays: BTreeMap<Host, Duration>,
     /// What is added to every packet from the first host to the second.
     pub lags: BTreeMap<(Host, Host), Duration>,
+    /// The share of the packets that a host loses, of those that it sends to another.
+    pub losses: BTreeMap<Host, f64>,
     /// The second host has been given the address that the first one had.
     pub readdressed: BTreeMap<Host, Host>,
     max_latency_us: u64,
@@ -300,6 +305,10 @@ impl Network {
         let mut due = sent_at + dice.micros(20..self.max_latency_us);
         let path = (self.ends[socket.0].host, self.ends[socket.peer().0].host);
         due = due + self.lags.get(&path).copied().unwrap_or_default();
+        if let Some(&share) = self.losses.get(&path.0).filter(|_| path.0 != path.1) {
+            let lost = (0..MAX_RETRANSMISSIONS).take_while(|_| dice.chance(share)).count();
+            due = due + RETRANSMIT_AFTER * ((1 << lost) - 1);
+        }
         for end in [socket, socket.peer()] {
             if let Some(&most) = self.delays.get(&self.ends[end.0].host) {
                 due = due + most * dice.within(1..17) as u32 / 16;

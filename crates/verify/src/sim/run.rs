@@ -74,7 +74,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         && shape.coordinators > 1
         && shape.settings.copies > 1;
     shape.extras.has_chains = campaign.has_chains;
-    if seed % ZONES_EVERY == 4 && shape.settings.copies > 1 {
+    if seed % ZONES_EVERY == 3 && shape.settings.copies > 1 {
         shape.zones = &[0, 1, 2];
     }
     let world = &mut World::new(Env::new(shape, dice));

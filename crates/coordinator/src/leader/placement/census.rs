@@ -35,8 +35,8 @@ pub(super) struct Tally {
     pub is_unreachable: bool,
     /// Its disk has lately failed a copy, and no drain has to make do with it.
     pub is_shunned: bool,
-    /// A slow link has lately cost it its shards, and some other node can take shards.
-    pub is_doubted: bool,
+    /// It has lately been [sick](crate::leader::sickness), and some other node can take shards.
+    pub is_sick: bool,
     /// With one copy, a shard of its own has not loaded. If its disk is the wrong one, whatever
     /// moved there would be gone once its own was put back.
     pub may_have_wrong_disk: bool,
@@ -114,9 +114,9 @@ impl Census {
                 census.of(node).is_shunned = ailments.is_shunned(now, node);
             }
         }
-        if census.takers().any(|(node, _)| !cx.roster.is_doubted(now, node)) {
+        if census.takers().any(|(node, _)| !cx.sickness.is_out(now, node)) {
             for &node in layout.nodes.keys() {
-                census.of(node).is_doubted = cx.roster.is_doubted(now, node);
+                census.of(node).is_sick = cx.sickness.is_out(now, node);
             }
         }
         for (&shard, &to) in &moves.planned {
@@ -129,7 +129,7 @@ impl Census {
     /// How many of these nodes shards may move to. One that is only briefly away counts.
     pub fn count_takers(&self, nodes: impl Iterator<Item = NodeId>) -> usize {
         let is_taker =
-            |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned && !it.is_doubted;
+            |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned && !it.is_sick;
         nodes.filter(|&node| is_taker(self.get(node))).count()
     }
 
@@ -158,6 +158,6 @@ impl Census {
 
     /// Those of them that are given shards which need not go to any node in particular.
     pub fn trusted_takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
-        self.takers().filter(|(_, tally)| !tally.is_doubted)
+        self.takers().filter(|(_, tally)| !tally.is_sick)
     }
 }

@@ -71,7 +71,7 @@ impl CopyPlacer {
             });
             let owner = moves.target_of(shard).unwrap_or(placement.owner);
             let cost = |&(node, it): &(NodeId, Tally)| {
-                (it.is_shunned, Misfit::of(cx, node, owner, &staying), it.kept())
+                (it.is_shunned, Misfit::of(cx, census, node, owner, &staying), it.kept())
             };
             if cx.roster.is_up(now, &cx.view.layout, cx.view.layout.owner(shard))
                 && let Some((node, _)) = others.min_by_key(cost)
@@ -120,7 +120,11 @@ impl CopyPlacer {
             };
             let urgency = |&node: &NodeId| {
                 let tally = census.get(node);
-                (!stays(&&node), Misfit::of(cx, node, placement.owner, staying), tally.kept())
+                (
+                    !stays(&&node),
+                    Misfit::of(cx, census, node, placement.owner, staying),
+                    tally.kept(),
+                )
             };
             // Of those that are staying only the worst is let go, once the rest hold everything.
             let others = staying.iter().copied().filter(|&node| node != placement.owner);

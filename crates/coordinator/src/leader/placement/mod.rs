@@ -65,7 +65,8 @@ impl Attempt {
     fn best_of(&self, nodes: impl Iterator<Item = NodeId>, census: &Census) -> Option<NodeId> {
         nodes.min_by_key(|node| {
             let tally = census.get(*node);
-            (self.tried.contains(node), tally.is_going, !self.holders.contains(node), tally.owned)
+            let is_behind = !self.holders.contains(node);
+            (self.tried.contains(node), tally.is_going, is_behind, tally.is_sick, tally.owned)
         })
     }
 }
@@ -269,7 +270,12 @@ impl Placer {
         let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
         let is_up = roster.is_up(now, layout, worker);
         let has_sat_out = roster.has_sat_out(now, worker, 1);
-        if stage == Some(&Stage::Loaded) && is_up && has_sat_out {
+        // A sick machine gets the shard only if the others have been tried.
+        let is_last_resort = census.get(worker.node).is_sick
+            && self.attempts.get(&shard).is_none_or(|attempt| attempt.tried.is_empty())
+            && cx.view.settings.copies > 1
+            && cx.has_well_copy(now, shard);
+        if stage == Some(&Stage::Loaded) && is_up && has_sat_out && !is_last_resort {
             // Until the fence, an owner that was given up on may still answer reads under its lease.
             let frontier = &cx.view.frontier;
             if frontier.fenced < frontier.worldline && !planted("serve before the fence") {
@@ -297,7 +303,7 @@ impl Placer {
         let is_hopeless = matches!(stage, Some(Stage::Unloadable(_)))
             || roster.is_lost(now, worker)
             || attempt.restarts > MAX_LOAD_RESTARTS;
-        if !(is_hopeless || is_stopping || is_slow || !has_sat_out) {
+        if !(is_hopeless || is_stopping || is_slow || !has_sat_out || is_last_resort) {
             return;
         }
         let is_candidate = |node: &NodeId| {

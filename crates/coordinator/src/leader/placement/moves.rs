@@ -1,5 +1,5 @@
 //! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
-//! even the nodes out, or to get away from a bad disk.
+//! even the nodes out, or to get away from a bad disk or a sick machine.
 //!
 //! The new owner is first made a copy, and *preloads* a committed position from that while the old
 //! one still serves. The old one then stops, waits until all that it ran is committed and held by
@@ -63,7 +63,10 @@ impl Moves {
             let must_empty = |node: NodeId| is_draining(node) || census.get(node).is_unreachable;
             let has_surplus = |node: NodeId| {
                 let tally = census.get(node);
-                (may_even_out && tally.is_willing && tally.owned > emptiest.owned + 1)
+                (may_even_out
+                    && tally.is_willing
+                    && !tally.is_sick
+                    && tally.owned > emptiest.owned + 1)
                     || (tally.owned > 0 && (must_empty(node) || avoided.contains(&&node)))
             };
             if !layout.nodes.keys().any(|&node| has_surplus(node)) {
@@ -124,7 +127,11 @@ impl Moves {
             return self.plan_escape(cx, ailments, shard, census);
         };
         let target = census.get(to);
-        if !target.is_willing || target.is_shunned || target.may_have_wrong_disk {
+        if !target.is_willing
+            || target.is_shunned
+            || target.may_have_wrong_disk
+            || (target.is_sick && !ailments.is_condemned(shard, placement.owner))
+        {
             self.planned.remove(&shard);
         } else if !placement.copies.contains(&to) {
             cx.update(shard, |placement| placement.copies.push(to));
@@ -162,7 +169,8 @@ impl Moves {
     }
 
     /// An owner's own copy cannot be removed. So once a condemned one has its replacement, the
-    /// shard moves to one of the others.
+    /// shard moves to one of the others. So it does at once from a sick machine, which would be slow to
+    /// fill a new copy.
     fn plan_escape(
         &mut self,
         cx: &Context,
@@ -171,6 +179,22 @@ impl Moves {
         census: &mut Census,
     ) {
         let placement = cx.placement(shard);
+        if census.get(placement.owner).is_sick && cx.view.settings.copies > 1 {
+            let is_sound = |&node: &NodeId| {
+                let (tally, is_retiring) = (census.get(node), placement.retiring == Some(node));
+                tally.is_taker()
+                    && !tally.is_sick
+                    && !is_retiring
+                    && !ailments.is_condemned(shard, node)
+            };
+            let sound = placement.copies.iter().copied().filter(is_sound);
+            if let Some(to) = sound.min_by_key(|&node| census.get(node).owned) {
+                reached("coordinator: moves a shard off a sick machine");
+                census.transfer(placement.owner, to);
+                self.planned.insert(shard, to);
+                return;
+            }
+        }
         if !ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
             return;
         }

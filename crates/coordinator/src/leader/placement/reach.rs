@@ -5,7 +5,7 @@
 //! One node's word may be its own machine's fault. If it names several nodes, that only shows in the
 //! status. If it goes on naming just one, the fault lies between the two, and the one named is *avoided*:
 //! its shards are moved away too. Such a cut has two ends, so two nodes may be avoided, and never more.
-//! The word of a node whose own link has lately cost it its shards avoids nobody.
+//! The word of a node that is sick itself avoids nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -86,7 +86,7 @@ impl Complaints {
         }
         for (from, node) in lasting {
             if named[&from].len() == 1
-                && !cx.roster.is_doubted(now, from)
+                && !cx.sickness.is_out(now, from)
                 && !self.is_avoided(node)
                 && self.avoided.len() < MAX_AVOIDED
                 && self.have_room(cx, ailments, moves, now, Some(node), Margin::Wide) == Some(true)

@@ -1,4 +1,4 @@
-//! Moving copies that are sound but badly placed: in the zone of another, outside their owner's
+//! Moving copies that are sound but badly placed: in the zone of another, on a sick machine, outside their owner's
 //! [group](crate::domains), or on a node that keeps far more than its share.
 //!
 //! This only adds the better copy, to one shard of each owner at a time. Once that holds everything,
@@ -27,15 +27,23 @@ const TOLERATED_SHARE: usize = 16;
 pub(super) struct Misfit {
     /// How many of the shard's other copies are in its zone.
     in_same_zone: usize,
+    is_sick: bool,
     is_outside_group: bool,
 }
 
 impl Misfit {
     /// Of a copy on `node`, beside those of `copies` that are on other nodes.
-    pub fn of(cx: &Context, node: NodeId, owner: NodeId, copies: &[NodeId]) -> Misfit {
+    pub fn of(
+        cx: &Context,
+        census: &Census,
+        node: NodeId,
+        owner: NodeId,
+        copies: &[NodeId],
+    ) -> Misfit {
         let near = copies.iter().filter(|&&it| it != node && cx.domains.share_a_zone(it, node));
         Misfit {
             in_same_zone: if planted("place copies in any zone") { 0 } else { near.count() },
+            is_sick: census.get(node).is_sick,
             is_outside_group: !cx.domains.share_a_group(node, owner),
         }
     }
@@ -70,6 +78,7 @@ impl Spread {
                 && migration_target.is_none()
                 && moves.target_of(shard).is_none()
                 && !census.get(*owner).has_extra_copy
+                && !census.get(*owner).is_sick
                 && copies.iter().all(is_sound);
             if !is_at_rest || cx.allowance.is_spent() {
                 continue;
@@ -112,8 +121,9 @@ fn better_place(
     let &Placement { owner, ref copies, .. } = cx.placement(shard);
     let replace = |&old: &NodeId| {
         let rest: Copies = copies.iter().copied().filter(|&it| it != old).collect();
-        let cost = |node| (Misfit::of(cx, node, owner, &rest), census.get(node).kept(), node);
-        let others = nodes.clone().filter(|it| !copies.contains(it) && !census.get(*it).is_doubted);
+        let cost =
+            |node| (Misfit::of(cx, census, node, owner, &rest), census.get(node).kept(), node);
+        let others = nodes.clone().filter(|it| !copies.contains(it) && !census.get(*it).is_sick);
         let ((misfit, kept, _), best) = (cost(old), others.map(cost).min()?);
         let is_emptier = may_even_out && kept > best.1 + TOLERATED_COPIES + kept / TOLERATED_SHARE;
         (best.0 < misfit || (best.0 == misfit && is_emptier)).then_some(best)

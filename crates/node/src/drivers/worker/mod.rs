@@ -84,7 +84,8 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (mut disk, on_disk) = dir.survey()?;
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
     (disk.state, disk.was_turned_away) = (marks.disk(), options.was_turned_away);
-    let heartbeats = Heartbeats::new(worker, &coordinators, &relays, options.lease);
+    let heartbeats = Heartbeats::new(worker, &coordinators, &relays, options.lease)
+        .timing_from(options.advertise.ip());
     spawn_heartbeats(heartbeats, options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
     let config = WorkerConfig {

@@ -47,7 +47,13 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         draining: Vec::new(),
         last_witnesses: Vec::new(),
         workers: workers
-            .map(|worker| WorkerStatus { worker, member, is_up: !is_down(worker.node), zone: None })
+            .map(|worker| WorkerStatus {
+                worker,
+                member,
+                is_up: !is_down(worker.node),
+                zone: None,
+                out_for: None,
+            })
             .collect(),
         shards: ShardId::all(SHARDS).map(shard).collect(),
         readings: Default::default(),

@@ -1,10 +1,11 @@
-//! Faults of several machines at once.
+//! Faults of several machines at once, and of one that stays sick.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use rustix::process::Signal;
 
 use super::{Injector, STEADY};
 use crate::chaos::cluster::{HEAL_TIMEOUT, Status, node_ip};
@@ -46,6 +47,34 @@ impl Injector<'_> {
         let rollbacks = self.cluster.wait_until_healthy(STEADY)?.worldline - worldline;
         let objection = || format!("`{what}` caused {rollbacks} rollbacks");
         self.cluster.objections.extend((rollbacks > 1).then(objection));
+        Ok(())
+    }
+
+    /// Pauses a node again and again, until it has been named and emptied.
+    pub(super) fn keep_pausing(&mut self) -> Result<()> {
+        let Status { worldline, slow, .. } = self.cluster.wait_until_healthy(STEADY)?;
+        // Only a third of the nodes are kept out at once. Without etcd, node 0 has the only coordinator.
+        let node =
+            slow.first().copied().unwrap_or(self.rng.random_range(1..self.cluster.shape.nodes));
+        let what = format!("keep pausing node {node}");
+        self.outage(true, |this| {
+            this.fault(what.clone(), true, |this| {
+                host::persist(HEAL_TIMEOUT, || {
+                    let pids = this.cluster.pids_on(node);
+                    host::signal(&pids, Signal::STOP);
+                    this.sleep(200..1000);
+                    host::signal(&pids, Signal::CONT);
+                    this.sleep(500..1500);
+                    let status = this.cluster.status()?;
+                    let is_out = status.slow.contains(&node) && status.is_served_without(&[node]);
+                    ensure!(is_out, "node {node} was not named and emptied: {:?}", status.problems);
+                    Ok(())
+                })
+            })
+        })?;
+        let rollbacks = self.cluster.wait_until_healthy(STEADY)?.worldline - worldline;
+        let objection = || format!("`{what}` caused {rollbacks} rollbacks");
+        self.cluster.objections.extend((rollbacks > 2).then(objection));
         Ok(())
     }
 

@@ -83,6 +83,8 @@ pub enum FaultKind {
     LoseMachine,
     /// A zone loses power or is cut off, until the others serve every shard. One rollback at most
     LoseZone,
+    /// A node keeps pausing until it is named and has lost its shards. Two rollbacks at most. Only with zones
+    SickMachine,
     /// A node comes back with an empty disk
     Wipe,
     /// Every node does, each as soon as the cluster says that it is healthy
@@ -115,6 +117,7 @@ impl FaultKind {
             LoseMachine | Wipe | WipeInTurn | Stale | Damage => shape.copies > 1,
             Drain | CrashInDrain => shape.nodes > shape.copies,
             LoseZone => shape.copies > 1 && shape.zones >= Some(3) && cluster.firewall.is_some(),
+            SickMachine => shape.copies > 1 && shape.zones.is_some(),
             SwapDisks => shape.nodes > 1,
             Etcd | Quorum => shape.etcd,
             _ => true,
@@ -198,6 +201,7 @@ impl Injector<'_> {
             FaultKind::CrashInDrain => return self.drain(node, true),
             FaultKind::LoseMachine => return self.lose_machine(),
             FaultKind::LoseZone => return self.lose_zone(),
+            FaultKind::SickMachine => return self.keep_pausing(),
             FaultKind::Wipe | FaultKind::Stale | FaultKind::Damage => {
                 return self.ruin_disk(node, kind);
             }

@@ -27,7 +27,7 @@ impl SupervisorProcess {
 impl Program for SupervisorProcess {
     fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
         let events = self.wires.events(self.heartbeats.links(), inbox);
-        events.iter().for_each(|event| self.heartbeats.handle_event(event));
+        events.iter().for_each(|event| self.heartbeats.handle_event(env.clock(me).time, event));
         self.heartbeats.tick(env.clock(me).time);
         self.wires.flush(self.heartbeats.links(), env, me);
         env.true_time(me, Some(self.heartbeats.next_deadline()))

@@ -91,7 +91,8 @@ impl WorkerProcess {
                 &config.coordinators,
                 &config.relays,
                 env.shape.settings.lease,
-            ),
+            )
+            .timing_from(address.ip()),
             heartbeat_wires: Wires::default(),
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             bytes_read: 0,
@@ -128,7 +129,7 @@ impl WorkerProcess {
         let (heartbeats, wires) = (&mut self.heartbeats, &mut self.heartbeat_wires);
         let own: Vec<_> = self.unread.extract_if(.., |(socket, _)| wires.has(*socket)).collect();
         let events = wires.events(heartbeats.links(), own.into_iter());
-        events.iter().for_each(|event| heartbeats.handle_event(event));
+        events.iter().for_each(|event| heartbeats.handle_event(env.clock(me).time, event));
         heartbeats.tick(env.clock(me).time);
         wires.flush(heartbeats.links(), env, me);
         env.true_time(me, Some(heartbeats.next_deadline()))

@@ -134,9 +134,26 @@ fn a_machine_too_slow_for_a_lease_loses_its_shards_once() {
             let mut owners = status(world).shards.iter().map(|shard| shard.placement.owner);
             assert!(owners.all(|owner| usize::from(owner.0) != slow), "seed {seed}");
         }
-        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        assert!(status(world).worldline <= WorldLine(2), "seed {seed}");
         heal_and_finish(world);
     }
+}
+
+/// A third of the nodes are kept out already, so this one's shards are not moved for its being slow.
+#[test]
+fn a_machine_too_slow_for_a_lease_loses_its_shards_in_a_rollback_if_they_are_not_moved() {
+    let world = &mut four_nodes(0);
+    allow_rollbacks(world);
+    let first = others(3).find(|&host| host != leader(world)).unwrap();
+    slow_down(world, first, 60);
+    play(world, 5000);
+    world.env.network.lags.clear();
+    assert_eq!(status(world).worldline, WorldLine(1));
+    slow_down(world, 3, 280);
+    play(world, 12_000);
+    assert!(does_all_commit(world) && !owners(world).contains(&NodeId(3)));
+    assert_eq!(status(world).worldline, WorldLine(2));
+    heal_and_finish(world);
 }
 
 #[test]
@@ -365,7 +382,7 @@ fn a_machine_too_slow_for_a_lease_loses_its_shards_in_a_cluster_with_relays() {
             assert!(!owners(world).contains(&NodeId(slow as u16)), "seed {seed}");
             assert!(does_all_commit(world), "seed {seed}: {:?}", problems(world));
         }
-        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        assert!(status(world).worldline <= WorldLine(2), "seed {seed}");
         heal_and_finish(world);
     }
 }
@@ -414,7 +431,8 @@ fn machines_that_are_slow_together_cost_one_rollback_in_a_cluster_with_relays() 
         allow_rollbacks(world);
         lag(world, &[5, 6], &[0, 1, 2, 3, 4], 300);
         assert_eq!(takeovers(|| play(world, 60_000)), 0, "seed {seed}");
-        assert_eq!(status(world).worldline, WorldLine(2), "seed {seed}");
+        assert!(owners(world).iter().all(|owner| owner.0 < 5), "seed {seed}");
+        assert!(status(world).worldline <= WorldLine(2), "seed {seed}");
     }
 }
 

@@ -7,7 +7,7 @@ use tidemark_dpr::{NodeId, WorldLine, probe};
 use tidemark_proto::{Phase, ShardStatus};
 
 use super::long_jobs::guards_against;
-use super::{allow_rollbacks, cluster_with, play, status};
+use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::FIRST_WORKER_PORT;
 use crate::sim::nemesis::cut_off_zone;
 use crate::sim::network::Host;
@@ -49,7 +49,7 @@ pub(super) fn within(
 }
 
 /// Some seed must show the bug, and the story must pass without it on every seed up to that one.
-fn guards_in_some_seed(bug: &'static str, story: impl Fn(u64) -> Outcome) {
+pub(super) fn guards_in_some_seed(bug: &'static str, story: impl Fn(u64) -> Outcome) {
     let is_caught = |&seed: &u64| probe::observe(Some(bug), || story(seed)).0.is_err();
     let telling = (0..30).find(|seed| !cfg!(debug_assertions) || is_caught(seed));
     (0..=telling.expect("it goes unnoticed")).try_for_each(story).unwrap();
@@ -114,7 +114,7 @@ fn a_zone_that_is_lost_or_cut_off_costs_one_rollback_and_gets_its_copies_back() 
     }
 }
 
-/// A flush waits for the second machine too, so only a seed whose traffic is dense can show the bug.
+/// The second machine closes its links as it dies. Otherwise a flush would wait for it.
 #[test]
 fn machines_that_go_silent_a_moment_apart_cost_one_rollback() {
     let story = |seed| {
@@ -124,14 +124,13 @@ fn machines_that_go_silent_a_moment_apart_cost_one_rollback() {
             shape.retune = |_| Default::default();
         });
         allow_rollbacks(world);
-        for host in world.env.zone_around(1) {
-            world.power_off(host);
-            play(world, 200);
-        }
+        world.power_off(1);
+        play(world, 200);
+        world.kill(worker_on(world, 4), false, Duration::from_secs(12));
         outlast_one_rollback(world)?;
         mend_and_finish(world)
     };
-    guards_in_some_seed("fail one machine at a time", story);
+    guards_against("fail one machine at a time", story);
 }
 
 /// The second time, the witnesses are those that were chosen while the zone was away.

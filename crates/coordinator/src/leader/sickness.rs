@@ -1,0 +1,157 @@
+//! Machines that are alive but *sick*: they keep pausing, lose packets, or answer slowly.
+//!
+//! Each worker's heartbeat adds up how long it has waited for answers in the last sixteen leases. A
+//! machine is sick once that *lateness* is over two leases, and four times the median machine's. So a
+//! cluster that is slow everywhere blames nobody. It is also sick once it has twice cost a rollback by
+//! its silence and come back, or once by a link too slow for a lease.
+//!
+//! Its shards then move to their other copies, with no rollback unless that takes too long. It *stays
+//! out* until it has been well for a time that doubles with each relapse. It keeps any shard or copy that
+//! no other node can take. Only the leader knows any of this, and a new one finds it out again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Incarnation, NodeId, Time};
+use tidemark_proto::{View, WorkerId};
+
+// In leases, which are the cluster's measure of how long a healthy machine may be held up.
+/// One lapse counts for a lease at most, so this takes three.
+const SICK_ABOVE: u32 = 2;
+const REPORT_LASTS: u32 = 3;
+/// How long its shards get to move while it stays sick.
+const EVICT_AFTER: u32 = 10;
+const FIRST_STAY: u32 = 50;
+/// How long a silence or a stay is held against it.
+const REMEMBERED: u32 = 1000;
+
+const TIMES_THE_MEDIAN: u32 = 4;
+const MAX_DOUBLINGS: u32 = 6;
+/// The rest must carry the load of those that are out.
+const NODES_FOR_EACH_OUT: usize = 3;
+
+struct Stay {
+    began: Time,
+    until: Time,
+    doublings: u32,
+    /// Whether it has cost a rollback. No stay evicts twice.
+    has_failed: bool,
+}
+
+pub(super) struct Sickness {
+    lease: Duration,
+    /// Of the workers that have any to speak of, with when they said so.
+    lateness: BTreeMap<WorkerId, (Time, Duration)>,
+    /// The nodes that were sick at the last review.
+    sick: Vec<NodeId>,
+    stays: BTreeMap<NodeId, Stay>,
+    /// When each node last cost a rollback by its silence, and the run of its supervisor.
+    silences: BTreeMap<NodeId, (Time, Incarnation)>,
+}
+
+impl Sickness {
+    pub fn new(lease: Duration) -> Sickness {
+        let (lateness, sick, stays, silences) = Default::default();
+        Sickness { lease, lateness, sick, stays, silences }
+    }
+
+    pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Duration) {
+        self.lateness.insert(worker, (now, lateness));
+    }
+
+    pub fn review(&mut self, now: Time, view: &View) {
+        let lease = self.lease;
+        self.lateness.retain(|_, (at, _)| now - *at < lease * REPORT_LASTS);
+        self.stays.retain(|_, stay| now - stay.until < lease * REMEMBERED);
+        self.sick.clear();
+        if self.lateness.is_empty() {
+            return;
+        }
+        let of_worker = |worker| self.lateness.get(&worker).map_or(Duration::ZERO, |it| it.1);
+        let of_node = |node, workers: usize| {
+            median((0..workers as u16).map(|index| of_worker(WorkerId { node, index })))
+        };
+        let nodes = view.layout.nodes.iter().filter(|(_, it)| !it.is_draining);
+        let all: Vec<_> = nodes.map(|(&id, it)| (id, of_node(id, it.workers.len()))).collect();
+        let usual = median(all.iter().map(|&(_, lateness)| lateness));
+        let usual = if planted("judge a machine alone") { Duration::ZERO } else { usual };
+        for (node, lateness) in all.into_iter().filter(|it| it.1 > usual * TIMES_THE_MEDIAN) {
+            let is_sick = lateness > lease * SICK_ABOVE && !planted("overlook a slow machine");
+            self.sick.extend(is_sick.then_some(node));
+            // Any lapse at all keeps it out.
+            if self.is_out(now, node) && !planted("let a sick machine back")
+                || (is_sick && !self.is_out(now, node) && self.has_room(now, view))
+            {
+                self.keep_out(now, node);
+            }
+        }
+    }
+
+    /// Notes that the node has cost a rollback by its silence, in this `run` of its supervisor.
+    pub fn note_silence(&mut self, now: Time, view: &View, node: NodeId, run: Incarnation) {
+        let last = self.silences.insert(node, (now, run));
+        let is_second = last.is_some_and(|(at, last_run)| {
+            last_run == run && at < now && now - at < self.lease * REMEMBERED
+        });
+        if is_second && self.has_room(now, view) && !planted("forget a silence") {
+            self.note_eviction(now, node);
+        }
+    }
+
+    /// Notes that the node has cost a rollback by being slow.
+    pub fn note_eviction(&mut self, now: Time, node: NodeId) {
+        self.keep_out(now, node).has_failed = true;
+    }
+
+    fn has_room(&self, now: Time, view: &View) -> bool {
+        let nodes = view.layout.nodes.values().filter(|it| !it.is_draining).count();
+        self.stays.values().filter(|stay| now < stay.until).count() < nodes / NODES_FOR_EACH_OUT
+    }
+
+    fn keep_out(&mut self, now: Time, node: NodeId) -> &mut Stay {
+        if !self.is_out(now, node) {
+            reached("coordinator: finds a machine sick");
+            tracing::warn!(
+                "node {node} is slow or keeps pausing, so other nodes will take its shards"
+            );
+            let doublings =
+                self.stays.get(&node).map_or(0, |it| MAX_DOUBLINGS.min(it.doublings + 1));
+            self.stays.insert(node, Stay { began: now, until: now, doublings, has_failed: false });
+        }
+        let stay = self.stays.get_mut(&node).expect("it is out");
+        stay.until = now + self.lease * (FIRST_STAY << stay.doublings);
+        stay
+    }
+
+    pub fn is_out(&self, now: Time, node: NodeId) -> bool {
+        self.out_for(now, node).is_some()
+    }
+
+    /// How much longer it stays out, if it is well from now on.
+    pub fn out_for(&self, now: Time, node: NodeId) -> Option<Duration> {
+        self.stays.get(&node).filter(|stay| now < stay.until).map(|stay| stay.until - now)
+    }
+
+    /// Whether it is out, and has been late just now.
+    pub fn is_sick(&self, now: Time, node: NodeId) -> bool {
+        self.sick.contains(&node) && self.is_out(now, node)
+    }
+
+    /// Whether the shards that it still has are worth a rollback.
+    pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
+        self.is_sick(now, node)
+            && !planted("wait for a sick machine's moves")
+            && self
+                .stays
+                .get(&node)
+                .is_some_and(|stay| !stay.has_failed && now - stay.began > self.lease * EVICT_AFTER)
+    }
+}
+
+/// The higher, if two are in the middle.
+fn median(values: impl Iterator<Item = Duration>) -> Duration {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or_default()
+}

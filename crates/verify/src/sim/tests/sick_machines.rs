@@ -1,0 +1,179 @@
+//! A machine that keeps pausing, loses packets or answers slowly, and clusters that are only busy.
+
+use std::time::Duration;
+
+use tidemark_dpr::{NodeId, WorldLine};
+use tidemark_node::OnCrash;
+
+use super::bad_links::leader;
+use super::long_jobs::guards_against;
+use super::zones::within;
+use super::{allow_rollbacks, cluster_with, play, status, worker_on};
+use crate::sim::nemesis::pause_node;
+use crate::sim::network::Host;
+use crate::sim::run::finish;
+use crate::sim::world::World;
+
+type Outcome = Result<(), String>;
+
+const NODES: usize = 6;
+const SICK: Host = 4;
+
+fn six_nodes(seed: u64) -> World {
+    cluster_with(seed, NODES, 2, 3, |shape| {
+        (shape.settings.shards, shape.roaming, shape.max_think_us) = (12, 12, 1_000_000);
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+        shape.is_large = seed % 3 == 1;
+        shape.on_crash = if seed % 3 == 2 { OnCrash::Recover } else { OnCrash::Rollback };
+        shape.evict_stalled_after = Some(Duration::from_secs(4));
+        shape.retune = |_| Default::default();
+    })
+}
+
+fn is_named(world: &World, host: Host) -> bool {
+    status(world).workers[host].out_for.is_some()
+}
+
+fn owns_any(world: &World, host: Host) -> bool {
+    status(world).shards.iter().any(|it| it.placement.owner == NodeId(host as u16))
+}
+
+fn is_out(world: &World, host: Host) -> bool {
+    is_named(world, host) && !owns_any(world, host)
+}
+
+fn ensure(is_so: bool, otherwise: &str) -> Outcome {
+    is_so.then_some(()).ok_or(otherwise.into())
+}
+
+fn pause_every(world: &mut World, host: Host, pause_ms: u64, period_ms: u64, times: u64) {
+    for _ in 0..times {
+        pause_node(world, host, world.env.now + Duration::from_millis(pause_ms));
+        play(world, period_ms);
+    }
+}
+
+fn delay(world: &mut World, host: Host, ms: u64) {
+    let paths = (0..NODES).filter(|&other| other != host).map(|other| (host, other));
+    world.env.network.lags.extend(paths.map(|path| (path, Duration::from_millis(ms))));
+}
+
+fn heal_and_finish(world: &mut World, most_rollbacks: u64) -> Outcome {
+    world.env.network.lags.clear();
+    world.env.network.losses.clear();
+    world.env.history.faults[0].ended = world.env.now;
+    let rollbacks = finish(world)?.rollbacks;
+    ensure(rollbacks <= most_rollbacks, &format!("there were {rollbacks} rollbacks"))
+}
+
+#[test]
+fn a_machine_that_keeps_pausing_is_out_within_ten_seconds_and_stays_out() {
+    guards_against("let a sick machine back", |seed| {
+        let world = &mut six_nodes(seed);
+        allow_rollbacks(world);
+        pause_every(world, SICK, 1200, 3000, 3);
+        for _ in 0..5 {
+            ensure(is_out(world, SICK), "it is not out")?;
+            pause_every(world, SICK, 1200, 8000, 1);
+        }
+        heal_and_finish(world, 2)
+    });
+}
+
+#[test]
+fn a_machine_that_pauses_seldom_costs_two_rollbacks() {
+    guards_against("forget a silence", |seed| {
+        let world = &mut six_nodes(seed);
+        allow_rollbacks(world);
+        pause_every(world, SICK, 1500, 11_000, 3);
+        heal_and_finish(world, 2)
+    });
+}
+
+#[test]
+fn a_machine_that_is_slow_or_pauses_briefly_is_emptied_with_no_rollback() {
+    guards_against("overlook a slow machine", |seed| {
+        let world = &mut six_nodes(seed);
+        pause_every(world, SICK, 330, 1000, 10);
+        ensure(is_out(world, SICK), "the one that pauses is not out")?;
+        delay(world, 3, 140);
+        within(world, 10_000, "the slow one is out", |world| is_out(world, 3))?;
+        heal_and_finish(world, 0)
+    });
+}
+
+#[test]
+fn a_machine_that_loses_packets_is_out_within_ten_seconds_even_if_it_leads() {
+    for seed in 0..6 {
+        let world = &mut six_nodes(seed);
+        allow_rollbacks(world);
+        let host = if seed < 3 { SICK } else { leader(world) };
+        world.env.network.losses.insert(host, 0.4);
+        let is_left = |world: &World| is_out(world, host) && leader(world) != host;
+        assert_eq!(within(world, 10_000, "it is out", is_left), Ok(()), "seed {seed}");
+        play(world, 10_000);
+        assert!(is_left(world), "seed {seed}");
+        assert_eq!(heal_and_finish(world, 2), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_sick_machine_whose_shards_cannot_move_loses_them_in_a_rollback() {
+    guards_against("wait for a sick machine's moves", |seed| {
+        let world = &mut six_nodes(seed);
+        allow_rollbacks(world);
+        // Its event loop is held up too, so it hands nothing over.
+        delay(world, SICK, 140);
+        for _ in 0..3 {
+            let worker = worker_on(world, SICK);
+            world.hold(worker, world.env.now + Duration::from_millis(3300));
+            play(world, 3290);
+        }
+        ensure(is_out(world, SICK), "it is not out")?;
+        heal_and_finish(world, 1)
+    });
+}
+
+#[test]
+fn a_machine_gets_its_shards_back_once_it_is_well_and_stays_out_longer_after_a_relapse() {
+    let world = &mut six_nodes(0);
+    let stays = [(); 2].map(|()| {
+        delay(world, SICK, 140);
+        within(world, 10_000, "it is out", |world| is_out(world, SICK)).unwrap();
+        world.env.network.lags.clear();
+        let healed = world.env.now;
+        within(world, 90_000, "it has shards again", |world| owns_any(world, SICK)).unwrap();
+        (world.env.now - healed).as_secs()
+    });
+    assert!((30..45).contains(&stays[0]) && (60..75).contains(&stays[1]), "{stays:?}");
+    heal_and_finish(world, 0).unwrap();
+}
+
+#[test]
+fn nobody_is_blamed_while_every_machine_is_starved() {
+    guards_against("judge a machine alone", |seed| {
+        let world = &mut six_nodes(seed);
+        for _ in 0..200 {
+            let (host, pause) = (world.env.dice.within(0..NODES), world.env.dice.millis(100..250));
+            pause_node(world, host, world.env.now + pause);
+            play(world, 60);
+            ensure(!(0..NODES).any(|host| is_named(world, host)), "a false alarm")?;
+        }
+        allow_rollbacks(world);
+        heal_and_finish(world, 2)
+    });
+}
+
+/// One worker's event loop is never free for long, as under a hot key or long scripts.
+#[test]
+fn a_machine_that_is_merely_full_is_not_blamed() {
+    let world = &mut six_nodes(0);
+    let worker = worker_on(world, SICK);
+    for _ in 0..2400 {
+        world.hold(worker, world.env.now + Duration::from_millis(240));
+        play(world, 250);
+        assert!(!(0..NODES).any(|host| is_named(world, host)));
+    }
+    assert_eq!(status(world).worldline, WorldLine(1));
+    heal_and_finish(world, 0).unwrap();
+}
