@@ -2,7 +2,8 @@
 
 use anyhow::{Context, ensure};
 use tidemark_dpr::NodeId;
-use tidemark_node::admin::Admin;
+use tidemark_node::admin::{Admin, runs};
+use tidemark_node::backup::{lost_shards, start_empty};
 use tidemark_proto::{Risk, Stage};
 
 use crate::confirm::confirm;
@@ -21,6 +22,8 @@ pub enum What {
         #[command(flatten)]
         options: Options,
     },
+    /// Start the shards that no copy can load with no keys. `restore --shards` gives them a backup's
+    LostShards(Options),
 }
 
 #[derive(clap::Args)]
@@ -51,23 +54,51 @@ No other disk will know of those writes. If that machine is then started from a 
 they are lost, and reads give the old values with no error.
 ";
 
+const NOT_OFFERED: &str = "there is nothing to accept until `tidemark status` names this command";
+
+/// What follows when some shards lose their latest writes, and the others do not.
+pub const SHARDS_GO_BACK: &str = "\
+The other shards keep all that they have. So the cluster breaks these promises:
+  - Committed writes to these shards are lost, though clients were told that they were committed.
+  - Sessions keep later operations on other shards, so they no longer have a prefix. None is told: reads give no error.
+  - Chains and trades that touched these shards keep only their other steps. Those that began on them and were unfinished
+    are never finished or paid back.
+  - A write to these shards that is sent again with RETRY runs again, since its receipt is gone.
+  - Files of these shards that turn up later cannot be put back. Copy any that are left first, since they will be deleted.
+";
+
 pub fn run(what: What) -> anyhow::Result<()> {
     match what {
         What::NoEtcd(options) => accept(Risk::NoEtcd, &options),
         What::OneWitness(options) => accept(Risk::OneWitness, &options),
         What::Disk { node, options } => accept(Risk::OldDisk(NodeId(node)), &options),
+        What::LostShards(options) => accept_lost_shards(&options),
     }
 }
 
+fn accept_lost_shards(options: &Options) -> anyhow::Result<()> {
+    let cluster = options.target.cluster()?;
+    let lost = lost_shards(&Admin::new(&cluster).status().context(NOT_OFFERED)?);
+    ensure!(!lost.is_empty(), NOT_OFFERED);
+    let names = runs(&lost);
+    println!("Shards {names} will start again with no keys.\n\n{SHARDS_GO_BACK}");
+    println!("If you have a backup, run `tidemark restore BACKUP --shards {names}` instead.\n");
+    if !options.yes {
+        confirm("accept")?;
+    }
+    start_empty(&cluster, &lost)?;
+    println!("Accepted. Shards {names} serve, and are empty.");
+    Ok(())
+}
+
 fn accept(risk: Risk, options: &Options) -> anyhow::Result<()> {
-    const NOT_OFFERED: &str =
-        "there is nothing to accept until `tidemark status` names this command";
     let admin = Admin::new(&options.target.cluster()?);
     ensure!(admin.is_offered(risk).context(NOT_OFFERED)?, NOT_OFFERED);
     let warning = match risk {
         Risk::NoEtcd => NO_ETCD,
         Risk::OneWitness => ONE_WITNESS,
         Risk::OldDisk(node) => &what_a_disk_loses(&admin, node)?,
+        Risk::LostShard(_) => SHARDS_GO_BACK,
     };
     println!("{warning}");
     if !options.yes {
@@ -99,7 +130,8 @@ fn what_a_disk_loses(admin: &Admin, node: NodeId) -> anyhow::Result<String> {
     if !lost.is_empty() {
         words += &format!(
             "  - Shards {lost:?} are lost, since it lacks some of their committed writes.\n    \
-             They stay out of service unless you copy their directories from the node's last disk.\n"
+             They stay out of service unless you copy their directories from the node's last disk,\n    \
+             or give them up, as `tidemark status` will then explain.\n"
         );
     }
     Ok(words

@@ -1,12 +1,17 @@
 //! `tidemark backup` and `tidemark restore`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
+use tidemark_dpr::ShardId;
+use tidemark_node::admin::runs;
 use tidemark_node::backup::{self, Manifest};
 
+use crate::accept::SHARDS_GO_BACK;
+use crate::confirm::confirm;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -16,6 +21,9 @@ pub struct BackupArgs {
     /// How much of its data each worker is asked for in a second, unless the writes outrun that
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     rate: ByteSize,
+    /// Leave out these shards, such as 3,8-11, so that the others are saved while they do not serve
+    #[arg(long, value_name = "SHARDS", value_parser = parse_shards)]
+    without: Option<Shards>,
     #[command(flatten)]
     target: Target,
 }
@@ -29,14 +37,40 @@ pub struct RestoreArgs {
     /// Only check that the backup is whole and would load. This needs no cluster
     #[arg(long)]
     check: bool,
+    /// Replace only these shards, such as 3,8-11, in a cluster that keeps its others
+    #[arg(long, value_name = "SHARDS", value_parser = parse_shards, conflicts_with = "check")]
+    shards: Option<Shards>,
+    // This lets a script replace shards. It is off because committed writes are lost. Use it only once
+    // you have read the warning (journal/262-a-lost-shard.md). No gain was measured.
+    /// With --shards, do not ask first
+    #[arg(long, requires = "shards")]
+    yes: bool,
     #[command(flatten)]
     target: Target,
+}
+
+/// Ascending, and each once.
+#[derive(Clone, Default)]
+struct Shards(Vec<ShardId>);
+
+fn parse_shards(text: &str) -> Result<Shards, &'static str> {
+    const HOW: &str = "give numbers and rising ranges, such as 3,8-11";
+    let mut shards = BTreeSet::new();
+    for run in text.split(',') {
+        let (first, last) = run.split_once('-').unwrap_or((run, run));
+        let [first, last] = [first, last].map(|it| it.trim().parse::<u16>().map_err(|_| HOW));
+        let run = Some(first?..=last?).filter(|run| !run.is_empty()).ok_or(HOW)?;
+        shards.extend(run.map(ShardId));
+    }
+    Ok(Shards(shards.into_iter().collect()))
 }
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     ensure!(args.rate.0 > 0, "a rate of 0 would never finish");
     let cluster = args.target.cluster()?;
-    let manifest = with_bar("copying", |show| backup::take(&cluster, &args.to, args.rate.0, show))?;
+    let Shards(left_out) = args.without.unwrap_or_default();
+    let manifest =
+        with_bar("copying", |show| backup::take(&cluster, &args.to, &left_out, args.rate.0, show))?;
     println!("{} holds {}", args.to.display(), describe(&manifest));
     Ok(())
 }
@@ -44,17 +78,39 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     if args.check {
         println!("{} is whole: {}", args.from.display(), describe(&Manifest::verify(&args.from)?));
-    } else {
-        let cluster = args.target.cluster()?;
-        let keys = with_bar("restoring", |show| backup::restore(&cluster, &args.from, show))?;
-        println!("restored {keys} keys, and all are committed");
+        return Ok(());
     }
+    let (cluster, manifest) = (args.target.cluster()?, Manifest::verify(&args.from)?);
+    let from = (&*args.from, &manifest);
+    let keys = if let Some(Shards(shards)) = &args.shards {
+        println!(
+            "Shards {} will lose their keys, and get those that they had at {}.\n\
+             The whole cluster is closed to clients until that is done.\n\n{SHARDS_GO_BACK}",
+            runs(shards),
+            manifest.taken_at
+        );
+        if !args.yes {
+            confirm("accept")?;
+        }
+        with_bar("restoring", |show| backup::restore_shards(&cluster, from, shards, show))?
+    } else {
+        with_bar("restoring", |show| backup::restore(&cluster, from, show))?
+    };
+    println!("restored {keys} keys, and all are committed{}", note_gaps(&manifest));
     Ok(())
 }
 
-fn describe(Manifest { shards, taken_at, .. }: &Manifest) -> String {
+fn describe(manifest @ Manifest { shards, taken_at, .. }: &Manifest) -> String {
+    let gaps = note_gaps(manifest);
     let size = ByteSize(shards.iter().map(|shard| shard.bytes).sum());
-    format!("{} shards as committed at {taken_at}, in {size}", shards.len())
+    format!("{} shards as committed at {taken_at}, in {size}{gaps}", shards.len())
+}
+
+fn note_gaps(Manifest { left_out, .. }: &Manifest) -> String {
+    match left_out.is_empty() {
+        true => String::new(),
+        false => format!(". The backup was taken without shards {}", runs(left_out)),
+    }
 }
 
 fn with_bar<T>(doing: &'static str, work: impl FnOnce(&mut dyn FnMut(usize, usize)) -> T) -> T {

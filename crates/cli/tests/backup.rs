@@ -199,7 +199,7 @@ fn a_backup_outlasts_many_rollbacks_and_holds_what_survived_them() {
     };
     let config = tidemark_node::up::open(&source.dir()).unwrap();
     let dir = source.scratch().join("backup");
-    tidemark_node::backup::take(&config, &dir, 256 << 10, disturb).unwrap();
+    tidemark_node::backup::take(&config, &dir, &[], 256 << 10, disturb).unwrap();
     assert_eq!(rollbacks, ROLLBACKS);
 
     let target = Cluster::up("--shards 3 --workers 1");
@@ -430,7 +430,9 @@ fn a_restore_that_is_replaced_before_its_last_step_does_not_report_success() {
     let target = Cluster::up("--shards 1 --workers 1");
     let config = tidemark_node::up::open(&target.dir()).unwrap();
     let overtake = |_, _| succeed(&target, "restore", &other);
-    let refusal = tidemark_node::backup::restore(&config, &empty, overtake).unwrap_err();
+    let manifest = tidemark_node::backup::Manifest::verify(&empty).unwrap();
+    let refusal =
+        tidemark_node::backup::restore(&config, (&empty, &manifest), overtake).unwrap_err();
     assert!(refusal.to_string().contains("another restore"), "{refusal}");
     assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
 }
@@ -451,7 +453,8 @@ fn a_cluster_that_a_restore_has_closed_still_names_a_full_disk() {
         });
         disk.empty();
     };
-    tidemark_node::backup::restore(&config, &empty, fill).unwrap();
+    let manifest = tidemark_node::backup::Manifest::verify(&empty).unwrap();
+    tidemark_node::backup::restore(&config, (&empty, &manifest), fill).unwrap();
 }
 
 #[test]

@@ -291,3 +291,47 @@ fn a_store_in_etcd_that_has_no_checksum_is_read_and_is_given_one() {
     let found = on_etcd(&etcd.urls, "game").call(StoreRequest::Read);
     assert_eq!(found, StoreReply::Contents(Contents::default()));
 }
+
+#[test]
+fn an_etcd_that_is_out_of_space_is_reported_with_the_cure_and_takes_writes_after_it() {
+    let Some(etcd) = Etcd::start() else { return };
+    let set_alarm = |action: &str| {
+        let body = format!(r#"{{"action": "{action}", "alarm": "NOSPACE", "memberID": "1"}}"#);
+        wait_for("etcd", || {
+            etcd.post(0, "maintenance/alarm", &body).filter(|it| it["error"].is_null())
+        });
+    };
+    let mut store = on_etcd(&etcd.urls, "full");
+    set_alarm("ACTIVATE");
+    eventually(
+        "the advice",
+        || matches!(store.call(put(0, "cut", b"1")), StoreReply::Failed(why) if why.contains("alarm disarm")),
+    );
+    set_alarm("DEACTIVATE");
+    eventually("a write", || {
+        store.call(put(0, "cut", b"1"));
+        store.call(StoreRequest::ReadRevision) == StoreReply::Revision(Revision(1))
+    });
+}
+
+#[test]
+fn an_etcd_whose_config_file_leaves_its_json_interface_off_is_reported_with_the_cure() {
+    let (ports, dir) = (Ports::reserve(), tempfile::tempdir().unwrap());
+    let [url, peer] = [0, 1].map(|it| format!("http://127.0.0.1:{}", ports.first + it));
+    let config = format!(
+        "name: only\ndata-dir: data\nlisten-client-urls: {url}\nadvertise-client-urls: {url}\n\
+         listen-peer-urls: {peer}\ninitial-advertise-peer-urls: {peer}\ninitial-cluster: only={peer}\n\
+         enable-grpc-gateway: false\n"
+    );
+    fs::write(dir.path().join("etcd.yml"), config).unwrap();
+    if std::process::Command::new("etcd").arg("--version").output().is_err() {
+        return skip("etcd is not installed; on Debian it is `etcd-server`");
+    }
+    let mut etcd = std::process::Command::new("etcd");
+    etcd.current_dir(dir.path()).args(["--config-file", "etcd.yml"]);
+    let (_etcd, mut store) = (Running::spawn(etcd), on_etcd(&[url], "quiet"));
+    eventually("the advice", || {
+        let reply = store.call(StoreRequest::ReadRevision);
+        matches!(reply, StoreReply::Failed(why) if why.contains("`enable-grpc-gateway: true`"))
+    });
+}

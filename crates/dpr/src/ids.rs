@@ -115,3 +115,17 @@ pub struct Position {
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u64,
 }
+
+impl Position {
+    const FRESH_START: u64 = u64::from_le_bytes(*b"no data!");
+
+    /// Where a log goes on whose data an operator has given up. No block leads to it, and the shard
+    /// is empty there. It is later than `self`, so every rule about offsets still holds.
+    pub fn fresh_start(self) -> Position {
+        Position { offset: self.offset + 1, checksum: Position::FRESH_START }
+    }
+
+    pub fn is_fresh_start(self) -> bool {
+        self.checksum == Position::FRESH_START
+    }
+}

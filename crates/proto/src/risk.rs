@@ -1,7 +1,7 @@
 //! The waits that `tidemark accept` can end.
 
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::NodeId;
+use tidemark_dpr::{NodeId, ShardId};
 
 /// Something that the cluster waits for rather than guess, and that an operator may do without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +12,8 @@ pub enum Risk {
     OneWitness,
     /// With one copy, this node's disk is older than the one that it last ran on, or may be.
     OldDisk(NodeId),
+    /// Every copy of this shard has failed to load it.
+    LostShard(ShardId),
 }
 
 impl Risk {
@@ -28,6 +30,10 @@ impl Risk {
                  one-witness`".to_owned()
             }
             Risk::OldDisk(node) => format!("run `tidemark accept disk {node}`"),
+            Risk::LostShard(_) => {
+                "No copy has it. If its files are gone for good, run `tidemark restore BACKUP --shards N`, \
+                 or `tidemark accept lost-shards` to start it empty".to_owned()
+            }
         }
     }
 }

@@ -220,6 +220,19 @@ impl Layout {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreId(pub u64);
 
+impl RestoreId {
+    /// The upper half of the id of a restore that replaces only some shards.
+    const OF_SOME_SHARDS: u64 = u32::from_le_bytes(*b"some") as u64;
+
+    pub fn of_some_shards(random: u32) -> RestoreId {
+        RestoreId(RestoreId::OF_SOME_SHARDS << 32 | u64::from(random))
+    }
+
+    pub fn is_of_some_shards(self) -> bool {
+        self.0 >> 32 == RestoreId::OF_SOME_SHARDS
+    }
+}
+
 /// A restore that has not finished. The cluster serves nobody else, even if it never does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {

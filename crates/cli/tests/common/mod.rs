@@ -214,6 +214,11 @@ impl Cluster {
         self.running().wait_until_ready();
     }
 
+    /// For a cluster in which not every shard will serve.
+    pub fn start_unready(&mut self, flags: &str) {
+        self.running = Some(self.spawn(flags));
+    }
+
     /// What `up` says as it refuses to run.
     pub fn refusal(&self, flags: &str) -> String {
         self.spawn(flags).refusal()

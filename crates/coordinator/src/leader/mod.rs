@@ -360,6 +360,9 @@ impl Leader {
                 }
             }
             OperatorToCoordinator::Accept(Risk::OldDisk(node)) => self.cx.disks.accept(node),
+            OperatorToCoordinator::Accept(Risk::LostShard(shard)) => {
+                self.placer.give_up(&mut self.cx, now, shard);
+            }
             OperatorToCoordinator::SetDraining(node, is_draining) => {
                 outcome = operator::set_draining(&mut self.cx, node, is_draining);
             }

@@ -16,6 +16,8 @@ pub enum OrderError {
     EarlierOrder(NodeId),
     #[error("another restore has taken this one's place")]
     RestoreReplaced,
+    #[error("another kind of restore is unfinished; `tidemark status` says which to run again")]
+    OtherKindOfRestore,
 }
 
 pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(), OrderError> {
@@ -38,6 +40,12 @@ pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(
 pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(), OrderError> {
     let current = cx.view.restore;
     let is_filling = match step {
+        // Either would open the cluster on what the other has half written.
+        RestoreStep::Close
+            if current.is_some_and(|it| it.id.is_of_some_shards() != id.is_of_some_shards()) =>
+        {
+            return Err(OrderError::OtherKindOfRestore);
+        }
         RestoreStep::Close => current.is_some_and(|it| it.is_filling),
         RestoreStep::Open if cx.view.restored == Some(id) => return Ok(()),
         _ if current.is_none_or(|it| it.id != id) => return Err(OrderError::RestoreReplaced),

@@ -178,6 +178,12 @@ impl CutFinder {
         self.offers.remove(shard);
     }
 
+    /// Gives up all the data of a shard that is out of service. Make that durable with the cut.
+    pub fn start_afresh(&mut self, shard: ShardId) {
+        assert!(!self.shards[shard.index()].in_service, "its owner would go on from the old end");
+        self.positions[shard.index()] = self.positions[shard.index()].fresh_start();
+    }
+
     /// Forgets everything above the cut, whose numbers the next world-line will use again, and ends
     /// every stream. The caller must first keep the cut, by which the old world-line is judged. A shard
     /// that is held in it must leave service, since its owner cannot undo just a part of a version.

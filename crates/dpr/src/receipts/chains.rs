@@ -149,6 +149,11 @@ impl Chains {
         self.next
     }
 
+    /// For a shard that has none, and whose earlier numbers other shards may remember.
+    pub fn number_from(&mut self, next: ChainNumber) {
+        (self.next, self.floor) = (next, next);
+    }
+
     /// The chains that began here and are not closed, oldest first.
     pub fn records(&self) -> impl ExactSizeIterator<Item = (ChainNumber, &ChainRecord)> {
         self.records.iter().map(|(&number, record)| (number, record))

@@ -35,6 +35,10 @@ impl DiskImage {
         let files = from.files.iter().filter(|((its_dir, _), _)| its_dir == dir);
         self.files.extend(files.map(|(path, file)| (path.clone(), file.clone())));
     }
+
+    pub fn remove_dir(&mut self, dir: &str) {
+        self.files.retain(|(its_dir, _), _| its_dir != dir);
+    }
 }
 
 /// A directory and a name.

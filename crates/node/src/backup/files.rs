@@ -35,6 +35,9 @@ pub struct Manifest {
     /// When the cut was chosen.
     pub taken_at: String,
     pub shards: Vec<Entry>,
+    /// Those that it was taken without. Their files are empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<ShardId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -133,8 +136,9 @@ impl Manifest {
         dir: &Path,
         taken_at: String,
         shards: Vec<Entry>,
+        left_out: Vec<ShardId>,
     ) -> Result<Manifest, BackupError> {
-        let manifest = Manifest { format: FORMAT, has_chains: true, taken_at, shards };
+        let manifest = Manifest { format: FORMAT, has_chains: true, taken_at, shards, left_out };
         let (draft, path) = (dir.join("manifest.new"), dir.join(MANIFEST));
         let write = || {
             let mut file = create(&draft)?;
@@ -260,7 +264,8 @@ mod tests {
         for (version, effects) in [(Version(7), inside), (CHUNK, chunk), (Version(8), beyond)] {
             file.append(version, &pack(effects, |_| ()).0).unwrap();
         }
-        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(7)).unwrap()]).unwrap();
+        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(7)).unwrap()], vec![])
+            .unwrap();
 
         let mut manifest = Manifest::verify(dir.path()).unwrap();
         assert_eq!(manifest.load(dir.path(), shard).unwrap().0.digest(), expected);
@@ -273,7 +278,8 @@ mod tests {
         let (dir, effects) = (tempfile::tempdir().unwrap(), set(&mut Store::new(1), b"value"));
         let mut file = ShardFile::create(dir.path(), ShardId(0)).unwrap();
         file.append(CHUNK, &pack(effects[..effects.len() - 1].into(), |_| ()).0).unwrap();
-        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(1)).unwrap()]).unwrap();
+        Manifest::write(dir.path(), String::new(), vec![file.finish(Version(1)).unwrap()], vec![])
+            .unwrap();
         assert!(matches!(Manifest::verify(dir.path()), Err(BackupError::Damaged { .. })));
     }
 }

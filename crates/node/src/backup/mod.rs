@@ -7,19 +7,25 @@
 //! [`restore()`] rebuilds each shard in its own memory and sends each key, as effects, to the shard
 //! that is to hold it. So the new cluster may have any number of shards, nodes and copies. It is
 //! closed to everyone else from before the first write until after the last is committed.
+//!
+//! A backup may leave out shards that do not serve, and [`restore_shards`] replaces only some.
 
 mod chains;
 mod files;
 mod net;
 mod restore;
+mod shards;
 mod take;
 mod target;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
+use tidemark_dpr::ShardId;
+
 pub use self::files::Manifest;
 pub use self::restore::restore;
+pub use self::shards::{lost_shards, restore_shards, start_empty};
 pub use self::take::take;
 
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +40,19 @@ pub enum BackupError {
     Damaged { path: PathBuf, why: String },
     #[error("the cluster is not serving: {0}; see `tidemark status`")]
     NotServing(String),
+    #[error(
+        "shards {0} are out of service; see `tidemark status`. To back up only the others, add \
+         --without {0}"
+    )]
+    OutOfService(String),
+    #[error("shards {0} are lost. To restore only those, and keep the others, add --shards {0}")]
+    Lost(String),
+    #[error("there is no shard {0}, since the cluster has {1}")]
+    NoSuchShard(ShardId, usize),
+    #[error("that backup was taken without shard {0}; use an earlier one")]
+    LeftOut(ShardId),
+    #[error("the shards serve, but may lack the functions ({0}); load each library again")]
+    NoFunctions(String),
     #[error("the backup was interrupted: {0}")]
     Interrupted(String),
     #[error("the backup was interrupted too often: {0}")]
@@ -55,6 +74,12 @@ pub enum BackupError {
 impl BackupError {
     fn file(path: &Path) -> impl FnOnce(io::Error) -> BackupError {
         move |error| BackupError::File { path: path.into(), error }
+    }
+
+    fn out_of_service(mut shards: Vec<ShardId>, left_out: &[ShardId]) -> BackupError {
+        shards.extend(left_out);
+        shards.sort_unstable();
+        BackupError::OutOfService(crate::admin::runs(&shards))
     }
 
     fn partial(why: impl ToString) -> BackupError {

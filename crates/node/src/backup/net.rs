@@ -49,8 +49,8 @@ pub(super) struct Net {
 }
 
 impl Net {
-    /// Returns once it has a confirmed view in which every shard serves.
-    pub fn subscribe(cluster: &Cluster) -> Result<Net, BackupError> {
+    /// Returns once it has a confirmed view in which every shard serves that is not `left_out`.
+    pub fn subscribe(cluster: &Cluster, left_out: &[ShardId]) -> Result<Net, BackupError> {
         let began = Instant::now();
         let mut net = Net {
             hub: Hub::new(None, &cluster.security(), Trust::Peer)?,
@@ -67,13 +67,16 @@ impl Net {
         if net.seeds.is_empty() {
             return Err(BackupError::NotServing("no worker's address resolves".to_owned()));
         }
-        let serves = |view: &View| {
-            ShardId::all(view.settings.shards).all(|shard| view.layout.route(shard).is_some())
+        let out = |view: &View| {
+            let wanted = ShardId::all(view.settings.shards).filter(|it| !left_out.contains(it));
+            wanted.filter(|&shard| view.layout.route(shard).is_none()).collect::<Vec<_>>()
         };
-        while !(net.is_confirmed() && serves(net.view())) {
+        while !(net.is_confirmed() && out(net.view()).is_empty()) {
             if began.elapsed() > TIMEOUT {
-                let out = net.is_confirmed().then(|| "not every shard is in service".to_owned());
-                return Err(BackupError::NotServing(out.unwrap_or(net.trouble)));
+                return Err(match net.is_confirmed() {
+                    true => BackupError::out_of_service(out(net.view()), left_out),
+                    false => BackupError::NotServing(net.trouble),
+                });
             }
             net.turn(IDLE_WAIT)?;
         }

@@ -14,14 +14,17 @@ use super::target::{Stop, Target};
 use super::{BackupError, Manifest};
 use crate::Cluster;
 
-/// Loads the backup in `dir` into a cluster that has no keys. Returns how many keys it held, once
+/// Loads the [verified](Manifest::verify) backup in `dir` into a cluster that has no keys. Returns how many keys it held, once
 /// all are committed. `progress` hears how many of the backup's shards are done, and of how many.
 pub fn restore(
     cluster: &Cluster,
-    dir: &Path,
+    (dir, manifest): (&Path, &Manifest),
     mut progress: impl FnMut(usize, usize),
 ) -> Result<usize, BackupError> {
-    let manifest = Manifest::verify(dir)?;
+    let lost = super::shards::status(cluster).map_or(Vec::new(), |it| super::lost_shards(&it));
+    if !lost.is_empty() {
+        return Err(BackupError::Lost(crate::admin::runs(&lost)));
+    }
     // A cluster that is in use is refused without being closed for a moment.
     let mut visitor = Target::connect(cluster, None)?;
     let not_serving = |stop: Stop| BackupError::NotServing(stop.to_string());
@@ -33,6 +36,8 @@ pub fn restore(
     if !target.claim().map_err(BackupError::partial)? {
         return Err(BackupError::ClusterInUse);
     }
+    // Every shard has the functions, and the first has the newest.
+    let first = ShardId::all(manifest.shards.len()).find(|it| !manifest.left_out.contains(it));
     let mut chains = Vec::new();
     for shard in ShardId::all(manifest.shards.len()) {
         let (store, receipts) = manifest.load(dir, shard).map_err(BackupError::partial)?;
@@ -40,7 +45,7 @@ pub fn restore(
         keys += store.len();
         store
             .export()
-            .try_for_each(|key| target.write(key, shard))
+            .try_for_each(|key| target.write(key, Some(shard) == first))
             .and_then(|()| target.flush())
             .map_err(BackupError::partial)?;
         progress(shard.index() + 1, manifest.shards.len());

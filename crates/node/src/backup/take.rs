@@ -34,23 +34,35 @@ const HUNG_UP: &str = "a worker died, or cut off a backup that fell behind its w
 
 /// Writes a backup to `dir`, which must be empty. Each worker's snapshots are read at no more than
 /// `bytes_per_s`, unless the writes outrun that. `progress` hears how many shards' snapshots have ended, and of how many.
+/// The shards that are `left_out` get empty files, and need not serve.
 pub fn take(
     cluster: &Cluster,
     dir: &Path,
+    left_out: &[ShardId],
     bytes_per_s: u64,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<Manifest, BackupError> {
     make_empty_directory(dir)?;
+    // No wait would bring these back.
+    let mut lost = super::shards::status(cluster).map_or(Vec::new(), |it| super::lost_shards(&it));
+    lost.retain(|shard| !left_out.contains(shard));
+    if !lost.is_empty() {
+        return Err(BackupError::out_of_service(lost, left_out));
+    }
     let mut attempts = 0;
     loop {
         attempts += 1;
-        let net = Net::subscribe(cluster)?;
+        let net = Net::subscribe(cluster, left_out)?;
+        let count = net.view().settings.shards;
+        if let Some(&shard) = left_out.iter().find(|it| it.index() >= count) {
+            return Err(BackupError::NoSuchShard(shard, count));
+        }
         // No sooner, so that a backup which cannot begin leaves the directory fit for another.
         if attempts == 1 {
             claim_directory(dir)?;
         }
-        let attempt =
-            Attempt::new(net, dir, bytes_per_s).and_then(|attempt| attempt.run(&mut progress));
+        let attempt = Attempt::new(net, dir, left_out, bytes_per_s)
+            .and_then(|attempt| attempt.run(&mut progress));
         match attempt {
             Err(Interrupted(why)) if attempts < MAX_ATTEMPTS => {
                 tracing::warn!("starting the backup again, because {why}");
@@ -86,6 +98,8 @@ struct Tap {
 
 struct Tapped {
     tap: Option<Tap>,
+    /// It then never has one.
+    is_left_out: bool,
     /// That of the latest tap.
     epoch: Epoch,
     file: ShardFile,
@@ -110,7 +124,12 @@ struct Attempt<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    fn new(net: Net, dir: &'a Path, bytes_per_s: u64) -> Result<Self, BackupError> {
+    fn new(
+        net: Net,
+        dir: &'a Path,
+        left_out: &[ShardId],
+        bytes_per_s: u64,
+    ) -> Result<Self, BackupError> {
         let view = net.view();
         if view.restore.is_some() {
             return Err(BackupError::Restoring);
@@ -118,7 +137,15 @@ impl<'a> Attempt<'a> {
         let mut shards = Vec::new();
         for (shard, placement) in ShardId::all(view.settings.shards).zip(&view.layout.shards) {
             let (epoch, file) = (placement.epoch, ShardFile::create(dir, shard)?);
-            shards.push(Tapped { tap: None, epoch, file, failures_in_epoch: 0, failures: 0 });
+            let is_left_out = left_out.contains(&shard);
+            shards.push(Tapped {
+                tap: None,
+                is_left_out,
+                epoch,
+                file,
+                failures_in_epoch: 0,
+                failures: 0,
+            });
         }
         Ok(Attempt {
             net,
@@ -152,10 +179,12 @@ impl<'a> Attempt<'a> {
             }
         };
         drop(self.net);
+        let all = ShardId::all(self.shards.len()).zip(&self.shards);
+        let left_out = all.filter(|(_, it)| it.is_left_out).map(|(shard, _)| shard).collect();
         let files = self.shards.into_iter().zip(cut.versions());
         let entries = files.map(|(tapped, &version)| tapped.file.finish(version));
         let taken_at = humantime::format_rfc3339_millis(taken_at).to_string();
-        Manifest::write(self.dir, taken_at, entries.collect::<Result<_, _>>()?)
+        Manifest::write(self.dir, taken_at, entries.collect::<Result<_, _>>()?, left_out)
     }
 
     /// Returns the view's cut once the files have all of it, unless a tap fails first. No later
@@ -168,7 +197,7 @@ impl<'a> Attempt<'a> {
         self.is_cut_void = false;
         // Whatever is in the cut was sealed before this is asked, so it comes ahead of the answer.
         for (shard, tapped) in ShardId::all(cut.shards()).zip(&mut self.shards) {
-            let tap = tapped.tap.as_mut().expect("it is covered");
+            let Some(tap) = &mut tapped.tap else { continue };
             tap.unfinished += 1;
             self.net.ask(tap.link, BackupAsk::Finish(shard));
         }
@@ -184,6 +213,7 @@ impl<'a> Attempt<'a> {
 
     fn ended(&self) -> usize {
         self.taps().filter(|tap| tap.end.is_some()).count()
+            + self.shards.iter().filter(|it| it.is_left_out).count()
     }
 
     /// Versions are numbered again after a rollback, so a tap must be in the cut's world-line. It
@@ -193,7 +223,8 @@ impl<'a> Attempt<'a> {
         frontier.cut.held().len() == 0
             && self.shards.iter().zip(frontier.cut.versions()).all(|(tapped, &committed)| {
                 let tap = tapped.tap.as_ref().filter(|it| it.worldline == Some(frontier.worldline));
-                tap.and_then(|tap| tap.end).is_some_and(|end| end <= committed)
+                tapped.is_left_out
+                    || tap.and_then(|tap| tap.end).is_some_and(|end| end <= committed)
             })
     }
 
@@ -222,7 +253,7 @@ impl<'a> Attempt<'a> {
         let (mut links, now) = (BTreeMap::new(), Instant::now());
         self.tap_at = None;
         for (shard, tapped) in ShardId::all(self.shards.len()).zip(&mut self.shards) {
-            if tapped.tap.is_some() {
+            if tapped.tap.is_some() || tapped.is_left_out {
                 continue;
             }
             let layout = &self.net.view().layout;

@@ -131,11 +131,43 @@ impl Target {
         ShardId::all(self.shards).map(|shard| self.run(shard, &commands)).collect()
     }
 
-    /// Takes a key of the backup's shard `from`.
-    pub fn write(&mut self, key: ExportedKey, from: ShardId) -> Result<(), Stop> {
-        match (key.database(), from) {
-            // Every shard needs the scripts and functions, and shard 0 has the newest.
-            (Database::SCRIPTS, ShardId(0)) => {
+    /// Deletes the keys of these shards. If they are all, the functions go too.
+    pub fn empty(&mut self, shards: &[ShardId]) -> Result<(), Stop> {
+        if shards.len() == self.shards {
+            self.on_every_shard(&[b"FUNCTION", b"FLUSH"])?;
+        }
+        shards.iter().try_for_each(|&shard| self.call(shard, &[b"FLUSHALL"]).map(drop))
+    }
+
+    /// Gives these shards the functions of another. Returns false if there is no other.
+    pub fn share_functions(&mut self, shards: &[ShardId]) -> Result<bool, Stop> {
+        let layout = &self.reactor.core().view().expect("it connected with one").layout;
+        let mut others = ShardId::all(self.shards).filter(|it| !shards.contains(it)).peekable();
+        let Some(&first) = others.peek() else { return Ok(false) };
+        let source = others.find(|&it| layout.route(it).is_some()).unwrap_or(first);
+        let Reply::Bulk(functions) = self.call(source, &[b"FUNCTION", b"EXPORT"])? else {
+            return Err(Malformed.into());
+        };
+        for &shard in shards {
+            self.call(shard, &[b"FUNCTION", b"ADOPT", &functions])?;
+        }
+        Ok(true)
+    }
+
+    fn call(&mut self, shard: ShardId, words: &[&[u8]]) -> Result<Reply, Stop> {
+        let mut command = Vec::new();
+        encode_command(&mut command, words);
+        match Reply::decode(&self.run(shard, &command)?.replies)?.0 {
+            Reply::Error(why) => Err(Stop::Refused(shard, why)),
+            reply => Ok(reply),
+        }
+    }
+
+    /// Takes a key of one of the backup's shards. Every shard gets the scripts and functions of the one
+    /// that `has_code`.
+    pub fn write(&mut self, key: ExportedKey, has_code: bool) -> Result<(), Stop> {
+        match (key.database(), has_code) {
+            (Database::SCRIPTS, true) => {
                 ShardId::all(self.shards).try_for_each(|shard| self.write_to(shard, key.again()))
             }
             (Database::SCRIPTS, _) => Ok(()),

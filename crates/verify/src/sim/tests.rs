@@ -47,6 +47,7 @@ mod full_shard;
 mod lagging_store;
 mod long_jobs;
 mod mirrors;
+mod lost_shards;
 mod named_disks;
 mod old_store;
 mod ports;

@@ -1,7 +1,7 @@
 //! Rebuilding a shard's keys and receipts from its files.
 
-use tidemark_dpr::probe::reached;
-use tidemark_dpr::{Position, Receipts};
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{ChainNumber, Position, Receipts};
 use tidemark_log::{Footprint, LoadError, Recent, Replica};
 use tidemark_store::{Corrupt, Loader, Store};
 
@@ -28,6 +28,20 @@ impl Recovered {
         let footprint = read(&mut |payload| apply(payload, &mut receipts, |it| loader.apply(it)))?;
         let (store, recent) = (loader.finish(), Recent::default());
         Ok(Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory: false }))
+    }
+
+    /// What a shard holds at a [fresh start](Position::fresh_start). Its copies are then refilled from
+    /// memory, as after the loss of a disk.
+    fn afresh(position: Position, seed: u64) -> Option<Box<Recovered>> {
+        let read = |_: Apply| position.is_fresh_start().then(Footprint::default).ok_or(());
+        let mut empty = Recovered::build(seed, read).ok()?;
+        reached("worker: starts a lost shard empty");
+        empty.is_only_in_memory = true;
+        if !planted("number an emptied shard's chains from 0") {
+            // Every chain logs at least a byte, so none of the lost ones had so high a number.
+            empty.receipts.chains_mut().number_from(ChainNumber(position.offset));
+        }
+        Some(empty)
     }
 
     /// Loads a committed position from files that another replica may be writing to.
@@ -81,5 +95,5 @@ pub(super) fn load(
 fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
     Recovered::build(seed, |apply| replica.load_in_one_pass(position, apply).ok_or(()))
         .or_else(|()| Recovered::build(seed, |apply| replica.load(position, apply)))
-        .map_err(|error| error.to_string())
+        .or_else(|error| Recovered::afresh(position, seed).ok_or_else(|| error.to_string()))
 }

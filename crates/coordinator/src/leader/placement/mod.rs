@@ -13,6 +13,7 @@ mod ailing;
 mod balance;
 mod census;
 mod copies;
+mod losses;
 mod moves;
 pub(super) mod problems;
 mod reach;
@@ -29,6 +30,7 @@ use self::ailing::Ailments;
 pub(super) use self::balance::Balance;
 use self::census::{Census, REBUILD_AFTER};
 use self::copies::CopyPlacer;
+use self::losses::LoadFailures;
 use self::moves::Moves;
 use self::problems::Problems;
 use self::reach::Complaints;
@@ -74,6 +76,7 @@ impl Attempt {
 #[derive(Default)]
 pub(super) struct Placer {
     attempts: BTreeMap<ShardId, Attempt>,
+    failures: LoadFailures,
     ailments: Ailments,
     pub complaints: Complaints,
     pub moves: Moves,
@@ -91,16 +94,18 @@ impl Placer {
     pub fn review(&mut self, cx: &mut Context, now: Time, stops_allow: bool, links: &mut Links) {
         self.review_shards(cx, now, stops_allow);
         self.moves.ask_for_remote_preloads(cx, links);
-        let Placer { ailments, complaints, moves, balance, .. } = self;
+        let Placer { failures, ailments, complaints, moves, balance, .. } = self;
         let is_sound = |cx: &Context, shard| {
-            Problems { cx, ailments, complaints, moves, stops_allow }.of(now, shard).is_none()
+            Problems { cx, failures, ailments, complaints, moves, stops_allow }
+                .of(now, shard)
+                .is_none()
         };
         balance.review(cx, moves, now, is_sound);
     }
 
     pub fn problems<'a>(&'a self, cx: &'a Context, stops_allow: bool) -> Problems<'a> {
-        let Placer { ailments, complaints, moves, .. } = self;
-        Problems { cx, ailments, complaints, moves, stops_allow }
+        let Placer { failures, ailments, complaints, moves, .. } = self;
+        Problems { cx, failures, ailments, complaints, moves, stops_allow }
     }
 
     fn review_shards(&mut self, cx: &mut Context, now: Time, stops_allow: bool) {
@@ -114,6 +119,7 @@ impl Placer {
                 return;
             }
             let phase = cx.placement(shard).phase;
+            self.failures.review(cx, shard);
             match phase {
                 Phase::Loading(position) if self.shift_back(cx, now, shard, position) => {}
                 Phase::Loading(_) => {
@@ -147,6 +153,18 @@ impl Placer {
             placement.retiring.take_if(|retiring| *retiring == owner);
             placement.migration_target = None;
         });
+    }
+
+    /// Has a shard start again with no data, if no copy has that.
+    pub fn give_up(&mut self, cx: &mut Context, now: Time, shard: ShardId) {
+        if self.failures.is_lost(cx, now, shard) {
+            reached("coordinator: an operator gives up a lost shard");
+            tracing::warn!(%shard, "an operator has given up this shard's data; it starts empty");
+            cx.finder.start_afresh(shard);
+            cx.decide_cut();
+            self.assign(cx, now, shard, cx.placement(shard).owner);
+            cx.review_soon();
+        }
     }
 
     /// Records new processes. One that replaces the owner of a shard in service needs that shard's

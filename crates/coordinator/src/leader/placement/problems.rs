@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{CopyState, CopyStatus, Phase, ShardState, Stage};
+use tidemark_proto::{CopyState, CopyStatus, Phase, Risk, ShardState, Stage};
 
 use super::ailing::Ailments;
+use super::losses::LoadFailures;
 use super::may_enter_service;
 use super::moves::Moves;
 use super::reach::Complaints;
@@ -21,6 +22,7 @@ const UNFINISHED_RESTORE: &str =
 
 pub struct Problems<'a> {
     pub(super) cx: &'a Context,
+    pub(super) failures: &'a LoadFailures,
     pub(super) ailments: &'a Ailments,
     pub(super) complaints: &'a Complaints,
     pub(super) moves: &'a Moves,
@@ -29,6 +31,14 @@ pub struct Problems<'a> {
 
 impl Problems<'_> {
     pub fn of(&self, now: Time, shard: ShardId) -> Option<String> {
+        let problem = self.own(now, shard)?;
+        Some(match self.failures.is_lost(self.cx, now, shard) {
+            true => format!("{problem}. {}", Risk::LostShard(shard).advice()),
+            false => problem,
+        })
+    }
+
+    fn own(&self, now: Time, shard: ShardId) -> Option<String> {
         let layout = &self.cx.view.layout;
         let (placement, worker) = (&layout.shards[shard.index()], layout.owner(shard));
         if self.cx.roster.is_link_slow(worker) {
@@ -74,10 +84,11 @@ impl Problems<'_> {
             (None, Phase::Serving) => return Some(format!("{worker} has not reported yet")),
             _ => return Some(format!("loading on node {}", placement.owner)),
         };
-        if self.cx.announced.restore.is_some() {
+        if let Some(restore) = self.cx.announced.restore {
+            let flag = if restore.id.is_of_some_shards() { ", with the same --shards" } else { "" };
             // Such a problem may be what stopped the restore, and would stop the next.
             let also = self.durability_problem(now, shard, state).map(|it| format!("; {it}"));
-            return Some(format!("{UNFINISHED_RESTORE}{}", also.unwrap_or_default()));
+            return Some(format!("{UNFINISHED_RESTORE}{flag}{}", also.unwrap_or_default()));
         }
         if let Some(to) = self.moves.target_of(shard) {
             let why = state.copies.iter().filter(|copy| copy.node == to).find_map(copy_problem);

@@ -141,9 +141,27 @@ impl Members {
     ) -> io::Result<Value> {
         let request = Request::post(format!("/v3/kv/{method}")).body(body.into());
         let sending = self.endpoints[member].send(request.map_err(io::Error::other)?);
-        let body =
-            self.runtime.block_on(async { tokio::time::timeout(timeout, sending).await })??;
-        Ok(serde_json::from_slice(&body)?)
+        let body = self.runtime.block_on(async { tokio::time::timeout(timeout, sending).await })?;
+        Ok(serde_json::from_slice(&body.map_err(with_advice)?)?)
+    }
+}
+
+/// Says what to do about the refusals that no waiting ends.
+fn with_advice(error: io::Error) -> io::Error {
+    let text = error.to_string();
+    if text.starts_with("404 ") {
+        io::Error::other(format!(
+            "{text}. It must be the client URL of etcd 3.4 or later. If etcd reads a config file, put \
+             `enable-grpc-gateway: true` in it"
+        ))
+    } else if text.contains("database space exceeded") {
+        io::Error::other(
+            "database space exceeded, so it takes no writes. Run `etcdctl compact REVISION` with the \
+             revision from `etcdctl endpoint status -w json`, then `etcdctl defrag --cluster`, and \
+             then `etcdctl alarm disarm`",
+        )
+    } else {
+        error
     }
 }
 

@@ -1,0 +1,116 @@
+//! Going on after some shards are lost for good: they start empty, or with a backup's keys.
+//!
+//! Either breaks promises, so the caller must have told the operator. The other shards keep all that
+//! they have. A backup's keys are written while the cluster is closed, so no client sees part of them
+//! or has a write overwritten. If that dies, the cluster stays closed until it is run again.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use tidemark_command::{Database, SLOTS, shard_of};
+use tidemark_dpr::ShardId;
+use tidemark_proto::{ClusterStatus, RestoreId, RestoreStep, Risk};
+
+use super::target::Target;
+use super::{BackupError, Manifest};
+use crate::Cluster;
+use crate::admin::{Admin, runs};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
+
+/// The shards that every copy has failed to load.
+pub fn lost_shards(status: &ClusterStatus) -> Vec<ShardId> {
+    let advice = Risk::LostShard(ShardId(0)).advice();
+    let shards = status.shards.iter();
+    let lost = shards.filter(|it| it.problem.as_ref().is_some_and(|why| why.contains(&advice)));
+    lost.map(|it| it.shard).collect()
+}
+
+/// Puts lost shards back in service with no keys.
+pub fn start_empty(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupError> {
+    give_up(cluster, shards)?;
+    let mut target = Target::connect(cluster, None)?;
+    let shared = target.share_functions(shards).and_then(|_| target.commit());
+    shared.map_err(|stop| BackupError::NoFunctions(stop.to_string()))
+}
+
+/// Replaces the keys of these shards, lost or not, with those that the backup has for their slots.
+/// Returns how many those were. `progress` hears how many of its files are done, and of how many.
+pub fn restore_shards(
+    cluster: &Cluster,
+    (dir, manifest): (&Path, &Manifest),
+    shards: &[ShardId],
+    mut progress: impl FnMut(usize, usize),
+) -> Result<usize, BackupError> {
+    let status = status(cluster)?;
+    let (count, lost) = (status.settings.shards, lost_shards(&status));
+    if let Some(&shard) = shards.iter().find(|it| it.index() >= count) {
+        return Err(BackupError::NoSuchShard(shard, count));
+    }
+    let chosen: BTreeSet<_> = shards.iter().copied().collect();
+    let is_wanted = |slot| chosen.contains(&shard_of(slot, count));
+    let slots = (0..SLOTS as u16).filter(|&slot| is_wanted(slot));
+    let files: BTreeSet<_> = slots.map(|slot| shard_of(slot, manifest.shards.len())).collect();
+    if let Some(&shard) = manifest.left_out.iter().find(|it| files.contains(it)) {
+        return Err(BackupError::LeftOut(shard));
+    }
+    // The cluster is not closed for what could not finish.
+    let is_stuck =
+        |shard: &ShardId| !status.shards[shard.index()].serves() && !lost.contains(shard);
+    let stuck: Vec<_> = shards.iter().copied().filter(is_stuck).collect();
+    if !stuck.is_empty() {
+        let why = format!("shards {} neither serve nor are known to be lost", runs(&stuck));
+        return Err(BackupError::NotServing(why));
+    }
+
+    let mut target = Target::connect(cluster, Some(RestoreId::of_some_shards(rand::random())))?;
+    target.step(RestoreStep::Close).map_err(BackupError::partial)?;
+    give_up(cluster, shards).map_err(BackupError::partial)?;
+    target.empty(shards).map_err(BackupError::partial)?;
+    let has_functions = target.share_functions(shards).map_err(BackupError::partial)?;
+    let mut keys = 0;
+    for (&file, done) in files.iter().zip(1..) {
+        let (store, _) = manifest.load(dir, file).map_err(BackupError::partial)?;
+        for key in store.export() {
+            let is_code = key.database() == Database::SCRIPTS;
+            if if is_code { !has_functions } else { is_wanted(key.slot()) } {
+                keys += usize::from(!is_code);
+                target.write(key, file == ShardId(0)).map_err(BackupError::partial)?;
+            }
+        }
+        target.flush().map_err(BackupError::partial)?;
+        progress(done, files.len());
+    }
+    target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::partial)?;
+    Ok(keys)
+}
+
+pub(super) fn status(cluster: &Cluster) -> Result<ClusterStatus, BackupError> {
+    Admin::new(cluster).status().map_err(|error| BackupError::NotServing(error.to_string()))
+}
+
+/// Gives up those of `shards` that are lost, and returns once all of them serve. An order is repeated
+/// for as long as its shard is lost, since a leader may die before it has recorded one.
+fn give_up(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupError> {
+    let (admin, mut moved_at) = (Admin::new(cluster), Instant::now());
+    let (mut trouble, mut given_up) = (String::new(), BTreeSet::new());
+    while moved_at.elapsed() < TIMEOUT {
+        match admin.status() {
+            Ok(status) => {
+                let mut wanted = shards.iter().map(|shard| &status.shards[shard.index()]);
+                let Some(out) = wanted.find(|it| !it.serves()) else { return Ok(()) };
+                trouble = format!("shard {}: {}", out.shard, out.problem.as_deref().unwrap_or(""));
+                for shard in lost_shards(&status).into_iter().filter(|it| shards.contains(it)) {
+                    if admin.accept(Risk::LostShard(shard)).is_ok() && given_up.insert(shard) {
+                        moved_at = Instant::now();
+                    }
+                }
+            }
+            Err(error) => trouble = error.to_string(),
+        }
+        std::thread::sleep(POLL);
+    }
+    Err(BackupError::NotServing(trouble))
+}
