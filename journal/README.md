@@ -168,6 +168,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 214 | [What the full run found in the merged tree](214-what-the-full-run-found.md) |
 | 215 | [A test that raced, and the time that the checks take](215-a-test-that-raced.md) |
 | 260 | [Named users, and changing a password](260-users.md) |
+| 262 | [Going on without a lost shard (D81)](262-a-lost-shard.md) |
+| 263 | [Config files as people save them](263-config-files.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 | 245 | [The leader's work follows change](245-the-leaders-work-follows-change.md) |

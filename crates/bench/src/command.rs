@@ -158,8 +158,11 @@ impl Args {
 
     fn settings(&self) -> Result<Settings> {
         let path = self.workload.display();
-        let mut workload = Workload::parse(&read(&self.workload)?)
-            .with_context(|| format!("{path} is not a workload"))?;
+        let text = read(&self.workload)?;
+        // It would otherwise run the defaults, at six million operations a second.
+        ensure!(!text.trim().is_empty(), "{path} is empty; see workloads/README.md");
+        let mut workload =
+            Workload::parse(&text).with_context(|| format!("{path} is not a workload"))?;
         workload.rate = self.rate.unwrap_or(workload.rate);
         workload.scale_to(self.sessions.map_or(workload.sessions, NonZero::get));
         workload.validate().context("--rate or --sessions does not suit the workload")?;

@@ -379,3 +379,15 @@ fn pause_and_stop_a_worker_with_the_only_copy(on_crash: &str) {
     cluster.wait_until_healthy();
     assert_eq!(cluster.connect().call("STRLEN large"), Ok(1 << 20));
 }
+
+#[test]
+fn an_empty_path_in_a_config_and_an_empty_workload_are_refused() {
+    let cluster = Cluster::stopped();
+    let file = cluster.scratch().join("file.toml");
+    fs::write(&file, "dir = ''\n[[node]]\nid = 0\naddress = '127.0.0.1'\n").unwrap();
+    let output = tidemark(["metrics-token", "--config"]).arg(&file).output().unwrap();
+    assert_says(&String::from_utf8_lossy(&output.stderr), "has an empty path");
+    fs::write(&file, "\n").unwrap();
+    let output = cluster.command("bench").arg(&file).output().unwrap();
+    assert_says(&String::from_utf8_lossy(&output.stderr), "file.toml is empty");
+}

@@ -326,25 +326,31 @@ impl Config {
         let mut config: Config = toml::from_str(&text)
             .map_err(|error| NodeError::Invalid(format!("{}: {error}", path.display())))?;
         let path = std::path::absolute(path).map_err(NodeError::file("find", path))?;
+        // It would otherwise mean the config's own directory.
+        require(
+            config.paths().all(|it| !it.as_os_str().is_empty()),
+            format!("{} has an empty path; fill it in, or leave its line out", path.display()),
+        )?;
         config.anchor_at(path.parent().unwrap_or(&path));
         Ok(config)
     }
 
     pub(super) fn anchor_at(&mut self, base: &Path) {
+        self.paths().for_each(|path| *path = base.join(&*path).components().collect());
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let etcd_tls = self
             .etcd_tls
             .iter_mut()
             .flat_map(|EtcdTlsPaths { ca, cert, key }| std::iter::once(ca).chain(cert).chain(key));
-        let paths = std::iter::once(&mut self.dir)
+        std::iter::once(&mut self.dir)
             .chain(&mut self.peer_secret_file)
             .chain(&mut self.password_file)
             .chain(&mut self.acl_file)
             .chain(self.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]))
             .chain(etcd_tls)
-            .chain(self.nodes.iter_mut().flat_map(|n| n.dir.iter_mut().chain(&mut n.data_dir)));
-        for path in paths {
-            *path = base.join(&*path).components().collect();
-        }
+            .chain(self.nodes.iter_mut().flat_map(|n| n.dir.iter_mut().chain(&mut n.data_dir)))
     }
 
     pub fn founders(&self) -> usize {

@@ -40,7 +40,8 @@ fn start_a_lost_shard_empty(seed: u64) -> Result<(), String> {
     const LOST: ShardId = ShardId(2);
     let world = &mut with_chains(seed, 3, 1);
     settle(world)?;
-    play(world, 1000);
+    // Until every key that is to expire has.
+    play(world, 30_000);
     let before = holdings(world);
     assert!(before[2].0 > 0 && before[2].1 > 0, "seed {seed}: {before:?}");
     lose_disk(world, 2);
