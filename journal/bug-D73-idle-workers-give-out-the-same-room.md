@@ -24,7 +24,19 @@ A lone writer's was that already. The change can only defer a request. `a_worker
 **Cost.** On a tight disk with several writers, fewer such commands run before the rest time out: about 28 of the 64, against about 42, of which some were rolled back.
 One request may still log about its shard's size, where [D66](bug-D66-one-command-gets-only-a-share.md) allows it. Otherwise it needs twice the room that it did. No format changes.
 
-**Why it is still open.** That makes a rollback rarer, and does not rule one out. In most of those runs the snapshots still took the disk to its last 2 MiB, and a worker still gives out room by an old word.
+**A second cause, now fixed.** With the halved share, the bursts alone caused no rollback in 13 runs. Beside four sessions that write to every shard in turn, they caused one in 7 runs of 36 (a 112 MiB disk, eight workers, a busy machine).
+The snapshots took the disk to its last megabyte, so one block could not be written, and every shard depended on it. Only a commit lets a finished snapshot replace its log, so no room ever came back.
+
+| Option | Verdict |
+| --- | --- |
+| Delete a finished snapshot whose end is not committed | Not built. A deposed owner might delete one that its successor has pruned the log for, and lose committed data |
+| Have a disk's snapshots take turns | Not built. It needs a lock between processes, and a way for a copy to say "later" |
+| On a short disk, finish a snapshot only once its end is committed, and abandon it if commits stop for 0.7 s | Kept: 0 rollbacks in 48 runs. An unfinished snapshot is safe to delete. The two halves were not measured apart |
+
+It costs a short disk one commit between snapshots, and nothing elsewhere. `a_snapshot_gives_its_room_back_to_a_short_disk_while_nothing_is_committed` fails without it.
+
+**Why it is still open.** A worker still gives out room by a word that may be a second old, and claims none. If the others' logs, or another program, fill the disk meanwhile, what it answers cannot be written.
+No run on real processes has shown that since. Claiming room would rule it out, as by allocating a segment's space before the write runs.
 
 **Perhaps the same cause.** In 2 of 33 runs of [D74](bug-D74-removals-starve-expiry.md)'s case with two workers, expiry and a stream of `EXPIRE`s filled the disk, and there was a rollback.
 In the run that was watched, 4.5 MiB went within a second, and every shard then served only reads until the run ended 14 s later. Two snapshots at once would explain it, but the files were not traced, and no test shows it yet.

@@ -312,7 +312,13 @@ impl Stream {
                 snapshot.chunks = chunk.0.end();
                 snapshot.records.push(chunk);
             }
-            (Work::EndSnapshot { end }, Some(snapshot)) if self.tip == Some(end) => {
+            // A load uses it only if its end is on the chain. A refill has nothing else, so it ends at the tip.
+            (Work::EndSnapshot { end }, Some(snapshot))
+                if self.tip == Some(end)
+                    || (!directory.is_refilling()
+                        && (snapshot.begin.offset..self.tip.map_or(0, |tip| tip.offset))
+                            .contains(&end.offset)) =>
+            {
                 let mut records = mem::take(&mut snapshot.records);
                 records.push(record(Kind::End, end, Payload::new(digest(snapshot.chunks))));
                 directory

@@ -539,9 +539,27 @@ impl Writer {
     /// Ends the snapshot at the tip, unless it has been aborted. Every write that its chunks
     /// reflect must have been appended first.
     pub fn end_snapshot(&mut self, now: Time) {
+        self.end_snapshot_at(self.tip(), now);
+    }
+
+    /// Whether the snapshot that is being produced only shortens the log. Every copy can then do without
+    /// it, so it may be [abandoned](Self::abandon_snapshot) or [ended later](Self::end_snapshot_at).
+    pub fn is_only_compacting(&self) -> bool {
+        self.producing.is_some() && self.streams().all(|it| !it.in_snapshot || it.floor.is_some())
+    }
+
+    /// Has the copies delete what they have of the snapshot that is being produced.
+    pub fn abandon_snapshot(&mut self, now: Time) {
+        self.now = now;
+        let is_in = |copy: &&mut Follower| copy.stream().is_some_and(|it| it.in_snapshot);
+        self.copies.iter_mut().filter(is_in).for_each(|copy| copy.close(now));
+        self.settle();
+    }
+
+    /// `end` is the tip, or for a snapshot that is only compacting, any tip since its last chunk.
+    pub fn end_snapshot_at(&mut self, end: Position, now: Time) {
         self.now = now;
         let Some(mut compaction) = self.producing.take() else { return };
-        let end = self.tip();
         self.snapshot_streams().for_each(|stream| stream.end_snapshot(end));
         if let Some(overtaken) = self.finishing.take().filter(|_| compaction.is_refill) {
             compaction = overtaken.compaction;

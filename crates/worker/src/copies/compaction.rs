@@ -12,9 +12,16 @@
 //! The log has priority on the disk. While blocks are waiting a snapshot pauses, unless the files have
 //! reached their limit. At that limit it takes its share of the disk's queue, so it is large writes that
 //! slow down, and not the files that grow (journal 183).
+//!
+//! The log also has priority for room. Several workers' snapshots together can fill a disk, so that some
+//! block cannot be written and nothing is committed. A whole snapshot could then be neither used nor
+//! safely deleted. So on a short disk a snapshot is made whole only once its end is committed, and is
+//! abandoned if its shard's commits stop (journal/bug-D73-idle-workers-give-out-the-same-room.md).
+
+use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Epoch, ReceiptsCursor, ShardId, Time, Version};
+use tidemark_dpr::{Epoch, Position, ReceiptsCursor, ShardId, Time, Version};
 use tidemark_log::{RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
@@ -50,6 +57,9 @@ const MIN_THROTTLED_GAIN_BYTES: f64 = 4e3;
 const SHORT_BYTES_PER_S: u64 = 64 << 20;
 /// The pace while a copy is missing, or writes wait for space.
 const REFILL_BYTES_PER_S: u64 = 512 << 20;
+/// How long a shard's commits may stop before its snapshot gives its room back. That leaves a copy
+/// time to try its block again before it is evicted.
+const GIVE_ROOM_BACK_AFTER: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub(crate) struct Compactor {
@@ -58,6 +68,8 @@ pub(crate) struct Compactor {
     was_refill: bool,
     /// Whether a snapshot can wait, as of the last planning.
     may_yield: bool,
+    /// Whether a disk was short of space then.
+    is_short: bool,
 }
 
 struct Snapshot {
@@ -72,10 +84,22 @@ struct Snapshot {
     padded_bytes: u64,
     /// Set once all has been read: the version that was open then.
     read_in: Option<Version>,
+    /// Set once that version has been sealed: the end of the log then.
+    end: Option<Position>,
+    /// The shard's committed position, and since when that has been behind its log.
+    committed: (Position, Time),
     pace: Pace,
 }
 
 impl Snapshot {
+    fn have_commits_stopped(&mut self, shard: &Shard, now: Time) -> bool {
+        let committed = shard.writer.committed();
+        if committed != self.committed.0 || committed == shard.writer.tip() {
+            self.committed = (committed, now);
+        }
+        now - self.committed.1 > GIVE_ROOM_BACK_AFTER
+    }
+
     /// Reads a little more. Returns whether that was the end.
     fn step(&mut self, shard: &mut Shard, tuning: &Tuning, now: Time) -> bool {
         let budget = tuning.snapshot_step_bytes;
@@ -127,6 +151,7 @@ impl Compactor {
             _ => BYTES_PER_S,
         };
         let (files, live) = total_files_and_live_bytes(cx);
+        self.is_short = space.is_any_short() && !planted("keep a snapshot that stops the log");
         self.may_yield =
             !is_refill_wanted && !space.is_any_short() && files < live * YIELD_AMPLIFICATION;
         if let Some(snapshot) = &mut self.current {
@@ -154,6 +179,8 @@ impl Compactor {
             hash: RunningHash::default(),
             padded_bytes: if is_refill { 0 } else { shard.files.padded_bytes },
             read_in: None,
+            end: None,
+            committed: (shard.writer.committed(), now),
             pace: Pace::new(bytes_per_s, share, now, logged),
         });
     }
@@ -187,6 +214,13 @@ impl Compactor {
         else {
             return;
         };
+        let is_dispensable = self.is_short && shard.writer.is_only_compacting();
+        if snapshot.have_commits_stopped(shard, now) && is_dispensable {
+            reached("worker: a snapshot gives its room back to the log");
+            shard.writer.abandon_snapshot(now);
+            shard.files.stopped_at = Some(shard.writer.committed());
+            return cx.timers.set_by(Timer::Tend, now);
+        }
         let is_refill = snapshot.pace.bytes_per_s == REFILL_BYTES_PER_S;
         shard.writer.widen_snapshot_window(if is_refill { 0 } else { window_bytes });
         let steps = if self.may_yield && is_log_waiting && !is_refill && snapshot.read_in.is_none()
@@ -202,11 +236,18 @@ impl Compactor {
                 (SnapshotPhase::Idle | SnapshotPhase::Finishing, _) => return,
                 // The snapshot may show writes of the open version, so it must end after them.
                 (_, Some(version))
-                    if shard.versions.open() > version
+                    if snapshot.end.is_some()
+                        || shard.versions.open() > version
                         || !shard.versions.is_used()
                         || planted("end a snapshot before its writes") =>
                 {
-                    shard.writer.end_snapshot(now);
+                    let (tip, committed) = (shard.writer.tip(), shard.writer.committed());
+                    let end = if is_dispensable { *snapshot.end.get_or_insert(tip) } else { tip };
+                    if is_dispensable && committed.offset < end.offset {
+                        snapshot.pace.step_at = now + BLOCKED_RETRY;
+                        break;
+                    }
+                    shard.writer.end_snapshot_at(end, now);
                     shard.files.padded_bytes -= snapshot.padded_bytes;
                     cx.timers.set_by(Timer::Tend, now);
                     return cx.timers.set_by(Timer::Chores, now);
@@ -248,7 +289,12 @@ fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
     let (is_triggered, shards) = (files > live * trigger, cx.shards.iter().count());
     let mut first = None;
     for shard in cx.shards.iter_mut() {
-        if !shard.is_serving() || shard.writer.snapshot_phase() != SnapshotPhase::Idle {
+        let committed = shard.writer.committed();
+        shard.files.stopped_at.take_if(|at| *at != committed || committed == shard.writer.tip());
+        if !shard.is_serving()
+            || shard.writer.snapshot_phase() != SnapshotPhase::Idle
+            || shard.files.stopped_at.is_some()
+        {
             continue;
         }
         let (files, live) = files_and_live_bytes(shard);

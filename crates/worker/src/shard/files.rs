@@ -1,7 +1,7 @@
 //! What the worker's upkeep of the disks knows of one shard: the room that is left for it, and when
 //! its files are due for compaction and for a scrub.
 
-use tidemark_dpr::Time;
+use tidemark_dpr::{Position, Time};
 
 use crate::copies::Allowance;
 
@@ -16,6 +16,8 @@ pub(crate) struct Files {
     pub full_since: Option<Time>,
     /// Since when its log has been due for compaction.
     pub due_since: Option<Time>,
+    /// Where its commits had stopped when a snapshot was abandoned. None begins until they go on.
+    pub stopped_at: Option<Position>,
     /// When its files are next scrubbed, counted in passes over all the worker's files.
     pub scrub_turn: f64,
 }
@@ -28,6 +30,7 @@ impl Default for Files {
             padded_bytes: 0,
             full_since: None,
             due_since: None,
+            stopped_at: None,
             scrub_turn: 0.0,
         }
     }

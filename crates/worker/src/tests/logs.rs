@@ -18,6 +18,8 @@ struct Bench {
     serial: u64,
     /// How often a command is sent before it is given up.
     tries: usize,
+    /// Unset to play another shard whose block finds no room, so that nothing is committed.
+    commits: bool,
 }
 
 impl Bench {
@@ -38,7 +40,8 @@ impl Bench {
 
         let disk = MemDisk::new();
         let disks = ShardId::all(shards).map(|shard| ShardDisk::new(disk.shard(shard))).collect();
-        let mut bench = Bench { rig, disk, disks, now: Now::default(), serial: 0, tries: 400 };
+        let mut bench =
+            Bench { rig, disk, disks, now: Now::default(), serial: 0, tries: 400, commits: true };
         (0..3).for_each(|_| bench.step());
         bench.rig.view.layout.shards.iter_mut().for_each(|it| it.phase = Phase::Serving);
         bench.step();
@@ -63,7 +66,12 @@ impl Bench {
             }
         }
         let Rig { worker, view, coordinator, .. } = &mut self.rig;
-        for shard in worker.cx.shards.iter().filter(|it| it.writer.may_commit(it.writer.tip())) {
+        for shard in worker
+            .cx
+            .shards
+            .iter()
+            .filter(|it| self.commits && it.writer.may_commit(it.writer.tip()))
+        {
             view.frontier.cut[shard.id] = Version(shard.versions.open().0 - 1);
         }
         view.revision.0 += 1;
@@ -421,6 +429,35 @@ fn a_workers_share_of_the_disk_leaves_room_for_a_snapshot_of_what_it_adds() {
     let added_bytes = (0..).take_while(is_taken).count() as u64 * MIB / 2;
     assert!(added_bytes >= 2 * MIB, "only {added_bytes} bytes were taken");
     assert!(2 * 16 * added_bytes <= 128 * MIB, "sixteen times {added_bytes} do not fit twice");
+}
+
+/// By how much a shard's files pass its log, two seconds after commits stop with a snapshot due.
+fn room_held_while_commits_are_stopped() -> u64 {
+    let mut bench = Bench::new(1, Tuning { min_log_bytes: u64::MAX, ..Tuning::default() });
+    (0..40).for_each(|key| assert!(bench.set(0, key % 8, 128 * KIB)));
+    bench.wait(1);
+    bench.commits = false;
+    assert!(bench.set(0, 0, 10));
+    bench.wait(1);
+    let log_bytes = bench.file_bytes(0);
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 4 * MIB));
+    bench.wait(3);
+    let held_bytes = bench.file_bytes(0).saturating_sub(log_bytes);
+    bench.commits = true;
+    bench.wait(3);
+    assert!(bench.file_bytes(0) < 2 * MIB, "the log is cut once commits go on");
+    held_bytes
+}
+
+#[test]
+fn a_snapshot_gives_its_room_back_to_a_short_disk_while_nothing_is_committed() {
+    assert!(room_held_while_commits_are_stopped() < 64 * KIB as u64);
+    if cfg!(debug_assertions) {
+        let bug = Some("keep a snapshot that stops the log");
+        assert!(
+            tidemark_dpr::probe::observe(bug, room_held_while_commits_are_stopped).0 >= MIB / 2
+        );
+    }
 }
 
 #[test]
