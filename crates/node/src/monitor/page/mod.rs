@@ -130,14 +130,14 @@ fn zones(status: &ClusterStatus, config: &Config) -> Value {
     let mut owned = BTreeMap::<NodeId, usize>::new();
     status.shards.iter().for_each(|it| *owned.entry(it.placement.owner).or_default() += 1);
     let mut zones = IndexMap::<_, Vec<_>>::new();
-    for NodeConfig { id: node, .. } in &config.nodes {
+    for NodeConfig { id: node, zone, .. } in &config.nodes {
         let state = match () {
             () if status.draining.contains(node) => "draining",
             () if silent.contains(node) => "silent",
             () => "up",
         };
         let shards = owned.get(node).copied().unwrap_or(0);
-        zones.entry(None::<&str>).or_default().push((node, state, shards));
+        zones.entry(zone.as_ref().map(|it| &it.0)).or_default().push((node, state, shards));
     }
     zones.iter().map(|(name, nodes)| json!({"name": name, "nodes": nodes})).collect()
 }

@@ -63,7 +63,11 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
 }
 
 fn summary_of(status: ClusterStatus) -> Value {
-    let node = |id| NodeConfig { id: NodeId(id), ..NodeConfig::default() };
+    let node = |id: u16| NodeConfig {
+        id: NodeId(id),
+        zone: Some(tidemark_proto::Zone((id * 3 / NODES).to_string())),
+        ..NodeConfig::default()
+    };
     let config = Config { nodes: (0..NODES).map(node).collect(), ..Config::default() };
     let summary = summary(&Report::new(Vec::new(), Ok(status)), &config);
     let bytes = summary.to_string().len();
@@ -78,7 +82,7 @@ fn one_silent_node_among_a_thousand_shows_in_the_columns_of_its_shards() {
     let marked = columns.iter().filter(|it| it["state"] == "holding");
     let marked: Vec<_> = marked.map(|it| it["shard"].as_u64().unwrap()).collect();
     assert_eq!(marked, (777..8192).step_by(1000).collect::<Vec<_>>());
-    assert_eq!(summary["cluster"]["zones"][0]["nodes"][777], json!([777, "silent", 8]));
+    assert_eq!(summary["cluster"]["zones"][2]["nodes"][110], json!([777, "silent", 8]));
 }
 
 #[test]
