@@ -168,6 +168,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 214 | [What the full run found in the merged tree](214-what-the-full-run-found.md) |
 | 215 | [A test that raced, and the time that the checks take](215-a-test-that-raced.md) |
 | 260 | [Named users, and changing a password](260-users.md) |
+| 261 | [Hot keys, slow commands and counts](261-activity.md) |
 | 262 | [Going on without a lost shard (D81)](262-a-lost-shard.md) |
 | 263 | [Config files as people save them](263-config-files.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |

@@ -388,6 +388,6 @@ fn an_empty_path_in_a_config_and_an_empty_workload_are_refused() {
     let output = tidemark(["metrics-token", "--config"]).arg(&file).output().unwrap();
     assert_says(&String::from_utf8_lossy(&output.stderr), "has an empty path");
     fs::write(&file, "\n").unwrap();
-    let output = cluster.command("bench").arg(&file).output().unwrap();
+    let output = tidemark(["bench", "--cluster", &cluster.gateway(0)]).arg(&file).output().unwrap();
     assert_says(&String::from_utf8_lossy(&output.stderr), "file.toml is empty");
 }
