@@ -1,14 +1,17 @@
 //! A whole cluster on one thread, for the targets to throw bytes at: the real coordinator, worker,
 //! client and gateway, with links and disks in memory and no delay.
 
+pub mod store;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::Core;
 use tidemark_coordinator::{Contents, Coordinator, CoordinatorConfig, CoordinatorStore};
 use tidemark_dpr::{ClientId, Incarnation, NodeId, Now, ShardId, Time, WallTime};
-use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
+use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Shared, Tag};
 use tidemark_log::MemDisk;
 use tidemark_proto::{Action, Event, Link, Links, Member, Settings, TokenKey, Trust, WorkerId};
 use tidemark_worker::{MarkFile, ShardDisk, Tuning, Worker, WorkerConfig};
@@ -33,6 +36,7 @@ pub struct Cluster {
     pub now: Now,
     pub worker: Worker,
     pub gateway: Gateway,
+    pub shared: Arc<Shared>,
     coordinator: Coordinator,
     store: Contents,
     core: Core<Tag>,
@@ -104,16 +108,19 @@ impl Cluster {
     pub fn with_password(password: Option<&str>) -> Cluster {
         let op_timeout = Duration::from_secs(2);
         let disk = |shard| ShardDisk::new(MemDisk::new().fs(&format!("shard-{shard}")));
+        let shared = Arc::new(Shared::default());
         let mut cluster = Cluster {
             now: START,
             worker: worker(),
-            marks: MarkFile::new(std::sync::Arc::new(MemDisk::new()), 0, Incarnation(1)),
+            marks: MarkFile::new(Arc::new(MemDisk::new()), 0, Incarnation(1)),
             gateway: Gateway::new(GatewayConfig {
                 op_timeout,
                 password: password.map(Into::into),
                 ports: Ports::above(6379),
                 first_client_id: 1,
-            }),
+            })
+            .sharing(shared.clone()),
+            shared,
             coordinator: coordinator(),
             store: Contents::default(),
             core: Core::new(CLIENT_ID, vec![address(Process::Worker)]),
@@ -148,6 +155,16 @@ impl Cluster {
         self.settle();
         let heard = self.gateway.unsent(id).to_vec();
         self.gateway.handle_sent(id, heard.len());
+        heard
+    }
+
+    /// Sends commands, and returns all that comes back by the time that they could have committed.
+    pub fn converse(&mut self, id: ConnectionId, bytes: &[u8]) -> Vec<u8> {
+        let mut heard = self.say(id, bytes);
+        for _ in 0..5 {
+            self.wait_ms(100);
+            heard.extend(self.say(id, b""));
+        }
         heard
     }
 
@@ -273,7 +290,7 @@ pub fn assert_resp(all: &[u8]) {
             b':' => drop(count()),
             b'$' if count() == -1 => {}
             b'$' | b'=' => bytes = bytes[count() as usize..].strip_prefix(b"\r\n").unwrap(),
-            b'*' | b'~' => owed += count().max(0),
+            b'*' | b'~' | b'>' => owed += count().max(0),
             b'%' => owed += 2 * count(),
             _ => panic!("not RESP: {}", all.escape_ascii()),
         }
@@ -291,4 +308,13 @@ pub fn command_from(line: &[u8]) -> Vec<u8> {
     let mut command = Vec::new();
     tidemark_command::encode_command(&mut command, &args);
     command
+}
+
+/// A command as a client of the Redis protocol sends it.
+pub fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut bytes = format!("*{}\r\n", words.len()).into_bytes();
+    for word in words.iter().map(AsRef::as_ref) {
+        bytes.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+    }
+    bytes
 }

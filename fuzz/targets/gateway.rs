@@ -1,4 +1,4 @@
-//! Any bytes, in any pieces, to a gateway: it answers in well-formed RESP and harms nobody else.
+//! Any bytes, in any pieces, to any port of a gateway: it answers in well-formed RESP and harms nobody else.
 
 #![no_main]
 
@@ -14,6 +14,9 @@ fuzz_target!(|input: &[u8]| {
     let mut cluster = Cluster::serving();
     let port = Port::ALL[usize::from(piece) % Port::ALL.len()];
     let (helper, id) = (cluster.connect(), cluster.connect_to(port));
+    if port != Port::Session && piece >= 128 {
+        cluster.gateway.speak_cluster(id);
+    }
     let reply = cluster.say(helper, b"SESSION NEW\r\n");
     let token = reply.split(|&byte| byte == b'\n').nth(1).unwrap().trim_ascii();
     let input = input.split(|&byte| byte == TOKEN).collect::<Vec<_>>().join(token);
