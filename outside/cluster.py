@@ -211,8 +211,8 @@ class Cluster:
         self.up, self.tls = None, trusting(flags.get("tls_ca"))
 
     def command(self):
-        flags = [word for name, value in self.flags.items() for word in (f"--{name.replace('_', '-')}", str(value))]
-        return [self.binary, "up", "--dir", self.dir, *flags]
+        flags = [word for name, value in self.flags.items() for word in (f"--{name.replace('_', '-')}", value) if word is not True]
+        return [self.binary, "up", "--dir", self.dir, *map(str, flags)]
 
     def launch(self):
         with open(f"{self.dir}.log", "ab") as log:

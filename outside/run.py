@@ -36,6 +36,7 @@ SHAPES = {
     "forty-eight-workers": dict(shards=48, nodes=4, workers=48, copies=2, tls=True, lockers=8),
     "etcd": dict(shards=8, nodes=3, workers=3, copies=2, etcd=Etcd.URLS),
     "goods": dict(shards=12, nodes=3, workers=6, copies=2, etcd=Etcd.URLS, goods=True),
+    "mirrors": dict(shards=12, nodes=4, workers=8, copies=2, mirrors=True, etcd=Etcd.URLS, goods=True, lockers=8),
     "process-per-shard": dict(shards=12, nodes=4, workers=12, copies=2, checkpoint_ms=20, port=7100),
     "five-nodes": dict(shards=16, nodes=5, workers=5, copies=2, checkpoint_ms=200, min_checkpoint_ms=200),
     "two-copies": dict(shards=12, nodes=3, workers=6, copies=2),

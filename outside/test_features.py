@@ -63,6 +63,12 @@ class DoctoredHistories(unittest.TestCase):
         self.lists[PUSHED].append("push")
         self.breaks("P85")
 
+    def test_a_redirected_push_that_is_overtaken(self) -> None:
+        self.add("behind", "pipelined", PUSHED, detail=self.add("ahead", "pipelined", PUSHED, reply=2))
+        self.breaks()
+        self.lists[PUSHED][1:] = ["behind", "ahead"]
+        self.breaks("P85")
+
     def test_a_chain_that_ran_in_part(self) -> None:
         self.calls["trade"].fate, self.lists[B] = Fate.OPEN, []
         self.breaks("P73")

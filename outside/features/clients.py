@@ -10,7 +10,7 @@ from typing import Any
 
 from fleet import Fleet
 from record import SILENCE, TokenSession
-from resp import Connection, code, slot
+from resp import Connection, Error, code, slot
 
 from .history import Call, Fate, History, Loss
 
@@ -31,7 +31,7 @@ class Router:
         self.connections: dict[Address, Connection] = {}
         self.ranges: list[Any] = []
         self.moved: dict[int, Address] = {}
-        self.redirections = 0
+        self.redirections: Counter[str] = Counter()
 
     def any_node(self) -> Address:
         host, port = self.dice.choice(self.fleet.addresses)
@@ -59,6 +59,14 @@ class Router:
             return host, port
         return self.moved.get(number) or (owners[0] if owners else self.any_node())
 
+    def follow(self, redirection: Error) -> Address:
+        verb, number, target = redirection.text.split()
+        host, port = target.rsplit(":", 1)
+        self.redirections[verb] += 1
+        if verb == "MOVED":
+            self.moved[int(number)] = (host, int(port))
+        return host, int(port)
+
     def forget(self) -> None:
         for connection in self.connections.values():
             connection.close()
@@ -75,12 +83,7 @@ class Router:
                 # Whatever came before it, an `EXEC` that did not say it was refused may have run.
                 if pinned or not redirection or code(replies[-1]) not in ("MOVED", "ASK", "EXECABORT"):
                     return replies[-1]
-                verb, number, target = redirection.text.split()
-                host, port = target.rsplit(":", 1)
-                self.redirections += 1
-                if verb == "MOVED":
-                    self.moved[int(number)] = (host, int(port))
-                connection, asking = self.open((host, int(port))), [("ASKING",)] if verb == "ASK" else []
+                connection, asking = self.open(self.follow(redirection)), [("ASKING",)] if code(redirection) == "ASK" else []
                 time.sleep(0.002)
         except OSError:
             self.forget()

@@ -12,6 +12,7 @@ Violations = Iterator[tuple[str, str]]
 # The promise that a call of each kind breaks if it is lost, repeated, torn or wrongly answered.
 PROMISES = {
     "push": "P85",
+    "pipelined": "P85",
     "chain": "P73",
     "pouring chain": "P73",
     "script": "P76",
@@ -40,7 +41,7 @@ class Judge:
 
     def violations(self) -> list[tuple[str, str]]:
         rules = [self.errors, self.pushes, self.strays, self.balances, self.credits, self.scripts, self.watches, self.queues]
-        rules += [self.streams, self.messages, self.prefixes, self.rights, self.mirrors, self.zones]
+        rules += [self.streams, self.messages, self.pipelines, self.prefixes, self.rights, self.mirrors, self.zones]
         return [violation for rule in rules for violation in rule()]
 
     def calls(self, kind: str, fate: Fate | None = None) -> list[Call]:
@@ -160,6 +161,14 @@ class Judge:
                     yield "P82", f"{who} heard messages twice or out of order"
                 elif paid != (owed if subscription.is_connected else owed[: len(paid)]):
                     yield "P82", f"{who} missed {next(name for name in owed if name not in all_heard)} and stayed connected"
+
+    def pipelines(self) -> Violations:
+        """A command in doubt may run late."""
+        for call in filter(self.survives, self.calls("pipelined")):
+            if (earlier := call.detail) and earlier.reply and self.survives(earlier):
+                first, second = (self.ranks[it.name][call.pushes[0]] for it in (earlier, call))
+                if first > second:
+                    yield "P85", f"{call.name} overtook {earlier.name} on one slot"
 
     def prefixes(self) -> Violations:
         first_lost: dict[str, str] = {}

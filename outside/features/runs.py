@@ -135,12 +135,30 @@ class Faults:
         fault.__name__ = f"{how} {what}"
         return fault
 
+    def storm(self) -> None:
+        """Faults that overlap: a second machine or process goes before the first has been dealt with."""
+        self.fleet.wait_healthy(2 * SERVING_S)
+        first, second = self.dice.sample(range(self.fleet.nodes), 2)
+        with self.away(self.dice.choice(["power", "cut", "pause"]), [first]):
+            for _ in range(3):
+                time.sleep(self.dice.choice([0, 0.05, 0.5, 2]))
+                _, *children = self.fleet.processes([second])
+                kill(self.dice.sample(children, min(2, len(children))))
+            time.sleep(self.dice.choice([0, 3]))
+
+    def empty_disk(self) -> None:
+        self.fleet.wait_healthy(2 * SERVING_S)
+        self.fleet.power_off(node := self.any_node())
+        self.fleet.empty(node)
+        self.fleet.start(node).wait_healthy(2 * SERVING_S)
+
     def losses(self, what: str) -> list[Callable[[], None]]:
         return [self.loss(what, how) for how in ("power", "cut", "pause")]
 
     def everything(self) -> list[Callable[[], None]]:
-        of_processes = [self.kill_worker, self.kill_worker, self.kill_gateway, self.kill_coordinators, self.pause_worker]
-        return [*of_processes, self.restart_machine, self.drain_machine, self.black_out, self.back_up, *self.losses("machine")]
+        of_processes = [*[self.kill_worker] * 8, self.kill_gateway, self.kill_coordinators, self.pause_worker]
+        of_machines = [self.restart_machine, self.drain_machine, self.black_out, self.empty_disk, *self.losses("machine")]
+        return [*of_processes, *of_machines, self.back_up, *[self.storm] * 4]
 
 
 def judged(history: History, read: Callable[[], State], path: str) -> list[tuple[str, str]]:
@@ -219,15 +237,15 @@ def checked(fleet: Fleet, name: str, proofs: tuple[str, ...] = ()) -> Iterator[F
         counts["answers that bench checked"] = sum(report["answers_checked"] for report in bench.reports)
         print(f"{name}: {dict(sorted(counts.items()))}", *(f"  {promise} is broken: {how}" for promise, how in violations[:40]), sep="\n")
     assert not violations, Counter(promise for promise, _ in violations)
-    for proof in ("chain FINAL", "INSUFFICIENT", "watch NEVER", "heard", "redirections", "losses", "NOPERM", *proofs):
+    for proof in ("chain FINAL", "INSUFFICIENT", "watch NEVER", "heard", "MOVED", "losses", "NOPERM", *proofs):
         assert counts[proof], f"the run proves little, with no {proof}"
 
 
 def tally(history: History, routers: list[Router]) -> Counter[str]:
     counts = Counter(f"{call.kind} {call.fate.name}" for call in history.calls if call.kind != "read" or call.fate is Fate.FINAL)
     counts.update(heard=sum(len(subscription.heard) for subscription in history.subscriptions), subscriptions=len(history.subscriptions))
-    counts.update(losses=len(history.losses), redirections=sum(router.redirections for router in routers))
-    return counts
+    counts.update(losses=len(history.losses))
+    return sum((router.redirections for router in routers), counts)
 
 
 def machines(cluster: Cluster, nodes: int, tuning: dict[str, Any], **settings: Any) -> Fleet:
@@ -241,13 +259,13 @@ def machines(cluster: Cluster, nodes: int, tuning: dict[str, Any], **settings: A
 @rule()
 def features_keep_their_promises_when_crashes_roll_back(cluster: Cluster) -> None:
     with machines(cluster, 3, LONG_LEASE | {"on_crash": "rollback"}, workers=2) as fleet, checked(fleet.start(), "rollback") as faults:
-        faults.play(*faults.everything(), *[faults.kill_worker] * 6)
+        faults.play(*faults.everything())
 
 
 @rule()
 def features_keep_their_promises_when_crashes_recover(cluster: Cluster) -> None:
     with machines(cluster, 3, LONG_LEASE, workers=2) as fleet, checked(fleet.start(), "recover") as faults:
-        faults.play(*faults.everything(), *[faults.kill_worker] * 6)
+        faults.play(*faults.everything())
 
 
 @rule()
@@ -281,11 +299,20 @@ def a_lost_machine_costs_only_its_own_shards_operations_with_mirrors(cluster: Cl
 def mirrors_break_no_promise_whatever_fails(cluster: Cluster) -> None:
     with machines(cluster, 3, LONG_LEASE | {"mirrors": True}, workers=2) as fleet, checked(fleet.start(), "mirrors-any") as faults:
         faults.history.has_mirrors = False
-        faults.play(*faults.everything(), *[faults.kill_worker] * 6)
+        faults.play(*faults.everything())
+
+
+def without_a_zone(cluster: Cluster, name: str, tuning: dict[str, Any]) -> None:
+    zones = {node: f"zone-{node % 3}" for node in range(6)}
+    with machines(cluster, 6, LONG_LEASE | tuning, zones=zones) as fleet, checked(fleet.start(), name) as faults:
+        faults.play(*faults.losses("zone") * 2)
 
 
 @rule()
 def every_shard_serves_without_one_zone(cluster: Cluster) -> None:
-    zones = {node: f"zone-{node % 3}" for node in range(6)}
-    with machines(cluster, 6, LONG_LEASE, zones=zones) as fleet, checked(fleet.start(), "zones") as faults:
-        faults.play(*faults.losses("zone") * 2)
+    without_a_zone(cluster, "zones", {})
+
+
+@rule()
+def a_lost_zone_costs_only_its_own_shards_operations_with_mirrors(cluster: Cluster) -> None:
+    without_a_zone(cluster, "zones-mirrors", {"mirrors": True})

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import random
 import socket
 import threading
@@ -64,6 +65,33 @@ def push(client: Client) -> None:
     call = client.new_call("push", key := f"{client.dice.choice(TAGS)}pushed")
     if rank := client.perform(call, key, ("RPUSH", key, call.name)):
         call.ranks = (rank,)
+
+
+def pipeline(client: Client) -> None:
+    """Pushes onto one list, and then sends those that were redirected where they were told to go, as cluster clients do."""
+    key, router = f"{client.dice.choice(TAGS)}pushed", client.router
+    calls = [client.new_call("pipelined", key) for _ in range(8)]
+    for earlier, call in itertools.pairwise(calls):
+        call.detail = earlier
+    try:
+        address = router.address(key)
+        pending = [(call, address, False) for call in calls]
+        while pending:
+            sent, pending = pending, []
+            for address, group in itertools.groupby(sent, key=lambda it: it[1]):
+                connection, batch = router.open(address), list(group)
+                for call, _, is_asked in batch:
+                    # In pieces, so that a shard can move between two of them.
+                    time.sleep(client.dice.choice([0, 0.005]))
+                    connection.send(*[("ASKING",)] * is_asked, ("RPUSH", key, call.name))
+                for call, _, is_asked in batch:
+                    reply = [connection.read() for _ in range(1 + is_asked)][-1]
+                    if code(reply) in ("MOVED", "ASK"):
+                        pending.append((call, router.follow(reply), code(reply) == "ASK"))
+                    elif code(reply) != "INDOUBT":
+                        client.answer(call, reply, is_final=router.port.endswith("durable"))
+    except OSError:
+        router.forget()
 
 
 def trade(client: Client) -> None:
@@ -231,6 +259,7 @@ def clients(fleet: Fleet, history: History, seed: str) -> tuple[list[Client], li
     # These never wait, so they have the most to lose.
     for port in ("fast", "cluster-fast") * 3:
         made.append(TokenClient(f"token-{port}-{len(made)}", router(port), history, [push, script, produce, append, publish]))
+    made += [Client(f"pipeline-{n}", router(port), history, [pipeline]) for n, port in enumerate(["cluster-fast", "cluster-durable"] * 2)]
     for port in ("durable", "cluster-fast"):
         made += [kind(f"game-{port}-{kind.__name__}", router(port, 0, LOGIN), history, [push, trespass]) for kind in (Client, TokenClient)]
     made += [Client(f"spanning-{n}", router("session"), history, [span_databases]) for n in range(2)]
