@@ -21,8 +21,7 @@ pub fn assert_recoverable(commands: impl Iterator<Item = Vec<u8>>, knob: usize) 
         let Ok((command, _)) = Command::parse(&encoded) else { continue };
         let (before, mut changes, mut reply) = (store.digest(), Changes::default(), Vec::new());
         let memory_bytes = store.memory_bytes() + knob % 7 * 10_000;
-        let tight =
-            Limits { work: knob * 97 % 5000, memory_bytes, reply_bytes: 64, ..ROOMY };
+        let tight = Limits { work: knob * 97 % 5000, memory_bytes, reply_bytes: 64, ..ROOMY };
         for limits in [tight, Limits { work: 200_000, ..tight }, ROOMY] {
             let mut hints = [store.hint(command)];
             Store::prefetch([&store].into_iter(), &mut hints);
@@ -67,6 +66,7 @@ pub fn run(store: &mut Store, words: &[&[u8]]) -> Reply {
     encode_command(&mut encoded, words);
     let command = (Command::parse(&encoded).unwrap().0, []);
     let changes = &mut Changes::default();
-    let execution = store.execute_within(command, &Hint::NONE, START.wall, changes, &mut reply, ROOMY);
+    let execution =
+        store.execute_within(command, &Hint::NONE, START.wall, changes, &mut reply, ROOMY);
     if execution.refusal.is_some() { Reply::Nil } else { Reply::decode(&reply).unwrap().0 }
 }

@@ -29,7 +29,9 @@ enum Wrapping {
 
 fn edit(text: &str, name: &str, rules: &str) {
     let set = |rules| Edit::Set { name: name.to_owned(), rules };
-    let Ok((edited, _)) = set(rules.split(' ').map(Into::into).collect()).apply(text) else { return };
+    let Ok((edited, _)) = set(rules.split(' ').map(Into::into).collect()).apply(text) else {
+        return;
+    };
     assert_eq!(set(Vec::new()).apply(&edited), Ok((edited.clone(), 0)));
     assert!(edited.lines().count() <= text.lines().count() + 1, "{edited}");
     let (rest, deleted) = Edit::Delete { names: vec![name.to_owned()] }.apply(&edited).unwrap();
@@ -44,7 +46,10 @@ fn trespass(commands: &[(Wrapping, u16, &[u8])]) {
     cluster.say(owner, format!("SELECT 1\r\nSET b '{VALUE}'\r\nRPUSH c '{VALUE}'\r\n").as_bytes());
     let look = b"GET b\r\nPTTL b\r\nLRANGE c 0 -1\r\nPTTL c\r\nEXISTS 0 1 2\r\n";
     let before = cluster.say(owner, look);
-    assert_eq!(cluster.say(id, b"AUTH game secret\r\nSELECT 1\r\nRPUSH a 1\r\n"), b"+OK\r\n+OK\r\n:1\r\n");
+    assert_eq!(
+        cluster.say(id, b"AUTH game secret\r\nSELECT 1\r\nRPUSH a 1\r\n"),
+        b"+OK\r\n+OK\r\n:1\r\n"
+    );
     let mut heard = Vec::new();
     for (wrapping, name, words) in commands {
         let mut command = vec![SPECS[usize::from(*name) % SPECS.len()].name.as_bytes()];
@@ -59,7 +64,11 @@ fn trespass(commands: &[(Wrapping, u16, &[u8])]) {
     }
     heard.extend(cluster.converse(id, b""));
     assert_resp(&heard);
-    assert!(!heard.windows(VALUE.len()).any(|it| it == VALUE.as_bytes()), "{}", heard.escape_ascii());
+    assert!(
+        !heard.windows(VALUE.len()).any(|it| it == VALUE.as_bytes()),
+        "{}",
+        heard.escape_ascii()
+    );
     assert_eq!(cluster.converse(owner, look), before);
 }
 
