@@ -11,6 +11,7 @@
 
 mod call;
 mod chains;
+mod direct;
 mod lane;
 mod late_answers;
 mod listener;

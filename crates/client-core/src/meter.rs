@@ -64,11 +64,25 @@ impl Meter {
 
     #[cold]
     pub fn start(&mut self, now: Time, key: Key) {
-        self.awaiting_reply.insert(key.index(), Sample { since: now, weight: self.gap + 1 });
+        let sample = self.sample(now);
+        self.awaiting_reply.insert(key.index(), sample);
+    }
+
+    /// Times a request that was answered in the turn in which it came.
+    #[cold]
+    pub fn time_direct(&mut self, now: Time, at: RanAt) {
+        let sample = self.sample(now);
+        self.readings.reply.observe(Duration::ZERO, sample.weight);
+        self.awaiting_commit.push((at, sample));
+    }
+
+    fn sample(&mut self, now: Time) -> Sample {
+        let sample = Sample { since: now, weight: self.gap + 1 };
         self.samples += 1;
         if self.samples == 2 * SAMPLES_PER_REPORT {
             (self.samples, self.gap) = (SAMPLES_PER_REPORT, 2 * self.gap + 2);
         }
+        sample
     }
 
     /// A timed request has its result. `at` is where it ran, if it did.

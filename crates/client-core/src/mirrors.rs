@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Cut, Part, RanAt, Seq, SessionId, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{Cut, Part, RanAt, Seq, Session, SessionId, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{ClientToWorker, Parts};
 
 use super::Core;
@@ -72,6 +72,16 @@ impl<T> Core<T> {
         }
         self.park(key, Until::Mirrored(shard, seq.version, seq.part));
         true
+    }
+
+    /// Whether a session need not wait, by what is known already.
+    pub(super) fn is_known_mirrored(&self, session: &mut Session) -> bool {
+        if let Some((shard, _)) = session.unmirrored()
+            && let Some(known) = self.mirrored.get(shard.index())
+        {
+            session.note_mirrored(session.worldline(), shard, known.through);
+        }
+        session.unmirrored().is_none()
     }
 
     /// Takes a reply's parts off its body. Returns the replies, and the part that holds them.

@@ -3,6 +3,8 @@
 //! Commands start in the order that they came. One that cannot start yet stays in the input, and
 //! holds up all behind it.
 
+mod direct;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 

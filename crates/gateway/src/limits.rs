@@ -71,8 +71,13 @@ impl Holdings {
     };
 
     #[inline]
+    pub fn has_usual_room(&self) -> bool {
+        self.running + self.replies < SCARCE_FROM_BYTES
+    }
+
+    #[inline]
     pub fn room(&self) -> Room {
-        if self.running + self.replies < SCARCE_FROM_BYTES {
+        if self.has_usual_room() {
             Room::USUAL
         } else if self.replies <= MAX_OVERSHOT_REPLY_BYTES {
             Room::SCARCE

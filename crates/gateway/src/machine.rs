@@ -5,6 +5,7 @@
 //! the connection [`wants_input`](Gateway::wants_input), and closes it if it
 //! [`is_finished`](Gateway::is_finished).
 
+mod direct;
 mod messages;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -93,6 +94,7 @@ pub struct Gateway {
     sources: Sources,
     pub(super) home: Option<Home>,
     pub(super) loopback: Option<Loopback>,
+    direct: Option<Box<direct::Direct>>,
 }
 
 impl Gateway {
@@ -119,6 +121,7 @@ impl Gateway {
             sources: Sources::default(),
             home: None,
             loopback: None,
+            direct: None,
         }
     }
 

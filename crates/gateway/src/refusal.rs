@@ -107,8 +107,6 @@ pub enum Refusal {
     Moved(u16, Address),
     #[error("ASK {0} {1}")]
     Ask(u16, Address),
-    #[error("CLUSTERDOWN Hash slot not served")]
-    SlotUnserved,
     #[error("NOAUTH Authentication required.")]
     NoAuth,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]

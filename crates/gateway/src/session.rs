@@ -352,14 +352,7 @@ impl Conversation {
     ) {
         let Token { mut session, stamp, receipt, .. } = token;
         let made_in = session.worldline();
-        // A write to the same shard replaces the old receipt anyway.
-        if let Some((shard, number)) =
-            receipt.filter(|&(shard, _)| Some(shard) != token_call.writes)
-            && session.catch_up(&turn.view().frontier) == Standing::Current
-        {
-            let (worldline, session) = (session.worldline(), session.id());
-            turn.core.release(Release { worldline, shard, session, number });
-        }
+        release_receipt(turn, receipt, &mut session, token_call.writes);
         let mode = if token_call.is_retry {
             Mode::Retry { stamp }
         } else {
@@ -385,8 +378,7 @@ impl Conversation {
                 {
                     self.plain.note_token_write(turn, session.worldline(), edge);
                 }
-                let receipt = token_call.writes.map(|shard| (shard, session.issued()));
-                write_token(turn, &mut session, receipt, token_call.basis, self.reply().array(2));
+                self.begin_token_reply(turn, &mut session, token_call.writes, token_call.basis);
                 self.relay(&answer.replies, 1);
             }
             Err(Failure::Blocked(_)) => {}
@@ -402,6 +394,19 @@ impl Conversation {
                 self.reply().error(refusal(failure));
             }
         }
+    }
+
+    /// Writes all of a token call's answer but the command's own reply. `writes` is where it left a receipt.
+    #[inline]
+    pub fn begin_token_reply(
+        &mut self,
+        turn: &Turn,
+        session: &mut Session,
+        writes: Option<ShardId>,
+        basis: Basis,
+    ) {
+        let receipt = writes.map(|shard| (shard, session.issued()));
+        write_token(turn, session, receipt, basis, self.reply().array(2));
     }
 
     /// However the wait or the confirmation ended, the view now shows why.
@@ -508,6 +513,31 @@ fn encode_token_call(
     let slot = slot_for_clients(command, database, route);
     let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");
     Ok((shard_for(route, turn.view()).ok_or_else(cluster_wide)?, slot, is_write))
+}
+
+/// A token shows that the reply to its last write arrived. A write to the same shard replaces that
+/// receipt anyway.
+#[inline]
+pub fn release_receipt(
+    turn: &mut Turn,
+    receipt: Option<(ShardId, u64)>,
+    session: &mut Session,
+    writes: Option<ShardId>,
+) {
+    if let Some((shard, number)) = receipt.filter(|&(shard, _)| Some(shard) != writes)
+        && session.catch_up(&turn.view().frontier) == Standing::Current
+    {
+        let (worldline, session) = (session.worldline(), session.id());
+        turn.core.release(Release { worldline, shard, session, number });
+    }
+}
+
+/// Whether the view is enough to accept this token and to make the next.
+#[inline]
+pub fn is_ready(turn: &Turn, token: &Token) -> bool {
+    turn.core.token_age(turn.now, token.made, Duration::ZERO) == TokenAge::Good
+        && turn.view().eras.include(token.basis.point)
+        && turn.core.may_make_token(turn.now)
 }
 
 #[inline]

@@ -282,7 +282,7 @@ impl Links {
     }
 
     /// The link counts as dirty for ever, so it is never queued for a hub.
-    pub(crate) fn accept_looped(&mut self) -> Link {
+    pub fn accept_looped(&mut self) -> Link {
         let link = self.accept();
         self.slots[link.index()].is_dirty = true;
         link
@@ -306,7 +306,7 @@ impl Links {
 
     /// Takes an open link's unsent bytes, in exchange for an empty buffer.
     #[inline]
-    pub(crate) fn swap_output(&mut self, link: Link, buffer: &mut Vec<u8>) {
+    pub fn swap_output(&mut self, link: Link, buffer: &mut Vec<u8>) {
         let slot = &mut self.slots[link.index()];
         slot.unsent = 0;
         std::mem::swap(&mut slot.out, buffer);

@@ -47,6 +47,12 @@ pub(super) struct Visitor {
     pub is_misdirected: bool,
 }
 
+impl Visitor {
+    pub fn new(trust: Trust) -> Visitor {
+        Visitor { trust, client: None, restore: None, owner_in: None, is_misdirected: false }
+    }
+}
+
 pub(super) struct Context {
     pub config: WorkerConfig,
     pub view: Option<View>,

@@ -297,16 +297,7 @@ impl Worker {
                     self.handle_frames(now, link, bytes, &mut batch)
                 }
                 Event::Accepted(link, trust) if self.cx.links.is_open(link) => {
-                    self.cx.set_visitor(
-                        link,
-                        Visitor {
-                            trust,
-                            client: None,
-                            restore: None,
-                            owner_in: None,
-                            is_misdirected: false,
-                        },
-                    );
+                    self.cx.set_visitor(link, Visitor::new(trust));
                 }
                 Event::Accepted(..) => {}
                 Event::Closed(link) => self.close(now.time, link),
@@ -321,6 +312,22 @@ impl Worker {
         let mut batch = Batch::new();
         self.handle_frames(now, link, bytes, &mut batch);
         self.end_turn(now, &mut batch);
+    }
+
+    /// Runs a hosted gateway's requests in order, up to the first that is not simple or does not run.
+    /// `replies` must be empty. The last may be that one's.
+    pub fn run_in_order(
+        &mut self,
+        now: Now,
+        client: ClientId,
+        requests: &[u8],
+        replies: &mut Vec<u8>,
+    ) {
+        self.requests.begin_turn(&mut self.cx, now.time);
+        let link = self.requests.link_in_order(&mut self.cx, client);
+        self.requests.run_in_order(&mut self.cx, now, link, requests);
+        self.end_turn(now, &mut Batch::new());
+        self.links().swap_output(link, replies);
     }
 
     #[inline(always)]

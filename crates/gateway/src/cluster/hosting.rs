@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
-use tidemark_dpr::{Now, ShardId, Time, long_turn};
+use tidemark_dpr::{ClientId, Now, ShardId, Time, long_turn};
 use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, View, WorkerId};
 
 use crate::{Gateway, Tag};
@@ -20,6 +20,8 @@ pub trait Host {
     fn links(&mut self) -> &mut Links;
     fn handle_event(&mut self, now: Now, event: Event);
     fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]);
+    /// Runs requests in order, up to the first that is not simple or does not run, and gives their replies.
+    fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>);
     fn shards(&self) -> impl Iterator<Item = ShardId>;
 }
 
@@ -117,6 +119,9 @@ impl Gateway {
         let mut rounds = 0;
         loop {
             loopback.exchange(&mut Client(now, core), &mut At(now, host));
+            if rounds == 0 {
+                self.run_direct(now, core, host);
+            }
             self.advance(now, core);
             rounds += 1;
             if rounds == MAX_ROUNDS || !loopback.has_news(core.links(), host.links()) {

@@ -13,12 +13,14 @@
 //! `ASK` for it, with this same address, until its `ASKING` shows that it has read those replies.
 //! A token has one command at a time, and needs none of that.
 
+mod direct;
 mod hosting;
 mod topology;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
+pub use direct::{Call, Round};
 use hashbrown::HashMap;
 pub use hosting::{Home, Host};
 use tidemark_command::{Command, Database, Keys, Route, shard_of};
@@ -35,8 +37,8 @@ const REDIRECTION_LIFE: Duration = Duration::from_secs(10);
 /// What a connection to a cluster port has been told of other workers.
 #[derive(Default)]
 pub struct Redirections {
-    /// When each shard last got `MOVED`, since the last `ASKING`.
-    moved_at: HashMap<ShardId, Time>,
+    /// When each shard last got `MOVED`, and whether it has had `ASK` since.
+    moved_at: HashMap<ShardId, (Time, bool)>,
     /// The latest input came after all earlier commands had been answered.
     is_between_pipelines: bool,
 }
@@ -47,8 +49,8 @@ impl Redirections {
         self.is_between_pipelines = was_all_answered;
     }
 
-    pub fn forget(&mut self) {
-        self.moved_at = HashMap::new();
+    pub fn note_asking(&mut self) {
+        self.moved_at.retain(|_, &mut (_, was_asked)| !was_asked);
     }
 
     #[inline]
@@ -56,12 +58,18 @@ impl Redirections {
         self.moved_at.allocation_size()
     }
 
+    #[inline]
+    fn has_named(&self, shard: ShardId) -> bool {
+        self.moved_at.contains_key(&shard)
+    }
+
     #[cold]
     fn may_precede(&mut self, shard: ShardId, now: Time) -> bool {
         if std::mem::take(&mut self.is_between_pipelines) {
-            self.moved_at.retain(|_, &mut at| now < at + REDIRECTION_LIFE);
+            self.moved_at.retain(|_, &mut (at, _)| now < at + REDIRECTION_LIFE);
         }
-        self.moved_at.contains_key(&shard) && !planted("serve a slot behind its redirection")
+        let moved = self.moved_at.get_mut(&shard).map(|(_, was_asked)| *was_asked = true);
+        moved.is_some() && !planted("serve a slot behind its redirection")
     }
 }
 
@@ -82,16 +90,12 @@ impl Conversation {
     pub fn admit_token_slot(&self, turn: &Turn, slot: Option<u16>) -> Result<(), Refusal> {
         let Some(slot) = slot.filter(|_| self.redirections.is_some()) else { return Ok(()) };
         let shard = shard_of(slot, turn.view().settings.shards);
-        let worker = match (turn.core.server_of(shard), turn.home) {
-            (Some(server), Some(home)) if server == home.address => return Ok(()),
-            (None, Some(_)) => return Ok(()),
-            (Some(server), _) => server,
-            (None, None) => {
-                let layout = &turn.view().layout;
-                layout.member(layout.owner(shard)).ok_or(Refusal::SlotUnserved)?.address
-            }
+        let (server, layout) = (turn.core.server_of(shard), &turn.view().layout);
+        let other = match turn.home {
+            Some(home) => server.filter(|&server| server != home.address),
+            None => layout.member(layout.owner(shard)).map(|member| member.address),
         };
-        Err(Refusal::Moved(slot, self.named(worker)))
+        other.map_or(Ok(()), |worker| Err(Refusal::Moved(slot, self.named(worker))))
     }
 
     /// The same for a command without a token.
@@ -102,11 +106,10 @@ impl Conversation {
             (Some(slot), Some(told)) if outcome.is_err() || !told.moved_at.is_empty() => {
                 let shard = shard_of(slot, turn.view().settings.shards);
                 if outcome.is_err() {
-                    told.moved_at.insert(shard, turn.now.time);
-                } else if let Some(home) = turn.home
-                    && told.may_precede(shard, turn.now.time)
-                {
+                    told.moved_at.insert(shard, (turn.now.time, false));
+                } else if told.may_precede(shard, turn.now.time) {
                     reached("gateway: a shard arrives behind its redirection");
+                    let home = turn.home.ok_or(Refusal::NotRun)?;
                     return Err(Refusal::Ask(slot, self.named(home.address)));
                 }
                 outcome

@@ -114,7 +114,7 @@ pub struct Lanes {
     batches: Slab<Batch>,
     in_flight: usize,
     max_parts: u32,
-    forecast: Forecast,
+    pub forecast: Forecast,
     /// Of the replies that are held, and those that have room reserved.
     reply_bytes: usize,
     /// The second of those.

@@ -19,7 +19,7 @@ use super::wait::{Wait, Writes};
 use crate::buffer::Buffer;
 use crate::conversation::{Purpose, Turn};
 use crate::intake::Timeouts;
-use crate::limits::{Holdings, Room};
+use crate::limits::{Forecast, Holdings, Room};
 use crate::refusal::Refusal;
 use crate::resp::{Protocol, Writer};
 
@@ -96,6 +96,11 @@ impl Pipeline {
     #[inline]
     pub fn awaits_workers(&self) -> bool {
         self.lanes.in_flight() > 0
+    }
+
+    #[inline]
+    pub fn forecast(&self) -> Forecast {
+        self.lanes.forecast
     }
 
     /// When it next needs a turn, even if nothing completes.

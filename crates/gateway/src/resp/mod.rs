@@ -3,5 +3,5 @@
 mod parse;
 mod render;
 
-pub use parse::{Args, Limits, Parser, ProtocolError};
+pub use parse::{Args, Limits, Parser, ProtocolError, parse_short};
 pub use render::{Protocol, Writer};

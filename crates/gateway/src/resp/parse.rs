@@ -17,6 +17,9 @@ const MAX_SKIPPED_ARG_BYTES: usize = 512 << 20;
 /// What an unusually long command leaves allocated.
 const KEPT_ARGS: usize = 64;
 
+const SHORT_ARGS: usize = 24;
+const MAX_SHORT_BYTES: usize = 8 << 10;
+
 /// One command, name first. It is empty for a blank line, which gets no reply.
 pub type Args<'a> = SmallVec<[&'a [u8]; 16]>;
 
@@ -205,6 +208,39 @@ impl Parser {
     }
 }
 
+/// The array at the front of `input` and its length in bytes, if it is short, well formed and all there.
+/// Its arguments are put in `room`. Anything else is for a [`Parser`].
+#[inline(always)]
+pub fn parse_short<'a, 'r>(
+    input: &'a [u8],
+    room: &'r mut [&'a [u8]; SHORT_ARGS],
+) -> Option<(&'r [&'a [u8]], usize)> {
+    let (count, mut rest) = short_number(b'*', &input[..input.len().min(MAX_SHORT_BYTES)])?;
+    let args = room.get_mut(..count)?;
+    for arg in &mut *args {
+        let length;
+        (length, rest) = short_number(b'$', rest)?;
+        (*arg, rest) = rest.split_at_checked(length)?;
+        rest = rest.strip_prefix(b"\r\n")?;
+    }
+    Some((args, input.len().min(MAX_SHORT_BYTES) - rest.len()))
+}
+
+/// A line of this kind with a number of up to four digits, and what follows it.
+#[inline(always)]
+fn short_number(kind: u8, input: &[u8]) -> Option<(usize, &[u8])> {
+    let digit = |byte: u8| byte.is_ascii_digit().then(|| usize::from(byte - b'0'));
+    let (&[first, high], mut rest) = input.split_first_chunk()?;
+    let mut number = digit(high).filter(|_| first == kind)?;
+    for _ in 0..4 {
+        if let Some(rest) = rest.strip_prefix(b"\r\n") {
+            return Some((number, rest));
+        }
+        number = 10 * number + digit(*rest.split_off_first()?)?;
+    }
+    None
+}
+
 /// Where the bytes will be of the bulk string whose header starts at `at`.
 #[inline]
 fn bulk_at(input: &[u8], at: usize) -> Result<Option<Range<usize>>, ProtocolError> {
@@ -369,6 +405,10 @@ mod tests {
         ) {
             let input = input.as_bytes();
             prop_assert_eq!(parse_in_steps(input, 1, Limits::TRUSTED), parse(input));
+            if let Some((args, bytes)) = parse_short(input, &mut [&[]; _]) {
+                let args = args.iter().map(|arg| arg.to_vec()).collect();
+                prop_assert_eq!(parse(&input[..bytes]), (vec![args], None));
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ use tidemark_membership::BeingFreed;
 use tidemark_proto::{ClusterStatus, WorkerId, Zone, Zones};
 
 use super::dice::Dice;
-use super::network::{Host, Me, Network, Socket, address};
+use super::network::{Host, Me, Network, Pid, Socket, address};
 use super::shape::Shape;
 use super::tail::TailBytes;
 use crate::history::{History, Workload};
@@ -158,6 +158,8 @@ pub struct Env {
     pub is_settling: bool,
     /// Whether each worker's newest process has limits with which a sound copy may never keep up.
     pub may_outrun: BTreeMap<WorkerId, bool>,
+    /// Where each process that has a cluster library reaches it, for the fast port and the durable one.
+    pub libraries: BTreeMap<Pid, [SocketAddr; 2]>,
     /// The operator's latest answer, and when it was asked for.
     pub status: Option<(Time, ClusterStatus)>,
     /// The node that the operator wants drained.
@@ -212,6 +214,7 @@ impl Env {
             history,
             is_storming: false,
             is_settling: false,
+            libraries: BTreeMap::new(),
             may_outrun: BTreeMap::new(),
             status: None,
             draining: None,
@@ -316,8 +319,11 @@ impl Env {
         self.network.connect(me, to, self.now, &mut self.dice)
     }
 
-    /// To any of the gateways.
+    /// To the process's cluster library if it has one, and otherwise to any of the gateways.
     pub fn connect_to_gateway(&mut self, me: Me, port: Port) -> Socket {
+        if let Some(addresses) = self.libraries.get(&me.pid) {
+            return self.connect(me, addresses[usize::from(port == Port::Durable)]);
+        }
         let ip = self.dice.pick(&self.gateways()).ip();
         self.connect(me, SocketAddr::new(ip, Ports::above(GATEWAY_PORT).number(port)))
     }

@@ -73,6 +73,11 @@ pub struct Args {
     /// Add job queues, with blocking commands, messages, scripts and WATCH. That changes the story too
     #[arg(long)]
     queues: bool,
+    // It is off so that the older seeds tell the same stories. Turn it on after a change to the
+    // gateway or to the workers' requests (journal/230-one-hop.md).
+    /// Add cluster clients, which the workers serve themselves. That changes the story too
+    #[arg(long)]
+    cluster_clients: bool,
     // It is off as it is for `up` (journal/220-mirrors.md). Run it too after changing the protocol.
     /// As for `up`. Every seed then has two copies, and tells a different story
     #[arg(long)]
@@ -118,6 +123,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_scripts: args.scripts,
         has_chains: args.chains,
         has_queues: args.queues,
+        has_cluster_clients: args.cluster_clients,
         has_mirrors: args.mirrors,
     };
     let started = Instant::now();
@@ -176,6 +182,7 @@ pub struct Campaign {
     pub has_scripts: bool,
     pub has_chains: bool,
     pub has_queues: bool,
+    pub has_cluster_clients: bool,
     pub has_mirrors: bool,
 }
 
@@ -190,6 +197,7 @@ impl Default for Campaign {
             has_scripts: false,
             has_chains: false,
             has_queues: false,
+            has_cluster_clients: false,
             has_mirrors: false,
         }
     }

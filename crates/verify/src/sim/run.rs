@@ -14,12 +14,14 @@ use super::dice::Dice;
 use super::env::{Env, OPERATOR_HOST, PLAYER_HOSTS};
 use super::nemesis::Nemesis;
 use super::players::auditor::Auditor;
+use super::players::library::WithLibrary;
 use super::players::native::GameServer;
 use super::players::operator::Operator;
 use super::players::plain::PlainClient;
 use super::players::queues::QueueClient;
 use super::players::redis::RedisClient;
 use super::players::shared::SharedConnection;
+use super::process::Program;
 use super::shape::{Shape, Weather};
 use super::world::{Role, World};
 use crate::checker::{Tally, check};
@@ -77,6 +79,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
     if seed % ZONES_EVERY == 3 && shape.settings.copies > 1 {
         shape.zones = &[0, 1, 2];
     }
+    shape.has_cluster_clients = campaign.has_cluster_clients;
     let world = &mut World::new(Env::new(shape, dice));
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {
@@ -164,6 +167,24 @@ pub fn add_players(world: &mut World) {
         }
     }
     add_plain_players(world);
+    if world.env.shape.has_cluster_clients {
+        add_cluster_players(world);
+    }
+}
+
+fn add_cluster_players(world: &mut World) {
+    fn add<P: Program + 'static>(world: &mut World, player: impl FnOnce(&mut Env) -> P) {
+        let host = world.env.dice.pick(&PLAYER_HOSTS);
+        world.spawn((host, Role::Client, Trust::Client), |env, me, _| {
+            let player = player(env);
+            WithLibrary::new(env, me, player)
+        });
+    }
+    for port in Port::PLAIN {
+        add(world, |env| PlainClient::for_cluster(env, port));
+        add(world, |env| RedisClient::new(env, SessionKind::Token));
+        add(world, |env| SharedConnection::new(env, 3));
+    }
 }
 
 pub fn add_plain_players(world: &mut World) {

@@ -92,6 +92,8 @@ pub struct Shape {
     // story about that code.
     /// Whether a shared store breaks for seconds at a time, and the coordinators soon do without it.
     pub has_brittle_store: bool,
+    /// Whether workers host gateways, and some players reach them through a cluster library.
+    pub has_cluster_clients: bool,
 }
 
 impl Shape {
@@ -157,6 +159,7 @@ impl Shape {
             has_memory_limits: is_storm && dice.chance(0.25),
             has_late_attempts: false,
             has_brittle_store: false,
+            has_cluster_clients: false,
         }
     }
 

@@ -39,6 +39,7 @@ mod bad_links;
 mod broken_store;
 mod busy_disks;
 mod chains;
+mod cluster_clients;
 mod cold_starts;
 mod compaction;
 mod demand;

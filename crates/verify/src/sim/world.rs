@@ -226,7 +226,9 @@ impl World {
     pub fn jump_clock(&mut self, pid: Pid, span: Duration) {
         let process = self.processes[pid.0].as_mut().expect("it is alive");
         process.me.clock_offset_ns += span.as_nanos() as i64;
-        if process.role == Role::Gateway {
+        let hosts_one =
+            self.env.shape.has_cluster_clients && matches!(process.role, Role::Worker(_));
+        if process.role == Role::Gateway || hosts_one {
             self.env.machines[process.me.host].gateway_jumped_at = Some(self.env.now);
         }
         self.wake(pid, self.env.now);

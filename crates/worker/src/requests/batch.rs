@@ -74,6 +74,17 @@ impl<'a> Batch<'a> {
         self.hints.clear();
     }
 
+    /// The same, in the order in which they came.
+    #[inline(always)]
+    pub fn drain_in_order(&mut self, mut answer: impl FnMut(&Pending<'a>, &Hint<'a>)) {
+        set_bits(take(&mut self.used_groups)).for_each(|group| self.groups[group] = 0);
+        for (request, hint) in self.requests.iter().zip(&self.hints) {
+            answer(request, hint);
+        }
+        self.requests.clear();
+        self.hints.clear();
+    }
+
     #[inline(always)]
     pub fn prefetch(&mut self, loaded: &Shards) {
         let requests = &self.requests;

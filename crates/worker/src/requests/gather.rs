@@ -63,7 +63,7 @@ impl Requests {
     /// Does what [`gather`](Self::gather) would, for as long as each frame is a request of one short
     /// command that needs no refusal. Nearly all are. Returns the frames that are left.
     #[inline(never)]
-    fn gather_simple<'a>(
+    pub(super) fn gather_simple<'a>(
         &self,
         cx: &Context,
         link: Link,

@@ -6,6 +6,7 @@
 mod batch;
 mod blocking;
 mod gather;
+mod in_order;
 mod waiters;
 
 use std::collections::BTreeMap;
@@ -48,6 +49,8 @@ pub(super) struct Requests {
     large_replies: BTreeMap<u32, usize>,
     /// The place among the shards at which the last step of expiry was cut short, or else 0.
     expire_from: usize,
+    /// The link of a gateway on this thread.
+    in_order: Option<Link>,
 }
 
 impl Requests {

@@ -15,7 +15,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use socket2::SockRef;
 use tidemark_client::{Options, Reactor};
-use tidemark_dpr::{Now, ShardId, Time};
+use tidemark_dpr::{ClientId, Now, ShardId, Time};
 use tidemark_gateway::{Gateway, GatewayConfig, Home, Host, Port, STOP_TIMEOUT};
 use tidemark_proto::{Event, Link, Links, Trust};
 use tidemark_runtime::{Hub, Tls};
@@ -66,6 +66,11 @@ impl Host for Hosting<'_> {
     #[inline]
     fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
         self.0.handle_received(now, link, bytes);
+    }
+
+    #[inline]
+    fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>) {
+        self.0.run_in_order(now, client, requests, replies);
     }
 
     fn shards(&self) -> impl Iterator<Item = ShardId> {

@@ -22,6 +22,8 @@ pub const LONGEST_WAIT_MS: u64 = 200;
 
 pub struct PlainClient {
     port: Port,
+    /// Its commands reach many connections, so it sends no wait, and none for two slots.
+    is_for_cluster: bool,
     socket: Option<Socket>,
     /// The connection's place in the history.
     log: usize,
@@ -39,7 +41,12 @@ impl PlainClient {
     pub fn new(env: &mut Env, port: Port) -> PlainClient {
         let (socket, log, asked, unjoined) = Default::default();
         let due = Some(env.now + env.dice.millis(1..50));
-        PlainClient { port, socket, log, asked, unjoined, due, timeout: Time(0) }
+        let (is_for_cluster, timeout) = (false, Time(0));
+        PlainClient { port, is_for_cluster, socket, log, asked, unjoined, due, timeout }
+    }
+
+    pub fn for_cluster(env: &mut Env, port: Port) -> PlainClient {
+        PlainClient { is_for_cluster: true, ..PlainClient::new(env, port) }
     }
 
     /// Sends only these operations, at once, to the gateway at this address.
@@ -84,7 +91,8 @@ impl PlainClient {
             }
         }
         // A wait is refused on a connection that has sent nothing else.
-        if env.dice.chance(0.2) && (self.socket.is_some() || !bytes.is_empty()) {
+        let may_wait = !self.is_for_cluster && (self.socket.is_some() || !bytes.is_empty());
+        if env.dice.chance(0.2) && may_wait {
             bytes += &render(&match env.dice.pick(&[0, 20, LONGEST_WAIT_MS]) {
                 ms if ms > 0 && env.dice.chance(0.5) => format!("WAITAOF 1 0 {ms}"),
                 ms => format!("SESSION WAIT {ms}"),
@@ -104,6 +112,7 @@ impl PlainClient {
     fn ask(&mut self, env: &mut Env, op: OpId) -> String {
         let words = env.history.workload.command(op);
         let unjoined = match (&*words.0[0], words.0.len()) {
+            _ if self.is_for_cluster => None,
             ("GET", 2) if env.dice.chance(0.5) => Some(&mut self.unjoined[0]),
             ("SET", 3) => Some(&mut self.unjoined[1]),
             _ => None,

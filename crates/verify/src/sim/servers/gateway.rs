@@ -1,14 +1,19 @@
 //! A [`Gateway`] and its native client.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_client::Core;
-use tidemark_dpr::{ClientId, Time};
-use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
+use tidemark_dpr::{ClientId, Now, Time};
+use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Home, Port, Ports, Tag};
+use tidemark_node::drivers::gateway::hosted::as_host;
+use tidemark_node::drivers::gateway::ports_of;
+use tidemark_proto::WorkerId;
+use tidemark_worker::Worker;
 
-use crate::sim::env::{Env, GATEWAY_PORT};
+use crate::sim::env::{Env, GATEWAY_PORT, worker_address};
 use crate::sim::network::{Arrival, Me, Socket, address};
 use crate::sim::players::plain::LONGEST_WAIT_MS;
 use crate::sim::players::redis::parse;
@@ -16,6 +21,8 @@ use crate::sim::process::{Inbox, Program, Wires};
 
 pub struct GatewayProcess {
     gateway: Gateway,
+    /// Of each port that it listens on, and whether that is for cluster clients.
+    kinds: BTreeMap<u16, (Port, bool)>,
     core: Core<Tag>,
     wires: Wires,
     ids: BTreeMap<Socket, ConnectionId>,
@@ -54,13 +61,31 @@ fn values_in(mut bytes: &[u8]) -> usize {
 
 impl GatewayProcess {
     pub fn new(env: &mut Env, me: Me) -> GatewayProcess {
-        let (op_timeout, ports) = (env.shape.op_timeout, Ports::above(GATEWAY_PORT));
-        for port in Port::ALL {
-            env.network.listen(address(me.host, ports.number(port)), me.pid);
-        }
         let mut seeds = env.seeds();
         seeds.sort_by_key(|seed| seed.ip() != address(me.host, 0).ip());
+        let ports = ports_of(Ports::above(GATEWAY_PORT)).collect();
+        GatewayProcess::listening(env, me, seeds, ports)
+    }
+
+    /// One for a worker's process, which gives it its turns.
+    pub fn hosted(env: &mut Env, me: Me, worker: WorkerId) -> GatewayProcess {
+        let own = worker_address(worker);
+        let ports = Port::PLAIN.map(|port| (port.at_worker(own).port(), (port, true)));
+        let mut process = GatewayProcess::listening(env, me, vec![own], ports.into());
+        process.gateway = process.gateway.hosted(Home::new(worker, own), &mut process.core);
+        process
+    }
+
+    fn listening(
+        env: &mut Env,
+        me: Me,
+        seeds: Vec<SocketAddr>,
+        kinds: BTreeMap<u16, (Port, bool)>,
+    ) -> GatewayProcess {
+        let (op_timeout, ports) = (env.shape.op_timeout, Ports::above(GATEWAY_PORT));
+        kinds.keys().for_each(|&port| env.network.listen(address(me.host, port), me.pid));
         GatewayProcess {
+            kinds,
             gateway: Gateway::new(GatewayConfig {
                 op_timeout,
                 password: None,
@@ -110,20 +135,34 @@ impl GatewayProcess {
             }
         }
     }
-}
 
-impl Program for GatewayProcess {
-    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+    /// Whether something that has come to its worker's process is for it.
+    pub fn takes(&self, env: &Env, socket: Socket, arrival: &Arrival) -> bool {
+        let port = || env.network.local_address(socket).port();
+        self.ids.contains_key(&socket)
+            || self.wires.has(socket)
+            || matches!(arrival, Arrival::Accepted(_)) && self.kinds.contains_key(&port())
+    }
+
+    pub fn advance_in(&mut self, now: Now, worker: &mut Worker) {
+        self.gateway.advance_in(now, &mut self.core, &mut as_host(worker));
+    }
+
+    pub fn has_news(&mut self, worker: &mut Worker) -> bool {
+        self.gateway.has_news(&mut self.core, &mut as_host(worker))
+    }
+
+    pub fn receive(&mut self, env: &mut Env, me: Me, inbox: Inbox) {
         let (now, mut from_workers) = (env.clock(me), Vec::new());
         for (socket, arrival) in inbox {
             match (arrival, self.ids.get(&socket).copied()) {
                 (Arrival::Accepted(_), _) => {
                     let id = self.admit(socket);
-                    let number = env.network.local_address(socket).port();
-                    let is_dialled =
-                        |port: &Port| Ports::above(GATEWAY_PORT).number(*port) == number;
-                    let port = Port::ALL.into_iter().find(is_dialled).expect("it listens there");
+                    let (port, is_cluster) = self.kinds[&env.network.local_address(socket).port()];
                     self.gateway.handle_accept(now, &mut self.core, id, address(0, 0), port);
+                    if is_cluster {
+                        self.gateway.speak_cluster(id);
+                    }
                     self.owed.extend((port != Port::Session).then(|| (socket, Owed::default())));
                 }
                 (Arrival::Data(bytes), Some(id)) => {
@@ -155,7 +194,11 @@ impl Program for GatewayProcess {
             self.core.handle_event(now, event);
         }
         self.core.tick(now);
-        self.gateway.advance(now, &mut self.core);
+    }
+
+    /// Returns when it wants its next turn.
+    pub fn send(&mut self, env: &mut Env, me: Me) -> Option<Time> {
+        let now = env.clock(me);
         self.answer(env, now.time);
         for (socket, owed) in &mut self.owed {
             assert!(
@@ -168,5 +211,13 @@ impl Program for GatewayProcess {
         self.wires.flush(self.core.links(), env, me);
         let deadlines = [self.core.next_deadline(), self.gateway.next_deadline()];
         env.true_time(me, deadlines.into_iter().flatten().min())
+    }
+}
+
+impl Program for GatewayProcess {
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        self.receive(env, me, inbox);
+        self.gateway.advance(env.clock(me), &mut self.core);
+        self.send(env, me)
     }
 }

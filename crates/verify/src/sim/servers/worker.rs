@@ -11,6 +11,7 @@ use tidemark_node::OnCrash;
 use tidemark_proto::{DiskOrigin, Link, Member, Verdict, WorkerId};
 use tidemark_worker::{DiskJob, Disks, Exit, Finished, MarkFile, Question, Worker, WorkerConfig};
 
+use super::GatewayProcess;
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
@@ -26,6 +27,7 @@ const WRITE_STEP: Duration = Duration::from_millis(100);
 
 pub struct WorkerProcess {
     worker: Worker,
+    gateway: Option<Box<GatewayProcess>>,
     wires: Wires,
     /// What has arrived for the event loop, which is held up until then.
     unread: Vec<(Socket, Arrival)>,
@@ -99,6 +101,7 @@ impl WorkerProcess {
             progress: 0,
             marks,
             worker: Worker::new(config, env.clock(me)),
+            gateway: None,
             wires: Wires::default(),
             unread: Vec::new(),
             held_until: env.now,
@@ -113,6 +116,9 @@ impl WorkerProcess {
             let memory = Box::new(MappedTail(bytes.clone(), process.countdown.clone()));
             process.worker = process.worker.with_tail(memory, env.clock(me));
         }
+        if env.shape.has_cluster_clients {
+            process.gateway = Some(Box::new(GatewayProcess::hosted(env, me, worker)));
+        }
         if let Some(steps) = env.machines[me.host].next_worker_steps.take() {
             process.kill_after_steps(env, steps);
         }
@@ -123,6 +129,25 @@ impl WorkerProcess {
     fn send(&mut self, env: &mut Env, me: Me) -> bool {
         let links = self.worker.links();
         self.countdown.step().then(|| self.wires.flush(links, env, me)).is_some()
+    }
+
+    /// Takes what has come for the gateway out of what is unread.
+    fn feed_gateway(&mut self, env: &mut Env, me: Me) {
+        let Some(gateway) = &mut self.gateway else { return };
+        for (socket, arrival) in std::mem::take(&mut self.unread) {
+            match gateway.takes(env, socket, &arrival) {
+                true => gateway.receive(env, me, vec![(socket, arrival)].drain(..)),
+                false => self.unread.push((socket, arrival)),
+            }
+        }
+        gateway.receive(env, me, Vec::new().drain(..));
+    }
+
+    /// Returns when the gateway wants its next turn.
+    fn run_gateway(&mut self, env: &mut Env, me: Me) -> Option<Time> {
+        let gateway = self.gateway.as_mut()?;
+        gateway.advance_in(env.clock(me), &mut self.worker);
+        self.countdown.step().then(|| gateway.send(env, me))?
     }
 
     fn run_heartbeat(&mut self, env: &mut Env, me: Me) -> Option<Time> {
@@ -238,9 +263,14 @@ impl Program for WorkerProcess {
         // At the limit, deletions and expiries keep making a little room.
         let is_full = env.now < env.machines[me.host].memory_full_until && env.dice.chance(0.6);
         self.worker.limit_memory(is_full.then_some(0));
+        self.feed_gateway(env, me);
         let events = self.wires.events(self.worker.links(), self.unread.drain(..));
         self.worker.handle_events(now, &events);
         if !self.send(env, me) {
+            return None;
+        }
+        let mut gateway_due = self.run_gateway(env, me);
+        if self.gateway.is_some() && self.countdown.is_over() {
             return None;
         }
         self.run_disks(env, me);
@@ -254,9 +284,13 @@ impl Program for WorkerProcess {
                 env.machines[me.host].has_worker_given_up |= self.worker.has_given_up();
             }
         }
+        if self.gateway.as_mut().is_some_and(|it| it.has_news(&mut self.worker)) {
+            gateway_due = Some(env.now);
+        }
         let disks = self.threads.iter().map(|&(due, _)| due);
         disks
             .chain(sign_at)
+            .chain(gateway_due)
             .chain(self.dies_by)
             .chain(env.true_time(me, self.worker.next_deadline()))
             .min()

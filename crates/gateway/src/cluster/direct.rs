@@ -1,0 +1,194 @@
+//! The short way from a cluster client to its worker's shards.
+//!
+//! Nearly every command is short, is for one of the worker's own slots, and can run at once. Such commands
+//! are gathered from the front of each idle connection's input, and the worker runs them in order, while
+//! the gateway waits. Their replies go straight to the output. Nothing is queued, timed or kept.
+//!
+//! A command leaves its input only once it has run. So whatever does not fit, or is refused, simply
+//! goes the usual way in its connection's turn, with all that is behind it. Only that way gives errors.
+
+use std::sync::LazyLock;
+
+use tidemark_client_core::Core;
+use tidemark_command::{Command, Database, Route, SPECS, encode_command, shard_of};
+use tidemark_dpr::{Attempt, ClientId, RanAt, ShardId};
+use tidemark_proto::{Reply, ReplyLimit, Request, Token, TokenClaim};
+
+use super::slot_for_clients;
+use crate::catalog::Verb;
+use crate::conversation::{Conversation, Tag, Turn};
+use crate::port::Port;
+use crate::resp::parse_short;
+use crate::scripts::is_about_scripts;
+use crate::session::{is_ready, release_receipt};
+
+/// With their requests, tokens and replies, so many stay in the processor's cache.
+const ROUND_COMMANDS: usize = 128;
+/// A longer reply needs room reserved for it.
+const MAX_REPLY_BYTES: usize = 16 << 10;
+
+/// By each command's number, whether the gateway does no more than pass it on.
+static IS_PASSED_ON: LazyLock<Vec<bool>> = LazyLock::new(|| {
+    let names = SPECS.iter().map(|spec| spec.name.as_bytes());
+    names.map(|name| Verb::named(name).is_none() && !is_about_scripts(name)).collect()
+});
+
+/// The commands that the worker is given together.
+pub struct Round {
+    /// Names the receipts of plain writes. They all use one slot, since each ends before the next.
+    pub client: ClientId,
+    serial: u64,
+    pub requests: Vec<u8>,
+    pub calls: Vec<Call>,
+    /// Of the calls that have one.
+    pub tokens: Vec<Token>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub input_bytes: u32,
+    is_write: bool,
+    pub has_token: bool,
+}
+
+impl Round {
+    pub fn new(core: &mut Core<Tag>) -> Round {
+        let (requests, calls, tokens) = Default::default();
+        Round { client: ClientId(core.new_session().id().0), serial: 0, requests, calls, tokens }
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.calls.len() == ROUND_COMMANDS
+    }
+
+    pub fn clear(&mut self) {
+        self.requests.clear();
+        self.calls.clear();
+        self.tokens.clear();
+    }
+}
+
+impl Conversation {
+    /// Whether nothing that it has said so far bears on its next data command.
+    #[inline]
+    pub fn may_go_direct(&self, turn: &Turn) -> bool {
+        self.is_idle()
+            && self.takes_commands(turn)
+            && !self.is_stranger()
+            && self.refused_setups.is_empty()
+            && self.transaction.is_none()
+            && self.subscriber.is_none()
+            && self.stopping.is_none()
+            && self.editing.is_none()
+            && self.outbox.forecast.bytes().max(self.plain.forecast().bytes()) <= MAX_REPLY_BYTES
+    }
+
+    /// Adds commands from the front of `input` to the round, for as long as they fit.
+    #[inline]
+    pub fn gather_direct(&mut self, turn: &mut Turn, mut input: &[u8], round: &mut Round) {
+        while !round.is_full()
+            && let Some(bytes) = self.gather_one(turn, input, round)
+        {
+            input = &input[bytes..];
+        }
+    }
+
+    #[inline(always)]
+    fn gather_one(&mut self, turn: &mut Turn, input: &[u8], round: &mut Round) -> Option<usize> {
+        let mut words = [&[][..]; _];
+        let (args, input_bytes) = parse_short(input, &mut words)?;
+        if self.login.is_some() {
+            self.check_rights(args).ok()?;
+        }
+        let (text, args) = match args {
+            [session, run, text, args @ ..] if is_word(session, b"session") => {
+                (Some(*text).filter(|_| is_word(run, b"do")).map(Some)?, args)
+            }
+            _ if self.port == Port::Fast => (None, args),
+            _ => return None,
+        };
+        let scratch = &mut *turn.scratch;
+        scratch.clear();
+        encode_command(scratch, args);
+        let command = Command::parse_lone(scratch);
+        let command = command.filter(|it| IS_PASSED_ON[usize::from(it.number())])?;
+        let Ok(route @ Route::Slot(_)) = command.route() else { return None };
+        let (view, is_write) = (turn.core.view()?, command.is_write());
+        let slot = slot_for_clients(command, Database::SHARDED, route)?;
+        let shard = shard_of(slot, view.settings.shards);
+        if turn.core.server_of(shard)? != turn.home?.address || !turn.core.is_lane_clear(shard) {
+            return None;
+        }
+        round.serial += 1;
+        let mut request = Request {
+            worldline: view.frontier.worldline,
+            shard,
+            slot: 0,
+            serial: round.serial,
+            after: None,
+            stamp: turn.core.stamp(),
+            attempt: Attempt::First,
+            asks_last_change: false,
+            versions_waited: 0,
+            reply_limit: ReplyLimit::at_least(MAX_REPLY_BYTES),
+            token: None,
+            commands: &[],
+        };
+        if let Some(text) = text {
+            round.tokens.push(Token::decode(text, &view.token_key, turn.now).ok()?);
+            let token = round.tokens.last_mut().expect("it was just pushed");
+            let made_in = token.session.worldline();
+            if !(token.basis.database.is_sharded()
+                && is_ready(turn, token)
+                && turn.core.may_go_on(turn.now, &mut token.session, token.basis.point))
+            {
+                round.tokens.pop();
+                return None;
+            }
+            let (session, number) = (token.session.id(), token.session.issued() + 1);
+            request.token = Some(TokenClaim { session, number, made_in });
+            (request.after, request.stamp) = (token.session.after(), token.stamp);
+        } else if self.redirections.as_ref()?.has_named(shard) {
+            return None;
+        }
+        Request { commands: turn.scratch, ..request }.encode(&mut round.requests);
+        let has_token = text.is_some();
+        round.calls.push(Call { input_bytes: input_bytes as u32, is_write, has_token });
+        Some(input_bytes)
+    }
+
+    /// Answers a call, and returns true, if it ran.
+    #[inline(always)]
+    pub fn finish_direct(
+        &mut self,
+        turn: &mut Turn,
+        call: Call,
+        token: Option<&mut Token>,
+        reply: Reply,
+    ) -> bool {
+        let worldline = reply.worldline;
+        let Some((at, replies)) = turn.core.take_direct(turn.now.time, reply) else { return false };
+        let RanAt { shard, part, .. } = at;
+        self.has_sent_data = true;
+        if call.is_write {
+            self.plain.note_token_write(turn, worldline, at);
+        }
+        if let Some(token) = token {
+            let writes: Option<ShardId> = call.is_write.then_some(shard);
+            release_receipt(turn, token.receipt, &mut token.session, writes);
+            token.session.record_in(at.edge(), part, 1, turn.now.time);
+            self.begin_token_reply(turn, &mut token.session, writes, token.basis);
+        } else {
+            self.note_write_if(call.is_write);
+        }
+        self.relay(replies, 1);
+        true
+    }
+}
+
+/// `lower` is all letters.
+#[inline(always)]
+fn is_word<const N: usize>(word: &[u8], lower: &[u8; N]) -> bool {
+    <[u8; N]>::try_from(word).is_ok_and(|word| word.map(|byte| byte | 0x20) == *lower)
+}

@@ -1,0 +1,54 @@
+//! A connection's bytes, for the commands that go [the short way](crate::cluster).
+
+use tidemark_proto::{Frames, Token};
+
+use super::Connection;
+use crate::cluster::{Call, Round};
+use crate::conversation::Turn;
+use crate::resp::Parser;
+
+impl Connection {
+    #[inline]
+    pub fn gather_direct(&mut self, turn: &mut Turn, round: &mut Round) {
+        if self.input.bytes().is_empty() || !self.conversation.may_go_direct(turn) {
+            return;
+        }
+        self.begin_turn(turn);
+        let is_fresh = |due| turn.now.time < due && !self.conversation.may_be_given_up(due);
+        if self.deadlines.next().is_some_and(is_fresh)
+            && turn.holdings.has_usual_room()
+            && !self.is_backlogged()
+            && self.shed.is_empty()
+            && !self.parser.is_skipping()
+        {
+            self.conversation.gather_direct(turn, self.input.bytes(), round);
+        }
+    }
+
+    /// Answers those of its calls that ran, and takes them from the input. Returns whether all did.
+    #[inline]
+    pub fn finish_direct<'a>(
+        &mut self,
+        turn: &mut Turn,
+        calls: &[Call],
+        tokens: &mut impl Iterator<Item = &'a mut Token>,
+        replies: &mut Frames,
+    ) -> bool {
+        let mut bytes = 0;
+        let have_all_run = calls.iter().all(|&call| {
+            let token = if call.has_token { tokens.next() } else { None };
+            let has_run = (replies.next_reply())
+                .is_some_and(|reply| self.conversation.finish_direct(turn, call, token, reply));
+            bytes += if has_run { call.input_bytes as usize } else { 0 };
+            has_run
+        });
+        if bytes > 0 {
+            if self.parser.parsed_bytes() > 0 {
+                self.parser = Parser::default();
+            }
+            self.take_input(bytes);
+            self.intake.note_started(bytes);
+        }
+        have_all_run
+    }
+}

@@ -1,0 +1,227 @@
+//! A Redis Cluster library, between a player and the workers' ports.
+//!
+//! The player connects to it as it would to a gateway. It takes what has come as one pipeline, gives each
+//! worker its part, and waits for every reply. Then it sends again, in order, what was redirected.
+//! It often forgets where a shard is, and now and then a pipeline leaves in pieces that are far apart.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use tidemark_command::{Command, Reply, Route, encode_command, shard_of};
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{ShardId, Time};
+use tidemark_gateway::{Port, Ports};
+
+use super::redis::{parse, render};
+use crate::sim::env::{Env, GATEWAY_PORT};
+use crate::sim::network::{Arrival, Me, Socket, address};
+use crate::sim::process::{Inbox, Program};
+
+/// Each process's library has two ports from here on.
+const FIRST_PORT: u16 = 20_000;
+
+pub struct WithLibrary<P> {
+    player: P,
+    /// By the player's connection that each serves.
+    clients: BTreeMap<Socket, Client>,
+}
+
+/// A command, or a whole transaction.
+#[derive(Default)]
+struct Call {
+    bytes: Vec<u8>,
+    commands: usize,
+    shard: Option<ShardId>,
+    is_chain: bool,
+    replies: Vec<Vec<u8>>,
+    /// Set by a reply that was a redirection, with whether that was `ASK`.
+    redirected: Option<(SocketAddr, bool)>,
+}
+
+struct Client {
+    port: Port,
+    waiting: VecDeque<Call>,
+    pipeline: Vec<Call>,
+    owners: BTreeMap<ShardId, SocketAddr>,
+    workers: BTreeMap<SocketAddr, Socket>,
+    /// Which call each reply on a connection is for. `ASKING` is for none.
+    owed: BTreeMap<Socket, VecDeque<Option<usize>>>,
+    unsent: VecDeque<(Time, Socket, Vec<u8>)>,
+}
+
+impl<P> WithLibrary<P> {
+    pub fn new(env: &mut Env, me: Me, player: P) -> WithLibrary<P> {
+        let first = FIRST_PORT + 2 * env.libraries.len() as u16;
+        let addresses = [first, first + 1].map(|port| address(me.host, port));
+        addresses.into_iter().for_each(|it| env.network.listen(it, me.pid));
+        env.libraries.insert(me.pid, addresses);
+        WithLibrary { player, clients: BTreeMap::new() }
+    }
+
+    fn hang_up(&mut self, env: &mut Env, socket: Socket) {
+        let client = self.clients.remove(&socket).expect("it is one of them");
+        client.workers.into_values().chain([socket]).for_each(|it| env.close(it));
+    }
+}
+
+impl<P: Program> Program for WithLibrary<P> {
+    fn is_done(&self) -> bool {
+        self.player.is_done()
+    }
+
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        let mut for_player = Vec::new();
+        for (socket, arrival) in inbox {
+            let mut clients = self.clients.iter_mut();
+            let served = clients.find(|(own, it)| **own == socket || it.owed.contains_key(&socket));
+            match (arrival, served) {
+                (Arrival::Accepted(_), _) => {
+                    let is_fast = env.network.local_address(socket) == env.libraries[&me.pid][0];
+                    let port = if is_fast { Port::Fast } else { Port::Durable };
+                    self.clients.insert(socket, Client::new(port));
+                }
+                (Arrival::Data(bytes), Some((&own, client))) if own == socket => {
+                    client.take_commands(&bytes, env.shape.settings.shards);
+                }
+                (Arrival::Data(bytes), Some((_, client))) => client.take_replies(socket, &bytes),
+                (Arrival::Closed, Some((_, client)))
+                    if client.owed.get(&socket).is_some_and(VecDeque::is_empty) =>
+                {
+                    client.owed.remove(&socket);
+                    client.workers.retain(|_, it| *it != socket);
+                }
+                (Arrival::Closed, Some((&own, _))) => self.hang_up(env, own),
+                (arrival, None) => for_player.push((socket, arrival)),
+            }
+        }
+        self.clients.iter_mut().for_each(|(&socket, client)| client.advance(env, me, socket));
+        let sends = self.clients.values().filter_map(|it| Some(it.unsent.front()?.0)).min();
+        sends.into_iter().chain(self.player.run(env, me, for_player.drain(..))).min()
+    }
+}
+
+impl Client {
+    fn new(port: Port) -> Client {
+        let (waiting, pipeline, owners, workers, owed, unsent) = Default::default();
+        Client { port, waiting, pipeline, owners, workers, owed, unsent }
+    }
+
+    /// A player writes only whole calls.
+    fn take_commands(&mut self, mut bytes: &[u8], shards: usize) {
+        let (mut call, mut is_in_transaction) = (Call::default(), false);
+        while !bytes.is_empty() {
+            let before = bytes;
+            let Reply::Array(words) = parse(&mut bytes) else { panic!("a player sent no command") };
+            let words: Vec<&[u8]> = (words.iter())
+                .filter_map(|word| if let Reply::Bulk(it) = word { Some(&it[..]) } else { None })
+                .collect();
+            call.bytes.extend_from_slice(&before[..before.len() - bytes.len()]);
+            call.commands += 1;
+            call.is_chain |= words == [b"MULTI", b"CHAIN"];
+            let words = if words[0] == b"SESSION" { words.get(3..).unwrap_or(&[]) } else { &words };
+            call.shard = call.shard.or(shard_for(words, shards));
+            is_in_transaction = words.first().is_some_and(|name| match *name {
+                b"MULTI" => true,
+                name => is_in_transaction && name != b"EXEC",
+            });
+            if !is_in_transaction {
+                self.waiting.push_back(std::mem::take(&mut call));
+            }
+        }
+    }
+
+    fn take_replies(&mut self, socket: Socket, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let before = bytes;
+            let reply = parse(&mut bytes);
+            let owed = self.owed.get_mut(&socket).and_then(VecDeque::pop_front);
+            let Some(index) = owed.expect("a worker answers only what it is asked") else {
+                continue;
+            };
+            let call = &mut self.pipeline[index];
+            call.replies.push(before[..before.len() - bytes.len()].to_vec());
+            if let Reply::Error(error) = reply
+                && let [code @ ("MOVED" | "ASK"), _, to] = error.split(' ').collect::<Vec<_>>()[..]
+            {
+                reached("player: follows a redirection");
+                call.redirected = Some((to.parse().expect("it names an address"), code == "ASK"));
+            }
+        }
+    }
+
+    fn advance(&mut self, env: &mut Env, me: Me, player: Socket) {
+        if self.owed.values().all(VecDeque::is_empty) {
+            if self.pipeline.iter().all(|call| call.redirected.is_none()) {
+                let replies = self.pipeline.drain(..).flat_map(|call| call.replies);
+                let replies: Vec<u8> = replies.flatten().collect();
+                if !replies.is_empty() {
+                    env.send(player, replies.into());
+                }
+                self.begin_pipeline(env);
+            }
+            self.send_unanswered(env, me);
+        }
+        while let Some((_, socket, bytes)) = self.unsent.pop_front_if(|it| it.0 <= env.now) {
+            env.send(socket, bytes.into());
+        }
+    }
+
+    /// A chain goes alone, since its later steps are on other workers' slots.
+    fn begin_pipeline(&mut self, env: &mut Env) {
+        let before_chain = self.waiting.iter().take_while(|call| !call.is_chain).count();
+        let count = before_chain.max(1).min(self.waiting.len());
+        self.pipeline.extend(self.waiting.drain(..count));
+        if count > 0 && env.dice.chance(0.3) {
+            // It then sends a shard's commands to a worker that may not have it.
+            let (shards, owners): (Vec<_>, Vec<_>) =
+                std::mem::take(&mut self.owners).into_iter().unzip();
+            let kept = shards.into_iter().filter(|_| env.dice.chance(0.7)).collect::<Vec<_>>();
+            self.owners.extend(kept.into_iter().map(|shard| (shard, env.dice.pick(&owners))));
+        }
+    }
+
+    fn send_unanswered(&mut self, env: &mut Env, me: Me) {
+        // The last redirection for a shard stands for all of its commands.
+        let mut is_asked = BTreeMap::new();
+        for call in &self.pipeline {
+            self.owners.extend(call.shard.zip(call.redirected.map(|(to, _)| to)));
+            is_asked.extend(call.redirected.map(|(_, is_ask)| (call.shard, is_ask)));
+        }
+        let (mut at, mut seed) = (env.now, None);
+        for (index, call) in self.pipeline.iter_mut().enumerate() {
+            let redirected = call.redirected.take();
+            if redirected.is_none() && !call.replies.is_empty() {
+                continue;
+            }
+            call.replies.clear();
+            let any = self.owners.values().next().filter(|_| call.shard.is_none());
+            let known = call.shard.and_then(|shard| self.owners.get(&shard)).or(any).copied();
+            let to = known.unwrap_or_else(|| {
+                let port = Ports::above(GATEWAY_PORT).seed(self.port).expect("it is free");
+                *seed.get_or_insert_with(|| {
+                    SocketAddr::new(env.dice.pick(&env.gateways()).ip(), port)
+                })
+            });
+            let socket = *self.workers.entry(to).or_insert_with(|| env.connect(me, to));
+            let owed = self.owed.entry(socket).or_default();
+            if !owed.is_empty() && env.is_storming && env.dice.chance(0.1) {
+                at = at + env.dice.millis(1..200);
+            }
+            if is_asked.remove(&call.shard) == Some(true) {
+                owed.push_back(None);
+                self.unsent.push_back((at, socket, render("ASKING").into()));
+            }
+            owed.extend(std::iter::repeat_n(Some(index), call.commands));
+            self.unsent.push_back((at, socket, call.bytes.clone()));
+        }
+    }
+}
+
+fn shard_for(words: &[&[u8]], shards: usize) -> Option<ShardId> {
+    let mut encoded = Vec::new();
+    encode_command(&mut encoded, words);
+    match Command::parse(&encoded).ok()?.0.route() {
+        Ok(Route::Slot(slot)) => Some(shard_of(slot, shards)),
+        _ => None,
+    }
+}
