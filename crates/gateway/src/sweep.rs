@@ -51,8 +51,11 @@ enum Goal {
     Size(i64),
     /// The same change on each shard, with the same reply.
     Write,
-    /// A change to the functions. Shard 0 makes it, and so orders all such changes.
-    ChangeFunctions,
+    /// A change to the functions. Shard 0 makes it, and so orders all such changes. A cluster client
+    /// repeats it at every worker.
+    ChangeFunctions {
+        may_repeat: bool,
+    },
     /// It then gives all the functions, with a version. This holds the reply to the change.
     ExportFunctions(Vec<u8>),
     /// Each other shard takes them, unless it has newer ones.
@@ -81,7 +84,14 @@ impl Sweep {
         let (goal, route) = match Keyword::of(args[0]).bytes() {
             b"DBSIZE" => (Goal::Size(0), own(Duration::ZERO)),
             b"FLUSHALL" | b"FLUSHDB" => (Goal::Write, own(FLUSH_SPAN)),
-            b"FUNCTION" if changes_code(args[1]) => (Goal::ChangeFunctions, all()),
+            b"FUNCTION" if changes_code(args[1]) => {
+                let may_repeat = turn.home.is_some();
+                if may_repeat && args.len() == 3 && args[1].eq_ignore_ascii_case(b"LOAD") {
+                    command.clear();
+                    encode_command(&mut command, &[args[0], args[1], b"\0again", args[2]]);
+                }
+                (Goal::ChangeFunctions { may_repeat }, all())
+            }
             b"SCRIPT" if changes_code(args[1]) => {
                 if args[1].eq_ignore_ascii_case(b"FLUSH") {
                     *turn.sources = Sources::default();
@@ -165,7 +175,7 @@ impl Sweep {
 
     fn is_write(&self) -> bool {
         use Goal::{AdoptFunctions, ChangeFunctions, ExportFunctions, Write};
-        matches!(self.goal, Write | ChangeFunctions | ExportFunctions(_) | AdoptFunctions(_))
+        matches!(self.goal, Write | ChangeFunctions { .. } | ExportFunctions(_) | AdoptFunctions(_))
     }
 
     fn has_written(&self) -> bool {
@@ -185,8 +195,14 @@ impl Sweep {
         let (mut reader, mut whole) = (Reader::new(reply), Vec::new());
         match (&mut self.goal, reader.next()?) {
             // Even one that failed is followed by the rest, since it may repeat one that was cut short.
-            (Goal::ChangeFunctions, _) => {
-                (self.goal, self.visited) = (Goal::ExportFunctions(reply.to_vec()), 0);
+            (&mut Goal::ChangeFunctions { may_repeat }, item) => {
+                match item {
+                    Item::Error("ERR Library not found") if may_repeat => {
+                        Item::Status("OK").encode(&mut whole)
+                    }
+                    _ => whole = reply.to_vec(),
+                }
+                (self.goal, self.visited) = (Goal::ExportFunctions(whole), 0);
                 self.command.clear();
                 encode_command(&mut self.command, &[b"FUNCTION", b"EXPORT"]);
                 return Ok(None);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use tidemark_gateway::{Port, Ports};
 
 use super::TWO_NODES;
-use super::common::{Cluster, eventually};
+use super::common::{Client, Cluster, eventually};
 use super::raw::{Raw, assert_starts};
 
 fn seed(cluster: &Cluster, port: Port) -> Raw {
@@ -95,4 +95,21 @@ fn a_workers_port_asks_for_the_password() {
     let mut worker = Raw::at(moved.rsplit_once(' ').unwrap().1.parse().unwrap());
     assert_starts(worker.call("INCR a"), "-NOAUTH");
     assert_eq!(worker.call("AUTH sesame; INCR a"), "+OK; :1");
+}
+
+#[test]
+fn a_library_of_functions_can_be_loaded_and_deleted_at_every_worker() {
+    let cluster = Cluster::up(TWO_NODES);
+    let connect = |key| Client::connect(&address_of(&cluster, Port::Fast, key).to_string());
+    let mut workers = ["a", "b"].map(connect);
+    let load = |worker: &mut Client, result: u8| {
+        let code =
+            format!("#!lua name=lib\nredis.register_function('f', function() return {result} end)");
+        redis::cmd("FUNCTION").arg("LOAD").arg(code).query::<String>(&mut worker.0)
+    };
+    workers.iter_mut().for_each(|worker| assert_eq!(load(worker, 1).unwrap(), "lib"));
+    assert!(load(&mut workers[0], 2).unwrap_err().to_string().contains("already exists"));
+    assert_eq!(workers[1].call::<u8>("FCALL f 1 b").unwrap(), 1);
+    workers.iter_mut().for_each(|worker| worker.call::<()>("FUNCTION DELETE lib").unwrap());
+    assert!(workers[0].call::<u8>("FCALL f 1 a").is_err());
 }

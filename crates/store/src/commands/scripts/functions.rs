@@ -97,16 +97,22 @@ fn compile(db: &mut Db, sha: Sha, code: &[u8]) -> Result<Vec<Function>, Fail> {
 }
 
 fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let may_replace = args.len() > 1;
+    let (mut may_replace, mut may_repeat) = (false, false);
     while args.len() > 1 {
         let option = args.bytes();
-        if !option.eq_ignore_ascii_case(b"replace") {
+        if option.eq_ignore_ascii_case(b"replace") {
+            may_replace = true;
+        } else if option == b"\0again" {
+            // From a worker's gateway, since a cluster client sends one load to every worker.
+            may_repeat = true;
+        } else {
             return Err(format!("ERR Unknown option given: {}", shown(option, SHOWN_BYTES)).into());
         }
     }
     let code = args.bytes();
     let (name, old) = (library_name(code)?, db.copy(catalog(db).0)?);
     let mut libraries = Catalog(&old).without(name);
+    may_replace |= may_repeat && Catalog(&old).libraries().any(|it| it.code == code);
     if libraries.len() < Catalog(&old).libraries().count() && !may_replace {
         return Err(format!("ERR Library '{}' already exists", shown(name, SHOWN_BYTES)).into());
     }
