@@ -4,7 +4,6 @@
 //! says whether it would have sent it without waiting, and takes note of the reply. Whatever cannot go
 //! that way, or does not run, is submitted as usual.
 
-use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Part, RanAt, Session, ShardId, Standing, Time};
 use tidemark_proto::{Outcome, Point, Reply};
 
@@ -26,7 +25,7 @@ impl<T> Core<T> {
         };
         let max_age = self.suspensions.limit(now.time, self.max_exposure);
         (session.catch_up(&view.frontier) == Standing::Current)
-            && (session.may_send(now.time, max_age) || planted("direct: never hold a session back"))
+            && session.may_send(now.time, max_age)
             && (session.last_part() == Part::ANY || self.is_known_mirrored(session))
     }
 

@@ -18,7 +18,8 @@ const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
 const RELEASE_GATHER: Duration = Duration::from_millis(1);
 /// They wait no longer than this for one.
 const RELEASE_DELAY: Duration = Duration::from_millis(50);
-const MAX_RELEASES: usize = 1024;
+/// A worker takes about 40 µs over so many, in which it answers nobody.
+const MAX_RELEASES: usize = 256;
 /// A request that is given up stays in its link's buffer, though its slot goes to the next. So a
 /// link is left once this much has been given up on it with no answer in between.
 const MAX_ABANDONED_BYTES: usize = 4 << 20;
@@ -240,8 +241,13 @@ impl Peers {
     pub fn tick(&mut self, now: Time, links: &mut Links) {
         if self.releases_due.take_if(|due| *due <= now).is_some() {
             let owed = self.peers.iter().filter(|(_, peer)| !peer.releases.is_empty());
-            for id in owed.map(|(id, _)| PeerId(id)).collect::<Vec<_>>() {
-                self.connect_and_release(id, links);
+            let due = |peer: &Peer| peer.releases_go_at + (RELEASE_DELAY - RELEASE_GATHER);
+            for (id, due) in owed.map(|(id, it)| (PeerId(id), due(it))).collect::<Vec<_>>() {
+                if due <= now {
+                    self.connect_and_release(id, links);
+                } else {
+                    self.releases_due = Some(self.releases_due.map_or(due, |it| it.min(due)));
+                }
             }
         }
     }

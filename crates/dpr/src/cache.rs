@@ -25,6 +25,13 @@ pub fn prefetch<T>(value: &T) {
     }
 }
 
+/// Asks for the memory that a list will soon be pushed to. A worker fills too many at once for the
+/// processor to follow them.
+#[inline(always)]
+pub fn prefetch_end<T>(list: &[T]) {
+    prefetch_bytes(list.as_ptr_range().end.wrapping_byte_add(2 * LINE_BYTES), size_of::<T>());
+}
+
 /// Asks for the cache line that `value` begins in, and for other cores to give up their copies.
 #[inline(always)]
 pub fn prefetch_to_write<T>(value: &T) {

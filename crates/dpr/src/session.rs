@@ -24,6 +24,14 @@ pub struct SessionId(#[serde(with = "postcard::fixint::le")] pub u128);
 impl SessionId {
     /// For plain commands, which belong to no session, and are promised no bound on their loss.
     pub const NONE: SessionId = SessionId(0);
+
+    /// Its low 80 bits, which are all that a tombstone keeps. A token has such an id, since each of its
+    /// writes logs it twice. Among 200 million, the chance that any two are the same is 1 in 60 million.
+    #[inline]
+    #[must_use]
+    pub fn shortened(self) -> SessionId {
+        SessionId(self.0 & ((1 << 80) - 1))
+    }
 }
 
 /// Where an operation ran.

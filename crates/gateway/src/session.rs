@@ -278,7 +278,7 @@ impl Conversation {
         if let Some(outcome) = unfit_to_make_token(turn) {
             return outcome;
         }
-        let mut session = turn.core.new_session();
+        let mut session = Session::new(turn.core.new_session().id().shortened());
         // The default point is of the first era, which a cluster that has been rewound lacks.
         let mut basis = Basis::default();
         (basis.point, basis.database) = (turn.core.point(), self.database);

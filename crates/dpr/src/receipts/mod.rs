@@ -23,9 +23,11 @@ mod losses;
 mod notes;
 mod replies;
 mod sessions;
+mod short_entries;
 mod slots;
 mod stamps;
 mod table;
+mod tombstone_table;
 mod tombstones;
 
 use std::collections::BTreeMap;
@@ -41,10 +43,12 @@ pub use self::chains::{ChainRecord, Chains, ChainsCursor, StepId, StepVerdict};
 pub use self::losses::Losses;
 pub use self::replies::{INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES};
 use self::sessions::{Changes, Receipt, Sessions};
+use self::short_entries::Short;
 use self::slots::{Filled, Slot, Slots};
 pub use self::slots::{MAX_SLOTS, SlotCost};
 pub use self::stamps::Stamp;
 use self::stamps::{Ages, Uptime};
+use self::tombstone_table::TombstoneTable;
 use self::tombstones::Tombstone;
 pub use self::tombstones::{MIN_TOMBSTONE_LIFE, TombstoneLimits};
 use crate::probe::{planted, reached};
@@ -180,6 +184,8 @@ enum Entry<S = Slot, R = Receipt, A = Ages> {
     Closed([Stamp; 2]),
     /// An entry about chains follows.
     Chain,
+    /// The [`Short`] entries that follow go by this one.
+    Version(Version),
 }
 
 struct Journal<'a>(&'a mut Vec<u8>);
@@ -296,18 +302,29 @@ impl Receipts {
         self.slots.prefetch(client, slot);
     }
 
-    /// Starts to fetch what will say whether a session has a receipt.
+    /// Starts to fetch the indexes that a token's write with this stamp will look in, or with no stamp
+    /// those that a release will.
     #[inline]
-    pub fn touch(&self, session: SessionId) {
+    pub fn prefetch_places(&self, session: SessionId, stamp: Option<Stamp>) {
         self.sessions.receipts.prefetch_place(session);
+        self.for_tombstones(stamp, |table| table.prefetch_place(Tombstone::new(session, 0)));
     }
 
-    /// Follows [`touch`](Self::touch), and fetches the receipt itself and the newest tombstones. Those
-    /// cannot be prefetched, but a short loop of these calls waits for all its cache misses together.
+    /// Follows that, and fetches what those indexes lead to.
     #[inline]
-    pub fn touch_tombstones(&self, session: SessionId) {
-        self.sessions.tombstones.touch(Tombstone::new(session, 0));
-        self.sessions.receipts.prefetch_entry(session);
+    pub fn prefetch_entries(&self, session: SessionId, stamp: Option<Stamp>) {
+        if !(self.sessions.receipts.prefetch_entry(session) && stamp.is_some()) {
+            self.for_tombstones(stamp, |table| table.prefetch_entry(Tombstone::new(session, 0)));
+        }
+    }
+
+    #[inline(always)]
+    fn for_tombstones(&self, stamp: Option<Stamp>, visit: impl FnMut(&TombstoneTable)) {
+        let tombstones = &self.sessions.tombstones;
+        match stamp {
+            Some(stamp) => tombstones.candidates(stamp).for_each(visit),
+            None => tombstones.newest().into_iter().for_each(visit),
+        }
     }
 
     /// Says whether a write request may run. It may change a receipt, by pinning it.
@@ -357,7 +374,9 @@ impl Receipts {
     pub fn release(&mut self, caller: Caller, number: u64, open: Version) {
         match caller {
             Caller::Slot(client, slot) => self.slots.release(client, slot, number, open),
-            Caller::Session(id) => self.sessions.release(id, |it| it == number, self.ages.uptime),
+            Caller::Session(id) => {
+                self.sessions.release(id, |it| it == number, Some(open), self.ages.uptime);
+            }
         }
     }
 
@@ -366,7 +385,7 @@ impl Receipts {
     /// refused because of its own receipt, until that expired.
     pub fn release_before(&mut self, claim: &Claim) {
         if let Caller::Session(id) = claim.caller {
-            self.sessions.release(id, |number| number < claim.number, self.ages.uptime);
+            self.sessions.release(id, |number| number < claim.number, None, self.ages.uptime);
         }
     }
 
@@ -491,8 +510,14 @@ impl Receipts {
 
     /// Replays what [`seal`](Self::seal) or [`snapshot_step`](Self::snapshot_step) wrote.
     pub fn apply(&mut self, mut bytes: &[u8]) -> Result<(), CorruptReceipts> {
-        let mut client = None;
+        let (mut client, mut version) = (None, None);
         while !bytes.is_empty() {
+            if Short::begins(bytes) {
+                let version = version.ok_or(CorruptReceipts)?;
+                let short = Short::read(version, &mut bytes).ok_or(CorruptReceipts)?;
+                self.sessions.apply(short, version, self.ages.uptime);
+                continue;
+            }
             let entry: Entry;
             (entry, bytes) = postcard::take_from_bytes(bytes).map_err(|_| CorruptReceipts)?;
             match entry {
@@ -507,10 +532,10 @@ impl Receipts {
                 }
                 Entry::NoClient(id) => self.slots.remove(ClientId(id)),
                 Entry::Released(id, number, stamp) => {
-                    self.sessions.put(id, None);
-                    let tombstone = Tombstone::new(id, number);
-                    self.sessions.tombstones.add(tombstone, stamp, self.ages.uptime);
+                    let release = Short { id, number, stamp, receipt: None };
+                    self.sessions.apply(release, Version(0), self.ages.uptime);
                 }
+                Entry::Version(base) => version = Some(base),
                 Entry::Generation(newest, added_at, tombstones) => {
                     self.sessions.tombstones.load(newest, added_at, tombstones);
                 }

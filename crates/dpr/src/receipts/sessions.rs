@@ -11,23 +11,25 @@
 use serde::{Deserialize, Serialize};
 
 use super::replies::Replies;
+use super::short_entries::Short;
 use super::slots::Slot;
 use super::stamps::{Ages, Uptime};
 use super::table::SessionTable;
 use super::tombstones::{Added, Tombstone, Tombstones};
 use super::{Attempt, Caller, Claim, Entry, Journal, Stamp, Verdict};
+use crate::cache::prefetch_end;
 use crate::probe::{planted, reached};
 use crate::{SessionId, Version};
 
 /// A version's lists start as long as the last one's, up to this.
 const MAX_RESERVED_CHANGES: usize = 4096;
 /// About what a change takes in the log.
-const ENTRY_BYTES: usize = 32;
+const ENTRY_BYTES: usize = 16;
 /// The variant indexes of these entries in [`Entry`].
 const SESSION_ENTRY: u8 = 1;
 const RELEASED_ENTRY: u8 = 5;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Receipt {
     number: u64,
     fingerprint: u32,
@@ -87,6 +89,8 @@ pub(super) struct Changes {
     tombstones: Vec<Added>,
     /// Its entries so far, until it is sealed.
     log: Vec<u8>,
+    /// The one that the short entries among them go by.
+    version: Option<Version>,
     /// Receipts with long replies. Most are soon released, so only those that last are logged.
     unlogged: Vec<SessionId>,
     /// The replies that `saved` keeps alive.
@@ -112,6 +116,16 @@ impl Changes {
     #[inline(always)]
     fn write(&mut self, entry: Entry<&Slot, &Receipt, &Ages>) {
         Journal(&mut self.log).write(entry);
+    }
+
+    /// Returns whether it fitted.
+    #[inline(always)]
+    fn write_short(&mut self, short: Short, version: Version) -> bool {
+        if self.version.replace(version) != Some(version) {
+            self.write(Entry::Version(version));
+        }
+        prefetch_end(&self.log);
+        short.write(version, &mut self.log)
     }
 
     /// Logs a receipt's present state, or marks it to be logged when the version is sealed.
@@ -184,30 +198,32 @@ impl Sessions {
     }
 
     pub fn record(&mut self, id: SessionId, claim: &Claim, open: Version, replies: &[u8]) {
-        let mut new = Receipt {
-            number: claim.number,
-            fingerprint: claim.fingerprint,
-            stamp: claim.stamp,
-            version: open,
-            is_pinned: claim.attempt != Attempt::First,
-            pinned_in: Version::default(),
-            replies: Replies::new(replies),
-            is_dirty: false,
-        };
-        self.heap_bytes += new.replies.heap_bytes();
-        match self.receipts.get_mut(&id) {
+        let Claim { number, fingerprint, mut stamp, .. } = *claim;
+        let (position, mut is_pinned) =
+            (self.receipts.position(id), claim.attempt != Attempt::First);
+        match position.map(|at| self.receipts.at_mut(at)) {
             Some(held) => {
-                new.is_pinned |= held.is_pinned;
-                new.stamp = new.stamp.max(held.stamp);
-                self.changes.note(id, &mut new);
-                let old = std::mem::replace(held, new);
-                self.heap_bytes -= old.replies.heap_bytes();
-                self.changes.save(id, old);
+                (is_pinned, stamp) = (is_pinned | held.is_pinned, stamp.max(held.stamp));
+                self.heap_bytes -= held.replies.heap_bytes();
+                self.changes
+                    .save(id, Receipt { replies: std::mem::take(&mut held.replies), ..*held });
             }
-            None => {
-                self.changes.saved.push((id, None));
-                self.changes.note(id, self.receipts.push(id, new));
-            }
+            None => self.changes.saved.push((id, None)),
+        }
+        prefetch_end(&self.changes.saved);
+        let short = Short { id, number, stamp, receipt: Some((fingerprint, replies)) };
+        let is_logged = !is_pinned && self.changes.write_short(short, open);
+        // It is filled in where it lies. A copy would wait for every store before it.
+        let new = match position {
+            Some(at) => self.receipts.at_mut(at),
+            None => self.receipts.push(id, Receipt::default()),
+        };
+        (new.number, new.fingerprint, new.stamp, new.version) = (number, fingerprint, stamp, open);
+        (new.is_pinned, new.pinned_in, new.is_dirty) = (is_pinned, Version::default(), false);
+        new.replies.set(replies);
+        self.heap_bytes += Replies::heap_bytes_for(replies.len());
+        if !is_logged {
+            self.changes.note(id, new);
         }
     }
 
@@ -225,7 +241,14 @@ impl Sessions {
 
     /// Releases the session's receipt if its number `has_arrived`. A pinned one stays, without its
     /// replies if they take any room.
-    pub fn release(&mut self, id: SessionId, has_arrived: impl Fn(u64) -> bool, now: Uptime) {
+    #[inline]
+    pub fn release(
+        &mut self,
+        id: SessionId,
+        has_arrived: impl Fn(u64) -> bool,
+        open: Option<Version>,
+        now: Uptime,
+    ) {
         let Some(position) = self.receipts.position(id) else { return };
         let held = self.receipts.at_mut(position);
         let Receipt { number, stamp, is_pinned, ref replies, .. } = *held;
@@ -238,7 +261,12 @@ impl Sessions {
             } else {
                 let added = self.tombstones.add(Tombstone::new(id, number), stamp, now);
                 self.changes.tombstones.push(added);
-                self.changes.write(Entry::Released(id, number, stamp));
+                prefetch_end(&self.changes.tombstones);
+                prefetch_end(&self.changes.saved);
+                let short = Short { id, number, stamp, receipt: None };
+                if !open.is_some_and(|open| self.changes.write_short(short, open)) {
+                    self.changes.write(Entry::Released(id, number, stamp));
+                }
             }
             self.receipts.swap_remove(position).1
         } else if planted("release a pinned receipt") {
@@ -288,6 +316,24 @@ impl Sessions {
         if !planted("keep a tombstone through a rollback") {
             tombstones.into_iter().rev().for_each(|added| self.tombstones.undo(added));
         }
+    }
+
+    /// Replays a receipt that was made in `version`, or a release.
+    pub fn apply(
+        &mut self,
+        Short { id, number, stamp, receipt }: Short,
+        version: Version,
+        now: Uptime,
+    ) {
+        let receipt = receipt.map(|(fingerprint, replies)| {
+            let (replies, (is_pinned, pinned_in, is_dirty)) =
+                (Replies::new(replies), Default::default());
+            Receipt { number, fingerprint, stamp, version, is_pinned, pinned_in, replies, is_dirty }
+        });
+        if receipt.is_none() {
+            self.tombstones.add(Tombstone::new(id, number), stamp, now);
+        }
+        self.put(id, receipt);
     }
 
     pub fn put(&mut self, id: SessionId, receipt: Option<Receipt>) {

@@ -36,6 +36,12 @@ impl Stamp {
         Stamp((made.0 / 1000).min(FIRST - 1))
     }
 
+    /// The one that is current once this is the highest committed version.
+    #[inline]
+    pub fn of_version(version: Version) -> Stamp {
+        Stamp(FIRST.saturating_add(version.0))
+    }
+
     /// The version that some shard had committed when this stamp was current.
     #[inline]
     pub fn version(self) -> Version {
@@ -47,7 +53,7 @@ impl Frontier {
     /// The stamp for a request or a token that is made now. It goes by the highest version in
     /// the cut, which moves on while any shard commits. Finding that takes a pass over the cut.
     pub fn stamp(&self) -> Stamp {
-        Stamp(FIRST + self.cut.highest().0)
+        Stamp::of_version(self.cut.highest())
     }
 }
 

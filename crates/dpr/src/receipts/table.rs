@@ -6,7 +6,7 @@
 
 use super::spread;
 use crate::SessionId;
-use crate::cache::prefetch;
+use crate::cache::{prefetch, prefetch_end};
 
 const MIN_PLACES: usize = 8;
 
@@ -66,13 +66,12 @@ impl<T> SessionTable<T> {
         self.places.get(self.wrap(hash_of(id) as usize)).map(prefetch);
     }
 
-    /// Starts to fetch its entry, if it seems to have one. This reads the index.
+    /// Starts to fetch its entry, and returns whether it seems to have one. This reads the index.
     #[inline]
-    pub fn prefetch_entry(&self, id: SessionId) {
+    pub fn prefetch_entry(&self, id: SessionId) -> bool {
         let hash = hash_of(id);
-        if let Some(at) = self.probe(hash, |place| place.hash == hash) {
-            prefetch(&self.entries[self.places[at].entry as usize - 1]);
-        }
+        let found = self.probe(hash, |place| place.hash == hash);
+        found.map(|at| prefetch(&self.entries[self.places[at].entry as usize - 1])).is_some()
     }
 
     /// Where a session is among the entries.
@@ -105,6 +104,7 @@ impl<T> SessionTable<T> {
             self.resize(MIN_PLACES.max(2 * self.places.len()));
         }
         self.entries.push((id, value));
+        prefetch_end(&self.entries);
         let entry = u32::try_from(self.len()).expect("a shard has under four billion receipts");
         self.index(Place { hash: hash_of(id), entry });
         self.at_mut(entry as usize - 1)
@@ -126,6 +126,11 @@ impl<T> SessionTable<T> {
             at = self.wrap(at + 1);
         }
         self.places[hole] = Place::default();
+        // Removals come in runs, and each moves the last entry.
+        if let [.., after_next, next, _] = &self.entries[..] {
+            prefetch(after_next);
+            self.prefetch_place(next.0);
+        }
         self.entries.swap_remove(position)
     }
 

@@ -13,19 +13,17 @@ use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use hashbrown::HashTable;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
 
 use super::stamps::Uptime;
+use super::tombstone_table::{MAX_TOMBSTONES, TombstoneTable};
 use super::{Entry, Journal, Stamp, Sweep, spread};
 use crate::SessionId;
 use crate::probe::reached;
 
 /// A tombstone is kept at least this long, unless its token has expired.
 pub const MIN_TOMBSTONE_LIFE: Duration = Duration::from_secs(30);
-/// Exactly fills a table of 32,768 places, which takes 544 KiB.
-const GENERATION_SIZE: usize = 28_672;
 const NUMBER_BITS: u32 = 48;
 
 /// How long tombstones are kept. Any limits are safe, and lower ones only put more writes in doubt.
@@ -53,19 +51,19 @@ impl Tombstone {
     }
 
     #[inline]
-    fn session(&self) -> u128 {
+    pub fn session(&self) -> u128 {
         self.0 >> NUMBER_BITS
     }
 
     #[inline]
-    fn hash(&self) -> u64 {
+    pub fn hash(&self) -> u64 {
         spread(self.session())
     }
 }
 
 #[derive(Clone, Debug, Default)]
 struct Generation {
-    table: HashTable<Tombstone>,
+    table: TombstoneTable,
     /// No request that these tombstones stand for had a higher stamp.
     newest: Stamp,
     /// The highest such stamp of any older generation.
@@ -100,51 +98,52 @@ impl Tombstones {
     /// recent, so it looks in only a generation or two.
     #[inline]
     pub fn covers(&self, request: Tombstone, stamp: Stamp) -> bool {
-        let is_past = |it: &Tombstone| it.session() == request.session() && *it >= request;
+        self.candidates(stamp).any(|table| table.get(request).is_some_and(|it| it >= request))
+    }
+
+    /// Those that may have a tombstone for a request with this stamp.
+    #[inline]
+    pub fn candidates(&self, stamp: Stamp) -> impl Iterator<Item = &TombstoneTable> {
         let newest_first = self.generations.iter().rev();
-        let recent = newest_first.take_while(|it| it.newest.max(it.newest_before) >= stamp);
-        let mut candidates = recent.filter(|it| it.newest >= stamp);
-        candidates.any(|generation| generation.table.find(request.hash(), is_past).is_some())
+        let recent = newest_first.take_while(move |it| it.newest.max(it.newest_before) >= stamp);
+        recent.filter(move |it| it.newest >= stamp).map(|it| &it.table)
+    }
+
+    /// The one that the next tombstone is likely to join.
+    #[inline]
+    pub fn newest(&self) -> Option<&TombstoneTable> {
+        self.generations.back().map(|it| &it.table)
     }
 
     #[inline]
-    pub fn touch(&self, tombstone: Tombstone) {
-        if let Some(newest) = self.generations.back() {
-            std::hint::black_box(newest.table.find(tombstone.hash(), |_| true).is_some());
-        }
-    }
-
     pub fn add(&mut self, new: Tombstone, stamp: Stamp, now: Uptime) -> Added {
         let last = self.generations.back();
-        let is_full = last.is_some_and(|last| last.table.len() >= GENERATION_SIZE);
+        let is_full = last.is_some_and(|last| last.table.entries().len() >= MAX_TOMBSTONES);
         if is_full || last.is_none_or(|last| last.is_closed) {
-            let table = HashTable::with_capacity(if is_full { GENERATION_SIZE } else { 0 });
-            self.bytes += table.allocation_size();
-            let newest_before = last.map(|it| it.newest.max(it.newest_before)).unwrap_or_default();
-            self.generations.push_back(Generation {
-                table,
-                newest_before,
-                ..Generation::default()
-            });
+            self.begin_generation(is_full);
         }
         let open = self.generations.back_mut().expect("there is one now");
         (open.newest, open.added_at) = (open.newest.max(stamp), now);
-        if let Some(old) = open.table.find_mut(new.hash(), |it| it.session() == new.session()) {
-            return (new, Some(std::mem::replace(old, new.max(*old))));
-        }
-        self.bytes -= open.table.allocation_size();
-        open.table.insert_unique(new.hash(), new, Tombstone::hash);
-        self.bytes += open.table.allocation_size();
-        (new, None)
+        self.bytes -= open.table.memory_bytes();
+        let replaced = open.table.add(new);
+        self.bytes += open.table.memory_bytes();
+        (new, replaced)
     }
 
+    #[cold]
+    fn begin_generation(&mut self, is_busy: bool) {
+        let table = if is_busy { TombstoneTable::at_full_size() } else { Default::default() };
+        self.bytes += table.memory_bytes();
+        let last = self.generations.back();
+        let newest_before = last.map(|it| it.newest.max(it.newest_before)).unwrap_or_default();
+        self.generations.push_back(Generation { table, newest_before, ..Generation::default() });
+    }
+
+    /// The newest must be undone first. One whose generation has been dropped is gone already.
     pub fn undo(&mut self, (added, replaced): Added) {
         let mut tables = self.generations.iter_mut().rev().map(|it| &mut it.table);
-        let place = tables.find_map(|table| table.find_entry(added.hash(), |it| *it == added).ok());
-        match (place, replaced) {
-            (Some(mut place), Some(replaced)) => *place.get_mut() = replaced,
-            (Some(place), None) => drop(place.remove()),
-            (None, _) => {}
+        if let Some(table) = tables.find(|table| !table.entries().is_empty()) {
+            table.undo(added, replaced);
         }
     }
 
@@ -172,7 +171,7 @@ impl Tombstones {
                 forgotten = forgotten.max(Some(oldest.newest));
                 reached("receipts: tombstones are dropped for room");
             }
-            self.bytes -= oldest.table.allocation_size();
+            self.bytes -= oldest.table.memory_bytes();
             self.generations.pop_front();
             self.dropped += 1;
         }
@@ -191,9 +190,12 @@ impl Tombstones {
             // empty list's length is replaced with the true one, and the list follows it.
             journal.write(Entry::Generation(it.newest, it.added_at, Vec::new()));
             journal.0.pop();
-            journal.put(&it.table.len());
-            journal.0.reserve(it.table.len() * size_of::<Tombstone>());
-            it.table.iter().for_each(|it| journal.0.extend_from_slice(&it.0.to_le_bytes()));
+            journal.put(&it.table.entries().len());
+            journal.0.reserve(size_of_val(it.table.entries()));
+            it.table
+                .entries()
+                .iter()
+                .for_each(|it| journal.0.extend_from_slice(&it.0.to_le_bytes()));
         }
     }
 
@@ -206,7 +208,7 @@ impl Tombstones {
     fn sorted(&self) -> Vec<(Tombstone, Stamp)> {
         let mut all = Vec::new();
         for generation in &self.generations {
-            all.extend(generation.table.iter().map(|it| (*it, generation.newest)));
+            all.extend(generation.table.entries().iter().map(|it| (*it, generation.newest)));
         }
         all.sort_unstable();
         all

@@ -131,6 +131,7 @@ impl Conversation {
             attempt: Attempt::First,
             asks_last_change: false,
             versions_waited: 0,
+            is_near_deadline: false,
             reply_limit: ReplyLimit::at_least(MAX_REPLY_BYTES),
             token: None,
             commands: &[],

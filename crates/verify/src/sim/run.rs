@@ -176,7 +176,6 @@ fn add_cluster_players(world: &mut World) {
     fn add<P: Program + 'static>(world: &mut World, player: impl FnOnce(&mut Env) -> P) {
         let host = world.env.dice.pick(&PLAYER_HOSTS);
         world.spawn((host, Role::Client, Trust::Client), |env, me, _| {
-            let player = player(env);
             WithLibrary::new(env, me, player)
         });
     }

@@ -8,7 +8,7 @@
 use std::mem::take;
 
 use arrayvec::ArrayVec;
-use tidemark_dpr::{SessionId, ShardId};
+use tidemark_dpr::{SessionId, ShardId, Stamp};
 use tidemark_store::{Hint, MAX_BATCH, Store, set_bits};
 
 use crate::run::Pending;
@@ -98,20 +98,25 @@ impl<'a> Batch<'a> {
         }
         if self.token_writes != 0 {
             let writes = set_bits(take(&mut self.token_writes)).map(|n| requests[n].frame.decode());
-            touch_receipts(loaded, writes.filter_map(|it| Some((it.shard, it.token?.session))));
+            touch_receipts(
+                loaded,
+                writes.filter_map(|it| Some((it.shard, it.token?.session, Some(it.stamp)))),
+            );
         }
         Store::prefetch(shards.iter().map(|shard| &shard.store), &mut self.hints);
     }
 }
 
-/// Token sessions' receipts number in the millions, so nearly every one misses the cache.
+/// Token sessions' receipts number in the millions, so nearly every one misses the cache. A write has
+/// a stamp, and a release has none.
 #[inline]
 pub(super) fn touch_receipts(
     shards: &Shards,
-    sessions: impl Iterator<Item = (ShardId, SessionId)>,
+    sessions: impl Iterator<Item = (ShardId, SessionId, Option<Stamp>)>,
 ) {
-    let found = sessions.filter_map(|(shard, id)| Some((&shards.get(shard)?.receipts, id)));
+    let found =
+        sessions.filter_map(|(shard, id, stamp)| Some((&shards.get(shard)?.receipts, id, stamp)));
     let found: ArrayVec<_, MAX_BATCH> = found.collect();
-    found.iter().for_each(|&(receipts, session)| receipts.touch(session));
-    found.iter().for_each(|&(receipts, session)| receipts.touch_tombstones(session));
+    found.iter().for_each(|&(receipts, id, stamp)| receipts.prefetch_places(id, stamp));
+    found.iter().for_each(|&(receipts, id, stamp)| receipts.prefetch_entries(id, stamp));
 }

@@ -302,7 +302,7 @@ impl Requests {
 pub(super) fn release_receipts(cx: &mut Context, now: Time, releases: &[Release]) {
     let worldline = cx.view.as_ref().map(|view| view.frontier.worldline);
     for batch in releases.chunks(MAX_BATCH) {
-        touch_receipts(&cx.shards, batch.iter().map(|hint| (hint.shard, hint.session)));
+        touch_receipts(&cx.shards, batch.iter().map(|hint| (hint.shard, hint.session, None)));
         for hint in batch.iter().filter(|hint| Some(hint.worldline) == worldline) {
             release_receipt(cx, now, hint.shard, Caller::Session(hint.session), hint.number);
         }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidemark_command::{Command, Reply, Route, encode_command, shard_of};
 use tidemark_dpr::probe::reached;
@@ -24,6 +25,7 @@ pub struct WithLibrary<P> {
     player: P,
     /// By the player's connection that each serves.
     clients: BTreeMap<Socket, Client>,
+    script: Option<(SocketAddr, Duration)>,
 }
 
 /// A command, or a whole transaction.
@@ -40,6 +42,7 @@ struct Call {
 
 struct Client {
     port: Port,
+    script: Option<(SocketAddr, Duration)>,
     waiting: VecDeque<Call>,
     pipeline: Vec<Call>,
     owners: BTreeMap<ShardId, SocketAddr>,
@@ -50,12 +53,18 @@ struct Client {
 }
 
 impl<P> WithLibrary<P> {
-    pub fn new(env: &mut Env, me: Me, player: P) -> WithLibrary<P> {
+    pub fn new(env: &mut Env, me: Me, player: impl FnOnce(&mut Env) -> P) -> WithLibrary<P> {
         let first = FIRST_PORT + 2 * env.libraries.len() as u16;
         let addresses = [first, first + 1].map(|port| address(me.host, port));
         addresses.into_iter().for_each(|it| env.network.listen(it, me.pid));
         env.libraries.insert(me.pid, addresses);
-        WithLibrary { player, clients: BTreeMap::new() }
+        WithLibrary { player: player(env), clients: BTreeMap::new(), script: None }
+    }
+
+    /// Has each connection's first pipeline go to this address, with this long between its commands.
+    #[cfg(test)]
+    pub fn beginning_at(self, address: SocketAddr, gap: Duration) -> WithLibrary<P> {
+        WithLibrary { script: Some((address, gap)), ..self }
     }
 
     fn hang_up(&mut self, env: &mut Env, socket: Socket) {
@@ -78,7 +87,7 @@ impl<P: Program> Program for WithLibrary<P> {
                 (Arrival::Accepted(_), _) => {
                     let is_fast = env.network.local_address(socket) == env.libraries[&me.pid][0];
                     let port = if is_fast { Port::Fast } else { Port::Durable };
-                    self.clients.insert(socket, Client::new(port));
+                    self.clients.insert(socket, Client::new(port, self.script));
                 }
                 (Arrival::Data(bytes), Some((&own, client))) if own == socket => {
                     client.take_commands(&bytes, env.shape.settings.shards);
@@ -101,9 +110,9 @@ impl<P: Program> Program for WithLibrary<P> {
 }
 
 impl Client {
-    fn new(port: Port) -> Client {
+    fn new(port: Port, script: Option<(SocketAddr, Duration)>) -> Client {
         let (waiting, pipeline, owners, workers, owed, unsent) = Default::default();
-        Client { port, waiting, pipeline, owners, workers, owed, unsent }
+        Client { port, script, waiting, pipeline, owners, workers, owed, unsent }
     }
 
     /// A player writes only whole calls.
@@ -161,7 +170,8 @@ impl Client {
             }
             self.send_unanswered(env, me);
         }
-        while let Some((_, socket, bytes)) = self.unsent.pop_front_if(|it| it.0 <= env.now) {
+        let due = self.unsent.partition_point(|&(at, ..)| at <= env.now);
+        for (_, socket, bytes) in self.unsent.drain(..due) {
             env.send(socket, bytes.into());
         }
     }
@@ -188,6 +198,7 @@ impl Client {
             is_asked.extend(call.redirected.map(|(_, is_ask)| (call.shard, is_ask)));
         }
         let (mut at, mut seed) = (env.now, None);
+        let (first, gap) = self.script.take_if(|_| !self.pipeline.is_empty()).unzip();
         for (index, call) in self.pipeline.iter_mut().enumerate() {
             let redirected = call.redirected.take();
             if redirected.is_none() && !call.replies.is_empty() {
@@ -196,7 +207,7 @@ impl Client {
             call.replies.clear();
             let any = self.owners.values().next().filter(|_| call.shard.is_none());
             let known = call.shard.and_then(|shard| self.owners.get(&shard)).or(any).copied();
-            let to = known.unwrap_or_else(|| {
+            let to = first.or(known).unwrap_or_else(|| {
                 let port = Ports::above(GATEWAY_PORT).seed(self.port).expect("it is free");
                 *seed.get_or_insert_with(|| {
                     SocketAddr::new(env.dice.pick(&env.gateways()).ip(), port)
@@ -213,6 +224,7 @@ impl Client {
             }
             owed.extend(std::iter::repeat_n(Some(index), call.commands));
             self.unsent.push_back((at, socket, call.bytes.clone()));
+            at = at + gap.unwrap_or_default();
         }
     }
 }
