@@ -53,7 +53,7 @@ def everything():
 OTHERS = [
     *(rates.workloads, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
     *(resp.tokens, resp.fast_port, resp.durable_port),
-    *(cluster.valkey, cluster.cluster_port, cluster.cluster_tokens),
+    *(cluster.valkey, cluster.cluster_port, cluster.cluster_tokens, cluster.lone_write),
     *(waits.quiet_wait, waits.busy_wait),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),

@@ -1,5 +1,9 @@
 """The main job through cluster clients: Valkey Cluster beside Tidemark's cluster ports."""
 
+import os
+import socket
+import time
+from pathlib import Path
 from typing import Any
 
 import rates
@@ -9,10 +13,25 @@ SECONDS = 8
 CLUSTER_PORT = 6
 
 
+def written_bytes(pids: Any) -> int:
+    """What these processes have sent to the disks."""
+    lines = (line for pid in pids for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+    return sum(int(line.split()[1]) for line in lines if line.startswith("write_bytes"))
+
+
 def run(label: str, cluster: Any, millions: tuple[float, ...], *flags: object) -> None:
+    pids, written = cluster.pids(), [0]
+
+    def count_bytes(_: float) -> None:
+        before = written_bytes(pids)
+        time.sleep(SECONDS)
+        written[0] = written_bytes(pids) - before
+
     for rate in millions or (0,):
-        report = rig.bench(cluster, rate=rate * rates.MILLION, seconds=SECONDS, flags=flags)
+        report = rig.bench(cluster, rate=rate * rates.MILLION, seconds=SECONDS, flags=flags, meanwhile=count_bytes)
         rates.show(f"{label} {rates.offered(rate)}", report)
+        each_us = report["server_cores"] / report["ops_per_s"] * rates.MILLION
+        print(f"  for each: server_us {each_us:.2f} disk_bytes {written[0] / SECONDS / report['ops_per_s']:.0f}")
 
 
 def valkey(masters: int = 20, io_threads: int = 1, threads: int = 12, fsync: str = "everysec", *millions: float) -> None:
@@ -22,7 +41,8 @@ def valkey(masters: int = 20, io_threads: int = 1, threads: int = 12, fsync: str
 
 
 def shape(copies: int) -> list[object]:
-    return ["--copies", copies, "--nodes", 4] if copies > 1 else []
+    """UP_FLAGS adds to it, such as `--workers 20`."""
+    return [*(["--copies", copies, "--nodes", 4] if copies > 1 else []), *os.environ.get("UP_FLAGS", "").split()]
 
 
 def cluster_port(copies: int = 1, threads: int = 12, *millions: float) -> None:
@@ -37,3 +57,25 @@ def cluster_tokens(copies: int = 1, threads: int = 10, *millions: float) -> None
     """[COPIES THREADS MILLIONS…]  token sessions, straight to the workers"""
     with rig.tidemark(*shape(copies)) as cluster:
         run(f"cluster tokens, {copies} copies +{threads}", cluster, millions, "--client", "cluster", "--threads", threads)
+
+
+def lone_write(copies: int = 2) -> None:
+    """[COPIES]  one client's committed writes, one after another, on each port that waits for the commit"""
+    with rig.tidemark(*shape(copies)):
+        gateway = "127.0.0.1"
+        with socket.create_connection((gateway, rig.PORT + 7)) as seed:
+            seed.sendall(rig.encode("GET", "key"))
+            host, _, port = seed.recv(4096).split()[-1].decode().partition(":")
+        places = {"session": (gateway, rig.PORT), "durable": (gateway, rig.PORT + 5), "worker": (host, int(port))}
+        for name, address in places.items():
+            with socket.create_connection(address) as link:
+                times = sorted(time_write(link) for _ in range(500))
+            print(f"lone write {name}: p50_ms {times[250] * 1000:.2f} p99_ms {times[495] * 1000:.2f}")
+
+
+def time_write(link: socket.socket) -> float:
+    began = time.perf_counter()
+    link.sendall(rig.encode("SET", "key", "value"))
+    if (reply := link.recv(4096)) != b"+OK\r\n":
+        raise RuntimeError(f"unexpected reply {reply!r}")
+    return time.perf_counter() - began
