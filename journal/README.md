@@ -175,6 +175,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 | 245 | [The leader's work follows change](245-the-leaders-work-follows-change.md) |
 | 246 | [A stop without etcd](246-a-stop-without-etcd.md) |
+| 247 | [Loading a large shard](247-loading-a-large-shard.md) |
 | 266 | [The manual](266-the-manual.md), and what left it: [the runs of the checks](266a-runs-of-the-checks.md), [the runs on many machines](266b-runs-on-many-machines.md) and [earlier figures](266c-figures-of-earlier-builds.md) |
 
 ## Bugs

@@ -39,7 +39,9 @@ impl Loader {
         let (mut steps, mut scores) = (Vec::with_capacity(BATCH), Vec::new());
         let mut replay = Replay::default();
         while self.read_batch(&mut reader, &mut replay, &mut steps, &mut scores)? {
-            steps.iter().for_each(|(key, _)| self.keyspace.table().prefetch_item(key.hash));
+            for run in steps.chunk_by(|(a, _), (b, _)| a.hash == b.hash) {
+                self.keyspace.table().prefetch_item(run[0].0.hash);
+            }
             let mut rest = &scores[..];
             for (key, step) in steps.drain(..) {
                 match step {
@@ -86,7 +88,9 @@ impl Loader {
                 _ => Step::Effect(effect),
             };
             let key = replay.key(&self.keyspace, name);
-            self.keyspace.table().prefetch_bucket(key.hash);
+            if steps.last().is_none_or(|(last, _)| last.hash != key.hash) {
+                self.keyspace.table().prefetch_bucket(key.hash);
+            }
             steps.push((key, step));
         }
         Ok(!steps.is_empty())

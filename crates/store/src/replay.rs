@@ -6,7 +6,7 @@
 
 use std::ptr;
 
-use crate::data::{Key, Kind};
+use crate::data::{Key, Kind, MemberKey, Place};
 use crate::effect::Effect;
 use crate::keyspace::{Keyspace, Located, Past};
 
@@ -15,7 +15,7 @@ use crate::keyspace::{Keyspace, Located, Past};
 pub struct Replay<'k> {
     hashed: Option<Key<'k>>,
     /// Only while no key has come or gone since.
-    located: Option<Located<'k>>,
+    located: Option<(&'k [u8], Place)>,
 }
 
 impl<'k> Replay<'k> {
@@ -28,11 +28,12 @@ impl<'k> Replay<'k> {
     /// For a change to a cell of a value of this kind, or else to the key as a whole.
     #[inline(always)]
     pub fn locate(&mut self, keyspace: &Keyspace, key: Key<'k>, kind: Option<Kind>) -> Located<'k> {
-        let known = self.located.filter(|at| ptr::eq(at.key.name, key.name));
-        let at = known.unwrap_or_else(|| keyspace.locate(key));
-        let held = |place| keyspace.table().item(place).kind();
-        self.located = (kind.is_some() && at.place.map(held) == kind).then_some(at);
-        at
+        let known = self.located.filter(|(name, _)| ptr::eq(*name, key.name));
+        let place = known.map(|(_, place)| place).or_else(|| keyspace.table().place(key));
+        let stays =
+            |&place: &Place| kind.is_some_and(|it| keyspace.table().item(place).kind() == it);
+        self.located = place.filter(stays).map(|place| (key.name, place));
+        Located { key, place, member: &MemberKey::NONE }
     }
 
     #[inline(always)]

@@ -2,7 +2,7 @@
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, Position, Receipts};
-use tidemark_log::{Footprint, LoadError, Recent, Replica};
+use tidemark_log::{Footprint, LoadError, Recent, Replica, apply_beside};
 use tidemark_store::{Corrupt, Loader, Store};
 
 use crate::payload::unpack;
@@ -16,7 +16,7 @@ pub(crate) struct Recovered {
     pub is_only_in_memory: bool,
 }
 
-type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), String>;
+type Apply<'a> = &'a mut (dyn FnMut(&[u8]) -> Result<(), String> + Send);
 
 impl Recovered {
     /// What the payloads amount to that `read` gives to its argument.
@@ -93,7 +93,9 @@ pub(super) fn load(
 }
 
 fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
-    Recovered::build(seed, |apply| replica.load_in_one_pass(position, apply).ok_or(()))
+    let in_one_pass =
+        |apply: Apply| apply_beside(apply, |it| replica.load_in_one_pass(position, it)).ok_or(());
+    Recovered::build(seed, in_one_pass)
         .or_else(|()| Recovered::build(seed, |apply| replica.load(position, apply)))
         .or_else(|error| Recovered::afresh(position, seed).ok_or_else(|| error.to_string()))
 }
