@@ -10,5 +10,8 @@ Each failure that we traced asked before the near one had connected again, so `P
 | Ask until the answer is 2 | It would hide a count that is wrong while both are subscribed |
 | Wait until each side hears the other, then ask once | Chosen. It also checks the second direction. 0 of 200 runs failed |
 
+**A test that needed a quiet machine.** `a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash` renames a list of 63 MiB. At a load of 100 that once passed the default deadline of 3 s.
+The test is about what a backup holds, so its clusters now allow 30 s, as its neighbours' do.
+
 **The sweep.** It ran 1,334 seeds a core in each mode. A seed now costs about 0.25 s, since it also draws chains and scripts, and the whole run had reached 30 minutes. It now runs the first 500 of them a core.
 None of the others was failing. Larger sweeps on fresh seeds are run by hand before a release.

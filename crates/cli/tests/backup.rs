@@ -541,7 +541,7 @@ fn a_backup_ends_although_the_writes_outrun_its_rate() {
 
 #[test]
 fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
-    let source = Cluster::up("--shards 2 --workers 1");
+    let source = Cluster::up("--shards 2 --workers 1 --op-timeout-ms 30000");
     let (name, element) = (format!("{{k}}{}", "n".repeat(2 << 20)), "x".repeat(63 << 20));
     let far_off = i64::MAX - 1;
     let mut client = source.connect();
@@ -551,7 +551,7 @@ fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
     client.commit();
     let backup = back_up(&source, "backup", "1GiB");
 
-    let flags = "--shards 3 --workers 1";
+    let flags = "--shards 3 --workers 1 --op-timeout-ms 30000";
     let mut target = Cluster::up(flags);
     succeed(&target, "restore", &backup);
     target.crash();
