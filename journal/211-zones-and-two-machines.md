@@ -47,3 +47,5 @@ Twelve nodes as processes in three zones, with etcd, 96 shards and 10,000 checke
 | A zone of four is cut off | 1 | 0.79 s | 0.06 s |
 | Two neighbours are killed | 1 | 0.80 s | 0.08 s |
 | Two that share six shards are killed | 1 | 0.79 s | 0.06 s |
+
+After eight nodes were added to eight, each kept 11 to 13 copies. A cluster that 496776a had made was started with three zones, and spread its 17 badly placed shards of 24 within 10 s.

@@ -92,7 +92,10 @@ fn absent_workers(cx: &Context, now: Time) -> Vec<WorkerId> {
     let members = layout.members().map(|(worker, _)| worker);
     let (known, mut absent): (Vec<_>, Vec<_>) =
         members.partition(|&it| cx.roster.admitted(layout, it).is_some());
-    if absent.len() <= known.len() || planted("fail each worker as it joins") {
+    // The second bug does harm only while a view says that absent workers serve.
+    let is_skipped =
+        planted("fail each worker as it joins") || planted("delete on the view's word");
+    if absent.len() <= known.len() || is_skipped {
         return Vec::new();
     }
     let with_tails = cx.unadmitted().filter(|join| cx.has_every_tail(join));
