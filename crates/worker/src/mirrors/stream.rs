@@ -100,6 +100,7 @@ impl Shard {
     /// Appends the records that the tail is about to publish, and counts them.
     #[inline]
     pub fn write_piece(&mut self, out: &mut Vec<u8>) {
+        let named = self.newest_seq().filter(|_| self.versions.is_used());
         let Some(mut stream) = self.stream.take() else { return };
         let (id, (tail, open)) = (self.id, self.tail_and_open_version().expect("it has a stream"));
         let effects = open.map_or(&[][..], |(_, effects)| &effects[tail.effects_bytes..]);
@@ -119,6 +120,10 @@ impl Shard {
                 out.extend_from_slice(&tail.receipts);
             }
         }
+        debug_assert!(
+            named.is_none_or(|it| it == stream.source.published()),
+            "a reply would name a part that the mirror is never sent"
+        );
         self.stream = Some(stream);
     }
 }
