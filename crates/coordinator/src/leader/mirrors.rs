@@ -115,10 +115,9 @@ impl Mirrors {
         let (cx, layout) = (&*cx, &cx.view.layout);
         let silent: BTreeSet<_> =
             layout.members().map(|(it, _)| it).filter(|&it| is_silent(cx, now, it)).collect();
-        let is_late = |shard: ShardId| cx.finder.persisted(shard).next() < self.due_below;
-        let late = cx.in_service().filter(|&it| is_late(it)).count();
-        let are_few_late = late > 0 && 2 * late <= cx.in_service().count();
-        if !are_few_late && silent.is_empty() && failed.is_empty() {
+        let due = median_persisted(cx).next().min(self.due_below);
+        let is_late = |shard: ShardId| cx.finder.persisted(shard).next() < due;
+        if !cx.in_service().any(is_late) && silent.is_empty() && failed.is_empty() {
             return;
         }
         let mut orders = BTreeMap::<(WorkerId, Incarnation), StopMirror>::new();
@@ -129,9 +128,7 @@ impl Mirrors {
             let insists = silent.contains(&owner) || failed.contains(&shard);
             let is_due =
                 |&(at, has_insisted): &(Time, bool)| at <= now || (insists && !has_insisted);
-            if (insists || (are_few_late && is_late(shard)))
-                && self.asked.get(&owner).is_none_or(is_due)
-            {
+            if (insists || is_late(shard)) && self.asked.get(&owner).is_none_or(is_due) {
                 let order = orders.entry((owner, stream.mirror));
                 let order = order.or_insert(StopMirror { streams: Vec::new(), insists });
                 order.streams.push((shard, stream));
@@ -156,6 +153,13 @@ pub(super) fn live_mirror(cx: &Context, now: Time, shard: ShardId) -> Option<Wor
     let mirror = worker_of(cx, cx.view.stream(shard)?.mirror)?;
     let is_linked = cx.roster.admitted(&cx.view.layout, mirror)?.link.is_some();
     (is_linked && !is_silent(cx, now, mirror)).then_some(mirror)
+}
+
+/// When every disk is slow, no owner is to be suspected for that.
+fn median_persisted(cx: &Context) -> Version {
+    let mut all: Vec<_> = cx.in_service().map(|shard| cx.finder.persisted(shard)).collect();
+    let middle = all.len() / 2;
+    if all.is_empty() { Version(0) } else { *all.select_nth_unstable(middle).1 }
 }
 
 fn is_silent(cx: &Context, now: Time, worker: WorkerId) -> bool {

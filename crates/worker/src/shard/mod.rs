@@ -224,8 +224,9 @@ impl Shard {
 
     #[inline]
     pub fn has_unpublished_changes(&self) -> bool {
-        let has_more =
-            |it: &ShardTail| self.changes.redo().len() > it.effects_bytes || !it.receipts.is_empty();
+        let has_more = |it: &ShardTail| {
+            self.changes.redo().len() > it.effects_bytes || !it.receipts.is_empty()
+        };
         self.tail.as_ref().is_some_and(has_more)
     }
 
