@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
 use tidemark_proto::{Copies, EraId, Eras, Kept, Mark, Phase, Term};
 
-use super::record::{Lineage, Record, ahead, write_unchecked};
+use super::record::{Lineage, Record, ahead, may_trail, write_unchecked};
 use super::sealing::SealedKey;
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
 use super::{Contents, Swap};
@@ -114,7 +114,7 @@ impl Rewind {
     pub fn catch_up(&mut self, kept: &Kept) {
         let own = self.record.marking.edition();
         if self.lacks().is_some()
-            && kept.edition.term == own.term
+            && may_trail(&self.found, kept.edition)
             && kept.edition.refutes(&own)
             && let Ok(mut record) = Record::decode_kept(kept)
         {
@@ -194,5 +194,52 @@ impl Rewind {
         let mut swap = record.replace(&found);
         write_unchecked(&mut swap, unchecked);
         swap
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::Version;
+    use tidemark_proto::Change;
+
+    use super::*;
+    use crate::record::{self, Deltas};
+    use crate::standby::tests::{config, gone_on};
+    use crate::{CoordinatorStore, StoreRequest};
+
+    #[test]
+    fn a_rewind_takes_from_a_witness_the_commits_that_the_store_has_only_a_note_of() {
+        let mut store = gone_on(&config(), Contents::default(), 1);
+        let (mut own, mut witness) = (Record::decode(&store).unwrap(), store.clone());
+        let mut deltas = Deltas::new(&own.view, &own.positions);
+        let changes = [Change::Cut(own.positions.iter().map(|_| Version(99)).collect())];
+        own.view.apply(&changes[0]);
+        (own.positions[0].offset, own.marking.mark.count) = (77, own.marking.mark.count + 1);
+        let (mut swap, state) = (store.swap_to(&store), (&own.view, &own.positions[..]));
+        record::write(&mut swap, &mut deltas, state, own.leader, &own.marking, &changes);
+        witness.call(StoreRequest::Swap(swap));
+        let entries = witness.entries.into_iter().map(|(name, it)| (name, it.into())).collect();
+        let kept = Kept { entries, edition: own.marking.edition(), revision: witness.revision };
+
+        // With no note, the operator has put that store there in order to go back to it.
+        let mut rewind = Rewind::of(store.clone()).unwrap();
+        rewind.catch_up(&kept);
+        assert!(kept.edition.mark.refutes(&rewind.mark()));
+
+        let mut note = store.swap_to(&store);
+        record::write_ahead(&mut note, Some(kept.edition));
+        store.call(StoreRequest::Swap(note));
+        let mut rewind = Rewind::of(store.clone()).unwrap();
+        assert_eq!(rewind.lacks(), Some(kept.edition.mark));
+        let mut later = kept.clone();
+        later.edition.mark.count += 2;
+        rewind.catch_up(&later);
+        assert!(rewind.lacks().is_some(), "nor does it go on past the note of an old store");
+        rewind.catch_up(&kept);
+        assert_eq!((rewind.lacks(), rewind.mark()), (None, kept.edition.mark));
+        let swap = rewind.into_swap(None, &[NodeId(0)], &[], WallTime(3), [2; 32]);
+        store.call(StoreRequest::Swap(swap));
+        assert_eq!(Record::decode(&store).unwrap().positions, own.positions);
+        assert_eq!(ahead(&store), Ok(None));
     }
 }
