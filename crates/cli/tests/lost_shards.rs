@@ -3,8 +3,12 @@
 mod common;
 
 use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use common::*;
+use tidemark_dpr::ShardId;
+use tidemark_node::backup::{Manifest, restore_shards};
+use tidemark_node::up;
 
 const SHARDS: usize = 4;
 const FLAGS: &str = "--shards 4 --workers 3 --op-timeout-ms 50000";
@@ -98,12 +102,19 @@ fn a_shard_that_has_lost_all_three_copies_is_restored_from_a_backup_and_the_othe
     assert!(refusal.contains("--shards 0"), "{refusal}");
     let unconfirmed = run(&cluster, &format!("restore {old} --shards 0")).unwrap_err();
     assert!(unconfirmed.contains("though clients were told"), "{unconfirmed}");
-    // The second time, it replaces what the first wrote.
-    for _ in 0..2 {
-        let report = run(&cluster, &format!("restore {old} --shards 0 --yes")).unwrap();
-        assert!(report.contains("restored 1 keys"), "{report}");
-        assert_eq!(counters(&cluster), [1, 2, 2, 2].map(Some));
-        cluster.wait_until_healthy();
-    }
+    // The first attempt dies once it has written, and the cluster stays closed.
+    let (config, manifest) =
+        (up::open(&cluster.dir()).unwrap(), Manifest::verify(old.as_ref()).unwrap());
+    let die = |_, _| resume_unwind(Box::new(()));
+    let attempt = || restore_shards(&config, (old.as_ref(), &manifest), &[ShardId(0)], die);
+    catch_unwind(AssertUnwindSafe(attempt)).unwrap_err();
+    eventually("the advice", || {
+        cluster.status().0["problems"].to_string().contains("same --shards")
+    });
+    assert!(run(&cluster, &format!("restore {old}")).unwrap_err().contains("is unfinished"));
+
+    let report = run(&cluster, &format!("restore {old} --shards 0 --yes")).unwrap();
+    assert!(report.contains("restored 1 keys"), "{report}");
+    assert_eq!(counters(&cluster), [1, 2, 2, 2].map(Some));
     assert_goes_on(cluster, 1);
 }

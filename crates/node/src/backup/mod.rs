@@ -47,6 +47,8 @@ pub enum BackupError {
     OutOfService(String),
     #[error("shards {0} are lost. To restore only those, and keep the others, add --shards {0}")]
     Lost(String),
+    #[error("a restore of some shards is unfinished; run that again, with the same --shards")]
+    RestoringShards,
     #[error("there is no shard {0}, since the cluster has {1}")]
     NoSuchShard(ShardId, usize),
     #[error("that backup was taken without shard {0}; use an earlier one")]

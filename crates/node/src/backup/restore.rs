@@ -27,6 +27,9 @@ pub fn restore(
     }
     // A cluster that is in use is refused without being closed for a moment.
     let mut visitor = Target::connect(cluster, None)?;
+    if visitor.restore().is_some_and(|it| it.id.is_of_some_shards()) {
+        return Err(BackupError::RestoringShards);
+    }
     let not_serving = |stop: Stop| BackupError::NotServing(stop.to_string());
     if visitor.restore().is_none() && !visitor.is_empty().map_err(not_serving)? {
         return Err(BackupError::ClusterInUse);

@@ -64,7 +64,9 @@ fn kind_of(problem: &str) -> String {
 /// What to do about a problem that does not say so itself. docs/operations.md has more.
 fn advice(problem: &str) -> &'static str {
     let has = |words: &[&str]| words.iter().any(|word| problem.contains(word));
-    if has(&["no coordinator answers", "the coordinator says"]) {
+    if has(&["run `tidemark"]) {
+        ""
+    } else if has(&["no coordinator answers", "the coordinator says"]) {
         "Check the coordinators' nodes, and etcd if you use it. Nothing commits until one leads."
     } else if has(&["hears from only"]) {
         "Check the network between the nodes."
