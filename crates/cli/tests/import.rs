@@ -87,6 +87,10 @@ fn every_type_arrives_with_its_deadline_and_in_its_database() {
 
 #[test]
 fn a_hashs_fields_keep_their_deadlines() {
+    // Debian's Redis has no such deadlines, and `.ci/run` installs Valkey only where it can.
+    if Command::new("valkey-server").arg("--version").output().is_err() {
+        return println!("there is no valkey-server to import from");
+    }
     let place = Cluster::stopped();
     let Some(valkey) = Redis::start_program("valkey-server", &place, 0, "") else { return };
     let commands = "HSET hash a 1 b 2; HPEXPIREAT hash 32503680000123 FIELDS 1 b";

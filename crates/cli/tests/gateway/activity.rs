@@ -47,13 +47,16 @@ fn stock_tools_find_the_hot_key_and_the_large_key() {
     };
     eventually("the hot key", || warm().ends_with(" celebrity :0]]"));
 
+    let is_installed = |tool: &&str| Command::new(tool).arg("--version").output().is_ok();
+    let Some(tool) = ["valkey-cli", "redis-cli"].into_iter().find(is_installed) else {
+        return skip("it needs valkey-cli or redis-cli on the PATH");
+    };
     let run = |flag: &str| {
         let port = (cluster.ports.first + 4).to_string();
-        let output =
-            Command::new("valkey-cli").args(["-h", "127.0.0.10", "-p", &port, flag]).output();
+        let output = Command::new(tool).args(["-h", "127.0.0.10", "-p", &port, flag]).output();
         output.map(|it| String::from_utf8_lossy(&it.stdout).replace(['"', '\''], ""))
     };
-    let Ok(big) = run("--bigkeys") else { return skip("it needs valkey-cli on the PATH") };
+    let big = run("--bigkeys").unwrap();
     assert!(big.contains("string found whale has 100001 bytes"), "{big}");
     assert!(big.contains("list found list has 3 items"), "{big}");
     assert!(run("--memkeys").unwrap().contains("string found whale has 1"));
