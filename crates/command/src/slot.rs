@@ -7,7 +7,29 @@ pub const SLOTS: usize = 16_384;
 /// The key's slot. Only the text inside the first `{…}` counts, if there is any.
 #[inline]
 pub fn slot_of(key: &[u8]) -> u16 {
-    crc16(tag(key).unwrap_or(key)) % SLOTS as u16
+    crc_of_short_tag(key).unwrap_or_else(|| crc16(tag(key).unwrap_or(key))) % SLOTS as u16
+}
+
+/// For a key of 8 to 16 bytes with a tag of up to eight, as most have. Loops over its bytes would end
+/// at a different place for each key, and the processor would guess wrong up to three times.
+#[inline(always)]
+fn crc_of_short_tag(key: &[u8]) -> Option<u16> {
+    let overlap = 16usize.checked_sub(key.len())?;
+    let word = |bytes: &[u8; 8]| u128::from(u64::from_le_bytes(*bytes));
+    let whole = word(key.first_chunk()?) | word(key.last_chunk()?) << (64 - 8 * overlap);
+    let inside = whole.checked_shr(8 * (first_place(whole, b'{') + 1))?;
+    let len = first_place(inside, b'}');
+    // Zeros in front change nothing, since the checksum starts at zero.
+    let tag = (1..=8).contains(&len).then(|| (inside as u64) << (64 - 8 * len))?.to_le_bytes();
+    Some((0..8).fold(0, |crc, at| crc ^ CRC[7 - at][usize::from(tag[at])]))
+}
+
+/// Counted from the lowest byte. It is 16 if there is no such byte.
+#[inline(always)]
+fn first_place(bytes: u128, byte: u8) -> u32 {
+    const ONES: u128 = u128::from_ne_bytes([1; 16]);
+    let zero_there = bytes ^ (ONES * u128::from(byte));
+    (zero_there.wrapping_sub(ONES) & !zero_there & ONES << 7).trailing_zeros() / 8
 }
 
 /// The shard that owns `slot` in a cluster of `shards`.
@@ -35,13 +57,13 @@ fn crc16(bytes: &[u8]) -> u16 {
 }
 
 /// `CRC[n][b]` is the checksum of the byte `b` followed by `n` zero bytes.
-static CRC: [[u16; 256]; 4] = {
-    let mut tables = [[0; 256]; 4];
+static CRC: [[u16; 256]; 8] = {
+    let mut tables = [[0; 256]; 8];
     let mut byte = 0;
     while byte < 256 {
         let mut crc = (byte as u16) << 8;
         let mut bit = 0;
-        while bit < 32 {
+        while bit < 64 {
             crc = (crc << 1) ^ if crc & 0x8000 == 0 { 0 } else { 0x1021 };
             tables[bit / 8][byte] = crc;
             bit += 1;
@@ -60,6 +82,22 @@ mod tests {
         assert_eq!(slot_of(b"123456789"), 0x31c3);
         assert_eq!(slot_of(b"foo"), 12182);
         assert_eq!(slot_of(b"somekey"), 11058);
+    }
+
+    #[test]
+    fn a_short_key_has_the_slot_that_the_general_rule_gives() {
+        let mut state = 1u64;
+        let mut draw = |below: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) as usize % below
+        };
+        let mut short_tags = 0;
+        for _ in 0..200_000 {
+            let key: Vec<_> = (0..draw(19)).map(|_| b"{}z|\0\x01\xfb\xfd7"[draw(9)]).collect();
+            assert_eq!(slot_of(&key), crc16(tag(&key).unwrap_or(&key)) % 16_384, "{key:?}");
+            short_tags += usize::from(crc_of_short_tag(&key).is_some());
+        }
+        assert!(short_tags > 10_000, "{short_tags}");
     }
 
     #[test]
