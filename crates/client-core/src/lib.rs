@@ -377,7 +377,6 @@ impl<T> Core<T> {
             is_timed,
             waits_since: None,
             was_deferred: false,
-            may_plead: false,
             on_deferral,
             reply_limit,
             stamp,

@@ -187,7 +187,7 @@ impl<T> Core<T> {
             attempt,
             asks_last_change: run.asks_last_change,
             versions_waited: waited as u8,
-            is_near_deadline: run.may_plead
+            is_near_deadline: run.was_deferred
                 && deadline.is_some_and(|due| due - now < self.max_exposure),
             reply_limit: run.reply_limit,
             token: match run.kind {
@@ -332,10 +332,7 @@ impl<T> Core<T> {
     /// crowd of long requests holds up the rest.
     #[cold]
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
-        let has_long =
-            self.table[key].deadline.is_some_and(|due| due - now > 2 * self.max_exposure);
         let run = self.table[key].run();
-        run.may_plead |= has_long;
         if run.on_deferral == OnDeferral::Fail && !run.is_doubtful() {
             self.complete(key, Err(Failure::Deferred));
         } else {

@@ -69,8 +69,6 @@ pub struct Run {
     pub is_timed: bool,
     /// Whether it has had to wait for [`Until::Turn`].
     pub was_deferred: bool,
-    /// Whether it was deferred so long before its deadline that it may say when that is near.
-    pub may_plead: bool,
     pub on_deferral: OnDeferral,
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,

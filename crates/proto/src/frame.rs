@@ -110,7 +110,7 @@ pub struct Request<'a> {
     /// How far the shard's cut has moved while the request has waited to run, up to
     /// [`MAX_VERSIONS_WAITED`](Self::MAX_VERSIONS_WAITED).
     pub versions_waited: u8,
-    /// It has been deferred for long, and will soon time out.
+    /// It has been deferred, and will soon time out.
     pub is_near_deadline: bool,
     pub reply_limit: ReplyLimit,
     /// Present if the receipt is to be kept under the session's name rather than the slot's.

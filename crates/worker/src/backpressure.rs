@@ -43,6 +43,8 @@ const RESERVED_SHARE_DIVISOR: u64 = 8;
 /// A window holds at least this many of the smallest large writes. A disk syncs that much as soon as
 /// it does one, so less would only starve the writers where every sync is slow.
 const MIN_WINDOW_WRITES: u64 = 64;
+/// The writes that pass the window for their deadlines' sake may take this many times the extra bytes.
+const REPRIEVE_TIMES: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WindowLimits {
@@ -109,7 +111,8 @@ pub(super) struct Backpressure {
     deferred_at: Time,
     /// When the first write passed the window for its deadline's sake, in this spell of deferrals.
     reprieved_at: Option<Time>,
-    is_reprieve_over: bool,
+    /// How much more may pass so.
+    reprieve_bytes: u64,
 }
 
 impl Backpressure {
@@ -137,7 +140,11 @@ impl Backpressure {
         self.window_bytes = Some(least.max((usual + extra / sharers.max(1) as f64) as u64));
         self.is_one_due = now - self.admitted_at >= max_loss.mul_f64(WINDOW_SHARE);
         self.reprieved_at.take_if(|at| self.is_idle && now - self.deferred_at.max(*at) >= max_loss);
-        self.is_reprieve_over = self.reprieved_at.is_some_and(|at| now - at >= max_loss);
+        self.reprieve_bytes = match self.reprieved_at {
+            None => REPRIEVE_TIMES * self.limits.extra_bytes / sharers.max(1) as u64,
+            Some(at) if now - at < max_loss => self.reprieve_bytes,
+            Some(_) => 0,
+        };
         (self.unpersisted_bytes, self.has_large_writes) = (logs.unpersisted_bytes, false);
     }
 
@@ -164,11 +171,13 @@ impl Backpressure {
 
     /// Whether a write that is about to time out may pass the window. If so, it is counted.
     fn reprieve(&mut self, bytes: usize) -> bool {
-        if !self.is_reprieve_over {
+        let has_room = self.reprieve_bytes > 0;
+        if has_room {
+            self.reprieve_bytes = self.reprieve_bytes.saturating_sub(bytes as u64);
             self.reprieved_at.get_or_insert(self.reviewed_at);
             self.unpersisted_bytes += bytes as u64;
         }
-        !self.is_reprieve_over
+        has_room
     }
 
     /// Whether a large write may run now. If so, it is counted. The last may overshoot the window.
@@ -296,6 +305,15 @@ mod tests {
         let seconds = [true, true, true, false, false, true, true].into_iter().zip(0..);
         let passed: Vec<_> = seconds.map(|(is_so, second)| passes(second, is_so)).collect();
         assert_eq!(passed, [10, 0, 0, 0, 0, 10, 0]);
+    }
+
+    #[test]
+    fn a_flood_of_writes_with_short_timeouts_passes_only_in_part() {
+        let mut pressure = Backpressure::default();
+        let logs =
+            Logs { persisted_bytes: 0, unpersisted_bytes: 1 << 30, waiting_since: Some(Time(0)) };
+        pressure.review(Time(0), logs, MAX_LOSS, WORKERS);
+        assert_eq!((0..1000).filter(|_| pressure.reprieve(1 << 20)).count(), 256 / WORKERS);
     }
 
     #[test]

@@ -163,7 +163,7 @@ fn a_deferred_request_says_how_many_versions_it_has_waited() {
 }
 
 #[test]
-fn a_request_that_has_long_been_deferred_says_when_its_deadline_is_near() {
+fn a_request_that_has_been_deferred_says_when_its_deadline_is_near() {
     let pleas = |timeout_ms: u64| {
         let mut script = Script::new();
         let deadline = script.now.time + std::time::Duration::from_millis(timeout_ms);
@@ -177,7 +177,7 @@ fn a_request_that_has_long_been_deferred_says_when_its_deadline_is_near() {
         (0..10).map(attempt).collect::<Vec<_>>()
     };
     assert_eq!(pleas(3000), [[false; 8].as_slice(), &[true; 2]].concat());
-    assert_eq!(pleas(600), [false; 10]);
+    assert_eq!(pleas(600), [[false].as_slice(), &[true; 9]].concat());
 }
 
 #[test]
