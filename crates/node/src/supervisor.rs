@@ -171,6 +171,7 @@ fn pin_event_loops(list: ProcessList) -> std::io::Result<Pinner> {
         _ if process.state != State::Running => None,
         Role::Worker(_) => Some((process.pid, Loops::MainThread)),
         Role::Gateway => Some((process.pid, Loops::Named(&["gateway-", "io-"]))),
+        Role::Coordinator => Some((process.pid, Loops::Named(&[]))),
         _ => None,
     };
     Pinner::start(move || list.published().iter().filter_map(loops_of).collect())

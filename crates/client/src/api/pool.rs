@@ -111,6 +111,7 @@ impl Pool {
         let guard = StopOnExit(shared.clone());
         std::thread::Builder::new().name("tidemark-client".into()).spawn(move || {
             let guard = guard;
+            tidemark_runtime::cores::mark_as_brief();
             guard.0.watch(Search::new(origin));
         })?;
         Ok(Pool {

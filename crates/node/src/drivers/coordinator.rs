@@ -44,6 +44,7 @@ pub fn run(
     hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
     hub.advertise(advertised_ip);
     let stop = StopSignal::watch(hub.waker())?;
+    tidemark_runtime::cores::mark_as_brief();
     let ((ask, requests), (answer, replies), waker) = (channel(), channel(), hub.waker());
     thread::Builder::new().name("store".to_owned()).spawn(move || {
         for request in requests {

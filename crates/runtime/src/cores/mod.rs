@@ -23,12 +23,12 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use rand::seq::SliceRandom;
-use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use self::claim::Claim;
 pub use self::permit::PollingPermit;
 use self::placement::{Core, CoreId, Loop, Placement};
-pub use self::slice::{mark_as_background, shorten_time_slice};
+pub use self::slice::{mark_as_background, mark_as_brief, shorten_time_slice};
 use self::usage::{CoreTimes, Thread, ThreadTimes};
 
 /// A smaller machine, or a smaller CPU quota, has no cores to set apart.
@@ -142,6 +142,8 @@ impl State {
             threads
                 .filter(|it| it.is_background() && !is_loop(it))
                 .for_each(|it| it.set_affinity(&background));
+            // So does this thread. A refusal only costs time.
+            let _ = sched_setaffinity(None, &background);
         }
     }
 

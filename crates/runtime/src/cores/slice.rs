@@ -19,13 +19,20 @@ const SHORT_NS: u64 = 100_000;
 /// slices would only have them interrupt each other. It keeps its priority.
 pub fn shorten_time_slice(loops: usize) {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let Some(mut wanted) = attributes() else { return };
+    let Some(mut wanted) = attributes(0) else { return };
     if loops <= cores && wanted.sched_policy == libc::SCHED_OTHER as u32 {
         wanted.sched_runtime = SHORT_NS;
         // SAFETY: `wanted` outlives the call, and the kernel itself has filled in its size. A refusal
         // only costs time.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wanted, 0) };
     }
+}
+
+/// For a thread that wakes often and briefly, and that others wait for. It and those that it starts
+/// go ahead of background threads, and the pinner keeps them on the same cores as those. Otherwise
+/// Linux wakes them on a pinned loop's core whenever the free cores are busy (journal 251).
+pub fn mark_as_brief() {
+    shorten_time_slice(1);
 }
 
 /// This thread, and those that it starts, keep their share of the processor but do not push an event
@@ -43,17 +50,20 @@ pub fn mark_as_background() {
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
 }
 
+/// Whether it has been marked in either way. A kernel that has no short slices shows no brief thread.
 pub(super) fn is_background(thread: u32) -> bool {
-    // SAFETY: it takes and returns plain integers.
-    unsafe { libc::sched_getscheduler(thread as libc::pid_t) == libc::SCHED_BATCH }
+    attributes(thread).is_some_and(|it| {
+        it.sched_policy == libc::SCHED_BATCH as u32 || it.sched_runtime == SHORT_NS
+    })
 }
 
-fn attributes() -> Option<libc::sched_attr> {
+/// Thread 0 is this one.
+fn attributes(thread: u32) -> Option<libc::sched_attr> {
     // SAFETY: it holds only integers.
     let mut found: libc::sched_attr = unsafe { std::mem::zeroed() };
     let size = size_of_val(&found);
     // SAFETY: the pointer and size describe `found`, which outlives the call.
-    let status = unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut found, size, 0) };
+    let status = unsafe { libc::syscall(libc::SYS_sched_getattr, thread, &raw mut found, size, 0) };
     (status == 0).then_some(found)
 }
 
@@ -65,7 +75,7 @@ mod tests {
     fn asked(loops: usize) -> [(u64, i32); 2] {
         let story = move || {
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19).unwrap();
-            let read = || attributes().map(|it| (it.sched_runtime, it.sched_nice)).unwrap();
+            let read = || attributes(0).map(|it| (it.sched_runtime, it.sched_nice)).unwrap();
             let before = read();
             shorten_time_slice(loops);
             [before, read()]
@@ -78,6 +88,17 @@ mod tests {
         let [usual, short] = asked(1);
         // An older kernel tells of no slice at all.
         assert_eq!(short, (usual.0.min(SHORT_NS), 19));
+    }
+
+    #[test]
+    fn a_brief_thread_counts_as_background_if_the_kernel_has_short_slices() {
+        let story = || {
+            let me = rustix::thread::gettid().as_raw_pid() as u32;
+            assert!(!is_background(me));
+            mark_as_brief();
+            assert_eq!(is_background(me), attributes(0).unwrap().sched_runtime > 0);
+        };
+        thread::spawn(story).join().unwrap();
     }
 
     #[test]

@@ -233,6 +233,7 @@ fn answer_coordinators(
 ) -> io::Result<Sender<Question>> {
     let (ask, questions) = channel();
     thread::Builder::new().name(name.to_owned()).spawn(move || {
+        tidemark_runtime::cores::mark_as_brief();
         for question in questions {
             // Neither fails unless the event loop has ended.
             let _ = answer.send(marks.answer(question));
