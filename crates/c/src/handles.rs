@@ -17,7 +17,8 @@ use crate::status::{Checked, fail, tidemark_status};
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 const UNSPREAD: u64 = 0xf1de_83e1_9937_733d;
 const _: () = assert!(SPREAD.wrapping_mul(UNSPREAD) == 1);
-const PARTS: usize = 64;
+/// Every call looks up its queue. With this many parts, other threads seldom take that one's lock.
+const PARTS: usize = 1024;
 
 static NEXT: AtomicU64 = AtomicU64::new(1);
 static TABLE: AtomicPtr<Table> = AtomicPtr::new(std::ptr::null_mut());
@@ -27,7 +28,7 @@ type Objects = HashMap<u64, Arc<dyn Any + Send + Sync>>;
 struct Table {
     /// The count of this process's first handle.
     first: u64,
-    parts: [Part; PARTS],
+    parts: Box<[Part]>,
 }
 
 #[derive(Default)]
@@ -98,7 +99,7 @@ fn begin_table() {
         unsafe { libc::pthread_atfork(None, None, Some(forget_table)) };
         HAS_HANDLER.store(true, Release);
     }
-    let parts = std::array::from_fn(|_| Part::default());
+    let parts = (0..PARTS).map(|_| Part::default()).collect();
     let table = Box::into_raw(Box::new(Table { first: NEXT.load(Acquire), parts }));
     if TABLE.compare_exchange(std::ptr::null_mut(), table, AcqRel, Acquire).is_err() {
         // SAFETY: it was boxed above, and has not been published.
