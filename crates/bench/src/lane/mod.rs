@@ -35,7 +35,7 @@ use crate::target::{Link, TIMEOUT};
 use crate::workload::{Action, Burst};
 use crate::world::Stream;
 
-/// The most actions, logins or final waits begun between two looks at the network.
+/// The most logins or final waits begun between two looks at the network.
 const MAX_BURST: usize = 512;
 /// Each look costs a packet for each worker, so among many, a lane that is behind begins more.
 const MAX_ACTIONS_PER_WORKER: usize = 24;
@@ -183,7 +183,7 @@ impl<'a, 'm, L: Link<Job>> Lane<'a, 'm, L> {
 
     fn offer_load(&mut self, progress: &Counter) -> Result<()> {
         let (end, mut review, mut reported) = (self.meter.window.end, Time(0), 0);
-        let burst = MAX_BURST.max(MAX_ACTIONS_PER_WORKER * self.link.workers());
+        let burst = L::MAX_ACTIONS.max(MAX_ACTIONS_PER_WORKER * self.link.workers());
         let now = loop {
             let now = self.meter.now();
             let is_behind = self.timetable.next_due() != NEVER || !self.refused.is_empty();

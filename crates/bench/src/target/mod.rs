@@ -49,6 +49,8 @@ pub struct Completion<S, T> {
 /// One thread's connections. A session is handed in with a tag, and comes back with it.
 pub trait Link<T> {
     type Session: PlayerSession;
+    /// The most actions that a lane begins between two looks at the network.
+    const MAX_ACTIONS: usize = 512;
 
     fn new_session(&mut self) -> Self::Session;
     /// Gets ready for this many sessions to be handed in at once.

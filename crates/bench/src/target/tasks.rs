@@ -120,6 +120,9 @@ where
     F: Future<Output = (Done<T>, Encoded)>,
 {
     type Session = Tracked<Session>;
+    /// A call under way takes about 2 KB. With more of them than fit in a core's cache, each costs
+    /// half as much again, so a lane that had fallen behind would never catch up (journal 252).
+    const MAX_ACTIONS: usize = 96;
 
     fn new_session(&mut self) -> Self::Session {
         Tracked::new(self.client.session())
