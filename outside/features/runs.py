@@ -269,6 +269,12 @@ def features_keep_their_promises_when_crashes_recover(cluster: Cluster) -> None:
 
 
 @rule()
+def features_keep_their_promises_while_shards_move(cluster: Cluster) -> None:
+    with machines(cluster, 4, LONG_LEASE, workers=2) as fleet, checked(fleet.start(), "moves", ("ASK",)) as faults:
+        faults.play(*[faults.drain_machine] * 20, *faults.losses("machine"))
+
+
+@rule()
 def features_keep_their_promises_at_the_memory_limit(cluster: Cluster) -> None:
     tuning = {"on_crash": "rollback", "max_memory": "48MiB"}
     with machines(cluster, 3, tuning, workers=2) as fleet, checked(fleet.start(), "memory", ("OOM",)) as faults:

@@ -68,28 +68,24 @@ def push(client: Client) -> None:
 
 
 def pipeline(client: Client) -> None:
-    """Pushes onto one list, and then sends those that were redirected where they were told to go, as cluster clients do."""
+    """Pushes onto one list. Once it has every reply, it follows each redirected push to its end before it resends the next."""
     key, router = f"{client.dice.choice(TAGS)}pushed", client.router
     calls = [client.new_call("pipelined", key) for _ in range(8)]
     for earlier, call in itertools.pairwise(calls):
         call.detail = earlier
     try:
-        address = router.address(key)
-        pending = [(call, address, False) for call in calls]
-        while pending:
-            sent, pending = pending, []
-            for address, group in itertools.groupby(sent, key=lambda it: it[1]):
-                connection, batch = router.open(address), list(group)
-                for call, _, is_asked in batch:
-                    # In pieces, so that a shard can move between two of them.
-                    time.sleep(client.dice.choice([0, 0.005]))
-                    connection.send(*[("ASKING",)] * is_asked, ("RPUSH", key, call.name))
-                for call, _, is_asked in batch:
-                    reply = [connection.read() for _ in range(1 + is_asked)][-1]
-                    if code(reply) in ("MOVED", "ASK"):
-                        pending.append((call, router.follow(reply), code(reply) == "ASK"))
-                    elif code(reply) != "INDOUBT":
-                        client.answer(call, reply, is_final=router.port.endswith("durable"))
+        connection = router.open(router.address(key))
+        for call in calls:
+            # In pieces, so that a shard can move between two of them.
+            time.sleep(client.dice.choice([0, 0.005]))
+            connection.send(("RPUSH", key, call.name))
+        for call, reply in [(call, connection.read()) for call in calls]:
+            while code(reply) in ("MOVED", "ASK"):
+                connection, frames = router.open(router.follow(reply)), [("ASKING",)] * (code(reply) == "ASK")
+                connection.send(*frames, ("RPUSH", key, call.name))
+                reply = [connection.read() for _ in range(len(frames) + 1)][-1]
+            if code(reply) != "INDOUBT":
+                client.answer(call, reply, is_final=router.port.endswith("durable"))
     except OSError:
         router.forget()
 
