@@ -179,6 +179,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 246 | [A stop without etcd](246-a-stop-without-etcd.md) |
 | 247 | [Loading a large shard](247-loading-a-large-shard.md) |
 | 266 | [The manual](266-the-manual.md), and what left it: [the runs of the checks](266a-runs-of-the-checks.md), [the runs on many machines](266b-runs-on-many-machines.md) and [earlier figures](266c-figures-of-earlier-builds.md) |
+| 270 | [Checking the new promises from outside](270-checking-the-new-promises.md) |
+| 271 | [Changes to tests, checked by someone else](271-changes-to-tests.md) |
 
 ## Bugs
 
