@@ -24,6 +24,11 @@ Each has a story in `sim/tests/zones.rs`.
 - e20c5aa also failed the live nodes of a zone that was mostly silent. That was left out, since two lost machines in a zone of three would then pause shards that had kept their copies.
   So a zone whose machines go more than about 250 ms apart costs more than one rollback.
 
+## A killed worker and a retiring copy
+
+Evening out made an old weakness common enough to show, in seed 6942 of `sim --on-crash recover`. The last commit was on two of four copies, of which one then began to retire, and the owner was killed.
+Its successor has only uncommitted blocks, so it could not catch the other two up, and a healthy cluster rolled back. A successor now counts the retiring copy too. Only the random runs guard this.
+
 ## Two machines
 
 Three changes, of which each is needed. A planted bug takes each out alone.

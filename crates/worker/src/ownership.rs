@@ -250,7 +250,10 @@ fn place(shard: &mut Shard, placement: &Placement, zones: &Zones, now: Time) {
             placement.retiring.map(|node| Retiring { node, vouched: shard.writer.tip() });
     }
     let mut counted = placement.copies.clone();
-    counted.retain(|node| Some(*node) != placement.retiring);
+    // An adopter cannot catch a copy up, and one of the two that hold the last commit may be retiring.
+    if shard.adoption.is_none() {
+        counted.retain(|node| Some(*node) != placement.retiring);
+    }
     if shard.adoption.is_none_or(|adoption| adoption.has_blocks) {
         shard.writer.set_twins(zones.twins(&counted).collect());
         shard.writer.set_copies(&counted, now);
