@@ -10,9 +10,12 @@
 | A larger first allowance | It only moves the size of the burst that fails |
 | Take deferred writes in order | The last of them still waits for the disk |
 | Any write passes once it has waited long | A lasting overload would then pass whole, and hold up every small write. A native client with no timeout gains nothing by passing |
-| **A write passes when its deadline is near, for one `max_loss` in each spell of deferrals** | Chosen. Only the client knows the deadline, so its request has a bit for that |
+| **A write passes when its deadline is near, for one `max_loss` and 256 MiB in each spell of deferrals** | Chosen. Only the client knows the deadline, so its request has a bit for that |
 
-**What it costs.** A lasting overload from clients with timeouts lets one extra batch through, and small writes may wait while the disk takes it. After that its large writes time out as before.
-So does the end of a burst that arrives over more than a second, and a write whose timeout is under two seconds.
+**A wrong first try** let only a request that had been deferred long before its deadline say so. Its unit tests passed, and on real processes five writes of 60 still failed: a gateway starts the end of a long pipeline with a quarter of the timeout left.
 
-**Tests.** `no_write_of_one_burst_is_deferred_until_it_times_out` now models that bit. `writes_near_their_deadlines_pass_only_once_until_the_disks_have_caught_up` guards the limit.
+**Measured** on one worker, with a preloaded library that held its writes to 12 MB/s. Before, 4 of 60 failed, and 16 of 90. Now none did in five runs of 60 and one of 120.
+
+**What it costs.** A lasting overload from clients with timeouts lets one extra batch through, and small writes may wait while the disk takes it. That wait was not measured. After it, large writes time out as before.
+
+**Tests.** `no_write_of_one_burst_is_deferred_until_it_times_out` now models that bit. The two tests after it guard the limits.

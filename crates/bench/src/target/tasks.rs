@@ -121,7 +121,7 @@ where
 {
     type Session = Tracked<Session>;
     /// A call under way takes about 2 KB. With more of them than fit in a core's cache, each costs
-    /// half as much again, so a lane that had fallen behind would never catch up (journal 252).
+    /// more, so a lane that had fallen behind might never catch up (journal 252).
     const MAX_ACTIONS: usize = 96;
 
     fn new_session(&mut self) -> Self::Session {

@@ -27,7 +27,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use self::claim::Claim;
 pub use self::permit::PollingPermit;
-use self::placement::{Core, CoreId, Loop, Placement};
+use self::placement::{CORES_PER_FREE_CORE, Core, CoreId, Loop, Placement};
 pub use self::slice::{mark_as_background, mark_as_brief, shorten_time_slice};
 use self::usage::{CoreTimes, Thread, ThreadTimes};
 
@@ -139,11 +139,19 @@ impl State {
         if std::mem::replace(&mut self.background, background) != background || has_new_threads {
             let threads = self.processes.iter().flat_map(|&(pid, _)| Thread::all_of(pid));
             let is_loop = |thread: &Thread| self.threads.iter().any(|(it, _)| it == thread);
-            threads
-                .filter(|it| it.is_background() && !is_loop(it))
-                .for_each(|it| it.set_affinity(&background));
-            // So does this thread. A refusal only costs time.
-            let _ = sched_setaffinity(None, &background);
+            // On the fewest free cores, brief threads would wait so long that commits were late.
+            let fewest = self.cores.len().div_ceil(CORES_PER_FREE_CORE);
+            let brief =
+                if background.count() as usize > fewest { background } else { self.allowed };
+            for thread in threads.filter(|it| !is_loop(it)) {
+                if thread.is_background() {
+                    thread.set_affinity(&background);
+                } else if thread.is_brief() {
+                    thread.set_affinity(&brief);
+                }
+            }
+            // This thread is brief too. A refusal only costs time.
+            let _ = sched_setaffinity(None, &brief);
         }
     }
 

@@ -19,7 +19,7 @@ const BUSY: f32 = 0.2;
 const ACTIVE: f32 = 0.05;
 const UNPIN_AFTER: Duration = Duration::from_secs(2);
 /// One core in this many stays free.
-const CORES_PER_FREE_CORE: usize = 16;
+pub(super) const CORES_PER_FREE_CORE: usize = 16;
 /// A loop that waits this much for its core moves to a free one that is less busy than [`QUIET`].
 /// The kernel's own threads come back to the same core each time, and can take it for ten
 /// milliseconds.

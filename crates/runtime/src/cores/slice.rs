@@ -50,11 +50,13 @@ pub fn mark_as_background() {
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
 }
 
-/// Whether it has been marked in either way. A kernel that has no short slices shows no brief thread.
 pub(super) fn is_background(thread: u32) -> bool {
-    attributes(thread).is_some_and(|it| {
-        it.sched_policy == libc::SCHED_BATCH as u32 || it.sched_runtime == SHORT_NS
-    })
+    attributes(thread).is_some_and(|it| it.sched_policy == libc::SCHED_BATCH as u32)
+}
+
+/// A kernel that has no short slices shows no such thread.
+pub(super) fn is_brief(thread: u32) -> bool {
+    attributes(thread).is_some_and(|it| it.sched_runtime == SHORT_NS)
 }
 
 /// Thread 0 is this one.
@@ -91,12 +93,12 @@ mod tests {
     }
 
     #[test]
-    fn a_brief_thread_counts_as_background_if_the_kernel_has_short_slices() {
+    fn a_brief_thread_can_be_told_if_the_kernel_has_short_slices() {
         let story = || {
             let me = rustix::thread::gettid().as_raw_pid() as u32;
-            assert!(!is_background(me));
+            assert!(!is_brief(me));
             mark_as_brief();
-            assert_eq!(is_background(me), attributes(0).unwrap().sched_runtime > 0);
+            assert_eq!(is_brief(me), attributes(0).unwrap().sched_runtime > 0);
         };
         thread::spawn(story).join().unwrap();
     }

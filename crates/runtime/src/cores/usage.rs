@@ -59,6 +59,10 @@ impl Thread {
         slice::is_background(self.id)
     }
 
+    pub fn is_brief(&self) -> bool {
+        slice::is_brief(self.id)
+    }
+
     /// The thread may have ended, and a refusal only costs time.
     pub fn set_affinity(&self, cores: &CpuSet) {
         if let Some(id) = Pid::from_raw(self.id as i32) {
