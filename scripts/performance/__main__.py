@@ -15,6 +15,7 @@ import sys
 from pathlib import Path
 
 import cluster
+import features
 import libraries
 import plot
 import rates
@@ -57,7 +58,7 @@ OTHERS = [
     *(waits.quiet_wait, waits.busy_wait),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
-    *(libraries.client, libraries.programs),
+    *(libraries.client, libraries.programs, libraries.python_and_typescript, features.features),
 ]
 PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.peaks, rates.without, *OTHERS]
 PARTS += [recovery.stall, draw, everything]

@@ -1,6 +1,7 @@
 """What applications get from each client library."""
 
 import os
+import sys
 
 import resp
 import rig
@@ -32,3 +33,13 @@ def programs():
             print("c", rig.output(f"{work}/rate", GATEWAY, threads, sessions, SECONDS), end="")
     with rig.one_redis():
         resp.lone_client("redis", resp.ANY_KEY)
+
+
+def python_and_typescript():
+    """one process of each library, by a gateway and straight to the workers. Needs redis-py, and `npm ci` in clients/typescript"""
+    os.environ["PYTHONPATH"] = str(rig.ROOT / "clients/python")
+    here = rig.ROOT / "scripts/performance"
+    with rig.tidemark():
+        for name, *command in (("python", sys.executable, here / "python_rate.py"), ("typescript", "node", here / "typescript_rate.mjs")):
+            for way in ("gateway", "direct"):
+                print(name, way, rig.output(*command, f"redis://{GATEWAY}", way, 2), end="")

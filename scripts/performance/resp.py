@@ -30,9 +30,10 @@ DURABLE = ["-p", rig.PORT + 5]
 
 
 def line_for(command, key, depth, connections, flags):
-    """redis-benchmark fills a random number into `key`."""
+    """redis-benchmark fills a random number into `key`, which may be a tuple of all the arguments."""
+    words = key if isinstance(key, tuple) else [key]
     common = ["redis-benchmark", "-p", rig.PORT, "-c", connections, "-P", depth, "-r", KEYS]
-    return list(map(str, [*common, *flags, command, key, *[VALUE] * (command == "SET")]))
+    return list(map(str, [*common, *flags, command, *words, *[VALUE] * (command == "SET")]))
 
 
 def benchmark(label, cluster, command, depth, key_of, flags=(), processes=PROCESSES, connections=CONNECTIONS_EACH):
