@@ -16,6 +16,11 @@ const MIN_READ_BYTES: usize = 32 << 10;
 /// Answered requests are dropped from the front of the output once they come to this much.
 const MAX_ANSWERED_BYTES: usize = 16 << 10;
 
+pub trait Prefetch {
+    /// Starts to fetch whatever a call's reply will touch.
+    fn prefetch(&self) {}
+}
+
 /// A request, but for its bytes.
 pub struct Sent<C> {
     pub call: C,
@@ -46,7 +51,7 @@ pub struct Pipe<C> {
     silent_since: Option<Instant>,
 }
 
-impl<C> Pipe<C> {
+impl<C: Prefetch> Pipe<C> {
     pub fn new(address: SocketAddr) -> Pipe<C> {
         Pipe {
             address,
@@ -83,6 +88,12 @@ impl<C> Pipe<C> {
     #[inline]
     pub fn unwritten_bytes(&self) -> usize {
         self.output.len() - self.written
+    }
+
+    /// For the call that is `ahead` places behind the oldest.
+    #[inline]
+    pub fn prefetch(&self, ahead: usize) {
+        self.unanswered.get(ahead).inspect(|sent| sent.call.prefetch());
     }
 
     /// Whether the server may have seen any request that is unanswered.

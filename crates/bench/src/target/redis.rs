@@ -12,6 +12,7 @@ use tidemark_client::{Answer, Replies};
 use tidemark_command::{Command, SLOTS, slot_of};
 use tidemark_dpr::{Session, SessionId, ShardId};
 
+use super::pipe::Prefetch;
 use super::resp;
 use super::router::{Outcome, Queue, Router};
 use super::slots::Directory;
@@ -78,6 +79,8 @@ enum Call<T> {
     Lone(Session, T),
     OfRun { run: u64, place: usize },
 }
+
+impl<T> Prefetch for Call<T> {}
 
 /// Several commands of one session. Their slots may have moved apart, so each is routed alone.
 struct Run<T> {

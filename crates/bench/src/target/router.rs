@@ -13,7 +13,7 @@ use mio::{Events, Poll, Token};
 use tidemark_command::SLOTS;
 use tidemark_command::reply::{Item, Reader};
 
-use super::pipe::{Pipe, Sent};
+use super::pipe::{Pipe, Prefetch, Sent};
 use super::resp;
 use super::slots::{Directory, Runs, redirection};
 
@@ -22,6 +22,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// A server that owes a reply for this long may have lost its slots.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 const MAX_EVENTS: usize = 256;
+/// A call is fetched this many replies ahead.
+const LOOKAHEAD: usize = 6;
 
 /// Room is set aside for a backlog of this many commands, of about this size.
 const MAX_RESERVED_CALLS: usize = 1 << 16;
@@ -61,7 +63,7 @@ pub struct Router<C> {
     reply: Vec<u8>,
 }
 
-impl<C> Router<C> {
+impl<C: Prefetch> Router<C> {
     /// Starts to open every server's connection for commands.
     pub fn new(directory: Directory, max_silence: Duration) -> Result<Router<C>> {
         let mut router = Router {
@@ -129,6 +131,7 @@ impl<C> Router<C> {
         let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
         for event in &events {
             let index = event.token().0;
+            (0..LOOKAHEAD).for_each(|ahead| self.pipes[index].prefetch(ahead));
             let read = self.pipes[index].read(event.is_read_closed());
             self.take_replies(index, &mut take)?;
             if read.is_err() {
@@ -155,6 +158,7 @@ impl<C> Router<C> {
             } else {
                 let Sent { call, slot, .. } = sent;
                 take(Outcome { call, slot, request, reply: Some(&self.reply) })?;
+                self.pipes[index].prefetch(LOOKAHEAD - 1);
             }
         }
         self.pipes[index].compact();

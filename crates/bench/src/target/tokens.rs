@@ -14,10 +14,11 @@ use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Command, Reply, SLOTS, chain};
 use tidemark_dpr::{Rollback, ShardId, WorldLine};
 
+use super::pipe::Prefetch;
 use super::resp::{self, Blocking};
 use super::router::{Outcome, Queue, Router};
 use super::slots::Directory;
-use super::{Completion, Link, TIMEOUT, Tracked};
+use super::{Completion, Link, PlayerSession, TIMEOUT, Tracked};
 
 /// New tokens are fetched this many at a time.
 const TOKEN_BATCH: usize = 256;
@@ -47,6 +48,13 @@ pub struct Call<T> {
     session: Session,
     tag: T,
     verb: Verb,
+}
+
+impl<T> Prefetch for Call<T> {
+    #[inline]
+    fn prefetch(&self) {
+        self.session.prefetch();
+    }
 }
 
 /// A call that is not settled yet, with its slot and its next request.

@@ -161,6 +161,23 @@ fn only_an_outage_may_end_a_connection_or_make_a_client_send_again() {
 }
 
 #[test]
+fn only_a_fault_may_end_a_connection_to_a_cluster_port() {
+    guards(Rule::Progress, &[], |s, broken| {
+        let crash = s.history.faults[0].began;
+        s.calm_down();
+        let (what, last_heard) = ("a client".into(), if broken { s.now } else { crash });
+        let (ended, resent, is_to_cluster_port) = (s.now, 0, true);
+        s.history.disconnections.push(Disconnection {
+            what,
+            last_heard,
+            ended,
+            resent,
+            is_to_cluster_port,
+        });
+    });
+}
+
+#[test]
 fn no_write_that_was_told_lost_may_run_after_all() {
     for culprit in 0..2 {
         guards(Rule::ToldExactly, &[Token], |s, broken| {
