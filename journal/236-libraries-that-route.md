@@ -33,6 +33,3 @@ Two scenarios hold every request to one node, under a timeout of ten minutes, an
 
 **What is left.** A call to the silent machine takes about 1.3 s longer, and then waits for the failover if its shard was there. `Client.run` returns when its slowest call has, so one such call holds up its batch.
 A new session waits those 1.3 s once, if the preferred gateway is the silent one.
-
-## Speed
-

@@ -173,6 +173,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 263 | [Config files as people save them](263-config-files.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
+| 236 | [Libraries that route, and a machine that is silent](236-libraries-that-route.md) |
+| 237 | [Stock cluster clients under faults](237-stock-cluster-clients.md) |
 | 240 | [Sick machines](240-sick-machines.md) |
 | 241 | [Cold starts](241-cold-starts.md) |
 | 245 | [The leader's work follows change](245-the-leaders-work-follows-change.md) |
