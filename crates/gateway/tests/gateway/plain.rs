@@ -146,6 +146,22 @@ fn what_a_rollback_takes_before_it_is_answered_runs_again_with_all_behind_it() {
 }
 
 #[test]
+fn of_a_version_that_is_held_only_the_later_parts_run_again() {
+    for port in BOTH {
+        let (mut rig, id) = connected(port);
+        rig.send(id, "GET {b}");
+        for (write, result) in [("INCR {a}", 1), ("DECR {a}", 0)] {
+            rig.send(id, write);
+            rig.skip_request();
+            rig.respond(Outcome::Streamed(Version(1)), &Reply::Int(result));
+        }
+        rig.hold(1);
+        roll_back(&mut rig);
+        assert_eq!(rig.requests(), [["get"], ["decr"]]);
+    }
+}
+
+#[test]
 fn a_reply_is_judged_by_the_cut_that_ended_its_own_world_line() {
     let (mut rig, id) = connected(Port::Durable);
     rig.send(id, "INCR {a}");

@@ -8,13 +8,14 @@ use std::time::Duration;
 use tidemark_client_core::Core;
 use tidemark_command::{Command, Reply, chain};
 use tidemark_dpr::{
-    ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Recovery, ShardId, Time, WallTime,
+    ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Part, Recovery, Seq, ShardId, Time,
+    WallTime,
 };
 use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_proto::{
     BlockingHead, ClientToWorker, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node,
-    Outcome, Phase, Placement, Published, Release, Revision, Settings, TokenKey, TrustedToWorker,
-    View, WorkerToClient,
+    Outcome, Parts, Phase, Placement, Published, Release, Revision, Settings, TokenKey,
+    TrustedToWorker, View, WorkerToClient,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -203,6 +204,9 @@ impl Rig {
                 }
             }
             self.ran += names(request.commands).len();
+            if let Outcome::Streamed(_) = outcome {
+                Parts { ran: Part(self.ran as u32), mirrored: Part::ANY }.append_to(out);
+            }
             outcome
         });
         self.core.handle_event(self.now, Event::Received(link, reply.into()));
@@ -247,11 +251,20 @@ impl Rig {
         self.view.frontier.cut = std::iter::repeat_n(open, self.view.settings.shards).collect();
     }
 
+    /// Commits the open version of every shard up to this part. A streamed reply names the number of
+    /// commands that have run so far. The gateway does not hear of it yet.
+    pub fn hold(&mut self, part: u32) {
+        let cut = &mut self.view.frontier.cut;
+        let end = Seq { version: cut.highest().next(), part: Part(part) };
+        ShardId::all(cut.shards()).for_each(|shard| cut.set_end(shard, end));
+    }
+
     /// Loses all that is not committed. The gateway does not hear of it yet.
     pub fn roll_back(&mut self) {
         let frontier = &mut self.view.frontier;
         let recovery = Recovery::new(frontier.cut.clone(), self.now.wall);
         frontier.recoveries.insert(frontier.worldline, Arc::new(recovery));
+        frontier.cut = frontier.cut.rounded_up();
         frontier.worldline = frontier.worldline.next();
         frontier.fenced = frontier.worldline;
     }
