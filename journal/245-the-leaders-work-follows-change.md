@@ -31,6 +31,23 @@ and a claim might not hear of a commit that only that disk has. The note needs t
 
 **Only argued.** One entry with all that has changed since the base would cost about 16 kB a commit, where the deltas cost 4. A log in the witness's file would have needed a new format, and a way to tell its end from damage.
 
+## Measured
+
+The first three rows are from a quiet 32-core EPYC, with `cc08e77d` and `11a2f977` in turn. The last two are from a crowded machine. All but the third have 8,192 shards. The changes were not timed one by one.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| The leader's machine, at 5,000 operations a second on 12 nodes; one run | 134 Mbit/s | 13 | 25 |
+| `bench-cut`, from report to cut; three runs | Failed | p50 15 to 17 ms, p99 20 to 48 | 50 |
+| A lone committed write, p50, back to back and 10 ms apart; three runs | 2.9 and 3.6 ms | 2.8 and 3.4 | 2: **missed** |
+| A member of etcd, over three minutes | 160 to 195 MB a minute | 13 | Under 1 GB |
+| A witness's reads and writes, with no rollback and after 44 | Not run | 4.4 and 0.28 MB/s, then 1.9 and 0.24, with fewer commits | No growth |
+
+etcd stops growing at 100,000 writes, which we project at about 600 MB. No run went that far. The sync that was saved is worth little on that disk, and chains were not timed.
+
+**When every shard writes in every version, the leader still sends 147 Mbit/s,** as in `bench-cut`. Each position has a checksum of eight bytes, so one copy is 16 Mbit/s, and there are nine witnesses.
+Only having the witnesses pass it on to each other would meet the target then. That is not built.
+
 ## What it costs
 
 - While etcd has only a note, it cannot stand in for a majority of lost witnesses. `tidemark rewind` then takes the rest from a witness on its own machine, or says what it gives up, which is a few seconds.
