@@ -5,7 +5,7 @@ A fault test may be replaced only by one as strict. Each verdict here is from re
 | Commit | Test | Verdict |
 | --- | --- | --- |
 | 004ffd34 | socket.io waits for both subscribers | As strict. The assertions, load and faults are the same, the count is still asked once, and the new wait also fails if the second direction stays dead |
-| f6db5b8e | E75's burst, once expected to fail | As strict: the same burst, disk and three seconds. But it calls `admit` and `reprieve` itself, so as checked it passed even if `defers` ignored the request's bit |
+| f6db5b8e | E75's burst, once expected to fail | As strict: the same burst, disk and three seconds. But it called `admit` and `reprieve` itself, so as checked it passed even if `defers` ignored the request's bit |
 | 2ddd8877 | The backup of a 63 MiB key allows 30 s for a command | The checks of the data and the crash are the same. It is looser in one respect: it no longer shows that such a command, or the first read after the crash, fits 3 s. No promise covers that |
 | 41ca0c5a | Python's tests that pause gateways pass `direct=False` | As strict. That keeps them on the path that they pause, and the new path has scenarios of its own |
 | 5e4c6eca | The checker lets a connection to a cluster port close in any fault | The rule for the other ports is the same. As checked, the exemption was wider than needed, since a frozen disk also excused it, and no doctored record used it |

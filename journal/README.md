@@ -338,6 +338,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B60 | [After `WATCH` was refused, `EXEC` ran unguarded](bug-B60-exec-after-a-refused-watch.md) |
 | B61 | [A clean restart made stock clients run writes twice](bug-B61-clean-restart-runs-writes-twice.md) |
 | B62 | [A pipelined read or deletion got its neighbour's `OOM`](bug-B62-neighbours-oom.md) |
+| B72 | [On a worker's port, a token escaped its user's rights](bug-B72-token-escapes-its-users-rights.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

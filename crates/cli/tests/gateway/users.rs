@@ -154,6 +154,19 @@ fn a_workers_own_port_has_the_same_users_as_its_nodes_gateway() {
     eventually("the worker to follow", || game.call("SET player:1 x").starts_with("-NOPERM"));
 }
 
+/// A short command on an idle connection takes the worker's direct path.
+#[test]
+fn a_token_gives_its_user_no_more_rights_on_a_workers_own_port() {
+    let cluster = with_users();
+    let mut game = Raw::at(address_of(&cluster, Port::Fast, "player:1"));
+    assert_eq!(game.call("AUTH game sesame; SET player:1 x"), "+OK; +OK");
+    for forbidden in ["GET secret{player:1}", "SET config:{player:1} x"] {
+        let token = game.call("SESSION NEW");
+        assert_starts(game.call(&format!("SESSION DO {token} {forbidden}")), "-NOPERM");
+    }
+    assert_eq!(game.call("GET config:{player:1}"), "$-1");
+}
+
 #[test]
 fn the_password_is_changed_with_no_restart_and_no_connection_lost() {
     let mut cluster = Cluster::stopped();

@@ -98,9 +98,6 @@ impl Conversation {
     fn gather_one(&mut self, turn: &mut Turn, input: &[u8], round: &mut Round) -> Option<usize> {
         let mut words = [&[][..]; _];
         let (args, input_bytes) = parse_short(input, &mut words)?;
-        if self.login.is_some() {
-            self.check_rights(args).ok()?;
-        }
         let (text, args) = match args {
             [session, run, text, args @ ..] if is_word(session, b"session") => {
                 (Some(*text).filter(|_| is_word(run, b"do")).map(Some)?, args)
@@ -108,6 +105,9 @@ impl Conversation {
             _ if self.port == Port::Fast => (None, args),
             _ => return None,
         };
+        if self.login.is_some() {
+            self.check_rights(args).ok()?;
+        }
         let scratch = &mut *turn.scratch;
         scratch.clear();
         encode_command(scratch, args);
