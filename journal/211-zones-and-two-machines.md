@@ -54,3 +54,4 @@ Twelve nodes as processes in three zones, with etcd, 96 shards and 10,000 checke
 | Two that share six shards are killed | 1 | 0.79 s | 0.06 s |
 
 After eight nodes were added to eight, each kept 11 to 13 copies. A cluster that 496776a had made was started with three zones, and spread its 17 badly placed shards of 24 within 10 s.
+With 48 nodes and relays, a zone of 16 and a pair each cost one rollback. Their shards answered after 0.9 s, and the others paused for 0.2 s at most.

@@ -20,6 +20,8 @@ One stall counts for a lease at most, so it takes three to make a machine sick. 
 - Waiting alone caught 40% loss in the simulator, which resends after 200 ms. A real run never did, since this kernel resends a small packet within tens of milliseconds.
   The busy links still suffered: reply p99 was 1.8 s. Only the count of retransmissions showed it. The simulator has no such count, so only real runs and a unit test check that part.
 - A heartbeat at first ignored any hearer on its own machine. A node whose two relays were its own and a sick one then blamed itself. Now only its own coordinator is ignored.
+- Moves at first had six seconds before a rollback took the shards. A sick leader then took over ten, since its successor began that time afresh. They now have 4.8 s, or 3 s under a new leader.
+  Over 24 seeds each with 40% loss, the machine was out after 4.1 to 9.6 s, and after 5.2 to 9.3 s if it led. The price is a rollback for a sick machine whose shards are too large to move that fast.
 
 ## Measured
 
@@ -33,6 +35,7 @@ Nine nodes as processes, with etcd and 6,000 checked operations a second. It was
 | 20% lost | 0 | No copy was left on it after 8.2 s |
 
 Each had its shards back about 40 s after it was mended. In the simulator, a worker whose event loop is held for 240 ms in every 250 is not blamed in ten minutes.
+Six real nodes ran 200,000 operations a second on two shared cores for ten minutes, with a reply p99 of 324 ms. No machine was called sick, and nothing rolled back.
 
 ## What is not done
 

@@ -141,7 +141,7 @@ impl Context {
             rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
             roster: Roster::new(&view, vigil, now),
-            sickness: Sickness::new(view.settings.lease),
+            sickness: Sickness::new(view.settings.lease, now),
             domains: Domains::of(view.layout.nodes.keys().copied(), &view.zones),
             disks: Disks::new(config.mark_seed()),
             heard: vec![Heard::default(); view.settings.shards],

@@ -21,7 +21,9 @@ use tidemark_proto::{View, WorkerId};
 const SICK_ABOVE: u32 = 2;
 const REPORT_LASTS: u32 = 3;
 /// How long its shards get to move while it stays sick.
-const EVICT_AFTER: u32 = 10;
+const EVICT_AFTER: u32 = 8;
+/// One that a leader finds sick as it begins has had some of that time under the last.
+const EVICT_INHERITED_AFTER: u32 = 5;
 const FIRST_STAY: u32 = 50;
 /// How long a silence or a stay is held against it.
 const REMEMBERED: u32 = 1000;
@@ -41,6 +43,8 @@ struct Stay {
 
 pub(super) struct Sickness {
     lease: Duration,
+    /// When this leader began.
+    since: Time,
     /// Of the workers that have any to speak of, with when they said so.
     lateness: BTreeMap<WorkerId, (Time, Duration)>,
     /// The nodes that were sick at the last review.
@@ -51,9 +55,9 @@ pub(super) struct Sickness {
 }
 
 impl Sickness {
-    pub fn new(lease: Duration) -> Sickness {
+    pub fn new(lease: Duration, since: Time) -> Sickness {
         let (lateness, sick, stays, silences) = Default::default();
-        Sickness { lease, lateness, sick, stays, silences }
+        Sickness { lease, since, lateness, sick, stays, silences }
     }
 
     pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Duration) {
@@ -142,10 +146,11 @@ impl Sickness {
     pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
         self.is_sick(now, node)
             && !planted("wait for a sick machine's moves")
-            && self
-                .stays
-                .get(&node)
-                .is_some_and(|stay| !stay.has_failed && now - stay.began > self.lease * EVICT_AFTER)
+            && self.stays.get(&node).is_some_and(|stay| {
+                let is_inherited = stay.began - self.since < self.lease * REPORT_LASTS;
+                let leases = if is_inherited { EVICT_INHERITED_AFTER } else { EVICT_AFTER };
+                !stay.has_failed && now - stay.began > self.lease * leases
+            })
     }
 }
 
