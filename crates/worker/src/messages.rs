@@ -81,6 +81,7 @@ impl Worker {
     }
 
     fn handle_from_mirror(&mut self, now: Time, link: Link, answer: FromMirror) {
+        self.mirror.offers.note_answer(link);
         if let FromMirror::Kept(shard, stream, end) = answer {
             self.mirror.offers.handle_kept(now, link, (shard, stream), end);
             return self.cx.tend_by(now);

@@ -126,8 +126,8 @@ impl Feeder {
                 stream.tell_askers(shard.id, &mut cx.links);
             }
             let (writer, committed) = (&shard.writer, shard.writer.committed().offset);
-            let current = writer.copies().filter(|copy| copy.state == CopyState::Current);
-            let synced = writer.tip().offset - current.map(|it| it.lag_bytes).max().unwrap_or(0);
+            let whole = writer.copies().filter(|copy| copy.state != CopyState::Refilling);
+            let synced = writer.tip().offset - whole.map(|it| it.lag_bytes).max().unwrap_or(0);
             let offset = synced.clamp(committed.saturating_sub(MAX_LAG_BYTES), committed);
             if stream.is_fed && offset > stream.trimmed {
                 stream.trimmed = offset;

@@ -6,14 +6,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Incarnation, MirrorStream, NodeId, Offer, Position, Seq, ShardId, Time};
-use tidemark_proto::{Keep, KeptOffer, Link, Links, NodeToCoordinator, ToMirror, WorkerToWorker};
+use tidemark_proto::{
+    Keep, KeptOffer, Link, Links, NodeToCoordinator, Pieces, ToMirror, WorkerToWorker,
+};
 
 use super::received::Blocks;
 use crate::context::Context;
 
 /// A copy that has failed is not sent the blocks again for this long.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A link that has not answered its greeting in this time is replaced, and the next gets as much more.
+/// The kernel would take a second to repeat a first packet that was lost.
+const GREETING_TIMEOUT: Duration = Duration::from_millis(80);
 /// More than this would not fit in a frame.
 const MAX_BYTES: u64 = 256 << 20;
 
@@ -40,6 +46,9 @@ pub(crate) struct Offers {
     offerings: BTreeMap<Name, Offering>,
     /// To replica hosts, while there are any offerings. This worker may be one of them.
     links: BTreeMap<Host, Link>,
+    /// When to give up each of those that has yet to answer.
+    greeted: BTreeMap<Link, Time>,
+    attempts: BTreeMap<Host, u32>,
 }
 
 impl Offers {
@@ -58,6 +67,11 @@ impl Offers {
 
     pub(super) fn ask_copies(&mut self, cx: &mut Context, now: Time, name @ (shard, stream): Name) {
         cx.tend_by(now);
+        while let Some((&link, _)) = self.greeted.iter().find(|&(_, &due)| due <= now) {
+            reached("mirrors: a link to a copy is replaced");
+            cx.links.close(link);
+            self.handle_closed(Time::default(), link);
+        }
         let Offering { blocks, answers, is_news, .. } =
             self.offerings.get_mut(&name).expect("added");
         *is_news = true;
@@ -78,12 +92,22 @@ impl Offers {
             let link = *self.links.entry(host).or_insert_with(|| {
                 let link = cx.links.connect(member.address);
                 cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
+                Pieces(&[]).encode(cx.links.out(link));
+                let attempts = self.attempts.entry(host).or_default();
+                *attempts += 1;
+                self.greeted.insert(link, now + GREETING_TIMEOUT * *attempts);
                 link
             });
             let (revision, blocks) = (view.revision, blocks.clone());
             cx.links.send(link, &ToMirror::Keep(Keep { shard, stream, revision, base, blocks }));
             answers.insert(host, Answer::AwaitedOn(link));
         }
+    }
+
+    /// For anything that a mirror or a replica host says.
+    #[inline]
+    pub fn note_answer(&mut self, link: Link) {
+        self.greeted.remove(&link);
     }
 
     pub fn handle_kept(&mut self, now: Time, link: Link, name: Name, end: Option<Position>) {
@@ -95,12 +119,14 @@ impl Offers {
         }
     }
 
-    pub(super) fn handle_closed(&mut self, now: Time, link: Link) {
+    /// Its copies count as having failed `at` that time.
+    pub(super) fn handle_closed(&mut self, at: Time, link: Link) {
+        self.greeted.remove(&link);
         self.links.retain(|_, open| *open != link);
         let answers = self.offerings.values_mut().flat_map(|it| it.answers.values_mut());
         answers
             .filter(|it| **it == Answer::AwaitedOn(link))
-            .for_each(|it| *it = Answer::FailedAt(now));
+            .for_each(|it| *it = Answer::FailedAt(at));
     }
 
     pub(super) fn send(&mut self, cx: &mut Context) {
@@ -124,7 +150,7 @@ impl Offers {
     ) {
         self.offerings.retain(|&(shard, stream), _| !is_over(shard, stream));
         if self.offerings.is_empty() {
-            std::mem::take(&mut self.links).into_values().for_each(|link| links.close(link));
+            std::mem::take(self).links.into_values().for_each(|link| links.close(link));
         }
     }
 }

@@ -104,6 +104,27 @@ fn a_machine_that_is_lost_or_cut_off_costs_a_session_its_last_request_at_most() 
 }
 
 #[test]
+fn a_mirror_replaces_a_link_to_a_copy_whose_first_packet_is_lost() {
+    let lose = |world: &mut World| {
+        let Mirroring::By(mirror) = status(world).shards[2 * NODES - 1].mirroring() else {
+            panic!()
+        };
+        let earlier: Vec<_> = world.env.network.dialled(FIRST_WORKER_PORT).collect();
+        let lag = |other| ((mirror.0.into(), other), Duration::from_millis(3));
+        world.env.network.lags.extend((0..NODES).map(lag));
+        world.power_off(VICTIM);
+        play_until(world, "mirrors: a stream is stopped");
+        let (mirror, network) = (worker_on(world, mirror.0.into()), &mut world.env.network);
+        let is_new = |it: &_| !earlier.contains(it) && network.owner(*it) == Some(mirror);
+        let new: Vec<_> = network.dialled(FIRST_WORKER_PORT).filter(is_new).collect();
+        assert!(!new.is_empty());
+        new.into_iter().for_each(|it| network.hold(it, world.env.now + Duration::from_secs(2)));
+        play_until(world, "mirrors: a link to a copy is replaced");
+    };
+    assert!(lose_a_machine(0, true, lose) <= 1);
+}
+
+#[test]
 fn a_machine_that_is_lost_together_with_its_mirror_costs_what_it_would_with_none() {
     let world = &mut busy_cluster(0, true);
     let Mirroring::By(NodeId(mirror)) = status(world).shards[7].mirroring() else { panic!() };
@@ -163,7 +184,13 @@ fn mirrors_are_in_other_zones_so_a_whole_zone_costs_a_session_its_last_request_a
     };
     let world = &mut busy_cluster_with(0, true, |shape| shape.zones = &[0, 1, 2, 2, 0]);
     assert!(are_all_apart(world));
-    cut_off_zone(&mut world.env, 3);
+    let lost = if status(world).leader == NodeId(2) { 4 } else { 3 };
+    cut_off_zone(&mut world.env, lost);
+    play(world, 200);
+    let open = status(world).shards[2].version;
+    play(world, 250);
+    assert_eq!(status(world).worldline, WorldLine(1));
+    assert!(status(world).shards[2].committed >= open, "commits wait for the rollback");
     time_to_rollback(world);
     play(world, 300);
     world.env.network.cuts.clear();
