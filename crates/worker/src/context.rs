@@ -30,7 +30,6 @@ pub(super) enum Timer {
     SnapshotStep,
     /// The next job may go to another node's copy.
     Outflow,
-    Pieces,
     /// Chains that were refused or have gone unanswered.
     Chains,
 }

@@ -181,14 +181,6 @@ impl Worker {
         }
     }
 
-    #[inline]
-    fn send_pieces(&mut self, now: Time) {
-        if self.cx.config.tuning.mirrors {
-            self.publish_tail();
-            self.feeder.send_if_due(&mut self.cx, now);
-        }
-    }
-
     pub fn links(&mut self) -> &mut Links {
         if !planted("reply before publishing") {
             self.publish_tail();
@@ -344,7 +336,6 @@ impl Worker {
         if self.chains.has_work() {
             self.chains.drive(&mut self.cx, now, &mut self.requests);
         }
-        self.send_pieces(now.time);
         if let Some(view) = &self.cx.view
             && self.cx.uplink.review_lease(now, view.settings.lease)
         {
@@ -427,8 +418,6 @@ impl Worker {
         if !self.requests.waiters.is_empty() {
             self.requests.waiters.review(&mut self.cx, now);
         }
-        self.cx.timers.take(Timer::Pieces, now.time);
-        self.send_pieces(now.time);
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

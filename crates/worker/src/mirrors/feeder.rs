@@ -10,8 +10,7 @@ use tidemark_proto::{CopyState, FromMirror, Link, NewStream, NodeToCoordinator, 
 
 use super::ShardStream;
 use super::search::{Peer, Search};
-use super::trial::TRIAL;
-use crate::context::{Context, Timer};
+use crate::context::Context;
 use crate::shard::Shard;
 
 /// A longer gap between two reviews was this worker's own pause, and is not held against the mirror.
@@ -26,7 +25,6 @@ pub(crate) struct Feeder {
     search: Search,
     reviewed_at: Time,
     record_at: Time,
-    sent_at: Time,
     streams_begun: u64,
     records: Vec<u8>,
 }
@@ -36,23 +34,10 @@ impl Feeder {
     #[inline]
     pub fn publish(&mut self, cx: &mut Context) {
         cx.shards.for_each_touched(|shard| shard.write_piece(&mut self.records));
-    }
-
-    pub fn send_if_due(&mut self, cx: &mut Context, now: Time) {
-        if self.records.is_empty()
-            || self.peer.as_ref().is_some_and(|it| it.unanswered >= TRIAL.window)
-        {
-        } else if now < self.sent_at + TRIAL.gap {
-            cx.timers.set_by(Timer::Pieces, self.sent_at + TRIAL.gap);
-        } else {
-            self.send(cx, now);
+        if !self.records.is_empty() {
+            self.peer.iter_mut().for_each(|peer| peer.send(&self.records, &mut cx.links));
+            self.records.clear();
         }
-    }
-
-    fn send(&mut self, cx: &mut Context, now: Time) {
-        self.peer.iter_mut().for_each(|peer| peer.send(&self.records, &mut cx.links));
-        self.records.clear();
-        self.sent_at = now;
     }
 
     /// Keeps a mirror, and seals the shards that need a new stream. If it says that there are any,
@@ -71,7 +56,6 @@ impl Feeder {
     }
 
     pub fn begin_streams(&mut self, cx: &mut Context, now: Time) {
-        self.send(cx, now);
         let (peer, view) = self.peer.as_ref().zip(cx.view.as_ref()).expect("it has a mirror");
         let (worldline, mirror) = (view.frontier.worldline, peer.member.incarnation);
         for shard in cx.shards.iter_mut().filter(|shard| needs_stream(shard)) {
@@ -136,11 +120,7 @@ impl Feeder {
     pub fn follow(&mut self, cx: &mut Context) {
         let (Some(view), mut trims) = (&cx.view, Vec::new()) else { return };
         cx.shards.for_each_untouched(|shard| {
-            let all = Seq::whole(tidemark_dpr::Version(u64::MAX));
-            let Some(stream) = &mut shard.stream else {
-                return shard.held_replies.release(all, false, &mut cx.links);
-            };
-            shard.held_replies.release(view.frontier.cut.end_of(shard.id), true, &mut cx.links);
+            let Some(stream) = &mut shard.stream else { return };
             let recorded = view.stream(shard.id);
             if std::mem::replace(&mut stream.recorded, recorded) != recorded {
                 stream.tell_askers(shard.id, &mut cx.links);
@@ -203,9 +183,6 @@ fn handle_ack(cx: &mut Context, (id, number, through): (ShardId, u64, Seq)) {
     let own = stream.source.stream();
     stream.source.handle_ack(MirrorStream { number, ..own }, through);
     stream.tell_askers(id, &mut cx.links);
-    let (through, shard) =
-        (stream.mirrored(), cx.shards.get_untouched(id).expect("it has a stream"));
-    shard.held_replies.release(through, true, &mut cx.links);
 }
 
 fn needs_stream(shard: &Shard) -> bool {

@@ -19,7 +19,6 @@ mod offers;
 mod received;
 mod search;
 mod stream;
-pub(crate) mod trial;
 
 pub(crate) use self::feeder::Feeder;
 pub(crate) use self::host::MirrorHost;

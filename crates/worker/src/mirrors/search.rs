@@ -27,7 +27,7 @@ pub(super) struct Peer {
     pub worker: WorkerId,
     pub member: Member,
     pub link: Link,
-    pub unanswered: usize,
+    unanswered: usize,
     waited: Duration,
     timeout: Duration,
 }

@@ -77,7 +77,6 @@ impl Shard {
     pub fn append_parts(&self, version: Version, out: &mut Vec<u8>) {
         let (stream, newest) = self.stream.as_ref().zip(self.newest_seq()).expect("it is streamed");
         let ran = if version == newest.version { newest.part } else { Part::WHOLE };
-        let ran = if super::trial::TRIAL.no_waits { Part::ANY } else { ran };
         let mirrored = Some(stream.mirrored()).filter(|it| it.version == version);
         Parts { ran, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);
     }

@@ -24,7 +24,6 @@ use super::Tuning;
 use super::backpressure::Logs;
 use super::budget::Budget;
 use super::context::{CHORES_EVERY, Context, Timer};
-use super::mirrors::trial::TRIAL;
 use super::run::Pending;
 use super::shard::Shard;
 
@@ -180,7 +179,6 @@ impl Requests {
             is_admitted.then_some(shard)
         });
         let unsent_bytes = out.len();
-        let mut awaited = None;
         frame.reply(
             out,
             #[inline(always)]
@@ -225,7 +223,6 @@ impl Requests {
                 }
                 if let Outcome::Streamed(version) = outcome {
                     shard.append_parts(version, out);
-                    awaited = shard.newest_seq().filter(|_| TRIAL.reply_waits);
                 }
                 shard.load_meter.add(hint.stages(), frame.commands.len() + out.len() - start);
                 if shard.versions.open() > cx.highest {
@@ -240,13 +237,6 @@ impl Requests {
             },
         );
         let reply_bytes = out.len() - unsent_bytes;
-        if let Some((seq, shard)) =
-            awaited.and_then(|it| Some((it, cx.shards.get_untouched(request.shard)?)))
-            && shard.stream.as_ref().is_some_and(|it| it.mirrored() < seq)
-        {
-            shard.held_replies.hold(*link, seq, &out[unsent_bytes..]);
-            out.truncate(unsent_bytes);
-        }
         if reply_bytes > LARGE_REPLY_BYTES {
             *self.large_replies.entry(cx.links.connection_of(*link)).or_default() += reply_bytes;
         }

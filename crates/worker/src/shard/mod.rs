@@ -115,7 +115,6 @@ pub(super) struct Shard {
     pub tail: Option<ShardTail>,
     /// Set once it has had a mirror in this epoch and world-line.
     pub stream: Option<Box<ShardStream>>,
-    pub held_replies: crate::mirrors::trial::HeldReplies,
     /// Set if it comes from a dead worker's tail. Its store and receipts are then empty.
     pub adoption: Option<Adoption>,
     /// What the open version has done to the store.
@@ -171,7 +170,6 @@ impl Shard {
             chain_bound: Bound::default(),
             tail: None,
             stream: None,
-            held_replies: Default::default(),
             adoption: None,
             changes,
             hash: RunningHash::default(),
