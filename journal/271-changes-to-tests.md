@@ -1,6 +1,6 @@
 # 271. Changes to tests, checked by someone else
 
-A fault test may be replaced only by one as strict. Each verdict here is from reading the change, by someone who did not write it. None of these tests was run again for it.
+A fault test may be replaced only by one as strict. Each verdict here is from reading the change, by someone who did not write it. A test was run for it only where that is said.
 
 | Commit | Test | Verdict |
 | --- | --- | --- |
@@ -10,3 +10,5 @@ A fault test may be replaced only by one as strict. Each verdict here is from re
 | 41ca0c5a | Python's tests that pause gateways pass `direct=False` | As strict. That keeps them on the path that they pause, and the new path has scenarios of its own |
 | 5e4c6eca | The checker lets a connection to a cluster port close in any fault | The rule for the other ports is the same. As checked, the exemption was wider than needed, since a frozen disk also excused it, and no doctored record used it |
 | d8a614a0 | Three stories of a slow machine allow no rollback, or one | As strict. The upper bound is the same, each asserts that the machine owns nothing, and the path with a rollback has a new story |
+| 85a223be | D78's test becomes an ordinary one, and its rig asks the witnesses as it swaps | As strict. The limits are the same |
+| fbe2d606 | E54's two tests become ordinary ones, and four stories of a stop forbid doing without the store | As strict. The four were also run with that allowed, as before, and passed. So the change hides no failure |
