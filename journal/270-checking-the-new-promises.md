@@ -36,4 +36,14 @@ A run takes two to five minutes. It has 27,000 to 52,000 calls of the new client
 
 ## The fuzzers
 
-The new targets are `chains`, `formats`, `streams` and `users`, and `gateway` now also speaks to a seed port. `import` has none, since a library parses its input. A worker's own port has none either.
+The new targets are `chains`, `formats`, `streams`, `users` and `short`, and `gateway` now also speaks to a seed port. `import` has none, since a library parses its input. Of a worker's own port, only the parser has one.
+None found anything, but these runs were brief, on a starved machine, and without AddressSanitizer. All but `short` were built from about cc08e77d.
+
+| Target | `chains` | `users` | `gateway` | `scripts` | `token` | `formats` | `streams` | `commands` | `short` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Inputs, in thousands | 23 | 58 | 42 | 60 | 135 | 154 | 222 | 750 | 1,256 |
+
+## The older promises
+
+The check of P1 to P72 that is kept outside this repository ran once, unchanged, on an optimised debug build of 2dce958f. Of its 34 shapes and cases 32 held, and none was vacuous.
+The other two broke P12 with one copy, which is [E3](bug-E3-one-stalled-disk.md). The shape `mirrors` of our own check passed its 29 faults on 1b884207.
