@@ -1,6 +1,7 @@
 //! The ports for cluster clients, which the workers serve themselves.
 
-use std::net::SocketAddr;
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
 
 use tidemark_gateway::{Port, Ports};
 
@@ -112,4 +113,42 @@ fn a_library_of_functions_can_be_loaded_and_deleted_at_every_worker() {
     assert_eq!(workers[1].call::<u8>("FCALL f 1 b").unwrap(), 1);
     workers.iter_mut().for_each(|worker| worker.call::<()>("FUNCTION DELETE lib").unwrap());
     assert!(workers[0].call::<u8>("FCALL f 1 a").is_err());
+}
+
+#[test]
+fn a_flood_at_a_workers_port_neither_ends_the_worker_nor_keeps_others_out() {
+    let cluster = Cluster::up("--shards 2 --workers 1 --lease-ms 5000");
+    let (address, before) = (address_of(&cluster, Port::Fast, "a"), cluster.status());
+    let mut bystander = Raw::at(address);
+    bystander.call(&format!("SET long {}", "x".repeat(15_000)));
+    // None of them reads a reply, or sends more than its socket takes without waiting.
+    let floods = [
+        "COMMAND\r\n".repeat(2000),
+        "*2\r\n$3\r\nGET\r\n$4\r\nlong\r\n".repeat(2000),
+        format!("*2\r\n$3\r\nGET\r\n$60000000\r\n{}", "x".repeat(60_000)),
+        "*1000000\r\n".to_owned() + &"$0\r\n\r\n".repeat(10_000),
+    ];
+    let flood = |bytes: &String| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.write_all(bytes.as_bytes()).unwrap();
+        socket
+    };
+    let _floods: Vec<_> = floods.iter().cycle().take(400).map(flood).collect();
+    for count in 1..=50 {
+        assert_eq!(bystander.call("INCR a"), format!(":{count}"));
+    }
+    let after = cluster.wait_until_healthy();
+    assert_eq!((after.pids("worker"), after.worldline()), (before.pids("worker"), 1));
+}
+
+#[test]
+fn a_worker_that_stops_first_answers_the_writes_that_it_has_started() {
+    let mut cluster = Cluster::up("--shards 1 --checkpoint-ms 1000 --min-checkpoint-ms 1000");
+    let mut writer = Raw::at(address_of(&cluster, Port::Durable, "a"));
+    let mut reader = Raw::at(address_of(&cluster, Port::Fast, "a"));
+    writer.send("INCR a; INCR a");
+    eventually("the writes to run", || reader.call("GET a") == "2");
+    cluster.stop();
+    assert_eq!([writer.read(), writer.read()], [":1", ":2"]);
+    assert!(writer.is_closed());
 }

@@ -11,6 +11,7 @@
 //! That leaves one danger to a pipeline's order. Its first command may be redirected, and the shard
 //! may then arrive here before its second. So a connection that has been redirected for a shard gets
 //! `ASK` for it, with this same address, until its `ASKING` shows that it has read those replies.
+//! A client that resends all its redirected commands at once can still reorder them, as with Redis.
 //! A token has one command at a time, and needs none of that.
 
 mod direct;
