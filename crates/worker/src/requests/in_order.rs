@@ -10,6 +10,10 @@ use tidemark_proto::{Frames, Link, Outcome, Trust};
 use super::{Batch, Requests};
 use crate::context::{Context, Visitor};
 
+/// A token's command takes this worker twice as long as another request. The leader must know that it is
+/// so much busier, or it would have versions end early for no gain.
+const TOKEN_WEIGHT: u64 = 2;
+
 impl Requests {
     /// The link that their replies are written to.
     pub fn link_in_order(&mut self, cx: &mut Context, client: ClientId) -> Link {
@@ -37,7 +41,8 @@ impl Requests {
                 |pending, hint| {
                     if have_all_run || planted("run a command behind one that was refused") {
                         let start = cx.links.out(link).len();
-                        self.count += 1;
+                        self.count +=
+                            if pending.frame.decode().token.is_some() { TOKEN_WEIGHT } else { 1 };
                         self.answer(cx, now, is_open, pending, hint);
                         let reply = Frames(&cx.links.out(link)[start..]).next_reply();
                         have_all_run &= reply.is_some_and(|it| {
