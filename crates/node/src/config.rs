@@ -222,7 +222,7 @@ pub struct Knobs {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub mirrors: bool,
-    /// The load a second (about 4 for a plain request) above which a worker's shards may be
+    /// The load a second (about 4 for a plain request, or 13 for a token's at a worker's port) above which a worker's shards may be
     /// migrated to quieter workers of its node; 0 for never. Ignored with --max-memory
     #[arg(long, value_name = "LOAD", default_value_t = Knobs::default().balance_above)]
     pub balance_above: u64,

@@ -31,6 +31,12 @@ impl LoadMeter {
         self.units += Self::OF_A_REQUEST + waits + (bytes / Self::BYTES_A_UNIT) as u64;
     }
 
+    /// Counts what a gateway on the worker's thread did for a request, its share of the sockets included.
+    #[inline]
+    pub fn add_hosted(&mut self, has_token: bool) {
+        self.units += if has_token { 3 * Self::OF_A_REQUEST } else { Self::OF_A_REQUEST / 2 };
+    }
+
     /// Counts the later commands of a request, which have to wait for their own misses.
     #[inline]
     pub fn add_unprefetched(&mut self, commands: u32) {

@@ -5,7 +5,7 @@
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClientId, Now};
-use tidemark_proto::{Frames, Link, Outcome, Trust};
+use tidemark_proto::{Frames, Link, Outcome, Request, Trust};
 
 use super::{Batch, Requests};
 use crate::context::{Context, Visitor};
@@ -41,8 +41,11 @@ impl Requests {
                 |pending, hint| {
                     if have_all_run || planted("run a command behind one that was refused") {
                         let start = cx.links.out(link).len();
-                        self.count +=
-                            if pending.frame.decode().token.is_some() { TOKEN_WEIGHT } else { 1 };
+                        let Request { shard, token, .. } = pending.frame.decode();
+                        self.count += if token.is_some() { TOKEN_WEIGHT } else { 1 };
+                        if let Some(shard) = cx.shards.get_mut(shard) {
+                            shard.load_meter.add_hosted(token.is_some());
+                        }
                         self.answer(cx, now, is_open, pending, hint);
                         let reply = Frames(&cx.links.out(link)[start..]).next_reply();
                         have_all_run &= reply.is_some_and(|it| {
