@@ -1,10 +1,11 @@
-# Mirrors: the design, and how far it is built
+# Mirrors: the design
 
 ## The problem
 
 Under dense traffic every open version depends on every other. On 32 nodes, losing one rolls back 57% of all sessions, and pausing one after another for 0.3 s
 takes everybody's commit p99 from 48 to 283 ms. Mirrors are optimistic logging: an owner streams its tail to another machine and replies at once, and a session
 does not pass on what only one machine knows. The rules come from a Python model with five rules and 41 planted flaws. This entry maps them onto the code.
+[221](221-what-mirrors-cost-and-their-rivals.md) has what they cost, and [222](222-mirrors-under-faults.md) what they gain and how they were tested.
 
 ## Words
 
@@ -15,7 +16,7 @@ publication of the tail adds to one version of one shard.
 
 | Rule | Where it is |
 | --- | --- |
-| 1. A reply names its sequence number | `Source::seq_of_reply`. A repeat names that of the attempt which ran, or else the whole version |
+| 1. A reply names its sequence number | `Source::seq_of_reply`. A receipt holds no part, so a repeated write is answered `Deferred` until its version is mirrored or committed |
 | 2. A session waits, and is judged by it | `Session::{record_in, unmirrored, note_mirrored}`. Only the last request keeps its part |
 | 3. Streams, and stopping a mirror | `Source` at the owner, `Mirror` at the other end, `CutFinder::record_stream` at the leader |
 | 4. An offer stands | `CutFinder::offer`, and `finder/offers.rs` |
@@ -32,6 +33,10 @@ Where the model leaves a choice, or we part from it:
 - **A session also waits on the same shard.** To go on there it would need a part in each span, and three million sessions hold several spans each. A gateway's lanes keep
   a sequence number for each batch, so they never wait.
 
+- **A worker has one mirror for all its shards,** so a turn costs one packet. At most two frames are unanswered, and later pieces gather behind them.
+- **The leader stops a mirror only if it agrees.** A shard is suspect once it is 15 ms behind a version that was due, and also behind the median shard. Its mirror pings the owner, and stops after
+  20 ms of silence. The leader insists after a third of a lease, or when the owner fails. So an owner whose disk is slow for a moment keeps its stream.
+
 Considered and dropped: numbering versions in steps of 2^k, with parts in the gaps. Every comparison with a cut would then be right with no change, in tokens and
 lanes too. But a span has 48 bits for a version. With k = 16 they would last five days at 10,000 commits a second.
 
@@ -43,26 +48,27 @@ lanes too. But a span has 48 bits for a version. With k = 16 they would last fiv
 | Durable reads | Name the newest part if the last change is in the open version, and else the whole version. Naming the whole open version would be wrong: a lane runs again all that is behind a lost read, and a write there may have survived |
 | Pins of `RETRY`, and chains' replies | No change. They are held until their whole version commits, and otherwise are sent again and meet their receipts |
 | A token from elsewhere | It carries the last part. Every session asks the owner, so a token needs no case of its own |
+| A token's commit point | It must rise with every commit, and a cut that only adds a part to a held shard raises no version. So a cut counts its partial commits, and the point includes the count |
 | Chains' steps | A chain is a session whose client is its home. A step's result counts once the step is mirrored or committed |
 | The flush | A failed shard whose mirror lives no longer excuses its dependents from the flush. Its offer has usually stood for most of a lease, so the flush is one persist. Nobody waits for a load or the fence |
 | Partial blocks | A job outside any replica's stream appends blocks after a position that the copy can recover. The log is a hash chain, so a partial block is only a sibling of the whole one. A prune keeps any file that reaches past the owner's committed position |
 | An offer's disks | It names the copies that synced it, and the leader counts those that the placement counts. No copy of a held or offered shard is retired |
 | Backups and rewinds | A backup skips a cut with held shards. A rewind rounds the cut up, as a rollback does |
-| A paused mirror | The owner takes another once an acknowledgement is overdue. Two mirrors at once are not modelled |
+| A paused mirror | The owner takes another once an acknowledgement is 40 ms and three round trips late. It tries other zones first, and goes on looking while it has to make do with its own. Two mirrors at once are not modelled |
 | Packets | An acknowledgement is passed on only to a client that has asked |
 
 ## Formats
 
 With no stream ever begun, every stored byte is as before.
 
-- **A cut** is its highest version and runs of `(shards, lag)`. No run had zero shards, so each held shard adds one such run, with `part << 16 | shard`. That serves the wire, the store and recovery cuts.
+- **A cut** is its highest version and runs of `(shards, lag)`. No run had zero shards, so each held shard adds one such run, with `part << 16 | shard`. One more, for shard 0xFFFF, counts the partial commits. That serves the wire, the store and recovery cuts.
 - **The record** gains an entry `streams`, written first when a stream is recorded. A stream is `(world-line, epoch, number, the mirror's incarnation)`.
 - **A token** ends with its database and its last part, if it has such a part.
 - **A log** is unchanged. A partial block is sealed as a successor seals a tail.
-- **A reply** with a part has an outcome code of its own, and four bytes before its body.
-- **Messages.** Owner and mirror: `Piece`, `Received`, `Ended`. Mirror and replica host: `Keep`, `Kept`. To the leader: `RecordStreams`, `Offer`. From it: `StopMirror`, and `Change::Stream`. Client and owner: `AwaitMirror`, `Mirrored`.
+- **A reply** with a part has an outcome code of its own, and ends with eight bytes: the part in which it ran, and the last that is mirrored.
+- **Messages.** Owner and mirror: `Begin`, `Pieces`, `Trim`, `Received`, `Ended`, `Ping`. Mirror and replica host: `Keep`, `Kept`. To the leader: `RecordStreams`, `Offer`. From it: `StopMirror`, and `Change::Stream`. Client and owner: `AwaitMirror`, `Mirrored`.
 
-An earlier release would read a held cut or a token's part wrongly. So the release that turns mirrors on must raise the numbers of both formats.
+An earlier release would read a held cut or a token's part wrongly. So the release that first has mirrors must have higher numbers for both formats than the last. They had been raised already.
 
 ## The model check
 
@@ -77,10 +83,10 @@ It catches 35 flaws, which stand for 36 of the model's 41, since one rule here s
 
 A first version delivered each piece of a stream in a step of its own, and one scenario had 4.5 million states. What a mirror has received shows only when a session asks or the mirror is stopped, so pieces now arrive only then.
 
-## What is built, and what is left
+## What is left
 
-The rules in `dpr` are built, and only their model check uses them. In order, there remain:
+Mirrors are built for every client, behind the setting `mirrors`. Before they become the default with two copies:
 
-1. The state machines, in the simulator, with the flaws planted and a check of the benefit.
-2. Real processes: the async and C clients, backups, `status` and metrics, and a mirror in another zone.
-3. Speed, the targets on 32 and 128 nodes, and the two rival designs.
+- The check of the promises and 200,000 fresh seeds must pass with them on.
+- The main job's reply p99 is over 1 ms with them.
+- An offer needs every shard to keep two copies. So a second fault within a repair may still roll back everybody.

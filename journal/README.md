@@ -172,7 +172,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 262 | [Going on without a lost shard (D81)](262-a-lost-shard.md) |
 | 263 | [Config files as people save them](263-config-files.md) |
 | 216 | [Serving scripts and streams, and mending what they broke](216-scripts-and-streams.md) |
-| 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
+| 220 | [Mirrors: the design](220-mirrors.md) |
+| 221 | [What mirrors cost, and their two rivals](221-what-mirrors-cost-and-their-rivals.md) |
+| 222 | [Mirrors under faults](222-mirrors-under-faults.md) |
 | 236 | [Libraries that route, and a machine that is silent](236-libraries-that-route.md) |
 | 237 | [Stock cluster clients under faults](237-stock-cluster-clients.md) |
 | 240 | [Sick machines](240-sick-machines.md) |

@@ -1,0 +1,31 @@
+# What mirrors cost, and their two rivals
+
+## The problem
+
+With [mirrors](220-mirrors.md) every write crosses the network once more, and a session's next request may wait for a round trip. Many requests of the main job follow another at once,
+and its goal is a reply p99 under 1 ms. There are two other places to put the wait:
+
+- **The reply waits** until it is mirrored, as in synchronous replication. Clients then need no rule of their own.
+- **Nobody waits.** A request carries its session's unmirrored part, and the next shard's part depends on it. A lost machine then costs the sessions that depend on its last few parts.
+
+`48d0fd7` has the first in full. Of the second it has only a bound on the cost: every reply claims to be mirrored, which is not safe. The next commit reverts both. Neither was run under faults.
+
+## The first runs
+
+The main job, on four nodes with two copies and their files in memory, on one 32-vCPU machine with the generator. Each run is four seconds, and no answer was wrong. A frame is one packet of pieces.
+
+| Variant | At 6M/s: reply p50, µs | Reply p99, ms | Packets a second | Peak, M/s |
+| --- | --- | --- | --- | --- |
+| No mirrors | 165 | 0.84 | 586,000 | 11.2, and 9.3 on a busy host |
+| Mirrors | 311, 323 | 1.97, 1.86 | 687,000, 662,000 | 9.6, 8.7 |
+| One frame unanswered at a time | 299, 303 | 1.54, 1.97 | 569,000, 646,000 | 10.1 |
+| Frames at least 60 µs apart | 319 | 1.73 | | |
+| 150 µs apart | 343, 327 | 1.73, 2.03 | 578,000 | 9.8, 9.0 |
+| 300 µs apart | 287 | 1.66 | 584,000 | 10.3 |
+| Nobody waits, at best | 175 | 0.91 | 837,000 | 11.0 |
+| The reply waits | 4,287 | 40 | 231,000 | 4.6 |
+
+We had guessed that the extra packets would be the cost. They are not: with nobody waiting, the stream is nearly free, and no way of pacing it made a difference beyond the noise. The waits are the cost.
+
+The last row was too bad to be true, and showed a bug. A read named the part after the last that was published, because the length of the redo buffer counts bytes that were left out of it.
+That part came only with the shard's next write or seal. It cost time and never an answer, and every row with waits above has it.
