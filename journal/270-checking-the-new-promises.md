@@ -16,7 +16,7 @@ P89 compares order and not time: while a machine is away, every other shard must
 
 ## What the runs found
 
-A run takes two to five minutes. It has 27,000 to 52,000 calls of the new clients, 100,000 to 250,000 of the older ones, and over a million answers that `bench` checks.
+A run takes two to five minutes. It has 27,000 to 56,000 calls of the new clients, 100,000 to 250,000 of the older ones, and, except at the memory limit, over a million answers that `bench` checks.
 
 | Finding | Cause | What was done |
 | --- | --- | --- |
@@ -25,6 +25,8 @@ A run takes two to five minutes. It has 27,000 to 52,000 calls of the new client
 | P88 failed in three of six losses of a zone, on 1b884207 | A mirror could be in its worker's zone. That build was a minute older than the fix | It holds from 27527f8d on |
 | P85: three pipelines were reordered as a shard moved | The client resent all its redirected commands in one round. By the replies' times, the first was redirected again while those behind it ran. The hops were not recorded | The contract now says that a client must finish each before it resends the next, and the check's client does. With 267 `ASK`s since, none was reordered. A client that resends in rounds still can |
 | P86 failed in three runs of three on 3ad4187c | The workers' new direct path checked `SESSION`, and not the command that it carried | Fixed: [B72](bug-B72-token-escapes-its-users-rights.md) |
+
+After that fix, each of the job's eight runs passed once, with seed 2, on optimised debug builds from that fix to 1494238e.
 
 ## Tried by hand, with nothing found
 
