@@ -188,6 +188,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 253 | [Traffic that we did not plan for](253-traffic-that-we-did-not-plan-for.md) |
 | 254 | [The roofline again, and what is still missed](254-the-roofline-again.md) |
 | 266 | [The manual](266-the-manual.md), and what left it: [the runs of the checks](266a-runs-of-the-checks.md), [the runs on many machines](266b-runs-on-many-machines.md) and [earlier figures](266c-figures-of-earlier-builds.md) |
+| 267 | [Upgrades, one node at a time](267-upgrades.md) |
 | 270 | [Checking the new promises from outside](270-checking-the-new-promises.md) |
 | 271 | [Changes to tests, checked by someone else](271-changes-to-tests.md) |
 

@@ -19,10 +19,11 @@ mod up;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use tidemark_runtime::Release;
 
 /// A sharded in-memory key-value cluster that recovers every session to an exact prefix.
 #[derive(Parser)]
-#[command(name = "tidemark", version)]
+#[command(name = "tidemark", version = &*Release::this().to_string().leak())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

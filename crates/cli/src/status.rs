@@ -1,8 +1,10 @@
 //! `tidemark status`: what runs, and what is wrong.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
+use tidemark_dpr::NodeId;
 use tidemark_node::Role;
 use tidemark_node::admin::{Report, runs};
 use tidemark_proto::problems::last_witness;
@@ -39,6 +41,7 @@ fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "{}", headline(report))?;
     chains(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     zones(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    releases(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     for problem in report.problems.iter().chain(&report.warnings()) {
         writeln!(out, "  ! {problem}")?;
     }
@@ -81,6 +84,19 @@ fn chains(report: &Report) -> Option<String> {
         line += &format!(", {failed} with a failed step (the workers' logs have them)");
     }
     (begun > 0).then_some(line)
+}
+
+fn releases(report: &Report) -> Vec<String> {
+    let releases = report.releases();
+    let line = |(release, nodes): (_, &BTreeSet<NodeId>)| {
+        if releases.len() == 1 {
+            return format!("release {release}");
+        }
+        let noun = if nodes.len() == 1 { "node" } else { "nodes" };
+        let ids: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
+        format!("release {release} on {noun} {}", ids.join(", "))
+    };
+    releases.iter().map(line).collect()
 }
 
 fn zones(report: &Report) -> Option<String> {

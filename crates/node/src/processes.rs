@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Incarnation, NodeId};
+use tidemark_runtime::Release;
 
 use super::{NodeError, Role};
 
@@ -45,6 +46,14 @@ pub struct Process {
     pub restarts: u64,
     /// Why the one before it ended, or it did if it is gone.
     pub last_exit: Option<String>,
+    /// Its supervisor's, whose binary it runs.
+    #[serde(default = "unnamed_release")]
+    pub release: String,
+}
+
+/// The only one that did not list its name.
+fn unnamed_release() -> String {
+    "0.1.0".into()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,8 +70,19 @@ pub enum State {
 impl Process {
     pub(super) fn new(role: Role, node: Option<NodeId>, address: SocketAddr) -> Process {
         let (pid, started, restarts, incarnation) = Default::default();
-        let (state, last_exit) = (State::Gone, None);
-        Process { role, node, address, pid, started, incarnation, state, restarts, last_exit }
+        let (state, last_exit, release) = (State::Gone, None, Release::this().name.clone());
+        Process {
+            role,
+            node,
+            address,
+            pid,
+            started,
+            incarnation,
+            state,
+            restarts,
+            last_exit,
+            release,
+        }
     }
 
     pub(super) fn runs_as(&mut self, pid: u32) {

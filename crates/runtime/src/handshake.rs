@@ -29,11 +29,9 @@ use tidemark_proto::Trust;
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{Security, os_rng};
+use super::{Release, Security, os_rng};
 
 const MAGIC: [u8; 8] = *b"TIDEMARK";
-/// Raised by any change that an older process would misread.
-const PROTOCOL_VERSION: u16 = 10;
 const PROOF_BYTES: usize = blake3::OUT_LEN;
 const ADMITTED: u8 = 1;
 const MISDIRECTED: u8 = 2;
@@ -41,12 +39,19 @@ const MISDIRECTED: u8 = 2;
 const HOLDS_PEER: u8 = 1;
 const NAMES_LISTENER: u8 = 2;
 const DESCRIBES_CALL: u8 = 4;
+/// [`Release::speaks_previous`].
+const SPEAKS_PREVIOUS: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Refusal {
     #[error("it does not speak Tidemark's native protocol; check the port, and TLS at both ends")]
     Stranger,
-    #[error("it speaks protocol {0} and this process {PROTOCOL_VERSION}; upgrade the older one")]
+    #[error(
+        "it speaks protocol {0}, and cannot run beside this release, {this}; run the same release at \
+         both ends. To upgrade between the two, stop every node and rebuild native clients, or go by \
+         way of each release between them",
+        this = Release::this()
+    )]
     Version(u16),
     #[error("it does not know the {0}")]
     Unproved(&'static str),
@@ -187,11 +192,13 @@ impl Handshake {
         };
         let is_dialler = dial_as.is_some();
         let holds_peer = is_dialler && keys.client.is_none() && keys.peer.is_some();
+        let release = Release::this();
+        let offer = if release.speaks_previous { SPEAKS_PREVIOUS } else { 0 };
         let ours = Greeting {
             magic: MAGIC,
-            version: PROTOCOL_VERSION.into(),
+            version: release.protocol.into(),
             wants_peer: (dial_as == Some(Trust::Peer)).into(),
-            flags: if holds_peer { HOLDS_PEER } else { 0 } | flag,
+            flags: if holds_peer { HOLDS_PEER } else { 0 } | flag | offer,
             nonce: os_rng().random(),
             about,
         };
@@ -278,7 +285,7 @@ impl Handshake {
 
     fn greet(&mut self, step: &[u8], out: &mut Vec<u8>) -> Result<(), Refusal> {
         let theirs = Greeting::read_from_bytes(step).expect("a step has its exact size");
-        if theirs.version != PROTOCOL_VERSION {
+        if !Release::this().talks_to(theirs.version.get(), theirs.flags & SPEAKS_PREVIOUS != 0) {
             return Err(Refusal::Version(theirs.version.get()));
         }
         // TCP lets a socket that dials a vacant local port connect to itself.

@@ -115,6 +115,15 @@ impl Report {
         self.slow().into_iter().map(line).collect()
     }
 
+    /// The nodes that run each release. Their supervisors say so, even if the cluster refuses them.
+    pub fn releases(&self) -> BTreeMap<&str, BTreeSet<NodeId>> {
+        let mut releases = BTreeMap::<_, BTreeSet<_>>::new();
+        for process in &self.processes {
+            releases.entry(process.release.as_str()).or_default().extend(process.node);
+        }
+        releases
+    }
+
     /// The nodes of each zone.
     pub fn zones(&self) -> BTreeMap<&Zone, BTreeSet<NodeId>> {
         let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
@@ -162,6 +171,7 @@ impl Report {
             "draining": status.map_or(&[][..], |status| &status.draining),
             "warnings": self.warnings(),
             "slow": self.slow().into_keys().collect::<Vec<_>>(),
+            "releases": self.releases(),
             "zones": self.zones(),
             "unspread_shards": self.unspread(),
             "chains": {
