@@ -89,7 +89,7 @@ fn every_type_arrives_with_its_deadline_and_in_its_database() {
 fn a_hashs_fields_keep_their_deadlines() {
     // Debian's Redis has no such deadlines, and `.ci/run` installs Valkey only where it can.
     if Command::new("valkey-server").arg("--version").output().is_err() {
-        return println!("there is no valkey-server to import from");
+        return skip_even_in_ci("it needs valkey-server on the PATH");
     }
     let place = Cluster::stopped();
     let Some(valkey) = Redis::start_program("valkey-server", &place, 0, "") else { return };

@@ -95,6 +95,24 @@ fn the_other_shards_are_backed_up_and_the_lost_one_starts_empty_once_the_operato
 }
 
 #[test]
+#[should_panic(expected = "open bug E94:")]
+fn a_restore_of_other_shards_does_not_open_the_cluster_on_an_unfinished_one() {
+    let cluster = Cluster::up(FLAGS);
+    count_by_chain(&cluster);
+    let old = cluster.scratch().join("old").display().to_string();
+    run(&cluster, &format!("backup {old}")).unwrap();
+    let (config, manifest) =
+        (up::open(&cluster.dir()).unwrap(), Manifest::verify(old.as_ref()).unwrap());
+    // It empties both shards, and dies once it has written the first.
+    let (both, die) = ([ShardId(0), ShardId(1)], |_, _| resume_unwind(Box::new(())));
+    let attempt = || restore_shards(&config, (old.as_ref(), &manifest), &both, die);
+    catch_unwind(AssertUnwindSafe(attempt)).unwrap_err();
+    if run(&cluster, &format!("restore {old} --shards 0 --yes")).is_ok() {
+        assert_eq!(counters(&cluster)[1], Some(1), "open bug E94: shard 1 serves with no keys");
+    }
+}
+
+#[test]
 fn a_shard_that_has_lost_all_three_copies_is_restored_from_a_backup_and_the_others_are_not() {
     let cluster = without_shard_0("--copies 2");
     let old = cluster.scratch().join("old").display().to_string();

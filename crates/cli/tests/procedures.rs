@@ -130,6 +130,21 @@ fn a_dead_machine_that_ran_a_coordinator_is_replaced_at_a_new_address() {
 }
 
 #[test]
+fn zones_are_given_to_a_running_cluster_whose_leader_they_leave_without_a_coordinator() {
+    let Some(etcd) = Etcd::start() else { return };
+    let fleet = configured(&format!("etcd = {:?}", etcd.urls), 4);
+    // With these zones nodes 0, 2 and 3 run the coordinators, so node 1 is made to lead at first.
+    [0, 2].into_iter().for_each(|id| fleet.set(id, "coordinator = false"));
+    let mut nodes = fleet.start(4);
+    count(&fleet);
+    fleet.edit("coordinator = false", "");
+    (0..).zip([0, 0, 1, 2]).for_each(|(id, zone)| fleet.set(id, &format!("zone = {zone}")));
+    (0..4).for_each(|id| restart(&fleet, &mut nodes, id));
+    assert_ne!(fleet.wait_until_healthy().0["leader"], 1);
+    assert_eq!(count(&fleet), 2);
+}
+
+#[test]
 fn the_dead_machine_of_the_only_coordinator_is_replaced_at_a_new_address() {
     let fleet = configured("", 3);
     fleet.set(0, "dir = 'first'");

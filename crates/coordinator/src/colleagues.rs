@@ -69,11 +69,14 @@ impl Colleagues {
         }
     }
 
+    pub fn introduced(&self) -> Vec<SocketAddr> {
+        self.introduced.keys().copied().collect()
+    }
+
     pub fn add_listener(&mut self, link: Link, cluster: Option<ClusterId>, links: &mut Links) {
         let is_due = self.listeners.insert(link) && !self.introduced.is_empty();
         if let Some(cluster) = cluster.filter(|_| is_due) {
-            let all = self.introduced.keys().copied().collect();
-            links.send(link, &CoordinatorToNode::Coordinators(cluster, all));
+            links.send(link, &CoordinatorToNode::Coordinators(cluster, self.introduced()));
         }
     }
 

@@ -3,7 +3,7 @@
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
-    Bundle, CoordinatorToCoordinator, CoordinatorToNode, Encoded, Link, NodeToCoordinator,
+    Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link, NodeToCoordinator,
     OperatorToCoordinator, Risk,
 };
 
@@ -178,6 +178,10 @@ impl Coordinator {
     }
 
     fn handle_operator(&mut self, now: Time, link: Link, message: OperatorToCoordinator) {
+        if matches!(message, OperatorToCoordinator::GetColleagues) {
+            let answer = CoordinatorToOperator::Colleagues(self.colleagues.introduced());
+            return self.links.send(link, &answer);
+        }
         if let Role::Leader(leader) = &mut self.role {
             return leader.handle_operator(now, link, message, &mut self.links);
         }

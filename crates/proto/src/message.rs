@@ -229,12 +229,16 @@ pub enum OperatorToCoordinator {
     /// From a restore. The view shows the outcome.
     Restore(RestoreId, RestoreStep),
     Accept(Risk),
+    /// To a coordinator that has refused, since the asker's config may not name the leader.
+    GetColleagues,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CoordinatorToOperator {
     Status(Box<ClusterStatus>),
     Refused(String),
+    /// The other coordinators that have introduced themselves lately.
+    Colleagues(Vec<SocketAddr>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -71,6 +71,11 @@ pub fn skip(why: &str) {
     // No gain was measured. It is off so that a machine without root or a tool can run the rest.
     // Set it where everything must run, as `.ci/run` does.
     assert!(std::env::var_os("TIDEMARK_RUN_EVERY_TEST").is_none(), "no test may be skipped: {why}");
+    skip_even_in_ci(why);
+}
+
+/// Says that a test cannot run here, for want of a tool that `.ci/run` installs only where it can.
+pub fn skip_even_in_ci(why: &str) {
     IS_SKIPPED.set(true);
     let test = std::thread::current().name().unwrap_or_default().to_owned();
     // The test runner would hide a `println!`.

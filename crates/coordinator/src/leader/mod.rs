@@ -353,7 +353,9 @@ impl Leader {
             OperatorToCoordinator::GetHealth(node) => {
                 return self.publisher.handle_get_health(&mut self.cx, now, link, node);
             }
-            OperatorToCoordinator::GetStatus | OperatorToCoordinator::Accept(Risk::NoEtcd) => {}
+            OperatorToCoordinator::GetStatus
+            | OperatorToCoordinator::GetColleagues
+            | OperatorToCoordinator::Accept(Risk::NoEtcd) => {}
             OperatorToCoordinator::Accept(Risk::OneWitness) => {
                 if self.publisher.marks.accept_one_witness(&self.cx, now) {
                     self.release_witnessed(now, links);

@@ -4,7 +4,7 @@ pub mod holdup;
 mod report;
 pub mod rewind;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -146,7 +146,8 @@ impl Admin {
         }
     }
 
-    /// Asks them all at once, so that one that hangs delays nothing.
+    /// Asks them all at once, so that one that hangs delays nothing. Each that refuses is asked once for
+    /// its colleagues, since the leader may be one that the config no longer names.
     fn ask(
         &self,
         question: &OperatorToCoordinator,
@@ -154,12 +155,13 @@ impl Admin {
     ) -> Result<ClusterStatus, AdminError> {
         let mut hub = Hub::new(None, &self.security, Trust::Peer)?;
         let (mut links, mut events, mut refusal) = (Links::default(), Vec::new(), None);
-        let mut asked = vec![None; self.coordinators.len()];
+        let mut asked: BTreeMap<_, _> = self.coordinators.iter().map(|&it| (it, None)).collect();
+        let mut refusers = BTreeSet::new();
         let (mut next_round, deadline) = (Instant::now(), Instant::now() + timeout);
         while Instant::now() < deadline {
             if Instant::now() >= next_round {
                 next_round = Instant::now() + ASK_AGAIN_AFTER;
-                for (link, &address) in asked.iter_mut().zip(&self.coordinators) {
+                for (&address, link) in &mut asked {
                     if !link.is_some_and(|link| links.is_open(link)) {
                         let fresh = links.connect(address);
                         links.send(*link.insert(fresh), question);
@@ -173,8 +175,18 @@ impl Admin {
                 let Event::Received(link, bytes) = event else { continue };
                 match Frames(&bytes).next_message() {
                     Some(CoordinatorToOperator::Status(status)) => return Ok(*status),
-                    Some(CoordinatorToOperator::Refused(why)) => refusal = Some(why),
-                    _ => {}
+                    Some(CoordinatorToOperator::Refused(why)) => {
+                        refusal = Some(why);
+                        let from = asked.iter().find(|(_, it)| **it == Some(link));
+                        if from.is_some_and(|(&address, _)| refusers.insert(address)) {
+                            links.send(link, &OperatorToCoordinator::GetColleagues);
+                            continue;
+                        }
+                    }
+                    Some(CoordinatorToOperator::Colleagues(all)) => {
+                        all.into_iter().for_each(|address| _ = asked.entry(address).or_default());
+                    }
+                    None => {}
                 }
                 links.close(link);
             }

@@ -37,6 +37,7 @@ impl Operator {
         let problem = match &message {
             CoordinatorToOperator::Refused(excuse) => Some(excuse),
             CoordinatorToOperator::Status(status) => status.shards[0].problem.as_ref(),
+            CoordinatorToOperator::Colleagues(_) => None,
         };
         if let Some((problem, lost)) = problem.zip(env.lost)
             && problem.contains(&format!("node {lost} has not answered"))
