@@ -191,6 +191,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 267 | [Upgrades, one node at a time](267-upgrades.md) |
 | 270 | [Checking the new promises from outside](270-checking-the-new-promises.md) |
 | 271 | [Changes to tests, checked by someone else](271-changes-to-tests.md) |
+| 273 | [Trying to break the record, zones, lost shards and users](273-breaking-the-new-mechanisms.md) |
 
 ## Bugs
 
@@ -457,6 +458,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D78 | [The witnesses are sent the whole record](bug-D78-witnesses-get-the-whole-record.md) |
 | D82 | [A disk that was left out of a snapshot is never refilled](bug-D82-disk-left-out-of-a-snapshot.md) |
 | D83 | [Lua is slow with many similar strings](bug-D83-similar-strings-in-lua.md) |
+| D96 | [The newest disks are refused after a start from a snapshot](bug-D96-newest-disks-after-a-snapshot.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
@@ -544,3 +546,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E74 | [Losing the leader's machine costs two waits](bug-E74-lost-leader-costs-two-waits.md) |
 | E75 | [The window times out part of a burst on a slow disk](bug-E75-window-times-out-a-burst.md) |
 | E76 | [A chain that its shard doubts is given up before its timeout](bug-E76-doubted-chain-is-given-up.md) |
+| E93 | [`status` loses the leader while zones are added](bug-E93-status-loses-the-leader.md) |
+| E94 | [A restore of other shards ends an unfinished one](bug-E94-restore-of-other-shards.md) |

@@ -569,6 +569,43 @@ fn a_cluster_that_has_restarted_waits_for_a_silent_etcd_until_the_risk_is_accept
     assert_eq!(count(&fleet), 3);
 }
 
+#[test]
+fn the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd() {
+    open_bug("D96", || {
+        let Some(etcd) = Etcd::start() else { return };
+        let fleet = configured(&format!("etcd = {:?}", etcd.urls), 3);
+        let [old, newest] = ["old", "newest"].map(|name| fleet.0.scratch().join(name));
+        let spawn_all = || [0, 1, 2].map(|id| fleet.spawn(id));
+        // A restart after the snapshot would show its disks to be old, so no slow worker is replaced.
+        fleet.edit("[tuning]", "[tuning]\non_crash = 'rollback'");
+        let mut nodes = fleet.start(3);
+        fleet.wait_until_healthy();
+        count(&fleet);
+        eventually("a copy during which no file vanishes", || {
+            let _ = fs::remove_dir_all(&old);
+            Command::new("cp").arg("-a").arg(fleet.0.dir()).arg(&old).status().unwrap().success()
+        });
+        count(&fleet);
+        stop_all(&mut nodes);
+        fs::rename(fleet.0.dir(), &newest).unwrap();
+        fs::rename(&old, fleet.0.dir()).unwrap();
+        let mut nodes = spawn_all();
+        fleet.wait_for_problem("No copy has it");
+        nodes.iter_mut().for_each(crash);
+
+        fs::rename(fleet.0.dir(), &old).unwrap();
+        fs::rename(&newest, fleet.0.dir()).unwrap();
+        let _nodes = spawn_all();
+        eventually("a healthy cluster", || {
+            let status = fleet.status();
+            let problems = status.0["problems"].to_string();
+            assert!(!problems.contains("has an old disk"), "open bug D96: {problems}");
+            status.is_healthy()
+        });
+        assert_eq!(count(&fleet), 3);
+    });
+}
+
 /// One release stands in for both.
 #[test]
 fn an_upgrade_is_backed_out_on_etcd_by_putting_its_members_back_with_the_nodes() {

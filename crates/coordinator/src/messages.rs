@@ -3,8 +3,8 @@
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
-    Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link, NodeToCoordinator,
-    OperatorToCoordinator, Risk,
+    Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link,
+    NodeToCoordinator, OperatorToCoordinator, Risk,
 };
 
 use crate::{Coordinator, Role};
