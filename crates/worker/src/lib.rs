@@ -315,7 +315,8 @@ impl Worker {
     }
 
     /// Runs a hosted gateway's requests in order, up to the first that is not simple or does not run.
-    /// `replies` must be empty. The last may be that one's.
+    /// `replies` must be empty. The last may be that one's. Calls with the same `now` are one turn, and
+    /// share its bound on work.
     pub fn run_in_order(
         &mut self,
         now: Now,
@@ -323,7 +324,7 @@ impl Worker {
         requests: &[u8],
         replies: &mut Vec<u8>,
     ) {
-        self.requests.begin_turn(&mut self.cx, now.time);
+        self.requests.begin_round(&mut self.cx, now.time);
         let link = self.requests.link_in_order(&mut self.cx, client);
         self.requests.run_in_order(&mut self.cx, now, link, requests);
         self.end_turn(now, &mut Batch::new());

@@ -4,7 +4,7 @@
 //! commands can each be a request, and be prefetched together, and still none overtakes another.
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ClientId, Now};
+use tidemark_dpr::{ClientId, Now, Time};
 use tidemark_proto::{Frames, Link, Outcome, Request, Trust};
 
 use super::{Batch, Requests};
@@ -15,6 +15,13 @@ use crate::context::{Context, Visitor};
 const TOKEN_WEIGHT: u64 = 2;
 
 impl Requests {
+    /// A gateway hands over many rounds in one turn.
+    pub fn begin_round(&mut self, cx: &mut Context, now: Time) {
+        if self.in_order_at.replace(now) != Some(now) {
+            self.begin_turn(cx, now);
+        }
+    }
+
     /// The link that their replies are written to.
     pub fn link_in_order(&mut self, cx: &mut Context, client: ClientId) -> Link {
         let is_its_own = |&link: &Link| {

@@ -51,6 +51,8 @@ pub(super) struct Requests {
     expire_from: usize,
     /// The link of a gateway on this thread.
     in_order: Option<Link>,
+    /// When that gateway's latest turn began.
+    in_order_at: Option<Time>,
 }
 
 impl Requests {

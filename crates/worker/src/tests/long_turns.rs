@@ -40,6 +40,23 @@ fn many_short_commands_add_up_to_a_long_turn() {
 }
 
 #[test]
+fn a_hosted_gateways_rounds_share_one_turns_bound_on_work() {
+    let (mut rig, mut serials) = (with_a_set(), 2..);
+    let mut does_round_run = |time| {
+        let requests =
+            serials.by_ref().take(16).map(|it| rig.request(it, "srandmember guild -200"));
+        let (requests, mut replies) = (requests.collect::<Vec<_>>().concat(), Vec::new());
+        let now = Now { time, ..Now::default() };
+        rig.worker.run_in_order(now, ClientId(2), &requests, &mut replies);
+        let mut frames = Frames(&replies);
+        (0..16).all(|_| frames.next_reply().is_some_and(|it| matches!(it.outcome, Outcome::Ran(_))))
+    };
+    assert!(does_round_run(Time(0)));
+    assert!(!(0..1000).all(|_| does_round_run(Time(0))));
+    assert!(does_round_run(Time(1)));
+}
+
+#[test]
 fn sealing_a_large_version_and_undoing_it_are_announced() {
     let mut rig = with_a_set();
     rig.ask(2, &format!("set parcel {}", "x".repeat(20 << 20)));
