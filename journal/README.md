@@ -192,6 +192,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 270 | [Checking the new promises from outside](270-checking-the-new-promises.md) |
 | 271 | [Changes to tests, checked by someone else](271-changes-to-tests.md) |
 | 273 | [Trying to break the record, zones, lost shards and users](273-breaking-the-new-mechanisms.md) |
+| 274 | [Trying to break the cluster ports, mirrors and wide hashes](274-breaking-cluster-ports-and-mirrors.md) |
 
 ## Bugs
 
@@ -548,3 +549,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E76 | [A chain that its shard doubts is given up before its timeout](bug-E76-doubted-chain-is-given-up.md) |
 | E93 | [`status` loses the leader while zones are added](bug-E93-status-loses-the-leader.md) |
 | E94 | [A restore of other shards ends an unfinished one](bug-E94-restore-of-other-shards.md) |
+| E96 | [Pipelines on a worker's port stalled it for seconds](bug-E96-direct-rounds-renew-the-budget.md) |
+| E97 | [A burst of messages got a worker killed](bug-E97-burst-of-messages-kills-a-worker.md) |

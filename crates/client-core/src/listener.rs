@@ -75,6 +75,7 @@ pub struct Listener {
     held: VecDeque<(Time, Published)>,
     held_bytes: usize,
     heard: VecDeque<Heard>,
+    heard_bytes: usize,
     /// Set while it has links: when it began to make them, and when it last had a subscription.
     active: Option<(Time, Time)>,
     ping_at: Time,
@@ -116,7 +117,17 @@ impl Listener {
 
     #[inline]
     pub fn poll_heard(&mut self) -> Option<Heard> {
-        self.heard.pop_front()
+        let heard = self.heard.pop_front()?;
+        if let Heard::Message(delivery) = &heard {
+            self.heard_bytes -= delivery.bytes();
+        }
+        Some(heard)
+    }
+
+    /// The size of the messages that [`poll_heard`](Self::poll_heard) has yet to give.
+    #[inline]
+    pub fn heard_bytes(&self) -> usize {
+        self.heard_bytes
     }
 
     fn next_change(&mut self) -> SubscriptionId {
@@ -154,7 +165,8 @@ impl Listener {
         } else if now - *used_at > LINGER {
             self.by_link.keys().for_each(|&link| links.close(link));
             let (changed, heard) = (self.changed, std::mem::take(&mut self.heard));
-            return *self = Listener { changed, confirmed: changed, heard, ..Listener::default() };
+            let kept = Listener { heard, heard_bytes: self.heard_bytes, ..Listener::default() };
+            return *self = Listener { changed, confirmed: changed, ..kept };
         }
         if self.point.replace(feed.point).is_some_and(|point| view.eras.lack(point)) {
             self.heard.push_back(Heard::Gap);
@@ -378,6 +390,7 @@ impl Listener {
         let known = self.heard_through.get_mut(shard.index());
         if let Some(known) = known.filter(|known| **known <= Some(through)) {
             *known = Some(through);
+            self.heard_bytes += deliveries.iter().map(Delivery::bytes).sum::<usize>();
             self.heard.extend(deliveries.into_iter().map(Heard::Message));
         }
     }

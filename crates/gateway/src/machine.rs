@@ -91,6 +91,8 @@ pub struct Gateway {
     starting: Share,
     /// Until when it asks all threads to hold `PUBLISH` back.
     starting_until: Option<Time>,
+    /// The last turn may have left some that its client has heard.
+    has_messages_left: bool,
     sources: Sources,
     pub(super) home: Option<Home>,
     pub(super) loopback: Option<Loopback>,
@@ -118,6 +120,7 @@ impl Gateway {
             topics: Topics::default(),
             starting: Share::default(),
             starting_until: None,
+            has_messages_left: false,
             sources: Sources::default(),
             home: None,
             loopback: None,
@@ -232,7 +235,7 @@ impl Gateway {
 
     /// When to call [`advance`](Self::advance) again, if nothing happens sooner.
     pub fn next_deadline(&self) -> Option<Time> {
-        if !self.ready.is_empty() || self.topics.has_ended() {
+        if !self.ready.is_empty() || self.topics.has_ended() || self.has_messages_left {
             return Some(Time(0));
         }
         self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.starting_until).min()

@@ -1,9 +1,11 @@
 //! Gives a thread's subscribers what its client has heard.
+//!
+//! A burst for many subscribers is spread over turns, since the thread may be a worker's.
 
 use std::time::Duration;
 
 use tidemark_client_core::{Core, Heard};
-use tidemark_dpr::Time;
+use tidemark_dpr::{Time, long_turn};
 use tidemark_proto::Delivery;
 
 use super::{ConnectionId, Gateway};
@@ -11,6 +13,12 @@ use crate::Tag;
 
 /// The longest that a thread's first subscription holds back the gateway's `PUBLISH` commands.
 const MAX_PUBLISH_DELAY: Duration = Duration::from_millis(50);
+/// No further message is begun after this much work. The unit is about a nanosecond, or a byte copied.
+const MAX_WORK_AT_ONCE: usize = 10_000_000;
+/// What a message takes for each subscriber, besides its bytes.
+const DELIVERY_WORK: usize = 64;
+/// Messages cannot wait for room. A thread that is this far behind gives them up, with its subscribers.
+const MAX_UNDELIVERED_BYTES: usize = 256 << 20;
 
 impl Gateway {
     #[inline]
@@ -20,13 +28,19 @@ impl Gateway {
                 self.wake(id);
             }
         }
-        while let Some(heard) = core.listener().poll_heard() {
+        let mut work = 0;
+        while work < MAX_WORK_AT_ONCE
+            && let Some(heard) = core.listener().poll_heard()
+        {
             match heard {
-                Heard::Message(delivery) => self.deliver(&delivery),
-                Heard::Gap => {
-                    self.topics.all_subscribers().into_iter().for_each(|id| self.end_subscriber(id))
-                }
+                Heard::Message(delivery) => work += self.deliver(&delivery),
+                Heard::Gap => self.end_all_subscribers(),
             }
+        }
+        self.has_messages_left = work >= MAX_WORK_AT_ONCE;
+        if core.listener().heard_bytes() > MAX_UNDELIVERED_BYTES {
+            while core.listener().poll_heard().is_some() {}
+            self.end_all_subscribers();
         }
     }
 
@@ -41,9 +55,14 @@ impl Gateway {
         self.starting.set(&self.shared.starting_listeners, self.starting_until.iter().count());
     }
 
-    fn deliver(&mut self, delivery: &Delivery) {
+    /// Returns the work that it took.
+    fn deliver(&mut self, delivery: &Delivery) -> usize {
+        let (each, mut work) = (DELIVERY_WORK + delivery.channel.len() + delivery.payload.len(), 0);
         for (topic, newest) in &delivery.topics {
-            for id in self.topics.subscribers(topic, *newest) {
+            let subscribers = self.topics.subscribers(topic, *newest);
+            long_turn::expect(each * subscribers.len());
+            work += each * subscribers.len();
+            for id in subscribers {
                 let holdings = self.holdings;
                 if delivery.marks_loss {
                     self.end_subscriber(id);
@@ -56,6 +75,12 @@ impl Gateway {
                 self.recount(id);
             }
         }
+        work
+    }
+
+    #[cold]
+    fn end_all_subscribers(&mut self) {
+        self.topics.all_subscribers().into_iter().for_each(|id| self.end_subscriber(id));
     }
 
     #[cold]

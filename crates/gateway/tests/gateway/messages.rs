@@ -1,6 +1,6 @@
-//! A subscriber on a gateway that cannot hear the cluster.
+//! A subscriber on a gateway that cannot hear the cluster, or hears too much at once.
 
-use tidemark_gateway::Port;
+use tidemark_gateway::{ConnectionId, Port};
 
 use crate::rig::Rig;
 
@@ -36,4 +36,38 @@ fn a_subscription_that_a_worker_has_not_heard_of_is_never_confirmed() {
     rig.send(id, "SUBSCRIBE news; PING");
     pass_ten_seconds(rig, false, true);
     assert!(rig.hear(id).is_empty() && rig.gateway.is_finished(id));
+}
+
+fn subscriber(rig: &mut Rig, channel: &str) -> ConnectionId {
+    let id = rig.connect_stock(Port::Fast);
+    rig.send(id, &format!("SUBSCRIBE {channel}"));
+    rig.settle();
+    rig.answer_listener();
+    assert!(rig.hear(id).contains("subscribe"));
+    id
+}
+
+#[test]
+fn a_burst_for_many_subscribers_takes_many_turns_and_arrives_whole() {
+    let rig = &mut Rig::new();
+    let subscribers: Vec<_> = (0..50).map(|_| subscriber(rig, "news")).collect();
+    let payloads: Vec<_> = (0..1000).map(|number| format!("{number:01000}")).collect();
+    (0..).zip(&payloads).for_each(|(after, it)| rig.hand_message(after, "news", it.clone()));
+    let all: Vec<_> =
+        payloads.iter().map(|it| format!("*3 $7 message $4 news $1000 {it}")).collect();
+    let all = all.join(" ");
+    rig.turn();
+    assert!((1..all.len() / 2).contains(&rig.gateway.unsent(subscribers[0]).len()));
+    assert!(subscribers.into_iter().all(|id| rig.hear(id) == all));
+}
+
+#[test]
+fn a_thread_that_is_too_far_behind_with_its_messages_disconnects_its_subscribers() {
+    let rig = &mut Rig::new();
+    let (busy, quiet) = (subscriber(rig, "news"), subscriber(rig, "rare"));
+    (0..300).for_each(|after| rig.hand_message(after, "news", "x".repeat(1 << 20)));
+    rig.hand_message(300, "rare", "last".into());
+    for id in [busy, quiet] {
+        assert!(!rig.hear(id).contains("last") && rig.gateway.is_finished(id));
+    }
 }

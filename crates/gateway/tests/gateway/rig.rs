@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
-use tidemark_command::{Command, Reply, chain};
+use tidemark_command::{Command, Reply, SubscriptionId, Topic, TopicKind, chain};
 use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Part, Recovery, Seq, ShardId, Time,
     WallTime,
 };
 use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
 use tidemark_proto::{
-    BlockingHead, ClientToWorker, Event, Feed, Frame, Frames, Layout, Link, Member, Message, Node,
-    Outcome, Parts, Phase, Placement, Published, Release, Revision, Settings, TokenKey,
-    TrustedToWorker, View, WorkerToClient,
+    BlockingHead, ClientToWorker, Delivery, Event, Feed, Frame, Frames, Layout, Link, Member,
+    Message, Node, Outcome, Parts, Phase, Placement, Published, Release, Revision, Settings,
+    TokenKey, TrustedToWorker, View, WorkerToClient,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -27,6 +27,8 @@ pub struct Rig {
     core: Core<Tag>,
     now: Now,
     connections: usize,
+    /// The link on which it last asked about messages.
+    listening: Option<Link>,
     /// The cluster's. The gateway has it as of the last `publish` or `confirm`.
     view: View,
     feed: Option<Link>,
@@ -70,6 +72,7 @@ impl Rig {
             core: Core::new(ClientId(7), vec![address()]),
             now: Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) },
             connections: 0,
+            listening: None,
             view: first_view(),
             feed: None,
             asked: 0,
@@ -385,7 +388,22 @@ impl Rig {
         }
     }
 
+    /// A shard commits one message after `after` others. The gateway has no turn.
+    pub fn hand_message(&mut self, after: u64, channel: &str, payload: String) {
+        let topic = Topic { kind: TopicKind::Channel, name: channel.into() };
+        let deliveries = vec![Delivery {
+            channel: channel.to_owned().into(),
+            payload: payload.into(),
+            marks_loss: false,
+            topics: vec![(topic, SubscriptionId(u64::MAX))],
+        }];
+        let stretch = Published { shard: ShardId(0), after, through: after + 1, deliveries };
+        let frame = WorkerToClient::Published(vec![stretch]).to_frame();
+        self.core.handle_event(self.now, Event::Received(self.listening.unwrap(), frame));
+    }
+
     fn owe(&mut self, link: Link, answer: WorkerToClient) {
+        self.listening = Some(link);
         self.listener.take_if(|(earlier, _)| *earlier != link);
         self.listener.get_or_insert((link, Vec::new())).1.push(answer);
     }
