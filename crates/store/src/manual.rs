@@ -97,20 +97,20 @@ const EPILOGUE: &str = "
 
 [`scripts/redis-suite.py`](../scripts/redis-suite.py) runs Redis 7.0.15's tests of its data types, keys,
 expiry, transactions, scripts and messages against database 9 on the fast port. It leaves out those that
-the suite marks as needing `DEBUG` or replication, and ignores encodings. Of the 1,469 that Redis passed in the last run,
-1,374 passed here (93.5%), with a development build on a busy machine. These are the other 95.
+the suite marks as needing `DEBUG` or replication, and ignores encodings. Of the 1,473 that Redis passed in the last run,
+1,389 passed here (94.3%), with a development build on a busy machine. On a far busier one more time out, and 92.9% passed. These are the other 84.
 
 | Why | Tests | Which |
 | --- | --- | --- |
 | Nothing spans two databases | 16 | *MOVE* (5), *COPY* (4), *SWAPDB* (3), *SELECT inside Lua* (2), *Flushall while watching*, *WATCH is able to remember the DB* |
 | The only keyspace notification is `expired`, and the pattern `*` [does not get it](clients.md#messages) | 15 | Every *Keyspace notifications* test |
-| A command is missing | 15 | `DUMP` and `RESTORE` (5), `COMMAND GETKEYS` (3), `CLIENT UNBLOCK` (2), `ACL` (2), `CLIENT REPLY OFF`, `SAVE`, `SHUTDOWN` |
-| Settings cannot be changed by a command | 14 | Those that set `maxmemory` (8) or use `CONFIG RESETSTAT` (4), *not enough good replicas*, *MULTI with config error* |
+| A command is missing | 13 | `DUMP` and `RESTORE` (5), `INFO errorstats` (3), `CLIENT UNBLOCK` (2), `CLIENT REPLY OFF`, `SAVE`, `SHUTDOWN` |
+| Settings cannot be changed by a command | 10 | Those that set `maxmemory` (8), *not enough good replicas*, *MULTI with config error* |
 | A script that runs too long is undone, so nobody gets `BUSY` or kills one | 10 | *Timedout…* (6), *…and script timeout* (4) |
 | They look at how Redis is built | 7 | *XADD* and *XTRIM with LIMIT*, *SETBIT/BITFIELD only increase dirty*, *SCRIPTING FLUSH ASYNC*, *trim on SET*, *PFADD / PFCOUNT cache invalidation*, *GEORADIUSBYMEMBER crossing pole search* |
 | We answer as Valkey does | 5 | *ZSCORE* and *ZMSCORE* (4), *BITCOUNT syntax error* |
-| They expect one thread's order between two connections. Which of them fail varies | 5 | *Blocking XREADGROUP* (2), *…UNSUBSCRIBE without arguments* (2), *PUSH resulting from BRPOPLPUSH affect WATCH* (here the move comes after the push's reply) |
-| That build took over 20 s, or too much of a script's processor time | 5 | *EVAL does not leak in the Lua stack* (2), *cmsgpack pack/unpack smoke test* (2), *SCAN regression test* |
+| They expect one thread's order between two connections. Which of them fail varies | 2 | *Blocking XREADGROUP* (2). In other runs also some of `UNSUBSCRIBE`, `BRPOPLPUSH` and `BLMOVE` (here the move comes after the push's reply) |
+| That build took over 60 s | 3 | *EVAL does not leak in the Lua stack* (2), *Fuzzing dense/sparse encoding* |
 | One of the above left a client blocked or in another database | 2 | *BLPOP: with 0.001 timeout*, *WATCH will consider touched expired keys* |
 | A refused `WATCH` aborts its transaction | 1 | *WATCH inside MULTI is not allowed* |
 ";
