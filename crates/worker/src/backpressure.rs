@@ -269,6 +269,7 @@ mod tests {
     fn no_write_of_one_burst_is_deferred_until_it_times_out() {
         let (write_bytes, disk_bytes_per_ms, writes) = (1_000_000, 12_000, 60);
         let (mut pressure, mut ran_at) = (Backpressure::default(), Vec::new());
+        let commands = vec![0; write_bytes as usize];
         for ms in 0..3000 {
             let now = Time(0) + Duration::from_millis(ms);
             let written = ran_at.len().min((ms * disk_bytes_per_ms / write_bytes) as usize);
@@ -279,10 +280,22 @@ mod tests {
                 waiting_since: counted.min(),
             };
             pressure.review(now, logs, MAX_LOSS, 1);
-            let bytes = write_bytes as usize;
-            while ran_at.len() < writes
-                && (pressure.admit(bytes, true) || (ms > 2100 && pressure.reprieve(bytes)))
-            {
+            let request = Request {
+                worldline: Default::default(),
+                shard: tidemark_dpr::ShardId(0),
+                slot: 0,
+                serial: 1,
+                after: None,
+                stamp: Default::default(),
+                attempt: tidemark_dpr::Attempt::First,
+                asks_last_change: false,
+                versions_waited: 1,
+                is_near_deadline: ms > 2100,
+                reply_limit: tidemark_proto::ReplyLimit::at_least(0),
+                token: None,
+                commands: &commands,
+            };
+            while ran_at.len() < writes && !pressure.defers(&request, 1) {
                 ran_at.push(now);
             }
         }
