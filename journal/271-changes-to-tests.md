@@ -12,3 +12,7 @@ A fault test may be replaced only by one as strict. Each verdict here is from re
 | d8a614a0 | Three stories of a slow machine allow no rollback, or one | As strict. The upper bound is the same, each asserts that the machine owns nothing, and the path with a rollback has a new story |
 | 85a223be | D78's test becomes an ordinary one, and its rig asks the witnesses as it swaps | As strict. The limits are the same |
 | fbe2d606 | E54's two tests become ordinary ones, and four stories of a stop forbid doing without the store | As strict. The four were also run with that allowed, as before, and passed. So the change hides no failure |
+| 592f4858 | The outside check's pipeline follows each redirected command to its end | **Looser.** The rule for P85 is the same, and a run with 20 drains was added. But the client that showed the reordering is gone, and the promise was narrowed to fit. The system was not changed. A client that resends in rounds can still reorder one slot's commands, and no test shows it. The contract and P85 now say so |
+| d02c3681 | A request with a 600 ms timeout now says that its deadline is near | A change of behaviour, and the test is as exact as before. It had guarded against a flood of short timeouts passing the window. A new test bounds that flood in bytes. E75's burst is unchanged |
+| After d02c3681 | E75's burst goes through `defers` | Stricter, with the same burst, disk and three seconds. It was run. The writer of this row made the change |
+| 5e4c6eca, again | The exemption for a connection to a cluster port | Left as it is. A worker may be replaced in any fault that holds it up, and the history does not record that, so no narrower rule was shown to be sound. A doctored record now uses the exemption |

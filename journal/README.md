@@ -196,6 +196,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 271 | [Changes to tests, checked by someone else](271-changes-to-tests.md) |
 | 273 | [Trying to break the record, zones, lost shards and users](273-breaking-the-new-mechanisms.md) |
 | 274 | [Trying to break the cluster ports, mirrors and wide hashes](274-breaking-cluster-ports-and-mirrors.md) |
+| 275 | [A review of the new tests and of the direct path](275-reviewing-tests-and-the-direct-path.md) |
 
 ## Bugs
 
