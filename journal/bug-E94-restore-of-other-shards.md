@@ -1,12 +1,15 @@
 # E94. A restore of other shards ends an unfinished one
 
-**Open.**
+**Fixed.** `restore --shards 0,1` was interrupted, so the cluster stayed closed. `restore --shards 0` then succeeded and opened it, and shard 1 served with no keys and no error.
 
-**How it shows.** `restore --shards 0,1` is interrupted, so the cluster stays closed. `restore --shards 0` then succeeds and opens it, and shard 1 serves with no keys and no error.
-The backup still has them. `status` and the manual ask for the same shards, but nothing checks that.
+**Cause.** The record said that a restore of some shards was unfinished, and not of which.
 
-**Cause.** The record says that a restore of some shards is unfinished, and not of which.
+| Option | Verdict |
+| --- | --- |
+| A hash of the list in the restore's id | An operator who had forgotten the list could never open the cluster |
+| The list in `status` | Each shard's problem would repeat it, which is quadratic |
+| **The list in the record, and in the refusal** | Chosen. The leader lets a restore take over only if it has every shard of the unfinished one |
 
-**Why it is still open.** A hash of the list would fit in the restore's id. But an operator who had forgotten the list could then never open the cluster, so the list itself must be stored and shown by `status`. That was not built.
+The command checks first, to name the shards. The leader's own check is for two commands that race. An earlier release's entry has no list, and is read as a whole restore.
 
-**Test.** `a_restore_of_other_shards_does_not_open_the_cluster_on_an_unfinished_one` in `crates/cli/tests/lost_shards.rs` is expected to fail.
+**Test.** `a_restore_of_other_shards_does_not_open_the_cluster_on_an_unfinished_one` in `crates/cli/tests/lost_shards.rs`, which also crashes the cluster in between.

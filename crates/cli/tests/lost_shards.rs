@@ -95,9 +95,8 @@ fn the_other_shards_are_backed_up_and_the_lost_one_starts_empty_once_the_operato
 }
 
 #[test]
-#[should_panic(expected = "open bug E94:")]
 fn a_restore_of_other_shards_does_not_open_the_cluster_on_an_unfinished_one() {
-    let cluster = Cluster::up(FLAGS);
+    let mut cluster = Cluster::up(FLAGS);
     count_by_chain(&cluster);
     let old = cluster.scratch().join("old").display().to_string();
     run(&cluster, &format!("backup {old}")).unwrap();
@@ -107,9 +106,22 @@ fn a_restore_of_other_shards_does_not_open_the_cluster_on_an_unfinished_one() {
     let (both, die) = ([ShardId(0), ShardId(1)], |_, _| resume_unwind(Box::new(())));
     let attempt = || restore_shards(&config, (old.as_ref(), &manifest), &both, die);
     catch_unwind(AssertUnwindSafe(attempt)).unwrap_err();
-    if run(&cluster, &format!("restore {old} --shards 0 --yes")).is_ok() {
-        assert_eq!(counters(&cluster)[1], Some(1), "open bug E94: shard 1 serves with no keys");
-    }
+    let assert_refused = |cluster: &Cluster, flag: &str| {
+        eventually("a cluster that is closed, and otherwise sound", || {
+            let shards = cluster.status().0["shards"].to_string();
+            shards.matches("closed to clients").count() == SHARDS
+        });
+        let refusal = run(cluster, &format!("restore {old} {flag}")).unwrap_err();
+        assert!(refusal.contains("run it again, with --shards 0-1"), "{refusal}");
+    };
+    assert_refused(&cluster, "--shards 0 --yes");
+    assert_refused(&cluster, "");
+    cluster.crash();
+    cluster.start_unready(FLAGS);
+    assert_refused(&cluster, "--shards 1,2 --yes");
+    assert_refused(&cluster, "--shards 0 --yes");
+    run(&cluster, &format!("restore {old} --shards 3,1,0 --yes")).unwrap();
+    assert_eq!(counters(&cluster), [Some(1); SHARDS]);
 }
 
 #[test]

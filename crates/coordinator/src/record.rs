@@ -12,8 +12,8 @@ use tidemark_dpr::{
     ClusterId, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
 };
 use tidemark_proto::{
-    Change, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement, Revision,
-    Settings, Term, TokenKey, Uptime, View,
+    Change, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement, Restore,
+    Revision, Settings, Term, TokenKey, Uptime, View,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -250,7 +250,7 @@ impl Record {
             }
         }
         let has_restore = contents.entries.contains_key(RESTORE);
-        let restore = if has_restore { read(contents, RESTORE)? } else { None };
+        let restore = if has_restore { read_restore(contents)? } else { None };
         let has_restored = contents.entries.contains_key(RESTORED);
         let restored = if has_restored { read(contents, RESTORED)? } else { None };
         let has_eras = contents.entries.contains_key(ERAS);
@@ -551,7 +551,31 @@ fn read_recovery(contents: &Contents, name: &str) -> Result<Recovery, String> {
     read(contents, name).or_else(|_| read(contents, name).map(|(cut, at)| Recovery::new(cut, at)))
 }
 
+/// An earlier release's entry ends before the shards.
+fn read_restore(contents: &Contents) -> Result<Option<Restore>, String> {
+    let whole = |(id, is_filling)| Restore { id, is_filling, shards: Vec::new() };
+    read(contents, RESTORE).or_else(|_| read(contents, RESTORE).map(|it: Option<_>| it.map(whole)))
+}
+
 fn read<T: DeserializeOwned>(contents: &Contents, name: &str) -> Result<T, String> {
     let bytes = contents.entries.get(name).ok_or_else(|| format!("`{name}` is missing"))?;
     postcard::from_bytes(bytes).map_err(|error| format!("`{name}` is unreadable: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_proto::RestoreId;
+
+    use super::*;
+
+    #[test]
+    fn an_unfinished_restore_is_read_with_its_shards_or_as_an_earlier_release_wrote_it() {
+        let read =
+            |entry| read_restore(&Contents { entries: [entry].into(), ..Contents::default() });
+        let (id, is_filling) = (RestoreId(7), true);
+        let of = |shards| Some(Restore { id, is_filling, shards });
+        assert_eq!(read(entry(RESTORE, &None::<Restore>)), Ok(None));
+        assert_eq!(read(entry(RESTORE, &Some((id, is_filling)))), Ok(of(Vec::new())));
+        assert_eq!(read(entry(RESTORE, &of(vec![ShardId(3)]))), Ok(of(vec![ShardId(3)])));
+    }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Epoch, ShardId, Version, WorldLine};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStep {
     /// Serve this restore and nobody else, not even an earlier restore.
     Close,
@@ -12,6 +12,8 @@ pub enum RestoreStep {
     Fill,
     /// Serve everyone again.
     Open,
+    /// As `Close`, for a restore of only these shards, which are in order.
+    CloseFor(Vec<ShardId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

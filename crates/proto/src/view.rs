@@ -234,11 +234,20 @@ impl RestoreId {
 }
 
 /// A restore that has not finished. The cluster serves nobody else, even if it never does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
     pub id: RestoreId,
     /// Whether the cluster's keys are a restore's. Until then they could be a client's.
     pub is_filling: bool,
+    /// The shards that a restore of only some may have emptied, in order. The next must have them all.
+    pub shards: Vec<ShardId>,
+}
+
+impl Restore {
+    /// Whether a restore of `chosen`, which is in order, would leave a shard of this one unfinished.
+    pub fn reaches_beyond(&self, chosen: &[ShardId]) -> bool {
+        self.shards.iter().any(|shard| chosen.binary_search(shard).is_err())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -410,7 +419,7 @@ impl View {
                 frontier.worldline = frontier.worldline.max(ended.next());
             }
             Change::Forget(ended) => drop(frontier.recoveries.remove(ended)),
-            Change::Restore(restore) => self.restore = Some(*restore),
+            Change::Restore(restore) => self.restore = Some(restore.clone()),
             Change::Restored(id) => (self.restore, self.restored) = (None, Some(*id)),
             Change::Era(end, next) => self.eras.begin_after(*end, *next),
             Change::Uptime(uptime) => self.uptime = *uptime,

@@ -489,7 +489,8 @@ fn a_job_is_taken_only_on_a_link_that_names_this_cluster_and_this_process() {
 fn a_restore_is_served_only_while_the_view_names_it_and_then_nobody_else_is() {
     let is_served = |named: Option<u64>, asker: Option<u64>| {
         let mut rig = Rig::serving(usize::MAX);
-        rig.view.restore = named.map(|id| Restore { id: RestoreId(id), is_filling: true });
+        rig.view.restore =
+            named.map(|id| Restore { id: RestoreId(id), is_filling: true, shards: vec![] });
         rig.announce();
         asker
             .into_iter()

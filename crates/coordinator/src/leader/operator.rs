@@ -18,6 +18,8 @@ pub enum OrderError {
     RestoreReplaced,
     #[error("another kind of restore is unfinished; `tidemark status` says which to run again")]
     OtherKindOfRestore,
+    #[error("a restore of other shards is unfinished, and this one must include them")]
+    OtherShards,
 }
 
 pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(), OrderError> {
@@ -38,25 +40,30 @@ pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(
 
 /// Any step may be repeated. The newest restore to close the cluster has it.
 pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(), OrderError> {
-    let current = cx.view.restore;
-    let is_filling = match step {
+    let current = cx.view.restore.as_ref();
+    let next = match (step, current) {
         // Either would open the cluster on what the other has half written.
-        RestoreStep::Close
-            if current.is_some_and(|it| it.id.is_of_some_shards() != id.is_of_some_shards()) =>
+        (RestoreStep::Close | RestoreStep::CloseFor(_), Some(it))
+            if it.id.is_of_some_shards() != id.is_of_some_shards() =>
         {
             return Err(OrderError::OtherKindOfRestore);
         }
-        RestoreStep::Close => current.is_some_and(|it| it.is_filling),
-        RestoreStep::Open if cx.view.restored == Some(id) => return Ok(()),
-        _ if current.is_none_or(|it| it.id != id) => return Err(OrderError::RestoreReplaced),
-        RestoreStep::Fill => true,
-        RestoreStep::Open => {
+        (RestoreStep::CloseFor(shards), Some(it)) if it.reaches_beyond(&shards) => {
+            return Err(OrderError::OtherShards);
+        }
+        (RestoreStep::CloseFor(shards), _) => Restore { id, is_filling: false, shards },
+        (RestoreStep::Close, Some(it)) => Restore { id, ..it.clone() },
+        (RestoreStep::Close, None) => Restore { id, is_filling: false, shards: Vec::new() },
+        (RestoreStep::Open, _) if cx.view.restored == Some(id) => return Ok(()),
+        (RestoreStep::Fill, Some(it)) if it.id == id => Restore { is_filling: true, ..it.clone() },
+        (RestoreStep::Open, Some(it)) if it.id == id => {
             cx.decide(Change::Restored(id));
             return Ok(());
         }
+        (RestoreStep::Fill | RestoreStep::Open, _) => return Err(OrderError::RestoreReplaced),
     };
-    if current != Some(Restore { id, is_filling }) {
-        cx.decide(Change::Restore(Restore { id, is_filling }));
+    if current != Some(&next) {
+        cx.decide(Change::Restore(next));
     }
     Ok(())
 }

@@ -47,8 +47,11 @@ pub enum BackupError {
     OutOfService(String),
     #[error("shards {0} are lost. To restore only those, and keep the others, add --shards {0}")]
     Lost(String),
-    #[error("a restore of some shards is unfinished; run that again, with the same --shards")]
-    RestoringShards,
+    #[error(
+        "a restore of shards {0} is unfinished, so the cluster stays closed; run it again, with \
+         --shards {0}"
+    )]
+    RestoringShards(String),
     #[error("there is no shard {0}, since the cluster has {1}")]
     NoSuchShard(ShardId, usize),
     #[error("that backup was taken without shard {0}; use an earlier one")]

@@ -27,8 +27,8 @@ pub fn restore(
     }
     // A cluster that is in use is refused without being closed for a moment.
     let mut visitor = Target::connect(cluster, None)?;
-    if visitor.restore().is_some_and(|it| it.id.is_of_some_shards()) {
-        return Err(BackupError::RestoringShards);
+    if let Some(unfinished) = visitor.restore().filter(|it| it.id.is_of_some_shards()) {
+        return Err(BackupError::RestoringShards(crate::admin::runs(&unfinished.shards)));
     }
     let not_serving = |stop: Stop| BackupError::NotServing(stop.to_string());
     if visitor.restore().is_none() && !visitor.is_empty().map_err(not_serving)? {

@@ -2,7 +2,8 @@
 //!
 //! Either breaks promises, so the caller must have told the operator. The other shards keep all that
 //! they have. A backup's keys are written while the cluster is closed, so no client sees part of them
-//! or has a write overwritten. If that dies, the cluster stays closed until it is run again.
+//! or has a write overwritten. If that dies, the cluster stays closed until it is run again,
+//! for at least the same shards.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -66,7 +67,11 @@ pub fn restore_shards(
     }
 
     let mut target = Target::connect(cluster, Some(RestoreId::of_some_shards(rand::random())))?;
-    target.step(RestoreStep::Close).map_err(BackupError::partial)?;
+    let in_order = Vec::from_iter(chosen.iter().copied());
+    if let Some(unfinished) = target.restore().filter(|it| it.reaches_beyond(&in_order)) {
+        return Err(BackupError::RestoringShards(runs(&unfinished.shards)));
+    }
+    target.step(RestoreStep::CloseFor(in_order)).map_err(BackupError::partial)?;
     give_up(cluster, shards).map_err(BackupError::partial)?;
     target.empty(shards).map_err(BackupError::partial)?;
     let has_functions = target.share_functions(shards).map_err(BackupError::partial)?;

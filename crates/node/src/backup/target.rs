@@ -71,7 +71,7 @@ impl Target {
     }
 
     pub fn restore(&mut self) -> Option<Restore> {
-        self.reactor.core().view().expect("it connected with one").restore
+        self.reactor.core().view().expect("it connected with one").restore.clone()
     }
 
     /// Closes the cluster, and leaves it empty. If a client has just written to it, opens it again
@@ -93,8 +93,12 @@ impl Target {
     pub fn step(&mut self, step: RestoreStep) -> Result<(), Stop> {
         let id = self.id.expect("only a restore takes steps");
         let is_taken = |view: &View| match step {
-            RestoreStep::Close => view.restore.is_some_and(|it| it.id == id),
-            RestoreStep::Fill => view.restore == Some(Restore { id, is_filling: true }),
+            RestoreStep::Close | RestoreStep::CloseFor(_) => {
+                view.restore.as_ref().is_some_and(|it| it.id == id)
+            }
+            RestoreStep::Fill => {
+                view.restore.as_ref().is_some_and(|it| it.id == id && it.is_filling)
+            }
             RestoreStep::Open => view.restored == Some(id),
         };
         let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + TIMEOUT);
@@ -103,7 +107,7 @@ impl Target {
             if now >= give_up {
                 return Err(Stop::Unannounced);
             } else if now >= ask_at {
-                self.admin.restore(id, step)?;
+                self.admin.restore(id, step.clone())?;
                 ask_at = now + ASK_AGAIN_AFTER;
             }
             self.reactor.turn(Some(ask_at - now))?;

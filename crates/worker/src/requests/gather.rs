@@ -114,7 +114,8 @@ impl Requests {
             return reject(cx, link, frame, "only a gateway may speak for a token");
         }
         // While a restore is unfinished only it is served, and it is served at no other time.
-        let is_admitted = restore == cx.view.as_ref().and_then(|view| Some(view.restore?.id));
+        let is_admitted =
+            restore == cx.view.as_ref().and_then(|view| Some(view.restore.as_ref()?.id));
         let Some(shard) = cx.shards.get(request.shard).filter(|_| is_admitted && !is_misdirected)
         else {
             return frame.reply(cx.links.out(link), |_| Outcome::Busy);

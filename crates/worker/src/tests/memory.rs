@@ -284,7 +284,7 @@ fn attempts_in_any_order_agree_while_the_room_for_slots_comes_and_goes() {
 #[test]
 fn a_restore_goes_on_in_shards_that_were_loaded_with_what_earlier_releases_did_not_count() {
     let mut rig = Rig::limited(1);
-    rig.view.restore = Some(Restore { id: RestoreId(1), is_filling: true });
+    rig.view.restore = Some(Restore { id: RestoreId(1), is_filling: true, shards: vec![] });
     rig.announce();
     rig.tell(rig.visitor, TrustedToWorker::Restoring(RestoreId(1)));
     let fill = |rig: &mut Rig, effect: &[u8]| {

@@ -84,7 +84,7 @@ impl Problems<'_> {
             (None, Phase::Serving) => return Some(format!("{worker} has not reported yet")),
             _ => return Some(format!("loading on node {}", placement.owner)),
         };
-        if let Some(restore) = self.cx.announced.restore {
+        if let Some(restore) = &self.cx.announced.restore {
             let flag = if restore.id.is_of_some_shards() { ", with the same --shards" } else { "" };
             // Such a problem may be what stopped the restore, and would stop the next.
             let also = self.durability_problem(now, shard, state).map(|it| format!("; {it}"));
