@@ -82,6 +82,7 @@ fn accept_lost_shards(options: &Options) -> anyhow::Result<()> {
     ensure!(!lost.is_empty(), NOT_OFFERED);
     let names = runs(&lost);
     println!("Shards {names} will start again with no keys.\n\n{SHARDS_GO_BACK}");
+    println!("If the nodes are on a snapshot or old disks, put their newest disks back instead.");
     println!("If you have a backup, run `tidemark restore BACKUP --shards {names}` instead.\n");
     if !options.yes {
         confirm("accept")?;

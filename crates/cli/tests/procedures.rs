@@ -569,33 +569,63 @@ fn a_cluster_that_has_restarted_waits_for_a_silent_etcd_until_the_risk_is_accept
     assert_eq!(count(&fleet), 3);
 }
 
+/// Two writes, a start from a snapshot that lacks the second, and then the newest disks again.
+fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd) -> Fleet {
+    let fleet = configured(&format!("etcd = {:?}", etcd.urls), 3);
+    let [old, newest] = ["old", "newest"].map(|name| fleet.0.scratch().join(name));
+    let spawn_all = || [0, 1, 2].map(|id| fleet.spawn(id));
+    // A restart after the snapshot would show its disks to be old, so no slow worker is replaced.
+    fleet.edit("[tuning]", "[tuning]\non_crash = 'rollback'");
+    let mut nodes = fleet.start(3);
+    fleet.wait_until_healthy();
+    count(&fleet);
+    eventually("a copy during which no file vanishes", || {
+        let _ = fs::remove_dir_all(&old);
+        Command::new("cp").arg("-a").arg(fleet.0.dir()).arg(&old).status().unwrap().success()
+    });
+    count(&fleet);
+    stop_all(&mut nodes);
+    fs::rename(fleet.0.dir(), &newest).unwrap();
+    fs::rename(&old, fleet.0.dir()).unwrap();
+    let mut nodes = spawn_all();
+    fleet.wait_for_problem("No copy has it");
+    fleet.wait_for_problem("put their newest disks back");
+    nodes.iter_mut().for_each(crash);
+
+    fs::rename(fleet.0.dir(), &old).unwrap();
+    fs::rename(&newest, fleet.0.dir()).unwrap();
+    fleet
+}
+
+#[test]
+fn the_steps_in_the_status_lose_nothing_after_a_start_from_a_snapshot_that_left_out_etcd() {
+    let Some(mut etcd) = Etcd::start() else { return };
+    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd);
+    let mut nodes = [0, 1, 2].map(|id| fleet.spawn(id));
+    // If the snapshot's disks were not yet on record, there is nothing to do.
+    eventually("the advice, or a healthy cluster", || {
+        let status = fleet.status();
+        status.is_healthy() || status.0["problems"].to_string().contains("and start it empty")
+    });
+    if !fleet.status().is_healthy() {
+        stop_all(&mut nodes);
+        etcd.stop_members();
+        fs::remove_dir_all(etcd.dir()).unwrap();
+        fs::create_dir(etcd.dir()).unwrap();
+        etcd.start_members();
+        nodes = [0, 1, 2].map(|id| fleet.spawn(id));
+    }
+    fleet.wait_until_healthy();
+    assert_eq!(count(&fleet), 3);
+    drop(nodes);
+}
+
 #[test]
 fn the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd() {
     open_bug("D96", || {
         let Some(etcd) = Etcd::start() else { return };
-        let fleet = configured(&format!("etcd = {:?}", etcd.urls), 3);
-        let [old, newest] = ["old", "newest"].map(|name| fleet.0.scratch().join(name));
-        let spawn_all = || [0, 1, 2].map(|id| fleet.spawn(id));
-        // A restart after the snapshot would show its disks to be old, so no slow worker is replaced.
-        fleet.edit("[tuning]", "[tuning]\non_crash = 'rollback'");
-        let mut nodes = fleet.start(3);
-        fleet.wait_until_healthy();
-        count(&fleet);
-        eventually("a copy during which no file vanishes", || {
-            let _ = fs::remove_dir_all(&old);
-            Command::new("cp").arg("-a").arg(fleet.0.dir()).arg(&old).status().unwrap().success()
-        });
-        count(&fleet);
-        stop_all(&mut nodes);
-        fs::rename(fleet.0.dir(), &newest).unwrap();
-        fs::rename(&old, fleet.0.dir()).unwrap();
-        let mut nodes = spawn_all();
-        fleet.wait_for_problem("No copy has it");
-        nodes.iter_mut().for_each(crash);
-
-        fs::rename(fleet.0.dir(), &old).unwrap();
-        fs::rename(&newest, fleet.0.dir()).unwrap();
-        let _nodes = spawn_all();
+        let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd);
+        let _nodes = [0, 1, 2].map(|id| fleet.spawn(id));
         eventually("a healthy cluster", || {
             let status = fleet.status();
             let problems = status.0["problems"].to_string();

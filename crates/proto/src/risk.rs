@@ -31,8 +31,9 @@ impl Risk {
             }
             Risk::OldDisk(node) => format!("run `tidemark accept disk {node}`"),
             Risk::LostShard(_) => {
-                "No copy has it. If its files are gone for good, run `tidemark restore BACKUP --shards N`, \
-                 or `tidemark accept lost-shards` to start it empty".to_owned()
+                "No copy has it. If the nodes were started from a snapshot or old disks, give up nothing: \
+                 stop them, put their newest disks back, and see what the status then says. Only if its \
+                 files are gone for good, run `tidemark restore BACKUP --shards N`, or `tidemark accept lost-shards` to start it empty".to_owned()
             }
         }
     }

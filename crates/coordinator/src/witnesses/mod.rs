@@ -538,7 +538,9 @@ impl Witnesses {
         let spares_one = marking.groups().all(|group| self.quorum.spares_one(group.len()));
         let advice = if words.iter().any(|it| it.ends_with(HAS_OTHER_DISK)) {
             "Start every node with the disk that it last ran on, which may lie underneath a mount \
-             point. If too many of those are gone for good, `tidemark rewind` gives up what only they had"
+             point. But if the nodes last ran on a snapshot that left out etcd, and you know that these \
+             are the newer disks, keep them: stop every node, move etcd's data aside, and start it empty. \
+             That loses only what was written on the snapshot. If too many of the right disks are gone for good, `tidemark rewind` gives up what only they had"
         } else if !standings.contains(&None) && is_any_empty {
             "Put a lost disk back. If none can be, and the store is known to be the newest, \
              `tidemark rewind` starts from it"
