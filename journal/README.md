@@ -197,6 +197,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 273 | [Trying to break the record, zones, lost shards and users](273-breaking-the-new-mechanisms.md) |
 | 274 | [Trying to break the cluster ports, mirrors and wide hashes](274-breaking-cluster-ports-and-mirrors.md) |
 | 275 | [A review of the new tests and of the direct path](275-reviewing-tests-and-the-direct-path.md) |
+| 276 | [ioredis ends its program behind an `ASK`](276-ioredis-and-ask.md) |
 
 ## Bugs
 

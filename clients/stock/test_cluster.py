@@ -1,4 +1,4 @@
-"""Unmodified cluster clients on the cluster ports, through moves and failovers."""
+"""Stock cluster clients on the cluster ports, through moves and failovers."""
 
 import asyncio
 import contextlib
