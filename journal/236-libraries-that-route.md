@@ -33,3 +33,19 @@ Two scenarios hold every request to one node, under a timeout of ten minutes, an
 
 **What is left.** A call to the silent machine takes about 1.3 s longer, and then waits for the failover if its shard was there. `Client.run` returns when its slowest call has, so one such call holds up its batch.
 A new session waits those 1.3 s once, if the preferred gateway is the silent one.
+
+## Speed
+
+One process and 16 workers, over loopback, by the part `python-and-typescript`. It is one run on a quiet EPYC, in calls a second. "By a gateway" is this library with routing off.
+
+| Client | By a gateway | Straight to the workers |
+| --- | --- | --- |
+| Python, one session | 2,400 | 2,800 |
+| Python, 500 sessions in `Client.run` | 17,300 | 27,300 |
+| asyncio, 500 sessions | 15,900 | 13,700 |
+| TypeScript, one session | 2,400 | 3,000 |
+| TypeScript, 500 sessions | 57,800 | 31,100 |
+
+A busy process pays for its route, since it has 16 small writes where it had one large. TypeScript made that worse by writing after each socket's replies. It now writes once for each turn of the event loop.
+On a shared machine, three runs each, that took 500 sessions from 38,000 to 47,000 a second up to 55,000 to 75,000, and by a gateway from about 70,000 to 93,000 to 109,000.
+So a saturated TypeScript process is about as fast as before routing, and faster with `direct: false`. Routing stays the default, since it spares the gateways' cores and a hop, and keeps one machine's failure from every session.

@@ -15,6 +15,8 @@ The runner's own token sessions now send about half of their requests to the clu
 **A mistake of the runner's.** A queued command of `MULTI CHAIN` gets `MOVED`, and then `EXEC` gets `EXECABORT`, as in Redis. The runner read only the last reply, and objected 689 times.
 
 **Result.** After those changes, five runs of the lines of `.ci/chaos` had 68 faults, and about 88,000 answers from cluster ports to redis-py 8.2.1, ioredis 6.2.0 and GLIDE 2.7.0, with no violation.
-No bug was planted to test this path. No library needed a change to the server.
+No bug was planted to test this path. A later run found that ioredis dies of an unhandled rejection if a connection closes behind its `ASKING`.
 
-**Not covered.** Waits and tokens through a stock cluster client, TLS, and go-redis, of which Debian has only version 5. `redis-benchmark` is tested before and after a move, and not during one.
+**By hand, once.** Through four drains, 224,000 calls from ioredis and 9,700 from go-redis 5.2.9 had no error. Through a drain and a killed worker, go-redis gave up on one call of 17,000.
+
+**Not covered.** Waits and tokens through a stock cluster client, TLS, and a current go-redis, since Debian has only version 5. `redis-benchmark` is tested before and after a move, and not during one.

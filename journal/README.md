@@ -178,6 +178,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 | 230 | [One hop for Redis clients](230-one-hop.md) |
 | 231 | [The speed of a token at a worker's port](231-the-short-way.md) |
+| 235 | [One generator for Valkey Cluster and the cluster ports](235-beside-valkey-cluster.md) |
 | 236 | [Libraries that route, and a machine that is silent](236-libraries-that-route.md) |
 | 237 | [Stock cluster clients under faults](237-stock-cluster-clients.md) |
 | 240 | [Sick machines](240-sick-machines.md) |

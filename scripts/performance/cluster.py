@@ -34,7 +34,7 @@ def run(label: str, cluster: Any, millions: tuple[float, ...], *flags: object) -
         print(f"  for each: server_us {each_us:.2f} disk_bytes {written[0] / SECONDS / report['ops_per_s']:.0f}")
 
 
-def valkey(masters: int = 20, io_threads: int = 1, threads: int = 12, fsync: str = "everysec", *millions: float) -> None:
+def valkey(masters: int = 48, io_threads: int = 1, threads: int = 6, fsync: str = "never", *millions: float) -> None:
     """[MASTERS IO_THREADS THREADS everysec|never MILLIONS…]  plain commands against Valkey Cluster"""
     with rig.redis(masters, fsync, "valkey-server", "--io-threads", io_threads) as cluster:
         run(f"valkey {masters}x{io_threads}+{threads} {fsync}", cluster, millions, "--threads", threads)

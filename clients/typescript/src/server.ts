@@ -74,11 +74,11 @@ class Pipeline {
       if (error || !this.isOpen) {
         return { kind: "not sent", error: error ?? new Error("the connection has closed") };
       }
-      // All that the sessions send before the event loop next turns goes out in one write.
+      // All that the sessions send in this turn of the event loop goes out in one write.
       const { stream } = this.#redis;
       if (!stream.writableCorked) {
         stream.cork();
-        process.nextTick(() => stream.uncork());
+        setImmediate(() => stream.uncork());
       }
       return { kind: "reply", reply: await this.#redis.callBuffer(name, args as string[]) };
     } catch (thrown) {
