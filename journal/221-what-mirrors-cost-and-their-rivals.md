@@ -29,3 +29,21 @@ We had guessed that the extra packets would be the cost. They are not: with nobo
 
 The last row was too bad to be true, and showed a bug. A read named the part after the last that was published, because the length of the redo buffer counts bytes that were left out of it.
 That part came only with the shard's next write or seal. It cost time and never an answer, and every row with waits above has it.
+
+## With that mended
+
+These are of `48d0fd7`, in two rounds. The host was very busy, and kept the machine's processors waiting for 40 to 190 s in each run of 47. So the peaks say nothing, and neither table can be compared with the other.
+
+| Variant | At 6M/s: reply p50, µs | Reply p99, ms | Commit p99, ms | Peak, M/s |
+| --- | --- | --- | --- | --- |
+| No mirrors | Fell behind, 173 | 1,360, 0.64 | 893, 53 | 6.8, 6.3 |
+| Mirrors | 475, 503 | 5.8, 5.5 | 88, 84 | 6.6, 7.4 |
+| The reply waits | 10,623, 4,863 | 414, 160 | 320, 89 | 5.9, 8.1 |
+
+So the bug does not explain why a reply that waits is slow, and we have not shown that mending it gained anything. We guess that held replies keep a link's window of requests shut.
+If so, a design that was tuned for them would do better than this trial.
+
+## The choice
+
+The session waits. It is the only one of the three that is built safely and checked, and its median is a tenth of the waiting reply's or less. **It misses the goal of a 1 ms p99,** which is one reason to leave mirrors off.
+The bound says that the design in which nobody waits could meet that goal. It is the next to try, and needs a model first.

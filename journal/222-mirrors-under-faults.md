@@ -20,7 +20,10 @@ On 32 nodes the lost shards answered after 0.72 to 0.93 s, or 1.2 to 1.35 s if t
 When the zone was cut off, clients saw a commit p99 of 274 to 1,524 ms, though the simulator's story of the same fault asserts that commits go on. We infer that a client's feed of cuts came from
 a worker in that zone, and that each try at another took its 400 ms timeout. That is not mended.
 
-Not run: 128 nodes, a delay between zones, and the C client.
+The C client's scenarios ran on three nodes with two copies. All 35 pass without mirrors, and 29 with them. The other six kill a worker and demand that an uncommitted write be lost, and were told of no loss.
+That is what mirrors are for, but those six do not go on to look for the write. So the C client has not been seen to report a loss with mirrors.
+
+Not run: 128 nodes, and a delay between zones.
 
 ## What went wrong
 
@@ -32,6 +35,11 @@ Not run: 128 nodes, a delay between zones, and the C client.
 ## The simulator
 
 `sim --mirrors` draws the usual faults. About 3,000 seeds were clean: plain, with rollbacks in place of successors, with chains, with queues and with scripts. With the switch off, 60 old seeds ran exactly as before.
+
+Later sweeps with `--cluster-clients` ran 2,200 more, and **two failed,** both with `--chains --on-crash rollback`, and both because the cluster was not healthy within 10 s. Without mirrors, 1,500 such seeds were clean, which is too few to tell the rates apart.
+
+- Seed 31009 drew the corner of [E65](bug-E65-story-draws-limits-that-no-copy-can-meet.md): an 8 kB window and 20 kB of retention, over disks that take 30 ms. A drain never ends.
+- Seed 34402 is not explained. A copy keeps failing to read a snapshot after a failed sync, and is placed elsewhere too late.
 
 Random faults caught few planted bugs at first. A mirror is rarely behind its owner when a fault comes, and nearly every rule is about that moment. So there is now a fault that lets an owner outrun its mirror before it is lost.
 

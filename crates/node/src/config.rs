@@ -214,9 +214,10 @@ pub struct Knobs {
     /// What the death of a worker costs, while its machine lives on
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     pub on_crash: OnCrash,
-    // With mirrors a lost or paused machine costs the other machines' sessions nothing
-    // (journal/220-mirrors.md). They are off until the check of the promises and 200,000 fresh seeds
-    // have passed with them on. Turn them on to try them, with two copies.
+    // With mirrors a lost machine rolled back 0 sessions in 10,000, against 5,660 (journal 222), but the
+    // main job's reply p99 rose from under 1 ms to between 2 and 6 (journal 221). They are off until the
+    // check of the promises and 200,000 fresh seeds have passed with them on. Turn them on, with two
+    // copies, where rollbacks matter more than that millisecond.
     /// Have each worker stream its newest work to another machine, so that losing or pausing one
     /// machine costs the others' sessions nothing. It needs two copies
     #[arg(long)]
