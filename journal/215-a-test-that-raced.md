@@ -13,5 +13,8 @@ Each failure that we traced asked before the near one had connected again, so `P
 **A test that needed a quiet machine.** `a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash` renames a list of 63 MiB. At a load of 100 that once passed the default deadline of 3 s.
 The test is about what a backup holds, so its clusters now allow 30 s, as its neighbours' do.
 
+**A pause that had not begun.** `a_client_that_leaves_takes_nothing_even_if_its_gateway_is_paused_or_dead` failed once at a load of 250: the client that had left got the job. It did not recur in 200 runs, so the cause is inferred.
+Only a gateway that runs can take a job, and the test went on as soon as it had sent `SIGSTOP`. A close can also be late, while a child of another test holds the descriptor. The test now waits until every thread has stopped, and shuts the socket down.
+
 **The sweep.** It ran 1,334 seeds a core in each mode. A seed now costs about 0.25 s, since it also draws chains and scripts, and the whole run had reached 30 minutes. It now runs the first 500 of them a core.
 None of the others was failing. Larger sweeps on fresh seeds are run by hand before a release.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use tidemark_gateway::Port::{self, Durable, Fast};
 
 use crate::common::{Cluster, Signal, eventually, signal};
+use crate::faults::pause;
 use crate::raw::{Raw, assert_starts};
 use crate::{NO_RECOVERY, TWO_NODES};
 
@@ -98,8 +99,9 @@ fn a_client_that_leaves_takes_nothing_even_if_its_gateway_is_paused_or_dead() {
     for end in [Signal::CONT, Signal::KILL] {
         let first = block(&cluster, 1, Durable, 1, "BLPOP q 0");
         let mut second = block(&cluster, 0, Durable, 1, "BLPOP q 0");
-        signal(gateway, Signal::STOP);
-        drop(first);
+        pause(gateway);
+        // A mere close waits for any child that another test is starting, which holds every descriptor.
+        first.0.get_ref().shutdown(std::net::Shutdown::Both).unwrap();
         raw.call("RPUSH q a b");
         assert_eq!(second.read(), "[q a]", "a silent gateway holds nobody up for long");
         signal(gateway, end);
