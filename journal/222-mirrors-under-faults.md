@@ -21,7 +21,7 @@ When the zone was cut off, clients saw a commit p99 of 274 to 1,524 ms, though t
 a worker in that zone, and that each try at another took its 400 ms timeout. That is not mended.
 
 The C client's scenarios ran on three nodes with two copies. All 35 pass without mirrors, and 29 with them. The other six kill a worker and demand that an uncommitted write be lost, and were told of no loss.
-That is what mirrors are for, but those six do not go on to look for the write. So the C client has not been seen to report a loss with mirrors.
+That is what mirrors are for, but those six do not go on to look for the write. [A later check](223-mirrors-loose-ends.md) did, and found it.
 
 Not run: 128 nodes, and a delay between zones.
 
@@ -39,7 +39,7 @@ Not run: 128 nodes, and a delay between zones.
 Later sweeps with `--cluster-clients` ran 2,200 more, and **two failed,** both with `--chains --on-crash rollback`, and both because the cluster was not healthy within 10 s. Without mirrors, 1,500 such seeds were clean, which is too few to tell the rates apart.
 
 - Seed 31009 drew the corner of [E65](bug-E65-story-draws-limits-that-no-copy-can-meet.md): an 8 kB window and 20 kB of retention, over disks that take 30 ms. A drain never ends.
-- Seed 34402 is not explained. A copy keeps failing to read a snapshot after a failed sync, and is placed elsewhere too late.
+- Seed 34402 is [D87](bug-D87-old-failure-outlives-its-cause.md): a slow refill, during which the status gives a failure that has passed.
 
 Random faults caught few planted bugs at first. A mirror is rarely behind its owner when a fault comes, and nearly every rule is about that moment. So there is now a fault that lets an owner outrun its mirror before it is lost.
 

@@ -175,6 +175,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 220 | [Mirrors: the design](220-mirrors.md) |
 | 221 | [What mirrors cost, and their two rivals](221-what-mirrors-cost-and-their-rivals.md) |
 | 222 | [Mirrors under faults](222-mirrors-under-faults.md) |
+| 223 | [Writes that mirrors keep, and three seeds that were the simulator's fault](223-mirrors-loose-ends.md) |
 | 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 | 230 | [One hop for Redis clients](230-one-hop.md) |
 | 231 | [The speed of a token at a worker's port](231-the-short-way.md) |
@@ -465,6 +466,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D78 | [The witnesses are sent the whole record](bug-D78-witnesses-get-the-whole-record.md) |
 | D82 | [A disk that was left out of a snapshot is never refilled](bug-D82-disk-left-out-of-a-snapshot.md) |
 | D83 | [Lua is slow with many similar strings](bug-D83-similar-strings-in-lua.md) |
+| D87 | [A copy that waits for a refill is blamed for a failure that has passed](bug-D87-old-failure-outlives-its-cause.md) |
 | D96 | [The newest disks are refused after a start from a snapshot](bug-D96-newest-disks-after-a-snapshot.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
