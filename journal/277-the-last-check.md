@@ -15,14 +15,14 @@ None of these counts as held. To find each cause, a copy that printed more was r
 
 | Bug | Why the script could not tell | Earlier builds | The copy |
 | --- | --- | --- | --- |
-| D5 | Its opening burst of 60 MB got `INDOUBT`. That is [E75](bug-E75-window-times-out-a-burst.md), a real fault | Holds on 496776a. The same on b3ba1c0e | Eight of ten bursts failed. D5 itself was not reached |
+| D5 | Its opening burst of 60 MB got `INDOUBT`. That is [E75](bug-E75-window-times-out-a-burst.md), a real fault | Holds on 496776a, but not on b3ba1c0e | Eight of ten bursts failed. D5 itself was not reached |
 | B1 | A node that is cut off twice now counts as sick, and got its shards back after 42 s. The script waits 20 | Not tried | With a longer wait there was no stale read. The script's first two scenes had none either |
-| B7 | Of two nodes with one copy, one has a frozen disk. The cluster now waits for that witness, so no rollback is told | Holds on 496776a. The same on b3ba1c0e | Holds with three nodes: 895 ms were lost. The busy client sent only 90 commands, so that is weak evidence |
+| B7 | Of two nodes with one copy, one has a frozen disk. The cluster now waits for that witness, so no rollback is told | Holds on 496776a, but not on b3ba1c0e | Holds with three nodes: 895 ms were lost. The busy client sent only 90 commands, so that is weak evidence |
 | D3 | One of two nodes is stopped, and the cluster now waits for it | Not tried | Holds after `accept one-witness` |
-| D2 | It waits for a write to get `TRYAGAIN`, where the contract now gives `INDOUBT` | 496776a gives `TRYAGAIN`. The same on b3ba1c0e | Holds if either is accepted |
+| D2 | It waits for a write to get `TRYAGAIN`, where the contract now gives `INDOUBT` | 496776a gives `TRYAGAIN`, and b3ba1c0e does not | Holds if either is accepted |
 | A4, one of three | All three nodes restart and one stays away, so the cluster waits for witnesses | The same on 496776a and b3ba1c0e | It waits with etcd too. Not checked |
 | C3 | The worker does not run the request that its control writes by hand | The same on 496776a and b3ba1c0e | Another stamp did not help. Not checked |
-| C6, one of two | The worker closes the link at its hand-written `Subscribe`. The messages have been numbered anew, which is the likely cause | Holds on 496776a. The same on b3ba1c0e | The new number alone did not help. Not checked |
+| C6, one of two | The worker closes the link at its hand-written `Subscribe`. The messages have been numbered anew, which is the likely cause | Holds on 496776a, but not on b3ba1c0e | The new number alone did not help. Not checked |
 
 ## E75
 
