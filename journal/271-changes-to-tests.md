@@ -17,5 +17,9 @@ A fault test may be replaced only by one as strict. Each verdict here is from re
 | After d02c3681 | E75's burst goes through `defers` | Stricter, with the same burst, disk and three seconds. It was run. The writer of this row made the change |
 | 5e4c6eca, again | The exemption for a connection to a cluster port | Left as it is. A worker may be replaced in any fault that holds it up, and the history does not record that, so no narrower rule was shown to be sound. A doctored record now uses the exemption |
 | eb0772d7 | A test of the gateway replaces the planted bug "judge a lane by whole versions" | As strict for that bug, and it needs no luck. A whole version is never reached by a cut that holds only part 1, so the bug would send `INCR` again, and the test demands exactly `GET` and `DECR`, on both ports. The test was run and passes. That it fails with the bug is argued, since the plant is gone. The simulator's story still runs, but nothing now shows that its checker would see this bug |
-| 0d1228d5 | The fault runner's ioredis, and `cluster_counts.mjs`, catch a failed `ASKING` | **Looser.** Faults, seeds and checker are the same, and only that one rejection is caught. But a fault test failed, and its client was changed while the system was not. These tests no longer show that an unchanged ioredis `Cluster` survives, and [it does not](276-ioredis-and-ask.md). The documents say so and give the same lines. `test_asking.py` pins the crash and the cure, against a stand-in server. It is not among the known issues |
+| 0d1228d5 | The fault runner's ioredis, and `cluster_counts.mjs`, catch a failed `ASKING` | **Looser.** Faults, seeds and checker are the same, and only that one rejection is caught. But a fault test failed, and its client was changed while the system was not. These tests no longer show that an unchanged ioredis `Cluster` survives, and [it does not](bug-E101-ioredis-and-ask.md). The documents say so and give the same lines. `test_asking.py` pins the crash and the cure, against a stand-in server. It is not among the known issues |
 | ed1912b0 | A blocked client leaves only once its gateway has stopped, and shuts its socket down | As strict. The signals, assertions and deadlines are the same, and the scene that the test names is now certain. But [the one failure](215-a-test-that-raced.md) did not recur, so that the test caused it is inferred |
+
+## Three other test changes, read by someone who did not make them
+
+E94's test now demands the refusal, and D96's scene moved into a helper with one more wait. E75's burst goes through `defers()`. Each is at least as strict as before.

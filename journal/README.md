@@ -199,7 +199,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 273 | [Trying to break the record, zones, lost shards and users](273-breaking-the-new-mechanisms.md) |
 | 274 | [Trying to break the cluster ports, mirrors and wide hashes](274-breaking-cluster-ports-and-mirrors.md) |
 | 275 | [A review of the new tests and of the direct path](275-reviewing-tests-and-the-direct-path.md) |
-| 276 | [ioredis ends its program behind an `ASK`](276-ioredis-and-ask.md) |
 | 277 | [The last check of the promises](277-the-last-check.md) |
 
 ## Bugs
@@ -560,3 +559,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E94 | [A restore of other shards ends an unfinished one](bug-E94-restore-of-other-shards.md) |
 | E96 | [Pipelines on a worker's port stalled it for seconds](bug-E96-direct-rounds-renew-the-budget.md) |
 | E97 | [A burst of messages got a worker killed](bug-E97-burst-of-messages-kills-a-worker.md) |
+| E101 | [ioredis ends its program behind an `ASK`](bug-E101-ioredis-and-ask.md) |

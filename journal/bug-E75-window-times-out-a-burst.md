@@ -21,4 +21,5 @@
 **Tests.** `no_write_of_one_burst_is_deferred_until_it_times_out` now models that bit. The two tests after it guard the limits.
 
 **It is still there at 73a32772.** [The last check](277-the-last-check.md) sent the same burst ten times, on an optimised debug build, with a load average of about 128 on 32 cores. Eight bursts got `INDOUBT`, for one to seven writes, all among the last 17.
-Each burst took 4.5 to 5.1 s. The unit test passes, so it does not model what goes wrong. The cause was not found, and a quiet machine was not tried. No test is expected to fail for it yet, so the known issues lack it, and the contract names it.
+Each burst took 4.5 to 5.1 s. The unit test passes, so it does not model what goes wrong. The cause was not found, and a quiet machine was not tried. 
+`nor_is_one_at_the_end_of_a_long_pipeline` is expected to fail. It models our guess: the reprieve lasts one `max_loss`, and the end of a pipeline nears its deadline after that.

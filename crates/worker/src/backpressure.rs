@@ -263,14 +263,13 @@ mod tests {
         assert_eq!((0..3000).filter(runs).count(), 10);
     }
 
-    /// Each write is for a shard of its own, so no shard's own limits hold any back. Their client
-    /// has the default timeout of three seconds, so it says that their deadline is near after 2.1.
-    #[test]
-    fn no_write_of_one_burst_is_deferred_until_it_times_out() {
+    /// How many of 60 large writes still wait after `timeout_ms`. Each is for a shard of its own, so no
+    /// shard's own limits hold any back. `near_ms` gives when each says that its deadline is near.
+    fn left_of_a_burst(timeout_ms: u64, near_ms: impl Fn(usize) -> u64) -> usize {
         let (write_bytes, disk_bytes_per_ms, writes) = (1_000_000, 12_000, 60);
         let (mut pressure, mut ran_at) = (Backpressure::default(), Vec::new());
         let commands = vec![0; write_bytes as usize];
-        for ms in 0..3000 {
+        for ms in 0..timeout_ms {
             let now = Time(0) + Duration::from_millis(ms);
             let written = ran_at.len().min((ms * disk_bytes_per_ms / write_bytes) as usize);
             let counted = ran_at[written..].iter().copied().filter(|&at| now - at < MAX_LOSS);
@@ -280,7 +279,7 @@ mod tests {
                 waiting_since: counted.min(),
             };
             pressure.review(now, logs, MAX_LOSS, 1);
-            let request = Request {
+            let request = |index| Request {
                 worldline: Default::default(),
                 shard: tidemark_dpr::ShardId(0),
                 slot: 0,
@@ -290,16 +289,30 @@ mod tests {
                 attempt: tidemark_dpr::Attempt::First,
                 asks_last_change: false,
                 versions_waited: 1,
-                is_near_deadline: ms > 2100,
+                is_near_deadline: ms > near_ms(index),
                 reply_limit: tidemark_proto::ReplyLimit::at_least(0),
                 token: None,
                 commands: &commands,
             };
-            while ran_at.len() < writes && !pressure.defers(&request, 1) {
+            while ran_at.len() < writes && !pressure.defers(&request(ran_at.len()), 1) {
                 ran_at.push(now);
             }
         }
-        assert_eq!(ran_at.len(), writes, "some still wait after three seconds");
+        writes - ran_at.len()
+    }
+
+    /// With the default timeout of three seconds, a client says that a deadline is near after 2.1.
+    #[test]
+    fn no_write_of_one_burst_is_deferred_until_it_times_out() {
+        assert_eq!(left_of_a_burst(3000, |_| 2100), 0, "some still wait after three seconds");
+    }
+
+    /// A gateway reads the end of a long pipeline late, so that part has a later deadline.
+    #[test]
+    #[should_panic(expected = "open bug E75:")]
+    fn nor_is_one_at_the_end_of_a_long_pipeline() {
+        let left = left_of_a_burst(4500, |index| if index < 43 { 2100 } else { 3600 });
+        assert!(left == 0, "open bug E75: {left} writes time out");
     }
 
     #[test]

@@ -1,4 +1,6 @@
-# 276. ioredis ends its program behind an `ASK`
+# E101. ioredis ends its program behind an `ASK`
+
+**Open.**
 
 **How it showed.** The first line of `.ci/chaos` failed on c5ecac14. ioredis's process died of an unhandled rejection, "Connection is closed", just after a drain.
 
@@ -15,7 +17,3 @@ So under faults this is common, and not a corner. Redis Cluster has the same haz
 
 **The miss.** The aim was that ioredis's `Cluster` works unchanged, and it does not. The fault runner's driver and `cluster_counts.mjs` now have the four lines, so they test the documented settings and not the defaults.
 Any other unhandled rejection still ends them. `clients/stock/test_asking.py` shows the crash with the defaults, and the cure.
-
-## Three other test changes, read by someone who did not make them
-
-E94's test now demands the refusal, and D96's scene moved into a helper with one more wait. E75's burst goes through `defers()`. Each is at least as strict as before.
