@@ -192,6 +192,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 252 | [The async client, and a core's cache](252-the-async-client-and-the-cache.md) |
 | 253 | [Traffic that we did not plan for](253-traffic-that-we-did-not-plan-for.md) |
 | 254 | [The roofline again, and what is still missed](254-the-roofline-again.md) |
+| 258 | [The figures of 0.2.0](258-the-figures-of-0-2-0.md) |
 | 266 | [The manual](266-the-manual.md), and what left it: [the runs of the checks](266a-runs-of-the-checks.md), [the runs on many machines](266b-runs-on-many-machines.md) and [earlier figures](266c-figures-of-earlier-builds.md) |
 | 267 | [Upgrades, one node at a time](267-upgrades.md) |
 | 270 | [Checking the new promises from outside](270-checking-the-new-promises.md) |
