@@ -203,10 +203,12 @@ fn both_cluster_clients_follow_shards_that_move() {
 
 #[test]
 fn gold_and_goods_are_conserved_through_those_deaths_when_sales_are_chains() {
-    for client in ["reactor", "async", "resp"] {
-        let flags = format!("--seconds 6 --threads 2 --client {client}");
-        run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10"), &flags);
-    }
+    std::thread::scope(|scope| {
+        for client in ["reactor", "async", "resp"] {
+            let flags = format!("--seconds 15 --threads 2 --client {client}");
+            scope.spawn(move || run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10"), &flags));
+        }
+    });
 }
 
 fn run_through_deaths(bench_flags: &str) {
@@ -220,7 +222,8 @@ fn run_through_deaths_on(workload: &str, bench_flags: &str) {
     let mut cluster = Cluster::up(FLAGS);
     let mut bench = Bench::start_on(workload, &cluster, "run", bench_flags);
     bench.wait_until_measuring();
-    for role in ["worker", "coordinator"] {
+    // Tokens count only a rollback that took something, and one may come while the generator is stalled.
+    for role in ["worker", "coordinator", "worker", "worker"] {
         let_it_run(&cluster);
         cluster.kill(role);
         cluster.wait_until_healthy();

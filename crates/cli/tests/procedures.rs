@@ -265,6 +265,10 @@ fn run_on_an_old_disk() -> (Fleet, Vec<Running>, [usize; 2]) {
     fleet.wait_until_healthy();
     count_to_two(&fleet, its[0]);
     nodes[2].stop();
+    // Even a shard that nobody writes to logs a few bytes now and then, which the copy must not lack.
+    let idle = format!("shard-{}", its[1]);
+    fs::remove_dir_all(old.join(&idle)).unwrap();
+    copy(&disk.join(&idle), &old.join(&idle));
     fs::rename(&disk, own).unwrap();
     fs::rename(old, disk).unwrap();
     nodes[2] = fleet.spawn(2);
