@@ -153,7 +153,9 @@ fn a_token_outlives_the_gateway_that_ran_its_command() {
 fn a_command_in_doubt_halts_its_connection_and_a_tokens_can_be_retried() {
     let cluster = Cluster::up(&format!("{TWO_NODES} {LONG_LEASE} {NO_RECOVERY}"));
     let (mut own, mut pooled) = (Raw::to(&cluster, 0), Raw::to(&cluster, 0));
-    let (mut token, worker) = (pooled.call("SESSION NEW"), pid(&cluster, "worker", 1));
+    let new = || Some(pooled.call("SESSION NEW")).filter(|it| !it.starts_with("-TRYAGAIN"));
+    let (mut token, worker) = (wait_for("a token", new), pid(&cluster, "worker", 1));
+    assert!(!token.starts_with('-'), "{token}");
     own.call("SET {a} 100");
     pooled.with_token("DO", &mut token, "SET {a}token 100");
     pause(worker);
