@@ -50,3 +50,8 @@ The 6.429 includes a backlog from its warm-up. The dashes are a run that was cut
 
 A row took about 22 s, where we had planned for 14. So the last were skipped in every round: plain commands on the cluster port with two copies, chains, and the highest rates at which cluster clients stay inside the limits.
 The manual takes the nearest figures from entries 213 and [235](235-beside-valkey-cluster.md). Nor were two copies run on disks, or Valkey in turn with these builds.
+
+## A second try, on a starved host
+
+`b3ba1c0e` and `a9a44d9e` ran in turn, to find the loss in tokens through a gateway. The vCPUs waited 220 to 1,240 s for the host in each turn, so it settles nothing. Three of six runs timed out, the old build served 1.47M/s, and the new 0.90 and 1.47.
+Plain commands on the cluster port with two copies, offered 6M/s, served 5.0, 4.5 and 5.3M/s there.

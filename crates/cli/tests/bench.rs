@@ -222,7 +222,6 @@ fn run_through_deaths_on(workload: &str, bench_flags: &str) {
     let mut cluster = Cluster::up(FLAGS);
     let mut bench = Bench::start_on(workload, &cluster, "run", bench_flags);
     bench.wait_until_measuring();
-    // Tokens count only a rollback that took something, and one may come while the generator is stalled.
     for role in ["worker", "coordinator", "worker", "worker"] {
         let_it_run(&cluster);
         cluster.kill(role);
@@ -233,7 +232,11 @@ fn run_through_deaths_on(workload: &str, bench_flags: &str) {
     cluster.start(FLAGS);
     let report = bench.clean_report();
     let count = |field: &str| report[field].as_u64().unwrap();
-    assert!(count("rollbacks") >= 2 && count("lost_ops") > 0, "{report}");
+    // Tokens count only a rollback that took something, and one may come while the generator is stalled.
+    let has_tokens =
+        ["--client resp", "--client cluster"].iter().any(|it| bench_flags.contains(it));
+    let seen = if has_tokens { 2 } else { 4 };
+    assert!(count("rollbacks") >= seen && count("lost_ops") > 0, "{report}");
 }
 
 #[test]
