@@ -201,6 +201,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 274 | [Trying to break the cluster ports, mirrors and wide hashes](274-breaking-cluster-ports-and-mirrors.md) |
 | 275 | [A review of the new tests and of the direct path](275-reviewing-tests-and-the-direct-path.md) |
 | 277 | [The last check of the promises](277-the-last-check.md) |
+| 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
 
 ## Bugs
 
