@@ -202,6 +202,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 275 | [A review of the new tests and of the direct path](275-reviewing-tests-and-the-direct-path.md) |
 | 277 | [The last check of the promises](277-the-last-check.md) |
 | 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
+| 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
 
 ## Bugs
 

@@ -276,9 +276,26 @@ impl Checker<'_> {
         let is_after = event.sent > replied && !matches!(op.fate, Fate::ToldLost(_));
         if is_after || op.action == Action::Chain || !self.may_roll_back(op.sent, replied) {
             self.report.tally.replies_compared += 1;
-            if stray != value {
+            if stray != value && !self.is_answer_to_successor(op, stray, at) {
                 self.flag_events(Rule::ExactlyOnce, "one write gave two replies", &[at, op.at]);
             }
         }
+    }
+
+    /// Whether the session was told that it had lost this write, and before the stray attempt was
+    /// answered sent the same command as a new operation, whose reply stands only if it is the same.
+    fn is_answer_to_successor(&self, lost: Op, stray: Value, at: At) -> bool {
+        let Fate::ToldLost(told) = lost.fate else { return false };
+        let (workload, replied) = (&self.history.workload, self.event(at).replied);
+        let since = &self.history.sessions[at.session as usize].events[told.event as usize..];
+        matches!(since[0].outcome, Outcome::Rollback(_))
+            && since.iter().filter(|event| event.sent <= replied).any(|event| {
+                let Ask::Do(id) = event.ask else { return false };
+                let next = self.op(self.find(id).expect("it has been replayed"));
+                let is_lost_too = matches!(next.fate, Fate::ToldLost(_));
+                event.outcome != since[0].outcome
+                    && workload.command(id) == workload.command(lost.id)
+                    && (is_lost_too || next.answer.is_none_or(|(_, value)| value == stray))
+            })
     }
 }

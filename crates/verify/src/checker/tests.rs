@@ -420,6 +420,25 @@ fn a_retry_replays_a_failed_debit_unless_a_rollback_came_between() {
 }
 
 #[test]
+fn a_late_attempt_at_a_lost_write_may_get_only_the_reply_of_the_same_command_sent_again() {
+    guards(Rule::ExactlyOnce, &[Token], |s, broken| {
+        s.history.workload =
+            Workload::new(1, 1).with(Extras { has_deletions: true, ..Extras::default() });
+        s.unused = (0..2000).map(|_| s.history.workload.draw(ShardId(0))).collect();
+        let [set, lost, again] = s.on_one_key([Swap, Take, Take]);
+        (s.history.faults[0].began, s.history.faults[0].ended) = (Time(2_200_000), Time(2_200_000));
+        s.run(0, set, Nil);
+        s.run(0, lost, Int(set.value()));
+        s.roll_back(0, 0, 2);
+        s.say(0, Ask::Ack(WorldLine(2)), Outcome::Acked);
+        s.run(0, again, Nil);
+        s.say(0, Ask::Stray(lost), Outcome::Value(if broken { Int(7) } else { Nil }));
+        s.commit(0, 1);
+        s.ends_with(set, &[]);
+    });
+}
+
+#[test]
 fn what_got_tryagain_never_runs() {
     guards(Rule::NotExecuted, &[Token], |s, broken| {
         let [push] = s.on_one_key([Push]);

@@ -440,6 +440,10 @@ impl Nemesis {
     fn put_old_store(&mut self, world: &mut World) -> Option<Cure> {
         let env = &mut world.env;
         let changes = env.dice.pick(&[Some(2), Some(2), Some(3), Some(8), None]);
+        // With neither a store nor a disk, nothing shows that there was a cluster, and another is founded.
+        if changes.is_none() && self.own_disk.is_some() && env.shape.founders.len() == 1 {
+            return None;
+        }
         env.store.go_back(env.now, changes)?;
         if env.dice.chance(0.6)
             && let Cure::Boot(hosts) = power_off(world, 0..world.env.nodes)

@@ -6,7 +6,7 @@ use tidemark_coordinator::ETCD_BYTES_PER_SWAP;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_gateway::Port;
-use tidemark_proto::{ShardState, Stage, Trust};
+use tidemark_proto::{CopyState, ShardState, ShardStatus, Stage, Trust};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Campaign;
@@ -298,19 +298,31 @@ fn is_replacement_asked_for(env: &Env) -> bool {
 /// Whether all that is wrong is slow copies, of shards whose owners have such limits.
 fn is_only_outrun(env: &Env) -> bool {
     let shards = env.status.iter().flat_map(|(_, status)| &status.shards);
-    let mut troubled = shards.filter_map(|it| Some((it.worker, it.problem.as_ref()?))).peekable();
+    let problems = shards.filter_map(|it| Some((it.worker, it.problem.as_ref()?.contains(OUTRUN))));
+    // A drain waits for a fourth copy. While the other three are sound, the shard has no problem.
+    let drains = undrained(env).filter(|it| has_outrun_copy(it)).map(|it| (it.worker, true));
+    let mut troubled = problems.chain(drains).peekable();
     troubled.peek().is_some()
-        && troubled.all(|(owner, problem)| env.may_outrun[&owner] && problem.contains(OUTRUN))
+        && troubled.all(|(owner, is_outrun)| env.may_outrun[&owner] && is_outrun)
+}
+
+fn has_outrun_copy(shard: &ShardStatus) -> bool {
+    let mut copies = shard.state.iter().flat_map(|state| &state.copies);
+    copies.any(|copy| matches!(&copy.state, CopyState::Failed(why) if why.contains(OUTRUN)))
+}
+
+/// The shards that still have a copy on the node that is being drained.
+fn undrained(env: &Env) -> impl Iterator<Item = &ShardStatus> {
+    let shards = env.status.iter().flat_map(|(_, status)| &status.shards);
+    shards.filter(|it| env.draining.is_some_and(|node| it.placement.copies.contains(&node)))
 }
 
 fn wait_until_healthy(world: &mut World) -> Result<Duration, String> {
     let since = world.env.now;
     wait(world, "the cluster is healthy", |world| {
         let Some((asked, status)) = &world.env.status else { return false };
-        let draining = world.env.draining;
-        let mut copies = status.shards.iter().flat_map(|shard| &shard.placement.copies);
-        let is_drained =
-            status.draining == draining.as_slice() && copies.all(|&node| Some(node) != draining);
+        let is_drained = status.draining == world.env.draining.as_slice()
+            && undrained(&world.env).next().is_none();
         world.is_all_started() && *asked >= since && status.healthy && is_drained
     })
 }
@@ -323,7 +335,18 @@ fn wait(world: &mut World, what: &str, is_so: impl Fn(&World) -> bool) -> Result
             let problems = shards.filter_map(|it| Some((it.shard, it.problem.as_ref()?)));
             let problems: String =
                 problems.map(|(id, it)| format!("\n    shard {id}: {it}")).collect();
-            return Err(format!("Progress: after {TIMEOUT:?} it is not so that {what}{problems}"));
+            let drain: String = undrained(&world.env)
+                .map(|it| {
+                    let copies = it.state.as_ref().map(|state| (&state.copies, &state.holders));
+                    format!(
+                        "\n    shard {} is not drained: {:?} {copies:?}",
+                        it.shard, it.placement
+                    )
+                })
+                .collect();
+            return Err(format!(
+                "Progress: after {TIMEOUT:?} it is not so that {what}{problems}{drain}"
+            ));
         }
         world.run_for(LOOK_EVERY);
     }

@@ -40,6 +40,19 @@ struct Call {
     redirected: Option<(SocketAddr, bool)>,
 }
 
+impl Call {
+    /// A transaction whose commands were refused as they were queued fails with the first refusal.
+    fn into_replies(mut self) -> Vec<Vec<u8>> {
+        let (last, queued) = self.replies.split_last().expect("it has been answered");
+        if let Some(refused) = queued.iter().position(|reply| reply.starts_with(b"-")) {
+            assert!(last.starts_with(b"-"), "a transaction ran without a command that was refused");
+            let verdict = if last.starts_with(b"-EXECABORT") { refused } else { queued.len() };
+            return vec![self.replies.swap_remove(verdict)];
+        }
+        self.replies
+    }
+}
+
 struct Client {
     port: Port,
     script: Option<(SocketAddr, Duration)>,
@@ -161,7 +174,7 @@ impl Client {
     fn advance(&mut self, env: &mut Env, me: Me, player: Socket) {
         if self.owed.values().all(VecDeque::is_empty) {
             if self.pipeline.iter().all(|call| call.redirected.is_none()) {
-                let replies = self.pipeline.drain(..).flat_map(|call| call.replies);
+                let replies = self.pipeline.drain(..).flat_map(Call::into_replies);
                 let replies: Vec<u8> = replies.flatten().collect();
                 if !replies.is_empty() {
                     env.send(player, replies.into());

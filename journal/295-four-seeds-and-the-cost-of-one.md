@@ -1,0 +1,31 @@
+# Four seeds that failed, and what a seed costs
+
+## The problem
+
+Mirrors wait for 200,000 clean seeds. [Four seeds](223-mirrors-loose-ends.md) were known to fail through the simulator's own faults, so no long sweep could be clean.
+
+## The seeds
+
+| Seed | Cause | Change | What we did not do |
+| --- | --- | --- | --- |
+| 7022533 | A late attempt at a lost write got the reply of the same command, sent again under the same number | The replies may differ only if the session was told of the loss, then sent the same command, and got no other reply to it that stands | Excuse any difference after a rollback, as 223 proposed. That would pass a late attempt that ran by itself |
+| 7016602 | The store was emptied while the only node's disk was set aside | That one pair of faults is not drawn | |
+| 8000958 | A transaction was refused as it was queued, and the player lost count | The simulated cluster library reports the first refusal, as real ones do. It asserts that `EXEC` failed too | Count replies in each of three players |
+| 31009 | A drain waited for a fourth copy, which its owner's tiny limits let it outrun | The [waiver for those limits](31-bugs-found-by-simulation.md#a-failure-that-was-the-simulators) also reads the copy's own state, since a shard with three sound copies names no problem. The drain must end once the writes pause | Stop drawing those limits |
+
+No draw changed, so every other seed runs as before. A cluster that does not heal now also prints the shards that a drain waits for.
+
+## What a seed costs
+
+A seed with mirrors takes 0.16 s of processor time, and 0.22 to 0.36 s when every core is busy. We had hoped for a hot spot. There is none.
+
+| Part | Share |
+| --- | --- |
+| Workers | 52%, of which witnesses take 15 points and disk jobs 9 |
+| Coordinators | 18% |
+| Gateways | 8% |
+| Players | 9% |
+| The event loop and the network | about 7% |
+
+The three hottest functions are `memcmp` at 5%, `memmove` at 4% and the allocator at 4%, and no other takes 2%. So the time is the product's own code, spread thin.
+A release build ran the same 40 seeds in 7.4 and 7.8 s against 8.8 s, and has fewer assertions. We changed nothing. 200,000 seeds cost about 12 processor-hours.
