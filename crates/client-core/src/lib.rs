@@ -4,7 +4,7 @@
 //!
 //! - *in flight* on a link, in one of its shard's slots;
 //! - *in a lane*, waiting for its shard to have room, a route, or an end to being busy;
-//! - *parked* until the view changes or its turn comes, with all that wait for the same thing.
+//! - *parked* until the view changes, a mirror answers or its turn comes, with all that wait for the same thing.
 //!
 //! `advance` is the one function that chooses among them. Every event that could change its choice
 //! takes the sessions concerned out of their places and calls it again.
@@ -38,7 +38,7 @@ use late_answers::LateAnswers;
 pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
-use mirrors::Mirrored;
+use mirrors::Mirrors;
 use peers::Peers;
 use probes::Probes;
 use siphasher::sip128::SipHasher24;
@@ -53,7 +53,7 @@ use tidemark_dpr::{
 };
 use tidemark_proto::{
     ClientToWorker, Encoded, Event, Frame, FrameError, Frames, Link, Links, MAX_REQUEST_BYTES,
-    Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
+    Mirrored, Point, Release, ReplyLimit, RestoreId, View, WorkerToClient,
 };
 pub use token_age::TokenAge;
 use waiters::Waiters;
@@ -77,8 +77,7 @@ pub struct Core<T> {
     /// By shard. Empty until there is a view.
     lanes: Vec<Lane>,
     lane_nodes: Nodes,
-    /// By shard, as the lanes are.
-    mirrored: Vec<Mirrored>,
+    mirrors: Mirrors,
     pauses: BTreeSet<(Time, ShardId)>,
     parked: Groups<Until>,
     /// When the oldest deferred request of each shard is next sent again.
@@ -116,7 +115,7 @@ impl<T> Core<T> {
             table: Table::new(),
             lanes: Vec::new(),
             lane_nodes: Nodes::default(),
-            mirrored: Vec::new(),
+            mirrors: Mirrors::default(),
             pauses: BTreeSet::new(),
             parked: Groups::new(),
             turn_at: None,
@@ -582,15 +581,14 @@ impl<T> Core<T> {
                 let body_onward = &from[from.len() - unread.0.len() - reply.body.len()..];
                 self.handle_reply(now, link, reply, body_onward);
                 replies += 1;
+            } else if let Some(news) = Mirrored::take(&mut unread) {
+                self.handle_mirrored(now, news);
             } else if let Some(frame) = unread.next()
                 && let Frame::Message(message) = frame.map_err(|error| error.to_string())?
             {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
                     WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
-                    WorkerToClient::Mirrored(worldline, shard, through) => {
-                        self.handle_mirrored(now, worldline, shard, through);
-                    }
                     other => check_not_refused(other)?,
                 }
             }
@@ -604,7 +602,13 @@ impl<T> Core<T> {
     /// falling behind would make each reply dearer, and the client would never catch up.
     #[inline(always)]
     fn prefetch_next(&self, ahead: &mut Frames) {
-        let Some(reply) = ahead.next_reply() else { return };
+        let reply = loop {
+            match ahead.next_reply() {
+                Some(reply) => break reply,
+                None if Mirrored::take(ahead).is_some() => {}
+                None => return,
+            }
+        };
         // Another core may have written these bytes, and each frame leads to the next.
         prefetch_bytes(reply.body.as_ptr().wrapping_add(512), 128);
         let lane = self.lanes.get(reply.shard.index());
@@ -648,15 +652,8 @@ impl<T> Core<T> {
 
     fn handle_news(&mut self, now: Time, news: News) {
         let view = self.subscription.view.as_ref().expect("news is of it");
-        self.meter.follow(now, &view.frontier, &self.mirrored);
-        if news.has_worldline || news.has_era {
-            self.mirrored.clear();
-        }
-        self.mirrored.resize_with(view.layout.shards.len(), Mirrored::default);
-        if !view.streams.is_empty() {
-            let committed = self.mirrored.iter_mut().zip(view.frontier.cut.versions());
-            committed.for_each(|(it, &through)| it.note_committed(through));
-        }
+        self.meter.follow(now, &view.frontier, &self.mirrors.shards);
+        let released = self.mirrors.follow(view, news.has_worldline || news.has_era);
         if news.has_worldline || news.has_era {
             self.late_answers = LateAnswers::default();
         }
@@ -674,13 +671,10 @@ impl<T> Core<T> {
                     || news.has_era
                     || cut.reaches(shard, Seq { version, part: Part::ANY })
             }
-            Until::Mirrored(shard, version, part) => {
-                news.has_worldline || news.has_era || cut.reaches(shard, Seq { version, part })
-            }
             Until::Confirmed(_) | Until::Closed(..) => false,
             Until::Turn(..) => news.has_worldline,
         });
-        woken.into_iter().for_each(|key| self.advance(now, key));
+        woken.into_iter().chain(released).for_each(|key| self.advance(now, key));
     }
 
     /// A commit is what makes room in a shard. A lane that sat out its pause instead would find,

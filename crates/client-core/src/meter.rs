@@ -11,7 +11,7 @@ use tidemark_dpr::{
 };
 use tidemark_proto::{Lost, Readings};
 
-use super::mirrors::Mirrored;
+use super::mirrors::ShardMirror;
 use super::table::Key;
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -115,7 +115,7 @@ impl Meter {
     }
 
     /// Must hear of a new world-line before any answer from it is counted.
-    pub fn follow(&mut self, now: Time, frontier: &Frontier, mirrored: &[Mirrored]) {
+    pub fn follow(&mut self, now: Time, frontier: &Frontier, mirrored: &[ShardMirror]) {
         if let Some(cut) = frontier.cut_of(self.worldline) {
             self.commit(now, cut);
         }
@@ -140,7 +140,7 @@ impl Meter {
         }
     }
 
-    fn lost_in(&self, recovery: &Recovery, mirrored: &[Mirrored]) -> Lost {
+    fn lost_in(&self, recovery: &Recovery, mirrored: &[ShardMirror]) -> Lost {
         let latest = ShardId::all(self.latest.len()).zip(&self.latest);
         let latest = latest.map(|(shard, &(version, count))| (Edge { shard, version }, count));
         let all = self.earlier.iter().copied().chain(latest);

@@ -2,33 +2,78 @@
 //! [mirrored](tidemark_dpr::Mirror) or committed.
 //!
 //! Every reply says how far its shard is mirrored, so a session that has paused seldom waits. For one
-//! that must, the client asks the owner. That question may be lost, since a commit ends the wait too.
+//! that must, the client asks the owner, who then tells it of each of its replies for a version or two.
+//! So it asks once in a version, and otherwise only for a session that was answered elsewhere. A question
+//! may be lost, since a commit ends the wait too.
 
 use std::collections::VecDeque;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Cut, Part, RanAt, Seq, Session, SessionId, ShardId, Time, Version, WorldLine};
-use tidemark_proto::{ClientToWorker, Parts};
+use tidemark_proto::{ClientToWorker, Link, Mirrored, Parts, View};
 
 use super::Core;
-use super::table::{Goal, Key, Pending, Until};
+use super::table::{Goal, Key, Pending, Place};
+
+#[derive(Default)]
+pub(super) struct Mirrors {
+    /// By shard, as the lanes are.
+    pub shards: Vec<ShardMirror>,
+    /// How many sessions wait.
+    pub waiting: usize,
+}
 
 /// What is known of one shard's mirror, in the view's world-line.
 #[derive(Default)]
-pub(super) struct Mirrored {
+pub(super) struct ShardMirror {
     through: Seq,
-    /// The owner has been asked for this much, on the link that is open now.
-    asked: Seq,
-    /// No parked session waits for more than this.
-    awaited: Seq,
+    /// The link on which the owner was last asked, and the most that it was asked for.
+    asked: Option<(Link, Seq)>,
+    /// The newest reply on that link since.
+    replied: Seq,
+    /// In the order of what they wait for.
+    waiters: VecDeque<(Seq, Key)>,
     /// How many operations have been answered in each later part of the newest version or two.
     answered: VecDeque<(Seq, u64)>,
 }
 
-impl Mirrored {
+impl Mirrors {
+    /// Returns those whose wait the view has ended. If it `begins_anew`, its numbers mean other things.
+    pub fn follow(&mut self, view: &View, begins_anew: bool) -> Vec<Key> {
+        let (cut, mut released) = (&view.frontier.cut, Vec::new());
+        if begins_anew {
+            released.extend(self.shards.drain(..).flat_map(|it| it.waiters).map(|(_, key)| key));
+        }
+        self.shards.resize_with(view.layout.shards.len(), ShardMirror::default);
+        if !view.streams.is_empty() || self.waiting > 0 {
+            for (shard, known) in ShardId::all(self.shards.len()).zip(&mut self.shards) {
+                // This keeps it short while the mirror says nothing.
+                known.answered.retain(|(seq, _)| seq.version > cut[shard]);
+                let committed = known.waiters.partition_point(|&(seq, _)| cut.reaches(shard, seq));
+                released.extend(known.waiters.drain(..committed).map(|(_, key)| key));
+            }
+        }
+        self.waiting -= released.len();
+        released
+    }
+
+    pub fn stop_waiting(&mut self, shard: ShardId, key: Key) {
+        let waiters = &mut self.shards[shard.index()].waiters;
+        waiters.remove(waiters.iter().position(|&(_, it)| it == key).expect("it waits there"));
+        self.waiting -= 1;
+    }
+}
+
+impl ShardMirror {
     /// The link is gone, or leads to another owner.
     pub fn forget_question(&mut self) {
-        self.asked = Seq::default();
+        (self.asked, self.replied) = Default::default();
+    }
+
+    /// Whether the owner will say when `seq` is mirrored, without being asked again.
+    #[inline]
+    fn expects(&self, seq: Seq) -> bool {
+        self.asked.is_some_and(|(_, it)| seq <= it.max(self.replied) && seq.version <= it.version)
     }
 
     /// How many operations were answered in the rest of the version in which `cut` holds this shard.
@@ -36,11 +81,6 @@ impl Mirrored {
         let end = cut.end_of(shard);
         let rest = self.answered.iter().filter(|(seq, _)| seq.version == end.version && *seq > end);
         rest.map(|&(_, count)| count).sum()
-    }
-
-    /// Keeps `answered` short while the mirror says nothing.
-    pub fn note_committed(&mut self, through: Version) {
-        self.answered.retain(|(seq, _)| seq.version > through);
     }
 }
 
@@ -55,7 +95,7 @@ impl<T> Core<T> {
         let Some((shard, seq)) = session.unmirrored() else { return false };
         // A gateway's lane stays on its shard, and keeps a sequence number for each batch.
         let is_lane = session.id() == SessionId::NONE && run.shard == shard;
-        let Some(known) = self.mirrored.get_mut(shard.index()).filter(|_| !is_lane) else {
+        let Some(known) = self.mirrors.shards.get_mut(shard.index()).filter(|_| !is_lane) else {
             return false;
         };
         let worldline = session.worldline();
@@ -64,20 +104,21 @@ impl<T> Core<T> {
             return false;
         }
         reached("mirrors: a session waits");
-        known.awaited = known.awaited.max(seq);
-        if let Some(route) = self.lanes[shard.index()].route.filter(|_| seq > known.asked) {
-            known.asked = seq;
+        if let Some(route) = self.lanes[shard.index()].route.filter(|_| !known.expects(seq)) {
             let link = self.peers.link(now, route.peer, &mut self.links);
+            (known.asked, known.replied) = (Some((link, seq)), seq);
             self.links.send(link, &ClientToWorker::AwaitMirror(worldline, shard, seq));
         }
-        self.park(key, Until::Mirrored(shard, seq.version, seq.part));
+        known.waiters.insert(known.waiters.partition_point(|&(it, _)| it <= seq), (seq, key));
+        self.mirrors.waiting += 1;
+        self.set_aside(key, Place::AwaitsMirror(shard));
         true
     }
 
     /// Whether a session need not wait, by what is known already.
     pub(super) fn is_known_mirrored(&self, session: &mut Session) -> bool {
         if let Some((shard, _)) = session.unmirrored()
-            && let Some(known) = self.mirrored.get(shard.index())
+            && let Some(known) = self.mirrors.shards.get(shard.index())
         {
             session.note_mirrored(session.worldline(), shard, known.through);
         }
@@ -94,7 +135,8 @@ impl<T> Core<T> {
     ) -> Option<(&'a [u8], Part)> {
         let (replies, Parts { ran, mirrored }) = Parts::split(body)?;
         if mirrored != Part::ANY {
-            self.handle_mirrored(now, worldline, shard, Seq { version, part: mirrored });
+            let through = Seq { version, part: mirrored };
+            self.handle_mirrored(now, Mirrored { worldline, shard, through });
         }
         Some((replies, ran))
     }
@@ -102,7 +144,7 @@ impl<T> Core<T> {
     /// For the count of lost operations, which is otherwise kept by whole versions.
     #[inline]
     pub(super) fn count_in_part(&mut self, at: RanAt, operations: u32) {
-        let answered = &mut self.mirrored[at.shard.index()].answered;
+        let answered = &mut self.mirrors.shards[at.shard.index()].answered;
         match answered.back_mut() {
             Some((seq, count)) if *seq == at.seq() => *count += u64::from(operations),
             _ => answered.push_back((at.seq(), operations.into())),
@@ -110,36 +152,36 @@ impl<T> Core<T> {
     }
 
     #[inline]
-    pub(super) fn handle_mirrored(
-        &mut self,
-        now: Time,
-        worldline: WorldLine,
-        shard: ShardId,
-        through: Seq,
-    ) {
-        let Some(known) = self.mirrored.get_mut(shard.index()).filter(|it| through > it.through)
-        else {
-            return;
-        };
-        if self.subscription.view.as_ref().is_none_or(|it| it.frontier.worldline != worldline) {
-            return;
-        }
-        let has_waiters = known.awaited > std::mem::replace(&mut known.through, through);
-        while known.answered.front().is_some_and(|&(seq, _)| seq <= through) {
-            known.answered.pop_front();
-        }
-        if has_waiters {
-            self.wake_mirrored(now, shard, through);
+    pub(super) fn note_reply_on(&mut self, link: Link, at: RanAt) {
+        let known = &mut self.mirrors.shards[at.shard.index()];
+        if known.asked.is_some_and(|(on, _)| on == link) {
+            known.replied = at.seq();
         }
     }
 
-    fn wake_mirrored(&mut self, now: Time, shard: ShardId, through: Seq) {
-        let first = Until::Mirrored(shard, Version(0), Part::ANY);
-        let last = Until::Mirrored(shard, through.version, through.part);
-        while let Some(until) = { self.parked.groups_from(first).next() }.filter(|it| *it <= last) {
-            while let Some(key) = self.parked.pop(until) {
-                self.advance(now, key);
-            }
+    #[inline]
+    pub(super) fn handle_mirrored(&mut self, now: Time, news: Mirrored) {
+        let Mirrored { worldline, shard, through } = news;
+        let known = self.mirrors.shards.get_mut(shard.index());
+        let Some(known) = known.filter(|it| through > it.through) else { return };
+        if self.subscription.view.as_ref().is_none_or(|it| it.frontier.worldline != worldline) {
+            return;
         }
+        known.through = through;
+        while known.answered.front().is_some_and(|&(seq, _)| seq <= through) {
+            known.answered.pop_front();
+        }
+        while let waiters = &mut self.mirrors.shards[shard.index()].waiters
+            && let Some(&(_, key)) = waiters.front().filter(|&&(seq, _)| seq <= through)
+        {
+            waiters.pop_front();
+            self.end_wait(now, key);
+        }
+    }
+
+    #[inline(never)]
+    fn end_wait(&mut self, now: Time, key: Key) {
+        self.mirrors.waiting -= 1;
+        self.advance(now, key);
     }
 }

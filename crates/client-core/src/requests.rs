@@ -270,6 +270,7 @@ impl<T> Core<T> {
                 self.meter.count(at.edge(), operations);
                 if part != Part::ANY {
                     self.count_in_part(at, operations);
+                    self.note_reply_on(link, at);
                 }
                 if body.len() > INLINE_REPLIES_BYTES && kind == Kind::Native {
                     self.note_kept(now, shard, slot);
@@ -408,7 +409,7 @@ impl<T> Core<T> {
     /// Gives up on the replies to all that is in flight to a shard.
     pub(super) fn recall(&mut self, now: Time, shard: ShardId) {
         self.waiters.wake_all(shard);
-        self.mirrored[shard.index()].forget_question();
+        self.mirrors.shards[shard.index()].forget_question();
         let lane = &mut self.lanes[shard.index()];
         for slot in lane.slots() {
             let Some(key) = lane.holder(slot) else { continue };
@@ -439,14 +440,19 @@ impl<T> Core<T> {
     /// has lost operations and only waits to be told.
     #[inline(never)]
     pub(super) fn park(&mut self, key: Key, until: Until) {
+        self.set_aside(key, Place::Parked(until));
+        self.parked.insert(until, key);
+    }
+
+    #[inline]
+    pub(super) fn set_aside(&mut self, key: Key, place: Place) {
         let pending = &mut self.table[key];
         if let Goal::Run(run) = &mut pending.goal
             && let Some(ticket) = run.ticket.take()
         {
             self.lanes[run.shard.index()].give_back(ticket);
         }
-        pending.place = Place::Parked(until);
-        self.parked.insert(until, key);
+        pending.place = place;
     }
 
     /// Fails the waits that nobody wants any more. It looks at every wait that there is.
@@ -489,6 +495,7 @@ impl<T> Core<T> {
         let mut shard = None;
         match place {
             Place::Parked(until) => self.parked.remove(until, key),
+            Place::AwaitsMirror(shard) => self.mirrors.stop_waiting(shard, key),
             Place::InLane => {
                 let run = pending.run();
                 let lane = &mut self.lanes[shard.insert(run.shard).index()];

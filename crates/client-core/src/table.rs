@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 
 use tidemark_dpr::cache::{prefetch, prefetch_bytes};
 use tidemark_dpr::{
-    ChainNumber, Edge, Frontier, Part, Session, SessionId, ShardId, Stamp, Time, Version, WorldLine,
+    ChainNumber, Edge, Frontier, Session, SessionId, ShardId, Stamp, Time, Version, WorldLine,
 };
 use tidemark_proto::{Link, Point, ReplyLimit};
 
@@ -136,6 +136,8 @@ pub enum Place {
     InLane,
     InFlight(Link, WorldLine),
     Parked(Until),
+    /// Until its session's last request, on this shard, is mirrored or committed.
+    AwaitsMirror(ShardId),
 }
 
 /// What a parked entry waits for.
@@ -144,8 +146,6 @@ pub enum Until {
     /// A first view, a new world-line, or a fence.
     Decided,
     Committed(ShardId, Version),
-    /// This part is mirrored or committed.
-    Mirrored(ShardId, Version, Part),
     Confirmed(u64),
     /// Word that this chain of this shard has closed.
     Closed(ShardId, ChainNumber, WorldLine),

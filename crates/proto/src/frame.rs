@@ -71,6 +71,13 @@ impl Encoded<'_> {
     }
 }
 
+/// The first bytes of a message of this kind, whose body has this length.
+#[inline]
+pub(crate) const fn message_head(kind: u8, body_bytes: usize) -> [u8; 5] {
+    let [a, b, c, d] = (body_bytes as u32 + 1).to_le_bytes();
+    [a, b, c, d, kind << KIND_BITS | MESSAGE]
+}
+
 /// What one publication of an owner's tail has added to the streams that it sends a mirror.
 pub struct Pieces<'a>(pub &'a [u8]);
 
@@ -85,8 +92,7 @@ impl<'a> Pieces<'a> {
 
     #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&(self.0.len() as u32 + 1).to_le_bytes());
-        out.push(Self::KIND << KIND_BITS | MESSAGE);
+        out.extend_from_slice(&message_head(Self::KIND, self.0.len()));
         out.extend_from_slice(self.0);
     }
 }

@@ -59,6 +59,7 @@ struct Slot {
     generation: u32,
     is_open: bool,
     is_dirty: bool,
+    is_urgent: bool,
     /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's channel.
     is_carried: bool,
     is_channel: bool,
@@ -77,6 +78,7 @@ pub struct Links {
     free: Vec<u32>,
     actions: VecDeque<Action>,
     dirty: VecDeque<Link>,
+    dirty_urgent: VecDeque<Link>,
     /// Takes what is written to a closed link.
     void: Vec<u8>,
     carried: Carried,
@@ -161,7 +163,8 @@ impl Links {
             return &mut self.void;
         }
         if !std::mem::replace(&mut slot.is_dirty, true) {
-            if slot.is_carried { &mut self.carried.dirty } else { &mut self.dirty }.push_back(link);
+            let dirty = if slot.is_urgent { &mut self.dirty_urgent } else { &mut self.dirty };
+            if slot.is_carried { &mut self.carried.dirty } else { dirty }.push_back(link);
         }
         &mut slot.out
     }
@@ -195,6 +198,16 @@ impl Links {
         if !slot.out.is_empty() {
             self.out(link);
         }
+    }
+
+    /// From now on it is written before the others, and a driver may read it before them.
+    pub fn make_urgent(&mut self, link: Link) {
+        self.slots[link.index()].is_urgent |= self.is_open(link);
+    }
+
+    #[inline]
+    pub fn is_urgent(&self, link: Link) -> bool {
+        self.slots[link.index()].is_urgent && self.is_open(link)
     }
 
     pub fn is_owed_replies(&self, link: Link) -> bool {
@@ -259,7 +272,7 @@ impl Links {
     /// The next link with bytes to send now. The driver must take them all out of the buffer.
     pub fn poll_output(&mut self) -> Option<(Link, &mut Vec<u8>)> {
         loop {
-            let link = self.dirty.pop_front()?;
+            let link = self.dirty_urgent.pop_front().or_else(|| self.dirty.pop_front())?;
             if !self.is_open(link) {
                 continue;
             }

@@ -68,7 +68,9 @@ pub enum ClientToWorker {
     Lost(WorldLine, Lost),
     /// The answer to a chain that has no token has arrived, so its receipt need not be kept.
     ChainReceived(ShardId, SessionId),
-    /// A session waits for the shard to be mirrored this far. It is answered by `Mirrored`, if ever.
+    /// A session waits for the shard to be mirrored this far. It is answered by a
+    /// [`Mirrored`](crate::Mirrored), if ever. So is each of the worker's later replies on this link, until
+    /// the end of the next version.
     AwaitMirror(WorldLine, ShardId, Seq),
 }
 
@@ -102,7 +104,6 @@ pub enum WorkerToClient {
     Pong,
     Listening,
     Published(Vec<Published>),
-    Mirrored(WorldLine, ShardId, Seq),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

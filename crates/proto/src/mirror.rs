@@ -4,11 +4,14 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    Incarnation, MirrorStream, NodeId, Offer, Part, Position, Seq, ShardId, Version,
+    Incarnation, MirrorStream, NodeId, Offer, Part, Position, Seq, ShardId, Version, WorldLine,
 };
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::Revision;
 use crate::copy::Payload;
+use crate::frame::message_head;
+use crate::{Frames, Revision};
 
 /// On a link that has begun with `JobsFor`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +71,54 @@ pub struct KeptOffer {
     pub offer: Offer,
     /// The replica hosts that have synced its position so far.
     pub holders: Vec<(NodeId, Incarnation)>,
+}
+
+/// Tells a client how far a shard is mirrored. One may follow every reply, so it is read in place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mirrored {
+    pub worldline: WorldLine,
+    pub shard: ShardId,
+    pub through: Seq,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct MirroredFrame {
+    head: [u8; 5],
+    worldline: U32,
+    shard: U16,
+    version: U64,
+    part: U32,
+}
+
+impl Mirrored {
+    /// No [`Message`](crate::Message) has its kind.
+    const HEAD: [u8; 5] = message_head(23, size_of::<MirroredFrame>() - 5);
+
+    #[inline]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        let frame = MirroredFrame {
+            head: Self::HEAD,
+            worldline: self.worldline.0.into(),
+            shard: self.shard.0.into(),
+            version: self.through.version.0.into(),
+            part: self.through.part.0.into(),
+        };
+        out.extend_from_slice(frame.as_bytes());
+    }
+
+    /// Takes the next frame only if it is one of these.
+    #[inline(always)]
+    pub fn take(frames: &mut Frames) -> Option<Mirrored> {
+        let split = MirroredFrame::ref_from_prefix(frames.0).ok();
+        let (frame, rest) = split.filter(|(it, _)| it.head == Self::HEAD)?;
+        frames.0 = rest;
+        Some(Mirrored {
+            worldline: WorldLine(frame.worldline.get()),
+            shard: ShardId(frame.shard.get()),
+            through: Seq { version: Version(frame.version.get()), part: Part(frame.part.get()) },
+        })
+    }
 }
 
 /// What ends the body of a [`Streamed`](crate::Outcome::Streamed) reply. Both are of its version.

@@ -14,6 +14,7 @@ use tidemark_store::Audience;
 
 use super::WorkerConfig;
 use super::disk::{DiskTask, Inventory, Work};
+use super::mirrors::Askers;
 use super::shard::{Garbage, Shards};
 
 /// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
@@ -64,6 +65,7 @@ pub(super) struct Context {
     pub links: Links,
     /// By link index. A later link may reuse an index, so each entry names its own.
     visitors: Vec<Option<(Link, Visitor)>>,
+    pub askers: Askers,
     pub uplink: Uplink,
     pub disk: DiskQueue,
     pub garbage: Garbage,
@@ -104,6 +106,7 @@ impl Context {
             is_stopping: false,
             links: Links::default(),
             visitors: Vec::new(),
+            askers: Askers::default(),
             uplink: Uplink::new(&config.coordinators, config.relays.clone(), config.disk.cluster),
             disk: DiskQueue { tasks: VecDeque::new(), files, bytes_read: 0, progress: (0, None) },
             garbage: Vec::new(),

@@ -2,7 +2,7 @@
 
 use tidemark_client_core::Mode;
 use tidemark_dpr::{Part, Seq, Session, ShardId, Version, WorldLine};
-use tidemark_proto::{ClientToWorker, Link, Outcome, Parts, WorkerToClient};
+use tidemark_proto::{ClientToWorker, Link, Mirrored, Outcome, Parts};
 
 use crate::script::Script;
 
@@ -18,9 +18,10 @@ fn session_in(script: &mut Script, ran: u32, mirrored: u32) -> (Session, Link) {
     (done.session, link)
 }
 
-fn mirrored(worldline: u32, part: u32) -> WorkerToClient {
-    let through = Seq { version: Version(4), part: Part(part) };
-    WorkerToClient::Mirrored(WorldLine(worldline), ShardId(0), through)
+fn tell_mirrored(script: &mut Script, link: Link, worldline: u32, part: u32) {
+    let (through, mut frame) = (Seq { version: Version(4), part: Part(part) }, Vec::new());
+    Mirrored { worldline: WorldLine(worldline), shard: ShardId(0), through }.encode(&mut frame);
+    script.core.handle_received(script.now, link, &frame);
 }
 
 #[test]
@@ -28,10 +29,10 @@ fn a_session_asks_the_owner_and_goes_on_once_its_part_is_mirrored() {
     let script = &mut Script::new();
     let (session, link) = session_in(script, 3, 1);
     script.submit(session, 1);
-    script.tell(link, &mirrored(1, 2));
+    tell_mirrored(script, link, 1, 2);
     assert!(script.sent().is_empty());
     assert!(script.messages.iter().any(|(_, it)| matches!(it, ClientToWorker::AwaitMirror(..))));
-    script.tell(link, &mirrored(1, 3));
+    tell_mirrored(script, link, 1, 3);
     assert_eq!(script.one_sent().request.shard, ShardId(1));
 }
 
@@ -55,8 +56,29 @@ fn what_was_mirrored_in_one_world_line_says_nothing_of_the_next() {
     script.roll_back([3, 3, 3]);
     let (session, link) = session_in(script, 2, 0);
     script.submit(session, 1);
-    script.tell(link, &mirrored(1, 9));
+    tell_mirrored(script, link, 1, 9);
     assert!(script.sent().is_empty());
-    script.tell(link, &mirrored(2, 2));
+    tell_mirrored(script, link, 2, 2);
     script.one_sent();
+}
+
+#[test]
+fn the_owner_is_asked_again_only_for_a_reply_that_this_client_did_not_get() {
+    let questions = |script: &mut Script| {
+        assert!(script.sent().is_empty());
+        script.messages.iter().filter(|it| matches!(it.1, ClientToWorker::AwaitMirror(..))).count()
+    };
+    let script = &mut Script::new();
+    let (first, link) = session_in(script, 3, 1);
+    script.submit(first, 1);
+    let (second, _) = session_in(script, 5, 1);
+    script.submit(second, 1);
+    assert_eq!(questions(script), 1);
+    for (part, asked) in [(6, 2), (2, 2)] {
+        let (stranger, _) = session_in(&mut Script::new(), part, 1);
+        script.submit(stranger, 2);
+        assert_eq!(questions(script), asked);
+    }
+    tell_mirrored(script, link, 1, 2);
+    assert_eq!(script.one_sent().request.shard, ShardId(2));
 }

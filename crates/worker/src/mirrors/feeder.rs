@@ -70,7 +70,7 @@ impl Feeder {
                 is_fed: true,
                 recorded: None,
                 trimmed: 0,
-                askers: earlier.map(|it| it.askers).unwrap_or_default(),
+                owed: earlier.map(|it| it.owed).unwrap_or_default(),
             }));
         }
         self.record_at = now;
@@ -121,6 +121,7 @@ impl Feeder {
         let (Some(view), mut trims) = (&cx.view, Vec::new()) else { return };
         cx.shards.for_each_untouched(|shard| {
             let Some(stream) = &mut shard.stream else { return };
+            stream.owed.note_committed(shard.versions.committed().0);
             let recorded = view.stream(shard.id);
             if std::mem::replace(&mut stream.recorded, recorded) != recorded {
                 stream.tell_askers(shard.id, &mut cx.links);

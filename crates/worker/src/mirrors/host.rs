@@ -48,6 +48,7 @@ impl MirrorHost {
     ) {
         let (streams, start) = (&mut self.feeds.entry(link).or_default().streams, Seq::default());
         streams.remove(&shard);
+        cx.links.make_urgent(link);
         match self.mirror.receive(shard, stream, start, start) {
             Some(received) => {
                 *received = Received::after(base);

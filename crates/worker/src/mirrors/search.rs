@@ -104,6 +104,7 @@ impl Search {
             return;
         };
         let link = cx.links.connect(member.address);
+        cx.links.make_urgent(link);
         cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
         let (waited, timeout) = (Duration::ZERO, GREETING_TIMEOUT * (1 << self.rounds));
         let peer = Peer { worker, member, link, unanswered: 0, waited, timeout };

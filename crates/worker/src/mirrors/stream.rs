@@ -1,9 +1,10 @@
 //! One shard's stream, at its owner.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{MirrorStream, NodeId, Part, RanAt, Seq, ShardId, Source, Version, WorldLine};
-use tidemark_proto::{Link, Links, Mirroring, Outcome, Parts, WorkerToClient};
+use tidemark_dpr::{MirrorStream, NodeId, Part, RanAt, Seq, ShardId, Source, Version};
+use tidemark_proto::{Link, Links, Mirrored, Mirroring, Outcome, Parts};
 
+use super::askers::{Askers, Owed};
 use crate::context::Context;
 use crate::shard::Shard;
 use crate::tail::put_work;
@@ -22,8 +23,7 @@ pub(crate) struct ShardStream {
     pub recorded: Option<MirrorStream>,
     /// The mirror has been told that it may drop the log up to this offset.
     pub trimmed: u64,
-    /// The clients that wait, and the most that each waits for.
-    pub askers: Vec<(Link, Seq)>,
+    pub owed: Owed,
 }
 
 impl ShardStream {
@@ -38,12 +38,7 @@ impl ShardStream {
     #[inline]
     pub fn tell_askers(&mut self, shard: ShardId, links: &mut Links) {
         let (worldline, through) = (self.source.stream().worldline, self.mirrored());
-        if through > Seq::default() {
-            self.askers.retain(|&(link, awaited)| {
-                links.send(link, &WorkerToClient::Mirrored(worldline, shard, through));
-                through < awaited && links.is_open(link)
-            });
-        }
+        self.owed.tell(Mirrored { worldline, shard, through }, links);
     }
 }
 
@@ -74,10 +69,14 @@ impl Shard {
 
     /// Ends a `Streamed` reply. Only a read that asks for the last change names a sealed version.
     #[inline]
-    pub fn append_parts(&self, version: Version, out: &mut Vec<u8>) {
-        let (stream, newest) = self.stream.as_ref().zip(self.newest_seq()).expect("it is streamed");
+    pub fn append_parts(&mut self, version: Version, to: Link, askers: &Askers, out: &mut Vec<u8>) {
+        let (newest, stream) = self.newest_seq().zip(self.stream.as_mut()).expect("it is streamed");
         let ran = if version == newest.version { newest.part } else { Part::WHOLE };
-        let mirrored = Some(stream.mirrored()).filter(|it| it.version == version);
+        let (seq, mirrored) = (Seq { version, part: ran }, stream.mirrored());
+        if seq > mirrored && askers.has(to, version) {
+            stream.owed.add(seq, to);
+        }
+        let mirrored = Some(mirrored).filter(|it| it.version == version);
         Parts { ran, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);
     }
 
@@ -134,18 +133,4 @@ pub(crate) fn is_safe(cx: &Context, at: RanAt) -> bool {
     stream.is_some_and(|it| at.seq() <= it.mirrored())
         || cx.view.as_ref().is_some_and(|view| at.is_in(&view.frontier.cut))
         || planted("chains: a step does not wait for the mirror")
-}
-
-pub(crate) fn handle_await(cx: &mut Context, link: Link, worldline: WorldLine, at: RanAt) {
-    let stream = cx.shards.get_untouched(at.shard).and_then(|shard| shard.stream.as_mut());
-    let Some(stream) = stream.filter(|it| it.source.stream().worldline == worldline) else {
-        return;
-    };
-    stream.askers.retain(|&(other, _)| other != link && cx.links.is_open(other));
-    match stream.mirrored() {
-        through if at.seq() <= through => {
-            cx.links.send(link, &WorkerToClient::Mirrored(worldline, at.shard, through));
-        }
-        _ => stream.askers.push((link, at.seq())),
-    }
 }

@@ -103,7 +103,7 @@ impl HostedGateway {
 
     /// Serves what the hub's last poll found. Returns whether any client had sent something.
     #[inline]
-    pub fn turn(&mut self, now: Time, worker: &mut Worker, hub: &Hub) -> io::Result<bool> {
+    pub fn turn(&mut self, now: Time, worker: &mut Worker, hub: &mut Hub) -> io::Result<bool> {
         let Some(driver) = &mut self.driver else {
             self.options.home.review(now, &Hosting(worker));
             if self.count.load(Relaxed) > 0 && !self.listeners.is_empty() {
@@ -122,6 +122,8 @@ impl HostedGateway {
         let now = driver.reactor.now_afresh();
         driver.reactor.core().tick(now);
         driver.gateway.advance_in(now, driver.reactor.core(), &mut Hosting(worker));
+        // The mirror gets to work while the replies are written.
+        hub.flush(worker.links());
         driver.answer_clients(now);
         Ok(senders > 0)
     }

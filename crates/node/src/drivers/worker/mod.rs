@@ -18,7 +18,7 @@ use tidemark_dpr::Incarnation;
 use tidemark_log::SharedMemory;
 use tidemark_membership::Heartbeats;
 use tidemark_proto::trunk::Trunks;
-use tidemark_proto::{Link, Member, Trust, Verdict, WorkerId, Zone};
+use tidemark_proto::{Event, Link, Links, Member, Trust, Verdict, WorkerId, Zone};
 use tidemark_runtime::cores::{PollingPermit, mark_as_background, shorten_time_slice};
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
@@ -128,7 +128,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         mark_as_background();
         garbage.into_iter().for_each(drop);
     })?;
-    let mut events = Vec::new();
+    let (mut events, mut urgent) = (Vec::new(), Vec::new());
     let mut trunks = Trunks::default();
     shorten_time_slice(node_workers.into());
     let mut polling = PollingPermit::listen()?;
@@ -194,14 +194,32 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         hub.poll(worker.links(), timeout, &mut events)?;
         trunks.receive(worker.links(), &mut events);
         let now = clock.now_afresh();
+        let has_events = !events.is_empty();
+        take_urgent(worker.links(), &mut events, &mut urgent);
+        if !urgent.is_empty() {
+            worker.handle_events(now, &urgent);
+            urgent.clear();
+            trunks.send(worker.links());
+            hub.flush(worker.links());
+        }
         worker.handle_events(now, &events);
         // Replies leave before any checkpoint or snapshot step is made.
         trunks.send(worker.links());
         hub.flush(worker.links());
-        if gateway.turn(now.time, &mut worker, &hub)? || !events.is_empty() {
+        if gateway.turn(now.time, &mut worker, &mut hub)? || has_events {
             polling.note_work(now.time, clock.now().time);
         }
         events.clear();
+    }
+}
+
+/// Sessions wait for what passes between an owner and its mirror, so that queues behind no request. But no
+/// flush may come before the news of a closed link, since it frees the link's index.
+#[inline]
+fn take_urgent(links: &Links, events: &mut Vec<Event>, urgent: &mut Vec<Event>) {
+    let is_urgent = |it: &Event| matches!(*it, Event::Received(link, _) if links.is_urgent(link));
+    if events.iter().any(is_urgent) && events.iter().all(|it| matches!(it, Event::Received(..))) {
+        urgent.extend(events.extract_if(.., |it| is_urgent(it)));
     }
 }
 
