@@ -203,6 +203,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 277 | [The last check of the promises](277-the-last-check.md) |
 | 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
+| 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
 
 ## Bugs
 

@@ -1,6 +1,7 @@
 # E101. ioredis ends its program behind an `ASK`
 
-**Open.**
+**Fixed,** before any release: [no worker sends `ASK` any more](310-order-without-ask.md). The four lines are gone from the drivers and the documents. `test_asking.py` tested ioredis against a stand-in,
+and two tests in `clients/stock/test_cluster.py` replace it, which bring about the same scene on a real cluster. What follows is how it stood while it was open.
 
 **How it showed.** The first line of `.ci/chaos` failed on c5ecac14. ioredis's process died of an unhandled rejection, "Connection is closed", just after a drain.
 

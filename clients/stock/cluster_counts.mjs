@@ -2,12 +2,6 @@
 // command's key and reply, where an error is null, in order for each player.
 import Redis from "ioredis";
 
-// As README.md says for the cluster ports.
-const { asking } = Redis.prototype;
-Redis.prototype.asking = function () {
-  return asking.call(this).catch(() => {});
-};
-
 const [host, port, ...keys] = process.argv.slice(2);
 const client = new Redis.Cluster([{ host, port: Number(port) }]).on("error", () => {});
 let isOver = false;

@@ -133,6 +133,21 @@ class ClusterClients(unittest.TestCase):
             self.assertTrue(all(earlier < later for earlier, later in pairwise(answered)), f"{key} went back")
             self.assertGreaterEqual(self.finals[key], answered[-1], key)
 
+    def expect_ioredis_to_push_after(self, move: Callable[[int], None]) -> None:
+        command = ["node", str(HERE / "redirected.mjs"), HOST, str(self.cluster.port + CLUSTER_DURABLE), "{a}"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
+            self.assertEqual(node.stdout and node.stdout.readline(), "redirected\n")
+            move(2)
+            client: Any = self.enterContext(redis.Redis(HOST, self.cluster.port + FAST, socket_timeout=PATIENCE_S))
+            eventually("the shard to be served", lambda: client.pipeline(False).llen("{a}").execute(False) == [0])
+            self.assertEqual(node.communicate(timeout=PATIENCE_S)[0], "[1,2,3]\n")
+
+    def test_ioredis_reaches_a_shard_that_was_drained_to_a_worker_that_had_redirected_it(self) -> None:
+        self.expect_ioredis_to_push_after(self.cluster.drain)
+
+    def test_ioredis_reaches_a_shard_that_failed_over_to_a_worker_that_had_redirected_it(self) -> None:
+        self.expect_ioredis_to_push_after(self.cluster.lose_machine)
+
     def test_commands_for_several_workers_are_split_and_joined(self) -> None:
         port, values = self.cluster.port + CLUSTER_FAST, {f"key:{n}": b"%d" % n for n in range(100)}
         client: Any = self.enterContext(redis.RedisCluster(HOST, port))

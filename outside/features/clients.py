@@ -18,13 +18,13 @@ Words = tuple[str | int | float, ...]
 Address = tuple[str, int]
 
 PORTS = {"session": 0, "fast": 4, "durable": 5, "cluster-fast": 6, "cluster-durable": 7}
-NOT_RUN = {"TRYAGAIN", "HALTED", "OOM", "EXECABORT", "MOVED", "ASK", "INSUFFICIENT", "NOPERM"}
+NOT_RUN = {"TRYAGAIN", "HALTED", "OOM", "EXECABORT", "MOVED", "INSUFFICIENT", "NOPERM"}
 TIMEOUT_S = 8
 SETTLE_S = 60
 
 
 class Router:
-    """Connections to one kind of port. On the cluster ports it learns the slots' addresses, and follows `MOVED` and `ASK`."""
+    """Connections to one kind of port. On the cluster ports it learns the slots' addresses, and follows `MOVED`."""
 
     def __init__(self, fleet: Fleet, port: str, dice: random.Random, database: int = 0, login: Words = ()) -> None:
         self.fleet, self.port, self.dice, self.database, self.login = fleet, port, dice, database, login
@@ -63,8 +63,7 @@ class Router:
         verb, number, target = redirection.text.split()
         host, port = target.rsplit(":", 1)
         self.redirections[verb] += 1
-        if verb == "MOVED":
-            self.moved[int(number)] = (host, int(port))
+        self.moved[int(number)] = (host, int(port))
         return host, int(port)
 
     def forget(self) -> None:
@@ -75,15 +74,15 @@ class Router:
     def exchange(self, key: str, frames: Sequence[Words], pinned: Connection | None = None) -> Any:
         """The last frame's reply, or `SILENCE`. A pinned connection is never left for another."""
         try:
-            connection, asking = pinned or self.open(self.address(key)), list[Words]()
+            connection = pinned or self.open(self.address(key))
             while True:
-                connection.send(*asking, *frames)
-                replies = [connection.read() for _ in (*asking, *frames)]
-                redirection = next((reply for reply in replies if code(reply) in ("MOVED", "ASK")), None)
+                connection.send(*frames)
+                replies = [connection.read() for _ in frames]
+                redirection = next((reply for reply in replies if code(reply) == "MOVED"), None)
                 # Whatever came before it, an `EXEC` that did not say it was refused may have run.
-                if pinned or not redirection or code(replies[-1]) not in ("MOVED", "ASK", "EXECABORT"):
+                if pinned or not redirection or code(replies[-1]) not in ("MOVED", "EXECABORT"):
                     return replies[-1]
-                connection, asking = self.open(self.follow(redirection)), [("ASKING",)] if code(redirection) == "ASK" else []
+                connection = self.open(self.follow(redirection))
                 time.sleep(0.002)
         except OSError:
             self.forget()

@@ -68,24 +68,25 @@ def push(client: Client) -> None:
 
 
 def pipeline(client: Client) -> None:
-    """Pushes onto one list. Once it has every reply, it follows each redirected push to its end before it resends the next."""
+    """Pushes onto one list. Once it has every reply, it resends all the redirected ones together, each to where it was told."""
     key, router = f"{client.dice.choice(TAGS)}pushed", client.router
     calls = [client.new_call("pipelined", key) for _ in range(8)]
     for earlier, call in itertools.pairwise(calls):
         call.detail = earlier
     try:
-        connection = router.open(router.address(key))
-        for call in calls:
-            # In pieces, so that a shard can move between two of them.
-            time.sleep(client.dice.choice([0, 0.005]))
-            connection.send(("RPUSH", key, call.name))
-        for call, reply in [(call, connection.read()) for call in calls]:
-            while code(reply) in ("MOVED", "ASK"):
-                connection, frames = router.open(router.follow(reply)), [("ASKING",)] * (code(reply) == "ASK")
-                connection.send(*frames, ("RPUSH", key, call.name))
-                reply = [connection.read() for _ in range(len(frames) + 1)][-1]
-            if code(reply) != "INDOUBT":
-                client.answer(call, reply, is_final=router.port.endswith("durable"))
+        first = router.address(key)
+        unsent = [(call, first) for call in calls]
+        while unsent:
+            for call, address in unsent:
+                # In pieces, so that a shard can move between two of them.
+                time.sleep(client.dice.choice([0, 0.005]))
+                router.open(address).send(("RPUSH", key, call.name))
+            replies = [(call, router.open(address).read()) for call, address in unsent]
+            unsent = [(call, router.follow(reply)) for call, reply in replies if code(reply) == "MOVED"]
+            router.redirections["sent back"] += any(address == first for _, address in unsent)
+            for call, reply in replies:
+                if code(reply) not in ("INDOUBT", "MOVED"):
+                    client.answer(call, reply, is_final=router.port.endswith("durable"))
     except OSError:
         router.forget()
 

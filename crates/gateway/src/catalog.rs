@@ -145,7 +145,7 @@ const OWN: &[(&str, i32, &str)] = &[
     ("info", -1, "Describes the gateway and the cluster"),
     ("config", -2, "Reads settings"),
     ("cluster", -2, "Gives a key's slot, and on the cluster ports each slot's worker"),
-    ("asking", 1, "Shows that the client has read an ASK"),
+    ("asking", 1, "Does nothing, since no worker sends ASK"),
     ("readonly", 1, "Changes nothing: every read goes to its shard's owner"),
     ("readwrite", 1, "Changes nothing"),
     ("tidemark", -2, "Lists the workers, for native clients"),

@@ -15,15 +15,17 @@ use tidemark_proto::Delivery;
 
 use super::blocking::Presence;
 use super::buffer::Buffer;
+use super::cluster::Redirections;
 use super::conversation::{Conversation, Purpose, Step, Turn};
 use super::data::Run;
 use super::deadlines::{Deadlines, with_grace};
 use super::intake::{Hindrance, Intake, Shed, ShedCommands, USUAL_READ_AHEAD_BYTES};
 use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
+use super::pause::Input;
 use super::port::Port;
 use super::resp::{Limits, Parser, ProtocolError};
 use super::setup::Setup;
-use super::stopping::{HELD_BYTES, Input, Stopping};
+use super::stopping::{HELD_BYTES, Stopping};
 
 /// How many commands a connection may start before the others have had a turn. It is about what one
 /// read brings, so that a pipeline leaves for its workers together.
@@ -244,6 +246,7 @@ impl Connection {
         if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
             self.expire_stranger(turn);
         }
+        let had_input = !self.is_starved;
         self.begin_turn(turn);
         self.conversation.release_confirmed(turn);
         if self.conversation.stopping.is_some() {
@@ -275,8 +278,17 @@ impl Connection {
         if self.conversation.stopping.is_some() {
             self.end_stopping_turn(turn.now.time);
         }
+        if self.conversation.redirections.as_ref().is_some_and(Redirections::is_stale) {
+            self.end_stale_turn(turn.now.time, had_input);
+        }
         self.end_turn(turn);
         has_more
+    }
+
+    #[cold]
+    fn end_stale_turn(&mut self, now: Time, had_input: bool) {
+        let input = self.input_state();
+        self.conversation.redirections.iter_mut().for_each(|it| it.end_turn(now, had_input, input));
     }
 
     /// After `RESET`, it may still be owed the replies to commands that it was entitled to.
@@ -613,15 +625,18 @@ impl Connection {
     pub fn unsent(&self) -> &[u8] {
         match self.conversation.output.bytes() {
             _ if self.corked_until.is_some() => &[],
-            all if self.holds_last_bytes() => &all[..all.len().saturating_sub(HELD_BYTES)],
-            all => all,
+            all => &all[..all.len().saturating_sub(self.withheld_bytes())],
         }
     }
 
+    /// How much of the end of the output waits for the client to pause.
     #[inline]
-    fn holds_last_bytes(&self) -> bool {
-        let Conversation { stopping, transaction, .. } = &self.conversation;
-        stopping.is_some() && transaction.is_none() && self.conversation.is_idle()
+    fn withheld_bytes(&self) -> usize {
+        let Conversation { stopping, transaction, redirections, .. } = &self.conversation;
+        let is_stopping =
+            stopping.is_some() && transaction.is_none() && self.conversation.is_idle();
+        let stale = redirections.as_ref().map_or(0, Redirections::withheld_bytes);
+        stale.max(if is_stopping { HELD_BYTES } else { 0 })
     }
 
     /// A conversation that is over discards its input, so that a peer which is still writing can
@@ -658,6 +673,7 @@ impl Connection {
             *stranger_until,
             self.conversation.blocked_alarm(),
             self.conversation.stopping.as_ref().and_then(|stopping| stopping.alarm()),
+            self.conversation.redirections.as_ref().and_then(Redirections::alarm),
         ];
         alarms.into_iter().flatten().min()
     }

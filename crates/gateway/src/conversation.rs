@@ -384,7 +384,7 @@ impl Conversation {
     #[cold]
     fn refuse_command(&mut self, args: &[&[u8]], refusal: Refusal) -> Step {
         // What rests on a redirected `WATCH` has the same slot, and is redirected too.
-        let is_redirected = matches!(refusal, Refusal::Moved(..) | Refusal::Ask(..));
+        let is_redirected = matches!(refusal, Refusal::Moved(..));
         if let Some(setup) = Setup::of(args).filter(|_| !is_redirected) {
             self.note_refused(setup);
         }

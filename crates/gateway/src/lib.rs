@@ -39,6 +39,7 @@ mod limits;
 mod local;
 mod machine;
 mod outbox;
+mod pause;
 mod plain;
 mod port;
 mod pubsub;

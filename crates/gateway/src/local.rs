@@ -99,9 +99,7 @@ impl Conversation {
             (Verb::Cluster | Verb::Asking, rest) if self.redirections.is_some() => {
                 match (verb, rest) {
                     (Verb::Cluster, [_, ..]) => return self.cluster_command(turn, rest),
-                    (Verb::Asking, []) => {
-                        self.redirections.iter_mut().for_each(|it| it.note_asking())
-                    }
+                    (Verb::Asking, []) => {}
                     _ => return Err(Refusal::arity(catalog::name_of(args[0]))),
                 }
                 self.reply().ok();

@@ -105,8 +105,6 @@ pub enum Refusal {
     Superseded,
     #[error("MOVED {0} {1}")]
     Moved(u16, Address),
-    #[error("ASK {0} {1}")]
-    Ask(u16, Address),
     #[error("NOAUTH Authentication required.")]
     NoAuth,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]

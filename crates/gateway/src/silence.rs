@@ -96,6 +96,11 @@ impl Conversation {
         (if is_silent { self.silence.since } else { turn.now.time }) + max_silence(turn)
     }
 
+    /// When the client is due its next reply, by the rule for any command.
+    pub fn next_reply_due(&self, turn: &Turn) -> Time {
+        self.step_end(turn, self.silence.since + turn.config.op_timeout, true)
+    }
+
     /// When the client must hear something, if it might otherwise send a write again. A command that
     /// is not first among the tokens' has the earlier ones' replies to break the silence.
     #[inline]

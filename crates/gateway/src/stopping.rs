@@ -4,9 +4,8 @@
 //! So a connection is closed only once it has every reply to what was started. If it has written
 //! without a token, the pipeline that it is sending runs to its end first. So does any transaction.
 //!
-//! Nothing marks where a pipeline ends. But a client that waits for its replies cannot begin another
-//! until it has the end of them. So their last bytes are held back until the client pauses.
-//! A client that goes on sending without it has no pipelines, and repeats only unanswered commands.
+//! The last bytes of its replies are held back until a [`Pause`] shows that end.
+//! A client that goes on sending without them has no pipelines, and repeats only unanswered commands.
 //!
 //! A command that waits for data has its connection closed. If its pipeline has written, it is
 //! first answered as if its time were up, or with an error if it has no limit.
@@ -15,6 +14,7 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 
+use super::pause::{Input, Pause};
 use super::silence::MIN_PIECE_BYTES;
 
 /// A stopping gateway exits after this long, whatever it still owes.
@@ -27,41 +27,20 @@ const RUN_TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(250);
 /// The same within a command or a transaction, which then never runs.
 const PAUSE_MIDWAY: Duration = Duration::from_secs(5);
-/// A pause may have been the gateway's own. So it counts only this much later, when the sockets have
-/// been read again.
-const RECHECK: Duration = Duration::from_millis(1);
 /// This many short pieces of input in a row were sent singly, and are no pipeline.
 const SEPARATE_PIECES: u32 = 8;
 
 pub struct Stopping {
     began_at: Time,
-    /// The last turn that began with input, so that more may have been on its way.
-    last_input_at: Time,
+    pause: Pause,
     short_pieces: u32,
-    /// When the present pause was first seen to be long enough.
-    paused_at: Option<Time>,
     /// When the connection ends unless more comes. It is `None` while commands wait to start.
     ends_at: Option<Time>,
 }
 
-/// How far a connection has got with what its client has sent.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Input {
-    Waiting,
-    /// Part of a command or of a transaction is left.
-    Midway,
-    AllStarted,
-}
-
 impl Stopping {
     pub fn new(now: Time) -> Stopping {
-        Stopping {
-            began_at: now,
-            last_input_at: now,
-            short_pieces: 0,
-            paused_at: None,
-            ends_at: None,
-        }
+        Stopping { began_at: now, pause: Pause::since(now), short_pieces: 0, ends_at: None }
     }
 
     pub fn note_input(&mut self, bytes: usize) {
@@ -69,9 +48,7 @@ impl Stopping {
     }
 
     pub fn begin_turn(&mut self, now: Time, input: Input) {
-        if input == Input::Waiting {
-            (self.last_input_at, self.paused_at) = (now, None);
-        }
+        self.pause.begin_turn(now, input == Input::Waiting);
     }
 
     pub fn refuses_commands(&self, now: Time) -> bool {
@@ -82,16 +59,11 @@ impl Stopping {
     pub fn end_turn(&mut self, now: Time, input: Input) -> bool {
         self.ends_at = match input {
             Input::Waiting => None,
-            Input::Midway => Some(self.end_of_pause(now, PAUSE_MIDWAY)),
+            Input::Midway => Some(self.pause.end(now, PAUSE_MIDWAY)),
             Input::AllStarted if self.short_pieces >= SEPARATE_PIECES => Some(now),
-            Input::AllStarted => Some(self.end_of_pause(now, PAUSE)),
+            Input::AllStarted => Some(self.pause.end(now, PAUSE)),
         };
         self.ends_at.is_some_and(|at| at <= now)
-    }
-
-    fn end_of_pause(&mut self, now: Time, pause: Duration) -> Time {
-        let end = self.last_input_at + pause;
-        if now < end { end } else { *self.paused_at.get_or_insert(now) + RECHECK }
     }
 
     pub fn alarm(&self) -> Option<Time> {

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpStream};
 use tidemark_gateway::{Port, Ports};
 
 use super::TWO_NODES;
-use super::common::{Client, Cluster, eventually};
+use super::common::{Client, Cluster, eventually, key_on};
 use super::raw::{Raw, assert_starts};
 
 fn seed(cluster: &Cluster, port: Port) -> Raw {
@@ -51,6 +51,34 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others() {
     let mut fast = Raw::on(&cluster, 0, Port::Fast);
     assert_starts(fast.call("CLUSTER SLOTS"), "-ERR This instance has cluster support disabled");
     assert_eq!(fast.call("TIDEMARK SLOTS"), seed(&cluster, Port::Fast).call("CLUSTER SLOTS"));
+}
+
+#[test]
+fn the_rest_of_a_redirected_pipeline_goes_the_same_way_though_its_shard_has_arrived() {
+    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4");
+    let address = |key: &str| address_of(&cluster, Port::Fast, key);
+    let moved_to = |worker| format!("-MOVED 15495 {worker}");
+    let old = address("a");
+    let begin = |shard| {
+        let key = key_on(shard, 4);
+        let mut worker = Raw::at(address(&key));
+        // The pop keeps the pipeline open for however long the drain takes.
+        worker.send(&format!("RPUSH a 1; BLPOP {key} 0; RPUSH a 2"));
+        assert_eq!(worker.read(), moved_to(old));
+        (address(&key), key, worker)
+    };
+    let begun = [0, 1, 2].map(begin);
+    assert!(cluster.command("drain 3").output().unwrap().status.success());
+    eventually("the move", || address("a") != old);
+    let (new, key, mut worker) = begun.into_iter().find(|it| it.0 == address("a")).unwrap();
+    let back = moved_to(new);
+    let ask = |worker| Raw::at(worker).call("LLEN a");
+    eventually("both workers to know", || ask(old) == back && ask(new) == ":0");
+
+    Raw::at(new).call(&format!("RPUSH {key} go"));
+    assert_eq!([worker.read(), worker.read()], [format!("[{key} go]"), moved_to(old)]);
+    assert_eq!(Raw::at(old).call("RPUSH a 1; RPUSH a 2"), format!("{back}; {back}"));
+    assert_eq!(worker.call("RPUSH a 1; RPUSH a 2; LRANGE a 0 -1"), ":1; :2; [1 2]");
 }
 
 #[test]

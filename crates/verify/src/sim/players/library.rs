@@ -13,7 +13,7 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time};
 use tidemark_gateway::{Port, Ports};
 
-use super::redis::{parse, render};
+use super::redis::parse;
 use crate::sim::env::{Env, GATEWAY_PORT};
 use crate::sim::network::{Arrival, Me, Socket, address};
 use crate::sim::process::{Inbox, Program};
@@ -36,8 +36,8 @@ struct Call {
     shard: Option<ShardId>,
     is_chain: bool,
     replies: Vec<Vec<u8>>,
-    /// Set by a reply that was a redirection, with whether that was `ASK`.
-    redirected: Option<(SocketAddr, bool)>,
+    /// Set by a reply that was a redirection.
+    redirected: Option<SocketAddr>,
 }
 
 impl Call {
@@ -60,8 +60,8 @@ struct Client {
     pipeline: Vec<Call>,
     owners: BTreeMap<ShardId, SocketAddr>,
     workers: BTreeMap<SocketAddr, Socket>,
-    /// Which call each reply on a connection is for. `ASKING` is for none.
-    owed: BTreeMap<Socket, VecDeque<Option<usize>>>,
+    /// Which call each reply on a connection is for.
+    owed: BTreeMap<Socket, VecDeque<usize>>,
     unsent: VecDeque<(Time, Socket, Vec<u8>)>,
 }
 
@@ -157,16 +157,14 @@ impl Client {
             let before = bytes;
             let reply = parse(&mut bytes);
             let owed = self.owed.get_mut(&socket).and_then(VecDeque::pop_front);
-            let Some(index) = owed.expect("a worker answers only what it is asked") else {
-                continue;
-            };
+            let index = owed.expect("a worker answers only what it is asked");
             let call = &mut self.pipeline[index];
             call.replies.push(before[..before.len() - bytes.len()].to_vec());
             if let Reply::Error(error) = reply
-                && let [code @ ("MOVED" | "ASK"), _, to] = error.split(' ').collect::<Vec<_>>()[..]
+                && let ["MOVED", _, to] = error.split(' ').collect::<Vec<_>>()[..]
             {
                 reached("player: follows a redirection");
-                call.redirected = Some((to.parse().expect("it names an address"), code == "ASK"));
+                call.redirected = Some(to.parse().expect("it names an address"));
             }
         }
     }
@@ -205,10 +203,8 @@ impl Client {
 
     fn send_unanswered(&mut self, env: &mut Env, me: Me) {
         // The last redirection for a shard stands for all of its commands.
-        let mut is_asked = BTreeMap::new();
         for call in &self.pipeline {
-            self.owners.extend(call.shard.zip(call.redirected.map(|(to, _)| to)));
-            is_asked.extend(call.redirected.map(|(_, is_ask)| (call.shard, is_ask)));
+            self.owners.extend(call.shard.zip(call.redirected));
         }
         let (mut at, mut seed) = (env.now, None);
         let (first, gap) = self.script.take_if(|_| !self.pipeline.is_empty()).unzip();
@@ -231,11 +227,7 @@ impl Client {
             if !owed.is_empty() && env.is_storming && env.dice.chance(0.1) {
                 at = at + env.dice.millis(1..200);
             }
-            if is_asked.remove(&call.shard) == Some(true) {
-                owed.push_back(None);
-                self.unsent.push_back((at, socket, render("ASKING").into()));
-            }
-            owed.extend(std::iter::repeat_n(Some(index), call.commands));
+            owed.extend(std::iter::repeat_n(index, call.commands));
             self.unsent.push_back((at, socket, call.bytes.clone()));
             at = at + gap.unwrap_or_default();
         }

@@ -3,12 +3,6 @@
 const { createInterface } = require("node:readline");
 const Redis = require("ioredis");
 
-// As clients/stock/README.md says for the cluster ports.
-const { asking } = Redis.prototype;
-Redis.prototype.asking = function () {
-  return asking.call(this).catch(() => {});
-};
-
 const clients = new Map();
 const say = (value) => console.log(JSON.stringify(value));
 
