@@ -626,18 +626,16 @@ fn the_steps_in_the_status_lose_nothing_after_a_start_from_a_snapshot_that_left_
 
 #[test]
 fn the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd() {
-    open_bug("D96", || {
-        let Some(etcd) = Etcd::start() else { return };
-        let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd);
-        let _nodes = [0, 1, 2].map(|id| fleet.spawn(id));
-        eventually("a healthy cluster", || {
-            let status = fleet.status();
-            let problems = status.0["problems"].to_string();
-            assert!(!problems.contains("has an old disk"), "open bug D96: {problems}");
-            status.is_healthy()
-        });
-        assert_eq!(count(&fleet), 3);
+    let Some(etcd) = Etcd::start() else { return };
+    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd);
+    let _nodes = [0, 1, 2].map(|id| fleet.spawn(id));
+    eventually("a healthy cluster", || {
+        let status = fleet.status();
+        let problems = status.0["problems"].to_string();
+        assert!(!problems.contains("has an old disk"), "{problems}");
+        status.is_healthy()
     });
+    assert_eq!(count(&fleet), 3);
 }
 
 /// One release stands in for both.

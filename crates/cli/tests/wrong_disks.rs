@@ -1558,28 +1558,26 @@ impl Histories {
 
 #[test]
 fn a_disk_that_was_left_out_when_the_others_went_back_to_a_snapshot_is_refilled() {
-    open_bug("D82", || {
-        let histories = Histories::begin(3);
-        let fleet = &histories.fleet;
-        histories.count(0, 2);
-        copy(&fleet.0.dir(), &histories.aside("pair"));
-        // Each start raises the shards' epochs.
-        (0..8).for_each(|_| histories.count(1, 3));
-        histories.swap("pair", &["coordinator", "node-0", "node-1"]);
-        let mut running = Vec::from([0, 1].map(|id| fleet.spawn(id)));
-        running.iter_mut().for_each(Running::wait_until_ready);
-        count_once(&fleet.0);
-        running.iter_mut().for_each(Running::stop);
+    let histories = Histories::begin(3);
+    let fleet = &histories.fleet;
+    histories.count(0, 2);
+    copy(&fleet.0.dir(), &histories.aside("pair"));
+    // Each start raises the shards' epochs.
+    (0..8).for_each(|_| histories.count(1, 3));
+    histories.swap("pair", &["coordinator", "node-0", "node-1"]);
+    let mut running = Vec::from([0, 1].map(|id| fleet.spawn(id)));
+    running.iter_mut().for_each(Running::wait_until_ready);
+    count_once(&fleet.0);
+    running.iter_mut().for_each(Running::stop);
 
-        let _running = [0, 1, 2].map(|id| fleet.spawn(id));
-        eventually("its refill", || {
-            let status = fleet.status();
-            // A slow claim also asks node 2, and is then refused.
-            let problems = status.0["problems"].to_string();
-            let signs = ["has been replaced by that of", "another history"];
-            assert!(!signs.iter().any(|it| problems.contains(it)), "open bug D82: {problems}");
-            status.is_healthy()
-        });
+    let _running = [0, 1, 2].map(|id| fleet.spawn(id));
+    eventually("its refill", || {
+        let status = fleet.status();
+        // A slow claim also asks node 2, and is then refused.
+        let problems = status.0["problems"].to_string();
+        let signs = ["has been replaced by that of", "another history"];
+        assert!(!signs.iter().any(|it| problems.contains(it)), "{problems}");
+        status.is_healthy()
     });
 }
 

@@ -271,3 +271,23 @@ fn a_write_that_was_too_large_leaves_the_disk_writable_once_it_is_rolled_back() 
         rig.commit("b");
     }
 }
+
+#[test]
+fn a_copy_that_awaits_a_refill_is_pardoned_an_old_failure_but_only_once() {
+    let (mut rig, [disk, _, _]) = Rig::in_memory(2);
+    let a = rig.commit("a");
+    disk.wipe();
+    rig.restart(0, disk.fs(DIR));
+    rig.take_over(Epoch(2), a, Limits::default());
+    for is_pardoned in [true, false] {
+        disk.set_full(true);
+        rig.snapshot(&["a"]);
+        disk.set_full(false);
+        rig.wait_ms(2500);
+        assert!(matches!(rig.state(0), CopyState::Failed(_)));
+        rig.wait_ms(5000);
+        assert_eq!(rig.state(0) == CopyState::Refilling, is_pardoned);
+    }
+    rig.snapshot(&["a"]);
+    assert_eq!(rig.state(0), CopyState::Current);
+}

@@ -209,6 +209,8 @@ pub enum Reply {
     Damaged(String),
     /// See [`Job::progress_ack`].
     Working { ago: Duration },
+    /// The copy has had an owner of this later epoch.
+    Fenced(Epoch),
 }
 
 /// A copy can recover every position on the chain from `floor` to `tip`.
@@ -225,6 +227,8 @@ pub struct CopyStatus {
     pub state: CopyState,
     /// How much of the log it is not known to have synced.
     pub lag_bytes: u64,
+    /// The later epoch for which it refuses this owner, if it does.
+    pub fence: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! What a coordinator and its witnesses say to each other, so that the record never goes back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
@@ -137,6 +139,8 @@ pub struct Verdict {
     /// The highest term that its node has promised.
     pub promised: Term,
     pub disk: DiskState,
+    /// For at least this long, no coordinator has asked this process to confirm a term or accept a record.
+    pub unasked_for: Duration,
     pub answer: Answer,
 }
 
@@ -187,6 +191,7 @@ impl Verdict {
             is_suspect: false,
             promised: term,
             disk: DiskState::default(),
+            unasked_for: Duration::ZERO,
             answer,
         }
     }

@@ -499,6 +499,7 @@ impl Worker {
         while let Some(link) = self.publisher.too_far_behind(now.time) {
             self.close(now.time, link);
         }
+        self.witness.tick(now.time);
         let cx = &mut self.cx;
         cx.uplink.tick(now.time, cx.view.as_ref(), cx.is_stopping, &mut cx.links);
         self.serve_uplink(now.time);

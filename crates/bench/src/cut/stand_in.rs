@@ -292,7 +292,12 @@ impl Shard {
     /// Its numbers are about as long as those of a real shard at full load.
     fn state(&self, now: Time) -> ShardState {
         let nodes = self.placement.copies.iter().copied();
-        let copy = |node| CopyStatus { node, state: CopyState::Current, lag_bytes: BLOCK_BYTES };
+        let copy = |node| CopyStatus {
+            node,
+            state: CopyState::Current,
+            lag_bytes: BLOCK_BYTES,
+            fence: None,
+        };
         ShardState {
             shard: self.id,
             epoch: self.placement.epoch,

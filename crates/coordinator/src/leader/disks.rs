@@ -10,6 +10,10 @@
 //!
 //! An operator can still accept such a disk. One that never heard of a shard's last commit is in
 //! doubt too, even with the right stamp, since it may be a copy that was made after the last start.
+//!
+//! With two copies, all the disks may be such copies, beside a newer store. Counting their start would
+//! make the nodes' own disks old ones. So while a shard whose last commit a disk never heard of has not
+//! loaded, that disk is *on trial*, and its start is counted only once something is written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -61,6 +65,8 @@ struct Disk {
     /// The most times that a worker has lost its files, of those heard since the last join.
     losses: u32,
     doubt: Option<Doubt>,
+    /// While it is on trial, how many bytes had been committed when its worker joined.
+    on_trial_at: Option<u64>,
     order: Option<Order>,
     ask_at: Time,
 }
@@ -76,7 +82,7 @@ impl Disks {
         Disks { nodes: BTreeMap::new(), seed }
     }
 
-    pub fn handle_join(&mut self, join: &Join) {
+    pub fn handle_join(&mut self, join: &Join, finder: &CutFinder) {
         let (state, known) = (join.disk.state, self.nodes.get(&join.worker.node));
         let disk = Disk {
             supervisor: join.supervisor,
@@ -87,6 +93,8 @@ impl Disks {
             doubt: known
                 .filter(|_| !state.needs_count)
                 .map_or(Some(Doubt::Unjudged), |it| it.doubt),
+            on_trial_at: (known.and_then(|it| it.on_trial_at))
+                .or_else(|| state.needs_count.then(|| committed_bytes(finder))),
             order: known.and_then(|it| it.order),
             ask_at: Time::default(),
         };
@@ -122,6 +130,7 @@ impl Disks {
         heard: &[Heard],
         named: &Stamps,
     ) {
+        self.end_trials(view, finder, named);
         if self.nodes.values().all(|disk| disk.doubt.is_none()) {
             return;
         }
@@ -156,12 +165,29 @@ impl Disks {
         }
     }
 
+    fn end_trials(&mut self, view: &View, finder: &CutFinder, named: &Stamps) {
+        if self.nodes.values().all(|disk| disk.on_trial_at.is_none()) {
+            return;
+        }
+        let shards = ShardId::all(view.layout.shards.len()).zip(&view.layout.shards);
+        let loading =
+            shards.filter(|(_, at)| matches!(at.phase, Phase::Loading(to) if to.offset > 0));
+        let awaited = loading.map(|(shard, _)| finder.cut()[shard]).max();
+        let committed = committed_bytes(finder);
+        for (node, disk) in &mut self.nodes {
+            let is_named = disk.stamp.is_some() && disk.stamp.as_ref() == named.get(node);
+            let may_be_old = view.settings.copies > 1 && is_named && Some(disk.reached) < awaited;
+            disk.on_trial_at.take_if(|bytes| !may_be_old || *bytes != committed);
+        }
+    }
+
     /// Has each disk stamped that is due, and asks those in doubt for their state.
     pub fn stamp(&mut self, now: Time, marks: &Marks, roster: &Roster, links: &mut Links) {
         let (term, mark) = (marks.stored().term, marks.stored().mark);
         for (&node, disk) in self.nodes.iter_mut().filter(|(_, it)| now >= it.ask_at) {
             let named = marks.wanted_stamps.get(&node).copied();
-            let is_due = disk.needs_count || disk.order.is_some() || disk.stamp != named;
+            let may_count = disk.needs_count && disk.on_trial_at.is_none();
+            let is_due = may_count || disk.order.is_some() || disk.stamp != named;
             let ask = if disk.awaits_operator() {
                 Ask::Confirm
             } else if is_due && disk.doubt.is_none() && !marks.is_refilling(node) {
@@ -226,6 +252,10 @@ impl Disks {
              disk that it last ran on. If that is gone for good, {advice}"
         ))
     }
+}
+
+fn committed_bytes(finder: &CutFinder) -> u64 {
+    finder.positions().iter().fold(0, |sum, it| sum.wrapping_add(it.offset))
 }
 
 impl Disk {

@@ -231,7 +231,7 @@ impl Leader {
         self.feeds.greet(&self.cx, link, self.is_flushing(), links);
         self.cx.review_soon();
         self.publisher.marks.witnesses.handle_join(join.worker.node, link);
-        self.cx.disks.handle_join(&join);
+        self.cx.disks.handle_join(&join, &self.cx.finder);
         self.cx.roster.join(now, link, join)
     }
 

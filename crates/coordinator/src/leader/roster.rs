@@ -59,8 +59,8 @@ pub fn nodes_heard(signs: &SignsOfLife, now: Time, within: Duration) -> BTreeSet
 pub struct Vigil {
     /// Since when it has listened for signs of life.
     pub began: Time,
-    /// When the witnesses had accepted its claim. They confirm no round that an earlier leader begins
-    /// after that, so every lease of an earlier leader's was asked for by then.
+    /// Every lease of an earlier leader's was asked for by then. It is when the witnesses
+    /// [were last asked](crate::witnesses::Lull) for one, or else when they had accepted the claim.
     pub leases_asked_by: Time,
 }
 

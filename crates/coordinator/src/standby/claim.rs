@@ -11,7 +11,7 @@ use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Edition, Join, Link, Links, Revision, Term};
 
 use crate::record::{Record, may_trail};
-use crate::witnesses::{Nodes, Witnesses};
+use crate::witnesses::{Lull, Nodes, Witnesses};
 use crate::{Contents, CoordinatorStore, StoreRequest, Swap};
 
 /// If the witnesses that a record names have not vouched for it by now, it may be so old that they
@@ -45,6 +45,7 @@ pub(super) struct Claim {
     /// `None` while the store is empty and no witness has given its record.
     pub draft: Option<Draft>,
     pub witnesses: Witnesses,
+    pub lull: Lull,
     /// A witness has said something that the draft does not take into account.
     pub is_stale: bool,
     /// Enough witnesses vouch for the draft, but they have all restarted.
@@ -59,6 +60,7 @@ impl Claim {
             found,
             draft: None,
             witnesses,
+            lull: Lull::default(),
             is_stale: false,
             lacks_sound_witness: false,
             began: now,

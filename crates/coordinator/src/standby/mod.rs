@@ -360,6 +360,9 @@ impl Standby {
             return;
         }
         let (is_founding, own) = (draft.is_some_and(Draft::is_founding), draft.map(Draft::edition));
+        if let Some(draft) = draft {
+            claim.lull.note(now, claim.witnesses.term(), &draft.record.marking, join, &verdict);
+        }
         claim.witnesses.handle_verdict(now, (node, link), &verdict);
         self.rivals.promised = self.rivals.promised.max(verdict.promised);
         let mut is_news = self.origins.note(join, &verdict.answer);
@@ -465,8 +468,10 @@ impl Standby {
         let is_done = |it: &mut Claim| {
             is_written && self.rivals.promised <= it.witnesses.term() && it.is_accepted()
         };
-        let Claim { draft, witnesses, .. } = self.claim.take_if(is_done)?;
-        Some((draft?.record, witnesses, Vigil { began: self.began, leases_asked_by: now }))
+        let Claim { draft, witnesses, lull, .. } = self.claim.take_if(is_done)?;
+        let record = draft?.record;
+        let leases_asked_by = lull.since(&record.marking).unwrap_or(now);
+        Some((record, witnesses, Vigil { began: self.began, leases_asked_by }))
     }
 
     pub fn poll_store<'a>(

@@ -112,6 +112,7 @@ fn report_of(theirs: Contents) -> Verdict {
     let record = Some(Box::new(Kept { entries, edition, revision: theirs.revision }));
     Verdict {
         disk: Default::default(),
+        unasked_for: Duration::ZERO,
         term: Term::default(),
         round: 0,
         writes: false,
@@ -579,4 +580,37 @@ fn a_replaced_machine_that_has_restarted_does_not_make_up_for_a_lost_disk() {
         _ => verdict.is_suspect = machine == 2,
     };
     assert!(!do_vouch(1, &[0, 1, 2], change), "it counts as any other suspect");
+}
+
+#[test]
+fn old_leases_run_from_the_claim_unless_every_worker_of_most_witnesses_has_spoken() {
+    let (term, mut marking) = (Term { number: 2, id: 1 }, Record::found(&config()).marking);
+    marking.witnesses = (0..3).map(NodeId).collect();
+    let (mut lull, at) =
+        (crate::witnesses::Lull::default(), |ms| Time::default() + Duration::from_millis(ms));
+    let mut promise = |marking: &_, node, index, ms, is_suspect| {
+        let join = Join {
+            worker: WorkerId { node: NodeId(node), index },
+            node_workers: 2,
+            ..blank_join()
+        };
+        let show = tidemark_proto::Show {
+            cluster: None,
+            term,
+            round: 0,
+            ask: tidemark_proto::Ask::Promise,
+        };
+        let unasked_for = Duration::from_millis(ms);
+        let verdict =
+            Verdict { unasked_for, is_suspect, ..Verdict::agreeing(&show, Incarnation(1)) };
+        lull.note(at(1000), term, marking, &join, &verdict);
+        lull.since(marking)
+    };
+    assert_eq!(promise(&marking, 1, 0, 500, false), None);
+    assert_eq!(promise(&marking, 2, 0, 500, false), None);
+    assert_eq!(promise(&marking, 1, 1, 300, false), None);
+    assert_eq!(promise(&marking, 2, 1, 500, true), None);
+    assert_eq!(promise(&marking, 2, 1, 500, false), Some(at(700)));
+    marking.former = (2..5).map(NodeId).collect();
+    assert_eq!(promise(&marking, 2, 1, 500, false), None);
 }

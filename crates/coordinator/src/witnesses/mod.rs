@@ -19,6 +19,7 @@
 //!
 //! [`Witnesses`] is one coordinator's talk with them, in one term.
 
+mod lull;
 mod names;
 mod quorum;
 
@@ -35,6 +36,7 @@ use tidemark_proto::{
     Verdict, View,
 };
 
+pub(super) use self::lull::Lull;
 pub(super) use self::names::{DiskNames, Stamps};
 use self::quorum::{Quorum, Standing};
 use super::Swap;
@@ -316,7 +318,8 @@ impl Witnesses {
 
     /// A higher promise, and a newer record, are for the caller to act on.
     pub fn handle_verdict(&mut self, now: Time, (node, link): (NodeId, Link), verdict: &Verdict) {
-        let &Verdict { term, round, writes, run, is_suspect, promised, disk, ref answer } = verdict;
+        let &Verdict { term, round, writes, run, is_suspect, promised, disk, ref answer, .. } =
+            verdict;
         let Some(witness) = self.nodes.get_mut(&node).filter(|_| term == self.term) else { return };
         let Some(peer) = witness.peers.get_mut(&link) else { return };
         peer.is_writing &= !writes || matches!(answer, Answer::Promised | Answer::Stamped(_));
@@ -646,6 +649,7 @@ mod tests {
             is_suspect: true,
             promised: term,
             disk: Default::default(),
+            unasked_for: Duration::ZERO,
             answer,
         };
         witnesses.handle_verdict(now, (node, link), &verdict);

@@ -196,11 +196,7 @@ impl Replica {
         let epoch = self.latest.epoch.max(self.directory.epoch_on_disk);
         if stream.epoch < epoch {
             reached("log: an old owner wakes and is refused");
-            let shard = self.directory.identity.shard;
-            return Err(Reply::Failed(format!(
-                "shard {shard}: the owner of epoch {} has been replaced by that of epoch {epoch}",
-                stream.epoch
-            )));
+            return Err(Reply::Fenced(epoch));
         }
         if stream < self.latest { Err(Reply::Reopen) } else { Ok(()) }
     }

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{NodeId, Position, Time};
+use tidemark_dpr::{Epoch, NodeId, Position, Time};
 use tidemark_proto::copy::{Ack, CopyState, CopyStatus, Job, Reach, Reply, StreamId, Work};
 
 use super::Limits;
@@ -24,6 +24,9 @@ const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// A failure this long after the last starts again from `MIN_BACKOFF`.
 const FORGIVE_AFTER: Duration = Duration::from_secs(30);
+/// A copy that waits for a refill is no longer blamed for a failure this old. That happens only once
+/// until it works, so that a disk which fails every refill stays failed.
+const PARDON_AFTER: Duration = Duration::from_secs(3);
 /// The wait after a lost link, so that a driver that cannot connect does not spin.
 const RECONNECT_AFTER: Duration = Duration::from_millis(10);
 /// An unanswered `Open` is repeated after as long as it has waited already, within these bounds.
@@ -61,6 +64,9 @@ pub(super) struct Follower {
     /// Grows while it reads its files or takes what it is sent, unless it has been failing.
     pub work_done: u64,
     trouble: Option<String>,
+    may_be_pardoned: bool,
+    /// The later epoch for which it has refused this owner.
+    fence: Option<Epoch>,
     backoff: Duration,
     failed_at: Time,
     left_behind_at: Option<Time>,
@@ -99,6 +105,8 @@ impl Follower {
             worked_at: Time::default(),
             work_done: 0,
             trouble: None,
+            may_be_pardoned: true,
+            fence: None,
             backoff: Duration::ZERO,
             failed_at: now,
             left_behind_at: None,
@@ -195,7 +203,12 @@ impl Follower {
             (Some(stream), _) if settled(stream) => CopyState::Current,
             (Some(_), _) => CopyState::Refilling,
         };
-        CopyStatus { node: self.node, state, lag_bytes: self.lag_bytes(retained) }
+        CopyStatus {
+            node: self.node,
+            state,
+            lag_bytes: self.lag_bytes(retained),
+            fence: self.fence,
+        }
     }
 
     fn lag_bytes(&self, retained: &Retained) -> u64 {
@@ -217,6 +230,7 @@ impl Follower {
     pub fn leave_behind(&mut self, now: Time) {
         if self.left_behind_at.replace(now).is_some_and(|last| now - last < FORGIVE_AFTER) {
             self.trouble = Some("its disk or link is slower than the shard's writes".to_owned());
+            self.may_be_pardoned = false;
         }
         self.close(now);
     }
@@ -234,7 +248,7 @@ impl Follower {
         match ack.reply {
             Reply::Done { sequence, found, unwritable, free_bytes } => {
                 self.free = free_bytes.map(|bytes| (now, bytes)).or(self.free);
-                self.unwritable = unwritable;
+                (self.unwritable, self.fence) = (unwritable, None);
                 self.handle_done(id, sequence, found, retained, now);
                 let wanted = MIN_FREE_BYTES + room_for(self.lag_bytes(retained));
                 let is_full = self.is_unwritable() && self.free.is_some_and(|it| it.1 < wanted);
@@ -263,6 +277,13 @@ impl Follower {
             }
             Reply::Failed(reason) => {
                 self.unwritable = Some(reason.clone());
+                self.fail(reason, now);
+            }
+            Reply::Fenced(later) => {
+                let own = id.epoch;
+                let reason =
+                    format!("the owner of epoch {own} has been replaced by that of epoch {later}");
+                (self.unwritable, self.fence) = (Some(reason.clone()), Some(later));
                 self.fail(reason, now);
             }
             Reply::Damaged(reason) => {
@@ -312,8 +333,15 @@ impl Follower {
         };
         let works =
             |stream: &Stream| (wrote && stream.floor.is_some()) || stream.holds(retained.tip());
-        if self.trouble.is_some() && self.stream().is_some_and(works) {
-            self.trouble = None;
+        let is_old =
+            self.trouble.is_some() && !self.is_unwritable() && now - self.failed_at > PARDON_AFTER;
+        if self.stream().is_some_and(works) {
+            (self.trouble, self.may_be_pardoned) = (None, true);
+        } else if is_old
+            && self.may_be_pardoned
+            && self.stream().is_some_and(|it| it.floor.is_none())
+        {
+            (self.trouble, self.may_be_pardoned) = (None, false);
         }
     }
 

@@ -310,15 +310,9 @@ fn a_wedged_worker_is_given_up_on_in_the_end_and_a_stopped_one_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E74:")]
 fn losing_the_leaders_machine_costs_one_wait_and_not_two() {
     let late = lose_the_leaders_machine();
-    assert!(late.is_zero(), "open bug E74: the fence came {late:?} later than one wait allows");
-}
-
-#[test]
-fn losing_the_leaders_machine_costs_no_more_than_a_claim_and_a_lease() {
-    lose_the_leaders_machine();
+    assert!(late.is_zero(), "the fence came {late:?} later than one wait allows");
 }
 
 /// Returns the most by which a fence was later than if the lease had run beside the standby's timeout.
@@ -378,6 +372,36 @@ fn a_new_leader_waits_out_the_lease_of_a_worker_that_only_the_old_one_could_hear
     world.env.network.cuts.clear();
     world.env.history.faults[0].ended = world.env.now;
     finish(world).unwrap();
+}
+
+/// The same scene, and every worker's clock jumps ahead while the standbys wait.
+fn jump_while_no_coordinator_leads(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 5, 2, 3, |shape| {
+        (shape.settings.shards, shape.settings.lease) = (5, Duration::from_secs(3));
+    });
+    allow_rollbacks(world);
+    let leader = usize::from(status(world).leader.0);
+    world.env.network.cuts.extend((0..3).filter(|&host| host != leader).map(|host| (4, host)));
+    play(world, 4000);
+    let old = world.processes().find(|it| (it.me.host, it.role) == (leader, Role::Coordinator));
+    world.kill(old.unwrap().me.pid, true, Duration::from_secs(3));
+    play(world, 200);
+    (0..4).for_each(|host| world.jump_clock(worker_on(world, host), Duration::from_secs(5)));
+    play(world, 2200);
+    if probe::times_reached("coordinator: fences a world-line") > 0 {
+        return Err("there is a fence while a lease runs".into());
+    }
+    world.env.network.cuts.clear();
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+#[test]
+fn an_old_leaders_leases_run_from_its_last_question_though_the_witnesses_clocks_jump() {
+    long_jobs::guards_against(
+        "a witness forgets that it was asked",
+        jump_while_no_coordinator_leads,
+    );
 }
 
 /// The leader dies, and its successor gives up on a worker whose lease has seconds left to run.

@@ -9,6 +9,7 @@
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Incarnation, Version};
@@ -126,7 +127,22 @@ impl MarkFile {
             Ok(result) => result,
             Err(error) => (Term::default(), Answer::Failed(error.to_string())),
         };
-        (link, Verdict { term, round, writes, run: current, is_suspect, promised, disk, answer })
+        // Only the event loop knows, and it fills this in.
+        let unasked_for = Duration::ZERO;
+        (
+            link,
+            Verdict {
+                term,
+                round,
+                writes,
+                run: current,
+                is_suspect,
+                promised,
+                disk,
+                unasked_for,
+                answer,
+            },
+        )
     }
 
     fn read_stamps(&self) -> io::Result<Stamps> {

@@ -10,16 +10,19 @@ mod image;
 mod records;
 mod slots;
 mod stamps;
+mod stopwatch;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_dpr::{ClusterId, Version};
+use tidemark_dpr::probe::planted;
+use tidemark_dpr::{ClusterId, Time, Version};
 use tidemark_proto::{
     Answer, Ask, Edition, Kept, Link, NodeToCoordinator, Run, Show, Stamp, Term, Verdict,
 };
@@ -28,6 +31,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::answers::MarkFile;
 pub use self::records::RECORD_PREFIX;
 pub use self::stamps::FILE as STAMP_FILE;
+use self::stopwatch::Stopwatch;
 use super::context::Context;
 
 /// A [`Show`] that is ready for [`MarkFile::answer`].
@@ -64,9 +68,15 @@ pub(super) struct Witness {
     offered: Option<Edition>,
     /// The entries of the last record on each link.
     entries: BTreeMap<Link, Vec<(String, Bytes)>>,
+    /// Since the last question whose answer could grant a lease.
+    unasked: Stopwatch,
 }
 
 impl Witness {
+    pub fn tick(&mut self, now: Time) {
+        self.unasked.tick(now);
+    }
+
     pub fn forget(&mut self, link: Link) {
         self.waiting.retain(|question| question.link != link);
         self.entries.remove(&link);
@@ -91,6 +101,11 @@ impl Witness {
     /// Returns false if the record leaves out a value that was never sent. The link must then be closed.
     pub fn handle_show(&mut self, cx: &mut Context, link: Link, show: Show) -> bool {
         let Show { cluster, term, round, ask } = show;
+        if matches!(ask, Ask::Confirm | Ask::Accept { .. })
+            && !planted("a witness forgets that it was asked")
+        {
+            self.unasked = Stopwatch::default();
+        }
         let job = match ask {
             Ask::Confirm => Job::Confirm,
             Ask::Report { known } => Job::Report { known },
@@ -117,6 +132,7 @@ impl Witness {
                 is_suspect: true,
                 promised,
                 disk: cx.config.disk.state,
+                unasked_for: Duration::ZERO,
                 answer,
             };
             cx.links.send(link, &NodeToCoordinator::Verdict(verdict));
@@ -153,6 +169,7 @@ impl Witness {
         if let Answer::Accepted(_) = verdict.answer {
             cx.config.mark = self.offered;
         }
+        let verdict = Verdict { unasked_for: self.unasked.at_least(), ..verdict };
         cx.links.send(link, &NodeToCoordinator::Verdict(verdict));
     }
 }

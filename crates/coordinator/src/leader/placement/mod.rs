@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, Position, ShardId, Time};
+use tidemark_dpr::{Epoch, NodeId, Position, ShardId, Time};
 use tidemark_proto::{Change, Copies, Links, MigrationTarget, Phase, Placement, Stage, WorkerId};
 
 use self::ailing::Ailments;
@@ -121,6 +121,7 @@ impl Placer {
             let phase = cx.placement(shard).phase;
             self.failures.review(cx, shard);
             match phase {
+                _ if self.pass_fence(cx, now, shard, &census) => {}
                 Phase::Loading(position) if self.shift_back(cx, now, shard, position) => {}
                 Phase::Loading(_) => {
                     self.review_loading(cx, now, shard, may_be_a_copy, stops_allow, &mut census)
@@ -139,6 +140,7 @@ impl Placer {
         cx.finder.set_in_service(shard, false);
         // Whatever waited for it can now commit, and no other report may come to prompt a search.
         cx.unsearched_since.get_or_insert(now);
+        let last = fence(cx, shard).unwrap_or(cx.placement(shard).epoch);
         let state = cx.heard[shard.index()].state.take();
         let attempt = self.attempts.entry(shard).or_default();
         attempt.since = now;
@@ -148,11 +150,29 @@ impl Placer {
         self.moves.forget(shard);
         let phase = Phase::Loading(cx.finder.positions()[shard.index()]);
         cx.update(shard, |placement| {
-            (placement.owner, placement.epoch, placement.phase) =
-                (owner, placement.epoch.next(), phase);
+            (placement.owner, placement.epoch, placement.phase) = (owner, last.next(), phase);
             placement.retiring.take_if(|retiring| *retiring == owner);
             placement.migration_target = None;
         });
+    }
+
+    /// Has the owner take the shard again, if a copy has a [`fence`]. Says whether it took a step.
+    fn pass_fence(&mut self, cx: &mut Context, now: Time, shard: ShardId, census: &Census) -> bool {
+        if fence(cx, shard).is_none() {
+            return false;
+        }
+        let &Placement { owner, phase, migration_target, .. } = cx.placement(shard);
+        let may_release = census.get(owner).is_willing
+            && migration_target.is_none()
+            && cx.vouched_state(shard, owner).is_some_and(|it| it.holders.contains(&owner));
+        match phase {
+            Phase::Loading(_) => self.assign(cx, now, shard, owner),
+            Phase::Serving if may_release => {
+                cx.update(shard, |it| it.phase = Phase::Leaving { to: owner })
+            }
+            _ => return false,
+        }
+        true
     }
 
     /// Has a shard start again with no data, if no copy has that.
@@ -345,6 +365,13 @@ impl Placer {
         census.transfer(placement.owner, next);
         self.assign(cx, now, shard, next);
     }
+}
+
+/// An epoch that a copy has had, and this record has not reached. That disk is from a history that was
+/// given up. Epochs may skip, and the log is a hash chain, so a later owner can safely refill it.
+fn fence(cx: &Context, shard: ShardId) -> Option<Epoch> {
+    let fences = cx.heard[shard.index()].state.as_ref()?.copies.iter().filter_map(|it| it.fence);
+    fences.max().filter(|&it| it > cx.placement(shard).epoch && it.0 < u32::MAX / 2)
 }
 
 /// Makes the migration target the worker that has the shard on its owner's node. The files must have been

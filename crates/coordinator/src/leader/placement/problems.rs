@@ -159,7 +159,7 @@ impl Problems<'_> {
     }
 }
 
-fn copy_problem(CopyStatus { node, state, lag_bytes }: &CopyStatus) -> Option<String> {
+fn copy_problem(CopyStatus { node, state, lag_bytes, .. }: &CopyStatus) -> Option<String> {
     Some(match state {
         CopyState::Current if *lag_bytes < NOTABLE_LAG_BYTES => return None,
         CopyState::Current => format!("node {node} is {lag_bytes} bytes behind"),

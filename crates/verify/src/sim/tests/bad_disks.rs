@@ -178,7 +178,6 @@ fn the_only_copy_is_left_as_it_is_while_it_cannot_be_read() {
 
 /// The disk heals at 4.8 s, and the status is read eleven seconds later.
 #[test]
-#[should_panic(expected = "open bug D87:")]
 fn a_copy_is_not_blamed_for_a_failure_that_has_passed() {
     let campaign = Campaign {
         on_crash: OnCrash::Rollback,
@@ -189,6 +188,6 @@ fn a_copy_is_not_blamed_for_a_failure_that_has_passed() {
     };
     let results = campaign.run(34402..34403);
     let is_blamed = results.failures.values().any(|it| it.contains("simulated fsync failure"));
-    assert!(!is_blamed, "open bug D87: {results}");
+    assert!(!is_blamed, "{results}");
     assert!(results.failures.is_empty(), "{results}");
 }
