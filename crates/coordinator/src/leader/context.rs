@@ -12,9 +12,9 @@ use tidemark_dpr::{
 use tidemark_proto::{Change, Join, Phase, Placement, Revision, ShardState, Step, View, WorkerId};
 
 use super::disks::Disks;
+use super::failures::Sickness;
 use super::large_cluster::Allowance;
 use super::roster::{Roster, Vigil};
-use super::sickness::Sickness;
 use crate::CoordinatorConfig;
 use crate::domains::Domains;
 

@@ -34,7 +34,6 @@ mod resignation;
 mod retention;
 mod rollback;
 mod roster;
-mod sickness;
 mod space;
 mod status;
 mod stops;

@@ -1,18 +1,7 @@
 //! Who is alive, who may still be answering, and who has been failing too often.
 //!
-//! Two questions are kept apart. Whether a worker may still be answering is one of safety, and its
-//! lease settles it. Whether to give up on it is one of policy: that costs players their last
-//! actions, so the more evidence there is of life, the longer the leader waits.
-//!
-//! | Still heard | So the worker is | Given up on after |
-//! | --- | --- | --- |
-//! | Its heartbeat | Behind a stalled link, in a long command, or wedged | 15 leases |
-//! | Word that its memory is being freed | Dead, and large | 15 leases from the last progress |
-//! | Its event loop, but too slowly for a lease | Behind a slow link | 5 leases, with two copies |
-//! | Only its supervisor | Being replaced | 3 leases, and 3 s at least |
-//! | Only its node's other workers | Paused | 3 leases |
-//! | Only its detours | Cut off from the leader's machine alone | 3 leases |
-//! | Nothing from its node | Dead, paused or cut off | 1 lease |
+//! Whether a worker may still be answering is a question of safety, and its lease settles it. Whether to
+//! give up on it is one of policy, which goes by the [`Evidence`] that is gathered here.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,23 +9,14 @@ use std::time::Duration;
 use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
 use tidemark_proto::{Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId, Zones};
 
+use super::failures::{Evidence, Excuse};
+
 /// A leader that goes this long between two looks at its workers was itself held up.
 const OWN_PAUSE: Duration = Duration::from_millis(150);
 /// How long a leader that hears from under half the nodes assumes that the fault is its own.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long workers get to reconnect once that ends.
 const RECONNECT_GRACE: Duration = Duration::from_secs(1);
-/// How many leases a worker may be silent while its machine is known to be up.
-const LEASES_FOR_A_LIVE_NODE: u32 = 3;
-/// The least that it gets while its supervisor is heard, which takes half a second to kill a paused
-/// worker, and may take longer to reap a large one.
-const SUPERVISOR_TIMEOUT: Duration = Duration::from_secs(3);
-/// And while its process is known to run. A long command ends by then; a wedged loop does not.
-/// A dead process that is being freed gets as long after the last progress in that.
-const LEASES_FOR_A_LIVE_PROCESS: u32 = 15;
-/// And while its link is too slow for a lease. If the leader's own is the slow one, the other workers
-/// have said so by then.
-const LEASES_FOR_A_SLOW_LINK: u32 = 5;
 /// However long a worker has been silent, it gets this part of a lease to answer a new leader.
 const WELCOME_SHARE_OF_LEASE: u32 = 4;
 /// A worker that has not failed for this long starts with a clean sheet.
@@ -271,7 +251,7 @@ impl Roster {
         let recent =
             self.workers.iter().filter(|(_, p)| p.join.is_some() && now - p.alive < self.lease / 2);
         let linked = recent.filter(|(_, p)| {
-            p.link.is_some() || now - p.heard < self.lease * LEASES_FOR_A_LIVE_NODE
+            p.link.is_some() || now - p.heard < Excuse::MachineIsUp.lasts(self.lease)
         });
         let prompt = linked.clone().filter(|(_, p)| p.slow_since.is_none());
         let heard: BTreeSet<NodeId> = prompt.map(|(worker, _)| worker.node).collect();
@@ -304,12 +284,7 @@ impl Roster {
 
     /// Whether its link has been too slow for so long that another node should have its shards.
     pub fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
-        let presence = self.workers.get(&worker).filter(|presence| !presence.is_rerouting);
-        let since = presence.and_then(|presence| presence.slow_since);
-        let excused_until = self.amnesty.max(self.isolated_at);
-        let is_long =
-            |since: Time| now - since.max(excused_until) > self.lease * LEASES_FOR_A_SLOW_LINK;
-        self.has_copies && self.hears_enough() && since.is_some_and(is_long)
+        self.evidence(now, worker).slowness().is_overdue(self.lease)
     }
 
     pub fn isolated_for(&self, now: Time) -> Duration {
@@ -332,32 +307,32 @@ impl Roster {
         self.workers.get(&worker).map_or(Time::default(), |presence| presence.work_done.1)
     }
 
-    /// Whether it has been silent for so long that it is not worth waiting for.
-    ///
-    /// While its heartbeat is heard, only a connection or its event loop is held up. Failing that,
-    /// if its node's supervisor or other workers are heard, it is paused or being
-    /// replaced. With no sign from the whole machine, there is nothing to wait for but the lease.
-    pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
-        let alive = self.workers.get(&worker).map_or(Time::default(), |presence| presence.alive);
-        let lifeless = now - alive.max(self.amnesty);
-        if now - self.began < self.lease / WELCOME_SHARE_OF_LEASE {
-            false
-        } else if self.is_out_of_reach(now, worker) {
-            true
-        } else if lifeless <= self.lease {
-            self.silent_for(now, worker) > self.lease * LEASES_FOR_A_LIVE_PROCESS
-                && !self.is_being_freed(now, worker)
-        } else {
-            let least = self.is_supervised(now, worker.node).then_some(SUPERVISOR_TIMEOUT);
-            lifeless > (self.lease * LEASES_FOR_A_LIVE_NODE).max(least.unwrap_or_default())
-                || self.is_fading(now, worker)
+    fn evidence(&self, now: Time, worker: WorkerId) -> Evidence {
+        let presence = self.workers.get(&worker);
+        let alive = presence.map_or(Time::default(), |presence| presence.alive);
+        let may_be_replaced =
+            |it: &&Presence| !it.is_rerouting && self.has_copies && self.hears_enough();
+        let slow_since = presence.filter(may_be_replaced).and_then(|it| it.slow_since);
+        Evidence {
+            loop_silent_for: self.silent_for(now, worker),
+            process_silent_for: now - alive.max(self.amnesty),
+            link_slow_for: now - slow_since.unwrap_or(now).max(self.amnesty).max(self.isolated_at),
+            is_being_freed: self.is_being_freed(now, worker),
+            is_supervised: self.is_supervised(now, worker.node),
+            is_machine_heard: !self.is_fading(now, worker),
         }
+    }
+
+    /// Whether it is not worth waiting for.
+    pub fn is_lost(&self, now: Time, worker: WorkerId) -> bool {
+        now - self.began >= self.lease / WELCOME_SHARE_OF_LEASE
+            && self.evidence(now, worker).is_lost(self.lease)
     }
 
     /// Whether it has died, and freeing its memory has made progress lately enough to wait for a successor.
     pub fn is_being_freed(&self, now: Time, worker: WorkerId) -> bool {
         let freeing_at = self.workers.get(&worker).and_then(|presence| presence.freeing_at);
-        freeing_at.is_some_and(|at| now - at <= self.lease * LEASES_FOR_A_LIVE_NODE)
+        freeing_at.is_some_and(|at| now - at <= Excuse::MachineIsUp.lasts(self.lease))
     }
 
     /// Any shard may depend on what such a worker ran, which only its successor can commit.

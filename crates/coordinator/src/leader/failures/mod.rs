@@ -1,8 +1,12 @@
-//! Which shards have failed, and why.
+//! Which shards have failed, and why. `evidence` has the rule for a worker, and `sickness` finds the
+//! machines that should hand their shards over.
 //!
 //! One fault should cost one rollback. So once a lost worker has made a rollback certain, the shards
 //! that the same fault would fail a little later are failed with it: those of every machine that has
 //! gone silent too or has yet to start, and those that have too few copies left to persist anything.
+
+mod evidence;
+mod sickness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +14,8 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::{CopyState, CopyStatus, Placement, ShardState, Stage, WorkerId};
 
+pub(super) use self::evidence::{Evidence, Excuse};
+pub(super) use self::sickness::Sickness;
 use super::context::Context;
 
 const WENT_SILENT: &str = "went silent";

@@ -16,14 +16,12 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Incarnation, NodeId, Time};
 use tidemark_proto::{View, WorkerId};
 
+use super::evidence::{Excuse, Lapse};
+
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// One lapse counts for a lease at most, so this takes three.
 const SICK_ABOVE: u32 = 2;
 const REPORT_LASTS: u32 = 3;
-/// How long its shards get to move while it stays sick.
-const EVICT_AFTER: u32 = 8;
-/// One that a leader finds sick as it begins has had some of that time under the last.
-const EVICT_INHERITED_AFTER: u32 = 5;
 const FIRST_STAY: u32 = 50;
 /// How long a silence or a stay is held against it.
 const REMEMBERED: u32 = 1000;
@@ -41,7 +39,7 @@ struct Stay {
     has_failed: bool,
 }
 
-pub(super) struct Sickness {
+pub struct Sickness {
     lease: Duration,
     /// When this leader began.
     since: Time,
@@ -148,8 +146,8 @@ impl Sickness {
             && !planted("wait for a sick machine's moves")
             && self.stays.get(&node).is_some_and(|stay| {
                 let is_inherited = stay.began - self.since < self.lease * REPORT_LASTS;
-                let leases = if is_inherited { EVICT_INHERITED_AFTER } else { EVICT_AFTER };
-                !stay.has_failed && now - stay.began > self.lease * leases
+                let lapse = Lapse(now - stay.began, Excuse::HandingOver { is_inherited });
+                !stay.has_failed && lapse.is_overdue(self.lease)
             })
     }
 }
