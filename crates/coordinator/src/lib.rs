@@ -13,6 +13,7 @@
 mod abdications;
 mod alone;
 mod colleagues;
+mod config;
 mod domains;
 mod fallback;
 mod leader;
@@ -25,86 +26,36 @@ mod sealing;
 mod site;
 mod standby;
 mod store;
+mod store_access;
+mod succession;
 mod witnesses;
 mod write_failure;
 mod wrong_disk;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClusterId, NodeId, Now, Time};
+use tidemark_dpr::{ClusterId, Now, Time};
 use tidemark_proto::{
-    Answer, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Event, Frame,
-    Frames, Join, LastReports, Link, Links, RelayChannels, Risk, Settings, Survey, Term, Trust,
-    Verdict, WorkerId,
+    Answer, CoordinatorToNode, CoordinatorToOperator, Event, Frame, Frames, Join, LastReports,
+    Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
 };
 
-use self::abdications::{Abdications, Cause};
+use self::abdications::Abdications;
 use self::colleagues::Colleagues;
+pub use self::config::{CoordinatorConfig, ETCD_BYTES_PER_SWAP};
 pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
 pub use self::leader::ALREADY_RUNNING;
-use self::leader::{Admission, Leader, SignsOfLife, nodes_heard};
-use self::log_checks::{LogChecks, Obstacle};
+use self::leader::{Admission, Leader, SignsOfLife};
+use self::log_checks::LogChecks;
 pub use self::rewind::Rewind;
 pub use self::sealing::SealingKey;
 pub use self::site::Site;
 use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
 use self::write_failure::WriteFailure;
-
-/// How long a leader that has resigned stays, for its last messages to leave.
-const RESIGNED_LINGER: Duration = Duration::from_millis(50);
-
-/// At its defaults etcd keeps 100,000 writes in memory, and takes about twice their size for that.
-pub const ETCD_BYTES_PER_SWAP: usize = 3000;
-
-#[derive(Clone, Debug)]
-pub struct CoordinatorConfig {
-    pub node: NodeId,
-    /// Its place among the coordinators. Standbys take over in this order.
-    pub rank: usize,
-    /// Where the other coordinators listen.
-    pub colleagues: Vec<SocketAddr>,
-    pub site: Site,
-    pub settings: Settings,
-    /// How many workers each founding node runs, from node 0.
-    pub founders: Vec<u16>,
-    /// Every node in the config, which may no longer have every founder.
-    pub nodes: Vec<NodeId>,
-    /// Whether other coordinators can reach the store.
-    pub is_store_shared: bool,
-    // This keeps a cluster with two copies serving while etcd is broken, after an outage of ten
-    // seconds (journal/bug-D33-old-member-breaks-etcd.md). No other gain was measured. `tidemark
-    // node` turns it on. Leave it off under `up`, whose witnesses share a disk, so that only the
-    // store shows if that has gone back (journal/bug-A26-old-disk-while-etcd-is-down.md).
-    /// How long there must have been no leader before it does without a shared store that fails.
-    /// If `None`, it never does.
-    pub fall_back_after: Option<Duration>,
-    /// How long a shard's disks may stall before it is taken out of service, at the price of a
-    /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
-    pub evict_stalled_after: Option<Duration>,
-    /// The load a second above which a worker's shards may be migrated to others on its node.
-    pub balance_above: Option<u64>,
-    // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
-    // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).
-    /// The limit on each node's data, if there is one.
-    pub max_memory_bytes: Option<u64>,
-    /// A waiting session ends no version that has been open for less than this.
-    pub min_checkpoint: Duration,
-    /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
-    pub large_above: usize,
-    /// How much of the commits' positions a swap may bring a shared store, on average.
-    pub store_bytes_per_swap: usize,
-    /// Encrypts the record's key for tokens.
-    pub sealing_key: SealingKey,
-    /// From the peer secrets that this node had before.
-    pub former_sealing_keys: Vec<SealingKey>,
-    /// Secret and random. It names this process, and any cluster that it founds.
-    pub entropy: [u8; 32],
-}
 
 enum Role {
     Standby(Box<Standby>),
@@ -199,114 +150,10 @@ impl Coordinator {
         }
     }
 
-    /// A copy of a cluster has the original's id, and may still name its nodes, so it keeps quiet.
-    fn introduce(&mut self, now: Time) {
-        let CoordinatorConfig { site, is_store_shared, .. } = &self.config;
-        let may = *is_store_shared && !site.is_copy && self.refusal.is_none() && !self.is_stopping;
-        if let Some((cluster, address)) = self.cluster().zip(site.address).filter(|_| may) {
-            if let Role::Standby(standby) = &mut self.role
-                && let Some(leader) = standby.take_leader_address().filter(|&it| it != address)
-            {
-                self.colleagues.handle_introduction(now, cluster, leader, &mut self.links);
-            }
-            self.colleagues.introduce(now, cluster, address, &mut self.links);
-        }
-    }
-
     /// With no store to read, a worker's mark shows which cluster this is.
     fn likely_cluster(&self) -> Option<ClusterId> {
         let mut joins = self.visitors.values().flatten();
         self.cluster().or_else(|| joins.find_map(|join| Some(join.mark?.mark.cluster)))
-    }
-
-    fn may_fall_back(&self) -> bool {
-        let CoordinatorConfig { site, is_store_shared, .. } = &self.config;
-        *is_store_shared && !site.is_copy && self.refusal.is_none() && self.exit_at.is_none()
-    }
-
-    /// Whether only the shared store, which does not answer, could show that the witnesses are not old.
-    fn awaits_etcd(&self) -> bool {
-        self.fallback.is_unreadable()
-            && matches!(&self.role, Role::Standby(standby) if standby.lacks_sound_witness())
-    }
-
-    /// Has a standby take the store in memory, or give it up.
-    fn review_fallback(&mut self, now: Time) {
-        let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
-        let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
-        if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
-            let word = CoordinatorToCoordinator::Leaderless(cluster, self.config.node);
-            self.colleagues.tell(now, &word, &mut self.links);
-        }
-        if self.awaits_etcd() {
-            reached("coordinator: waits for its store, since every witness has restarted");
-            self.fallback.note_waiting(now);
-        }
-        // No cluster is founded without its store, and an earlier release's witnesses have no record.
-        let mut marks = self.visitors.values().flatten().filter_map(|join| join.mark);
-        let mut has_record =
-            || self.fallback.has_record() || marks.any(|it| it.term != Term::default());
-        if self.fallback.is_active() {
-            if !self.fallback.has_expired(now) {
-                return;
-            }
-            self.fallback.leave(now);
-        } else if self.fallback.is_needed(now, self.config.site.coordinators.len())
-            && has_record()
-            && !planted("never lead without the store")
-        {
-            reached("coordinator: does without its store");
-            tracing::warn!("the coordinator's store is not working; trying the witnesses alone");
-            self.fallback.enter(now);
-        } else {
-            return;
-        }
-        self.role = Role::Standby(Box::new(Standby::new(now, self.cluster())));
-    }
-
-    /// Tells the other coordinators that its swaps succeed.
-    fn send_heartbeat(&mut self, now: Time) {
-        self.fallback.note_leader(now);
-        let may = self.may_fall_back() && self.fallback.is_heartbeat_due(now);
-        if let Some(cluster) = self.cluster().filter(|_| may) {
-            self.colleagues.tell(now, &CoordinatorToCoordinator::Leading(cluster), &mut self.links);
-        }
-    }
-
-    /// Only while its store answers, since a claim that waits for that should be overtaken.
-    fn send_claim_notice(&mut self, now: Time) {
-        let (true, Role::Standby(standby)) = (self.may_fall_back(), &mut self.role) else { return };
-        if let Some((cluster, term)) = standby.poll_notice(now) {
-            let notice =
-                CoordinatorToCoordinator::Claiming(cluster, term, self.nodes_in_touch(now).len());
-            self.colleagues.tell(now, &notice, &mut self.links);
-        }
-    }
-
-    fn review_stop(&mut self, now: Time) {
-        let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
-        if let Some(revision) = leader.has_resigned(now) {
-            reached("coordinator: resigns");
-            self.colleagues.tell(
-                now,
-                &CoordinatorToCoordinator::Resigned(revision),
-                &mut self.links,
-            );
-            self.exit_at = Some(now + RESIGNED_LINGER);
-        } else if leader.poll_ask_for_successor(now) {
-            self.colleagues.tell(
-                now,
-                &CoordinatorToCoordinator::Resigning(leader.cluster()),
-                &mut self.links,
-            );
-        }
-    }
-
-    fn offer_to_follow(&mut self, now: Time, cluster: ClusterId) {
-        if self.may_fall_back() && !self.is_stopping {
-            let offer = CoordinatorToCoordinator::MayFollow(cluster, self.config.node);
-            self.colleagues.tell(now, &offer, &mut self.links);
-        }
     }
 
     pub fn handle_event(&mut self, now: Now, event: Event) {
@@ -321,60 +168,6 @@ impl Coordinator {
                         _ => self.close(link),
                     }
                 }
-            }
-        }
-    }
-
-    pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
-        self.is_store_busy = false;
-        self.write_failure.handle_reply(now.time, &reply);
-        if !self.fallback.is_active() {
-            self.fallback.note_reply(now.time, &reply);
-            self.handle_reply(now, reply);
-        } else if self.awaits_etcd() && matches!(reply, StoreReply::Contents(_)) {
-            self.fallback.leave(now.time);
-            self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
-        } else if self.fallback.handle_probe(now.time, reply) {
-            self.step_down(now.time, "its store works again, so it claims that");
-        }
-    }
-
-    fn handle_reply(&mut self, now: Now, reply: StoreReply) {
-        let (reply, is_unchecked) = self.hold_back_unchecked(reply);
-        match (&mut self.role, reply) {
-            (Role::Leader(_), StoreReply::Swapped) if planted("announce before it is durable") => {}
-            (Role::Leader(leader), StoreReply::Swapped) => {
-                leader.handle_swapped(now.time, &mut self.links);
-                self.send_heartbeat(now.time);
-            }
-            (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
-            (Role::Leader(_), _) => {
-                reached("coordinator: two lead at once");
-                self.step_down(
-                    now.time,
-                    "another coordinator has taken over, or the store has gone back",
-                );
-            }
-            (Role::Standby(standby), reply) => {
-                let outcome = standby.handle_store(now, &self.config, self.setbacks, reply);
-                self.refusal = self.refusal.take().or(outcome.err());
-                if is_unchecked {
-                    standby.await_newer_record();
-                }
-            }
-        }
-    }
-
-    /// To the standby, a rewound store whose logs have yet to be checked does not work. If a witness may
-    /// replace it, the standby is shown it all the same, and this gives `true`.
-    fn hold_back_unchecked(&mut self, reply: StoreReply) -> (StoreReply, bool) {
-        let StoreReply::Contents(contents) = &reply else { return (reply, false) };
-        match self.log_checks.review(contents, &self.config.site, &self.visitors, &mut self.links) {
-            None => (reply, false),
-            Some(_) if log_checks::is_overtaken(contents, &self.visitors) => (reply, true),
-            Some(Obstacle::Wait(reason)) => (StoreReply::Failed(reason), false),
-            Some(Obstacle::Refuse(reason)) => {
-                (StoreReply::Failed(self.refusal.insert(reason).clone()), false)
             }
         }
     }
@@ -407,24 +200,6 @@ impl Coordinator {
             if let Some(Some(join)) = self.visitors.get(&link) {
                 self.welcome(now, link, join.clone());
             }
-        }
-    }
-
-    fn review_abdication(&mut self, now: Time) {
-        let (Role::Leader(leader), None) = (&self.role, self.exit_at) else { return };
-        let isolation = if leader.is_slowed() { Cause::Slowed } else { Cause::CutOff };
-        let isolation = leader.is_isolated(now).then_some(isolation);
-        let (outdone, sick) = (
-            leader.is_outdone().then_some(Cause::Outdone),
-            leader.is_sick(now).then_some(Cause::Sick),
-        );
-        let mut causes = [isolation, outdone, sick].into_iter().flatten();
-        let Some(cause) = causes.find(|&cause| self.abdications.allow(now, cause)) else { return };
-        reached("coordinator: abdicates");
-        self.abdications.record(now, cause);
-        self.step_down(now, cause.reason());
-        if let Role::Standby(standby) = &mut self.role {
-            standby.stand_aside();
         }
     }
 
@@ -476,26 +251,6 @@ impl Coordinator {
         self.channels.send(&mut self.links);
     }
 
-    fn must_await_store(&self) -> bool {
-        self.is_store_busy && !self.fallback.is_active()
-    }
-
-    /// Has the store in memory answer the role's request, if that is in use. Gives the real store's.
-    fn route(&mut self, now: Now, request: Option<StoreRequest>) -> Option<StoreRequest> {
-        if !self.fallback.is_active() {
-            return request;
-        }
-        if let Some(request) = request {
-            let reply = self.fallback.call(request);
-            self.handle_reply(now, reply);
-        }
-        match self.role {
-            _ if self.is_store_busy || !self.may_fall_back() => None,
-            Role::Leader(_) => self.fallback.poll_probe(now.time),
-            Role::Standby(_) => self.fallback.poll_read(now.time).filter(|_| self.awaits_etcd()),
-        }
-    }
-
     pub fn next_deadline(&self) -> Option<Time> {
         let review_at = self.may_fall_back().then(|| self.fallback.next_deadline());
         match &self.role {
@@ -504,14 +259,6 @@ impl Coordinator {
             Role::Standby(standby) => review_at.into_iter().chain([standby.next_deadline()]).min(),
             Role::Leader(leader) => leader.next_deadline(self.must_await_store()),
         }
-    }
-
-    /// The next request for the store. There is no other until its reply has been handled.
-    pub fn poll_store(&mut self) -> Option<StoreRequest> {
-        let request = self.request.take()?;
-        self.write_failure.note_request(&request);
-        self.fallback.note_request(&request);
-        Some(request)
     }
 
     /// Tells an operator why this standby does not lead.
@@ -525,35 +272,6 @@ impl Coordinator {
             None => self.write_failure.excuse(now).unwrap_or(standby.excuse().into()),
         };
         self.links.send(link, &CoordinatorToOperator::Refused(excuse));
-    }
-
-    /// The nodes that have joined it, and have spoken within half a lease.
-    fn nodes_in_touch(&self, now: Time) -> BTreeSet<NodeId> {
-        let alive = nodes_heard(&self.signs, now, self.config.settings.lease / 2);
-        let joined = self.visitors.values().flatten().map(|it| it.worker.node);
-        joined.filter(|node| alive.contains(node)).collect()
-    }
-
-    /// A claimant that hears fewer nodes may be waiting for a witness that it cannot reach.
-    fn handle_claim_notice(&mut self, now: Time, term: Term, heard: usize) {
-        let is_as_good = heard >= self.nodes_in_touch(now).len();
-        if let (true, Role::Standby(standby)) = (is_as_good, &mut self.role) {
-            standby.handle_notice(now, &self.config, term);
-        }
-    }
-
-    /// A standby is stricter about whom it hears than the leader, so that a tie is no reason to move.
-    fn handle_survey(&mut self, now: Time, link: Link, survey: &Survey) {
-        let in_touch = self.nodes_in_touch(now);
-        let Role::Standby(standby) = &mut self.role else { return };
-        let may_lead = self.refusal.is_none() && !self.is_stopping;
-        if !may_lead || standby.cluster() != Some(survey.cluster) || !standby.sees_leader(now) {
-            return;
-        }
-        if survey.nodes.iter().filter(|node| in_touch.contains(node)).count() > survey.heard {
-            standby.note_hearing_more(now);
-            self.links.send(link, &CoordinatorToNode::HearsMore(self.config.node));
-        }
     }
 
     fn handle_verdict(&mut self, now: Time, link: Link, verdict: Verdict) {

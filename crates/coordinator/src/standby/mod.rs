@@ -1,40 +1,40 @@
 //! Waiting to lead: watching the store for a leader that has gone quiet, and claiming it.
 //!
 //! It claims with the newest record of the store and the witnesses, so a store that has gone back is
-//! written again. `claim` has the steps.
+//! written again. `choice` picks that record, and `claim` has the steps.
 //!
 //! Timing here is only a courtesy. Of two coordinators that both think it is their turn, one loses at
 //! the witnesses or at the swap.
 
+mod choice;
 mod claim;
+mod evidence;
+mod excuses;
+mod histories;
+mod setbacks;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_proto::{
-    Answer, Edition, Join, Kept, Link, Links, Mark, Revision, Term, Verdict, View,
-};
+use tidemark_proto::{Answer, Edition, Join, Kept, Link, Links, Revision, Term, Verdict};
 
+use self::choice::Plan;
 use self::claim::{Claim, Draft};
+use self::evidence::Evidence;
+use self::histories::{has_missed_a_rewind, has_outlived, has_parted, is_of_this_copy};
+use self::setbacks::MAX_SETBACKS;
+pub(super) use self::setbacks::Setbacks;
 use self::upgrade::Origins;
-use super::alone::nodes_to_hear;
 use super::leader::Vigil;
-use super::record::{Record, ahead, contents_of};
-use super::rewind::{GivenUp, Rewound};
-use super::witnesses::{Nodes, Witnesses};
-use super::wrong_disk::{self, two_histories};
-use super::{Contents, CoordinatorConfig, StoreReply, StoreRequest};
+use super::record::Record;
+use super::rewind::GivenUp;
+use super::witnesses::Witnesses;
+use super::{CoordinatorConfig, StoreReply, StoreRequest, wrong_disk};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
-const FOUND_EVERY: Duration = Duration::from_millis(10);
-/// How long an empty store waits for half the nodes to show which cluster they are of.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// A claim that has waited this long for its witnesses is worth an operator's attention.
-const NOTABLE_WAIT: Duration = Duration::from_secs(2);
 /// How long a leader may go without writing. Each rank waits a little longer than the one before.
 const TIMEOUT: Duration = Duration::from_millis(450);
 const TIMEOUT_PER_RANK: Duration = Duration::from_millis(60);
@@ -46,74 +46,6 @@ const CLAIM_NOTICE_EVERY: Duration = Duration::from_millis(200);
 const CLAIM_NOTICES_LAST: Duration = Duration::from_secs(60);
 /// How long a leader that gave way stays out of the running.
 const ABDICATION: Duration = Duration::from_secs(2);
-/// How long a lost lead makes a coordinator more patient, and how many times that can double.
-const SETBACKS_LAST: Duration = Duration::from_secs(60);
-const MAX_SETBACKS: u32 = 3;
-
-const OLD_COPY: &str = "it is an old copy, so put the newest back. If that is lost, \
-                        `tidemark rewind` gives up what came after this one";
-
-/// The times that this coordinator has lately lost the lead of a large cluster, though it lived.
-///
-/// That is the mark of an overload, which a takeover only adds to: every worker joins again and
-/// repeats its reports. So each one doubles how long it gives the next leader. A crash leaves no mark.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Setbacks {
-    count: u32,
-    until: Time,
-}
-
-impl Setbacks {
-    pub fn note(&mut self, now: Time) {
-        *self =
-            Setbacks { count: (self.at(now) + 1).min(MAX_SETBACKS), until: now + SETBACKS_LAST };
-    }
-
-    fn at(self, now: Time) -> u32 {
-        if now < self.until { self.count } else { 0 }
-    }
-}
-
-/// What workers had said before the store was last asked. Anything said later could be the work
-/// of a leader that the answer does not show yet.
-#[derive(Default)]
-struct Evidence {
-    joined: BTreeSet<NodeId>,
-    has_data: Option<NodeId>,
-    newest: Option<(ClusterId, Revision)>,
-    marks: BTreeMap<NodeId, Edition>,
-    /// The cluster that each node's disk is of.
-    clusters: BTreeMap<NodeId, ClusterId>,
-}
-
-impl Evidence {
-    fn note_mark(&mut self, node: NodeId, mark: Edition) {
-        self.has_data = Some(node);
-        self.clusters.insert(node, mark.mark.cluster);
-        let known = self.marks.entry(node).or_insert(mark);
-        *known = std::cmp::max_by_key(*known, mark, Edition::age_order);
-    }
-
-    /// The marks, if they are all from before there were terms. No witness has a record then.
-    fn bare_marks(&self) -> impl Iterator<Item = (&NodeId, &Edition)> {
-        let are_bare = self.marks.values().all(|it| it.term == Term::default());
-        self.marks.iter().filter(move |_| are_bare)
-    }
-
-    /// The cluster that more disks are of than any other.
-    fn likeliest_cluster(&self) -> Option<ClusterId> {
-        let mut counts = BTreeMap::<ClusterId, usize>::new();
-        self.clusters.values().for_each(|&cluster| *counts.entry(cluster).or_default() += 1);
-        let most = counts.values().copied().max()?;
-        let mut leading = counts.into_iter().filter(|&(_, count)| count == most);
-        Some(leading.next().filter(|_| leading.next().is_none())?.0)
-    }
-
-    /// The newest revision of this cluster's that a worker has heard.
-    fn heard(&self, cluster: ClusterId) -> Revision {
-        self.newest.filter(|(of, _)| *of == cluster).unwrap_or_default().1
-    }
-}
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -125,14 +57,6 @@ enum Step {
     Claim,
     /// The store has it, and the witnesses have yet to accept it.
     Accept,
-}
-
-/// What to do about the store's contents.
-enum Plan {
-    Wait,
-    /// Ask every node for its record, since the store has lost its own or is in doubt.
-    Search,
-    Claim(Box<Draft>),
 }
 
 /// The other coordinators' claims, as the witnesses' promises show them.
@@ -245,11 +169,6 @@ impl Standby {
         self.cluster
     }
 
-    /// Why it is not leading, for an operator.
-    pub fn excuse(&self) -> &str {
-        &self.excuse
-    }
-
     /// Whether enough witnesses vouch for its claim, but they have all restarted.
     pub fn lacks_sound_witness(&self) -> bool {
         self.claim.as_ref().is_some_and(|claim| claim.lacks_sound_witness)
@@ -286,15 +205,7 @@ impl Standby {
 
     /// Must not be called while a request is out.
     pub fn note(&mut self, join: &Join) {
-        let evidence = &mut self.evidence;
-        evidence.joined.insert(join.worker.node);
-        if !join.is_blank || join.disk.cluster.is_some() || join.seen.is_some() {
-            evidence.has_data = Some(join.worker.node);
-        }
-        evidence.clusters.extend(join.disk.cluster.map(|cluster| (join.worker.node, cluster)));
-        join.mark.into_iter().for_each(|mark| evidence.note_mark(join.worker.node, mark));
-        let both = evidence.newest.into_iter().chain(join.seen);
-        evidence.newest = both.max_by_key(|&(_, revision)| revision);
+        self.evidence.note(join);
     }
 
     pub fn note_promise(&mut self, term: Term) {
@@ -605,365 +516,6 @@ impl Standby {
             || heard > draft.record.view.revision
             || draft.lacks.is_some()
     }
-
-    fn explain_claim(&mut self, now: Time) {
-        let Some(claim @ Claim { draft: Some(draft), witnesses, began, .. }) = &self.claim else {
-            return;
-        };
-        let Draft { record, lacks, .. } = draft;
-        if now < self.rivals.until.max(self.defers_until) {
-            return self.excuse = "this coordinator is a standby".to_owned();
-        }
-        let excuses = witnesses.excuses(now, &record.marking);
-        let (Revision(stored), Revision(heard)) =
-            (record.view.revision, self.evidence.heard(record.view.cluster));
-        let unheard: Vec<u16> = claim.unheard().map(|node| node.0).collect();
-        self.excuse = if !unheard.is_empty() {
-            format!(
-                "the coordinator waits for nodes {unheard:?}, since its own machine is the only witness \
-                 of its store, and they may have a newer record. Start each with its own disk. If one \
-                 is gone for good, start a node with its id and an empty directory. One that holds no \
-                 shard may instead be deleted from the config, before this node is restarted"
-            )
-        } else if let Some(Edition { mark, .. }) = lacks {
-            format!(
-                "etcd shows that the witnesses accepted change {} (version {}), and none has given \
-                 it: {excuses}. If every disk has gone back to a snapshot, put the newest back, or \
-                 delete the store in etcd to give up what came after the snapshot",
-                mark.count, mark.highest
-            )
-        } else if heard > stored {
-            format!(
-                "the coordinator's store is at revision {stored} but workers have heard {heard}, so \
-                 it waits for witnesses that have a newer record: {excuses}"
-            )
-        } else {
-            format!(
-                "the coordinator waits for witnesses, to be sure that it has the newest record: \
-                 {excuses}"
-            )
-        };
-        if now - *began > NOTABLE_WAIT && self.logged != self.excuse {
-            tracing::warn!("{}", self.excuse);
-            self.logged.clone_from(&self.excuse);
-        }
-    }
-
-    fn explain_search(&mut self, now: Time, excuse: String) {
-        if self.excuse != excuse && now - self.began > TIMEOUT {
-            tracing::warn!("{excuse}");
-            self.excuse = excuse;
-        }
-    }
-
-    /// An error is a reason never to lead.
-    fn consider(
-        &mut self,
-        now: Time,
-        config: &CoordinatorConfig,
-        contents: &Contents,
-        is_quiet: bool,
-    ) -> Result<Plan, String> {
-        if let Some((first, last)) = self.parted.first().zip(self.parted.iter().nth(1)) {
-            return Err(format!(
-                "nodes {first} and {last} have the record of another history than the coordinator's \
-                 store, as when the cluster has been started from a snapshot and one disk is from \
-                 before that. To keep theirs, delete the store and empty the disk that came with it"
-            ));
-        }
-        let is_empty = contents.revision == Revision::default();
-        let found = (!is_empty).then(|| decode(contents)).transpose()?;
-        if let Some(found) = &found {
-            self.cluster = Some(found.view.cluster);
-            self.check_site(config, found)?;
-            self.check(config, found)?;
-            if config.is_store_shared && !is_quiet && found.leader != config.process_id() {
-                self.excuse = "this coordinator is a standby".to_owned();
-                (self.step, self.leader_address) = (Step::Watch, found.leader_address);
-                return Ok(Plan::Wait);
-            }
-        }
-        let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
-            (Some(source), found) => {
-                let record = decode(&source)?;
-                found.iter().try_for_each(|found| check_rewinds(found, &record))?;
-                if let Some(excuse) = self.origins.objection(found.as_ref(), &record) {
-                    self.explain_search(now, excuse);
-                    return Ok(Plan::Search);
-                }
-                if let Some(found) = &found
-                    && !self.may_replace(now, config, found, &record)?
-                {
-                    return Ok(Plan::Search);
-                }
-                self.check_site(config, &record)?;
-                self.check(config, &record)?;
-                (record, source)
-            }
-            (None, Some(found)) => (found, contents.clone()),
-            (None, None) => return self.consider_founding(now, config),
-        };
-        let is_later =
-            |it: &Edition| record.rewound.is_some_and(|own| own.is_outlived_at(&it.mark));
-        let later = self.evidence.marks.iter().find(|(_, it)| is_later(it)).map(|(&node, _)| node);
-        if let Some(node) = self.outliver.or(later) {
-            return Err(two_histories(node));
-        }
-        // Most of the witnesses accepted the rewind before there was any progress, if it is theirs.
-        // That holds even if a clock was wrong.
-        let witnesses = &record.marking.witnesses;
-        if 2 * witnesses.intersection(&self.unrewound).count() > witnesses.len() {
-            return Err(
-                "most witnesses have the record of another history than the coordinator's store, \
-                 which has been rewound and used without them. To keep theirs, delete the store and \
-                 empty any disk that came with it. To keep the store's, put its disks back"
-                    .to_owned(),
-            );
-        }
-        // One node that has parted has only an old disk, if two others are of this record's term.
-        let backers = self.evidence.marks.values().filter(|it| it.term == record.marking.term);
-        if let Some(&node) = self.parted.first().filter(|_| backers.count() < 2) {
-            self.doubted = Some(record);
-            return self.await_second_node(now, node).map(|()| Plan::Search);
-        }
-        self.doubted = None;
-        record.view.revision = record.view.revision.max(contents.revision);
-        // A shorter lease would not cover those that are out, so it can only grow.
-        let lease = record.view.settings.lease.max(config.settings.lease);
-        record.view.uptime.note_new_settings(&record.view.settings, &config.settings);
-        record.view.settings = config.settings.clone();
-        record.view.settings.lease = lease;
-        (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
-        let must_hear = nodes_to_hear(config, &record);
-        let lacks = ahead(contents).map_err(unusable)?.filter(|it| {
-            it.refutes(&record.marking.edition()) && !planted("a claim ignores the store's note")
-        });
-        record.begin_era(config, now);
-        record.open_token_key(config);
-        if self.is_elsewhere {
-            record.view.layout.nodes.values_mut().for_each(|node| node.workers.fill(None));
-            if config.site.is_copy {
-                // A token says what is committed, and from here on the two clusters disagree.
-                record.set_token_key(config, config.token_key());
-                record.lineage.copied_by = Some(config.process_id());
-            }
-        }
-        Ok(Plan::Claim(Box::new(Draft { record, source, must_hear, lacks })))
-    }
-
-    /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
-    fn check_site(&mut self, config: &CoordinatorConfig, record: &Record) -> Result<(), String> {
-        let elsewhere = config.site.elsewhere(config.node, &record.view.layout);
-        self.is_elsewhere = elsewhere.is_some();
-        match elsewhere.filter(|_| config.is_store_shared) {
-            Some(address) if config.site.is_copy => Err(format!(
-                "this is a copy of a cluster that has a worker at {address}, and the store in etcd \
-                 is that cluster's. To make a second cluster, restore a backup into a new one. If \
-                 this replaces the original, delete the file `label` from each node's disk"
-            )),
-            Some(address) if self.has_seen_leader => Err(format!(
-                "the store in etcd is in use by a cluster that has a worker at {address}, which is \
-                 not where this config puts it. Stop that cluster, or give this one its own `name`"
-            )),
-            _ => Ok(()),
-        }
-    }
-
-    /// A witness's record, if it is newer than the one `found` in the store.
-    fn newer_record(
-        &mut self,
-        now: Time,
-        config: &CoordinatorConfig,
-        found: Option<&Record>,
-    ) -> Option<Contents> {
-        // The first node to join may have another cluster's disk.
-        let are_many = 2 * self.evidence.joined.len() > config.first_nodes().len();
-        let may_choose = are_many || now - self.began > SEARCH_TIMEOUT;
-        let cluster = self.cluster.or(self.evidence.likeliest_cluster().filter(|_| may_choose))?;
-        let is_newer =
-            |it: &&Kept| found.is_none_or(|own| it.edition.refutes(&own.marking.edition()));
-        self.records.get(&cluster).filter(is_newer).map(contents_of)
-    }
-
-    /// A witness's `newer` record takes the place of the one `found` only if it is of the same history,
-    /// or if it is the store that has strayed. Gives `false` while more nodes may yet show that.
-    fn may_replace(
-        &mut self,
-        now: Time,
-        config: &CoordinatorConfig,
-        found: &Record,
-        newer: &Record,
-    ) -> Result<bool, String> {
-        let (own, theirs) = (&found.lineage, &newer.lineage);
-        if own.copied_by != theirs.copied_by {
-            // The store is from before this cluster was copied, and the witness's record from after.
-            if !is_here(config, found) && is_here(config, newer) {
-                return Ok(true);
-            }
-            return Err(
-                "a witness has the record of a copy of this cluster, or the store is from \
-                        before this cluster was copied. Give each node its own disk, or an empty \
-                        one. If the store is the old one, delete it, and it will be written again"
-                    .to_owned(),
-            );
-        }
-        let View { eras, frontier, layout, .. } = &found.view;
-        let edition = found.marking.edition();
-        let ahead = self.evidence.marks.iter().filter(|(_, it)| it.refutes(&edition));
-        let ahead: Vec<_> = ahead.map(|(&node, _)| node).collect();
-        if newer.rewound.is_some_and(|it| it.is_outlived_by(found)) {
-            return ahead.first().map_or(Ok(false), |&node| Err(two_histories(node)));
-        }
-        // A rewind that was given up is another history too, but a lone node has no other to ask.
-        let is_rewound_alone = own.rewinds != theirs.rewinds && layout.nodes.len() == 1;
-        // Nor need another be asked if only this machine has gone back to before the rewind.
-        let is_only_old = newer.rewound.is_some_and(|it| it.gave_up(found))
-            && self.unrewound.iter().all(|&node| node == config.node);
-        let has_gone_on = newer.given_up.as_ref().is_some_and(|it| it.lacks(newer.rewound, found));
-        if (!has_gone_on && (is_rewound_alone || is_only_old))
-            || !eras.have_parted_from(frontier, &newer.view.eras)
-        {
-            return Ok(true);
-        }
-        // Terms do not order two histories. Only one disk strays at a time, so two nodes settle it.
-        match ahead[..] {
-            [] => Ok(false),
-            [node] => self.await_second_node(now, node).map(|()| false),
-            _ => Ok(true),
-        }
-    }
-
-    /// `node` and the store are of two histories. It refuses if no other node soon settles that.
-    fn await_second_node(&mut self, now: Time, node: NodeId) -> Result<(), String> {
-        self.excuse = format!(
-            "node {node} has the record of another history than the coordinator's store, as when the \
-             cluster has been started from a snapshot and one disk is from before that. Start every \
-             node. If the store's history is the one to keep, give node {node} its own disk or an \
-             empty one. If not, delete the store, and empty any disk that came with it"
-        );
-        if now - self.began > SEARCH_TIMEOUT { Err(self.excuse.clone()) } else { Ok(()) }
-    }
-
-    fn consider_founding(&mut self, now: Time, config: &CoordinatorConfig) -> Result<Plan, String> {
-        let used = |node: NodeId| {
-            format!("the coordinator's store is empty, but node {node} has been part of a cluster")
-        };
-        let remedy = "restore the store, or delete every node's data to start a new cluster";
-        if let Some((&node, _)) = self.evidence.bare_marks().next() {
-            return Err(format!("{}; {remedy}", used(node)));
-        }
-        if let Some(node) = self.evidence.has_data {
-            let excuse = format!(
-                "{}. It waits for witnesses that have the record, so start every node. If none has \
-                 it, {remedy}",
-                used(node)
-            );
-            self.explain_search(now, excuse);
-            return Ok(Plan::Search);
-        }
-        // The joins that a standby keeps may be from before the cluster was founded.
-        if self.cluster.is_some() {
-            let is_over = now - self.note_revision(now, Revision::default()) > SEARCH_TIMEOUT;
-            let refusal = "the coordinator's store has been emptied; restore it".to_owned();
-            return if is_over { Err(refusal) } else { Ok(Plan::Search) };
-        }
-        // However late it is, any node might hold the data of an earlier cluster.
-        let Some(node) =
-            config.first_nodes().into_iter().find(|node| !self.evidence.joined.contains(node))
-        else {
-            let (record, source) = (Record::found(config), Contents::default());
-            let draft = Draft { record, source, must_hear: Nodes::new(), lacks: None };
-            return Ok(Plan::Claim(Box::new(draft)));
-        };
-        self.excuse = format!("the cluster is new, and waits for node {node} to join");
-        self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
-        Ok(Plan::Wait)
-    }
-
-    fn check(
-        &self,
-        config: &CoordinatorConfig,
-        Record { view, marking, .. }: &Record,
-    ) -> Result<(), String> {
-        let (stored, asked) = (&view.settings, &config.settings);
-        if (stored.shards, stored.copies) != (asked.shards, asked.copies) {
-            return Err(format!(
-                "this cluster was made with {} shards and {} copies, not {} and {}; start it with those",
-                stored.shards, stored.copies, asked.shards, asked.copies
-            ));
-        }
-        let refuting = self.evidence.bare_marks().find(|(_, it)| it.refutes(&marking.edition()));
-        if let Some((node, mark)) = refuting {
-            let (mark, Mark { count, highest, .. }) = (mark.mark, marking.mark);
-            return Err(format!(
-                "the coordinator's store ends at change {count} (version {highest}), and lacks change \
-                 {} (version {}), which node {node} has seen; {OLD_COPY}",
-                mark.count, mark.highest
-            ));
-        }
-        Ok(())
-    }
-}
-
-fn decode(contents: &Contents) -> Result<Record, String> {
-    Record::decode(contents).map_err(unusable)
-}
-
-fn unusable(reason: String) -> String {
-    format!(
-        "the coordinator's store cannot be used: {reason}; restore it, or run the version that wrote it"
-    )
-}
-
-/// A rewind leaps only past what its own machine has seen, so a witness's record may be `newer` still.
-fn check_rewinds(found: &Record, newer: &Record) -> Result<(), String> {
-    if found.lineage.rewinds.iter().all(|id| newer.lineage.rewinds.contains(id)) {
-        return Ok(());
-    }
-    Err("the coordinator's store has been rewound, but it is an old copy that was rewound once \
-         before. Stop every node, and run `tidemark rewind` again"
-        .to_owned())
-}
-
-/// Whether a node's record that seems older than `draft` is not from its past.
-fn has_parted(node: NodeId, kept: &Kept, draft: &Record) -> bool {
-    let is_older = draft.marking.edition().refutes(&kept.edition);
-    is_older
-        && Record::decode_kept(kept).is_ok_and(|theirs| {
-            theirs.has_parted_from(&draft.lineage, &draft.view.eras)
-                || draft
-                    .given_up
-                    .as_ref()
-                    .is_some_and(|it| it.lacks_from(draft.rewound, node, &theirs))
-        })
-}
-
-/// Whether `draft` has been rewound, and has made progress since, with no trace of it in this record.
-fn has_missed_a_rewind(kept: &Kept, draft: &Record) -> bool {
-    let (Some(rewind), own) = (draft.lineage.rewinds.last(), &draft.view) else { return false };
-    draft.marking.edition().refutes(&kept.edition)
-        && Record::decode_kept(kept).is_ok_and(|Record { view, lineage, .. }| {
-            !lineage.rewinds.contains(rewind)
-                && own.eras.have_parted_from(&own.frontier, &view.eras)
-        })
-}
-
-fn has_outlived(kept: &Kept, rewound: Rewound) -> bool {
-    Record::decode_kept(kept).is_ok_and(|record| rewound.is_outlived_by(&record))
-}
-
-fn is_here(config: &CoordinatorConfig, record: &Record) -> bool {
-    config.site.elsewhere(config.node, &record.view.layout).is_none()
-}
-
-/// Whether a copied disk speaks for its node, when there is no store to judge it by. It does if the
-/// whole cluster is a copy, as the coordinator's own disk or the record that it reports may show.
-fn is_of_this_copy(config: &CoordinatorConfig, join: &Join, verdict: &Verdict) -> bool {
-    let Answer::Report { record: Some(kept), .. } = &verdict.answer else { return false };
-    config.site.is_copy
-        || Record::decode_kept(kept).is_ok_and(|record| {
-            is_here(config, &record) && wrong_disk::rivals(&record.view.layout, join).count() == 0
-        })
 }
 
 #[cfg(test)]

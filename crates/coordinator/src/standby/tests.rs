@@ -1,7 +1,9 @@
 use tidemark_dpr::{Incarnation, ShardId, Version, WallTime};
-use tidemark_proto::{DiskOrigin, Member, Run, Settings, Stamp, WorkerId};
+use tidemark_proto::{Ask, DiskOrigin, Mark, Member, Run, Settings, Show, Stamp, WorkerId};
 
 use super::*;
+use crate::Contents;
+use crate::witnesses::{Lull, Nodes};
 use crate::{CoordinatorStore, Rewind};
 
 pub(crate) fn config() -> CoordinatorConfig {
@@ -586,20 +588,14 @@ fn a_replaced_machine_that_has_restarted_does_not_make_up_for_a_lost_disk() {
 fn old_leases_run_from_the_claim_unless_every_worker_of_most_witnesses_has_spoken() {
     let (term, mut marking) = (Term { number: 2, id: 1 }, Record::found(&config()).marking);
     marking.witnesses = (0..3).map(NodeId).collect();
-    let (mut lull, at) =
-        (crate::witnesses::Lull::default(), |ms| Time::default() + Duration::from_millis(ms));
+    let (mut lull, at) = (Lull::default(), |ms| Time::default() + Duration::from_millis(ms));
     let mut promise = |marking: &_, node, index, ms, is_suspect| {
         let join = Join {
             worker: WorkerId { node: NodeId(node), index },
             node_workers: 2,
             ..blank_join()
         };
-        let show = tidemark_proto::Show {
-            cluster: None,
-            term,
-            round: 0,
-            ask: tidemark_proto::Ask::Promise,
-        };
+        let show = Show { cluster: None, term, round: 0, ask: Ask::Promise };
         let unasked_for = Duration::from_millis(ms);
         let verdict =
             Verdict { unasked_for, is_suspect, ..Verdict::agreeing(&show, Incarnation(1)) };

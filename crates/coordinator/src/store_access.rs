@@ -1,0 +1,142 @@
+//! Takes the role's requests to the store, or to the [fallback](crate::fallback), and brings the replies.
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{Now, Time};
+use tidemark_proto::{CoordinatorToCoordinator, Term};
+
+use crate::log_checks::{self, Obstacle};
+use crate::standby::Standby;
+use crate::{Coordinator, CoordinatorConfig, Role, StoreReply, StoreRequest};
+
+impl Coordinator {
+    /// The next request for the store. There is no other until its reply has been handled.
+    pub fn poll_store(&mut self) -> Option<StoreRequest> {
+        let request = self.request.take()?;
+        self.write_failure.note_request(&request);
+        self.fallback.note_request(&request);
+        Some(request)
+    }
+
+    pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
+        self.is_store_busy = false;
+        self.write_failure.handle_reply(now.time, &reply);
+        if !self.fallback.is_active() {
+            self.fallback.note_reply(now.time, &reply);
+            self.handle_reply(now, reply);
+        } else if self.awaits_etcd() && matches!(reply, StoreReply::Contents(_)) {
+            self.fallback.leave(now.time);
+            self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
+        } else if self.fallback.handle_probe(now.time, reply) {
+            self.step_down(now.time, "its store works again, so it claims that");
+        }
+    }
+
+    fn handle_reply(&mut self, now: Now, reply: StoreReply) {
+        let (reply, is_unchecked) = self.hold_back_unchecked(reply);
+        match (&mut self.role, reply) {
+            (Role::Leader(_), StoreReply::Swapped) if planted("announce before it is durable") => {}
+            (Role::Leader(leader), StoreReply::Swapped) => {
+                leader.handle_swapped(now.time, &mut self.links);
+                self.send_heartbeat(now.time);
+            }
+            (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
+            (Role::Leader(_), _) => {
+                reached("coordinator: two lead at once");
+                self.step_down(
+                    now.time,
+                    "another coordinator has taken over, or the store has gone back",
+                );
+            }
+            (Role::Standby(standby), reply) => {
+                let outcome = standby.handle_store(now, &self.config, self.setbacks, reply);
+                self.refusal = self.refusal.take().or(outcome.err());
+                if is_unchecked {
+                    standby.await_newer_record();
+                }
+            }
+        }
+    }
+
+    /// To the standby, a rewound store whose logs have yet to be checked does not work. If a witness may
+    /// replace it, the standby is shown it all the same, and this gives `true`.
+    fn hold_back_unchecked(&mut self, reply: StoreReply) -> (StoreReply, bool) {
+        let StoreReply::Contents(contents) = &reply else { return (reply, false) };
+        match self.log_checks.review(contents, &self.config.site, &self.visitors, &mut self.links) {
+            None => (reply, false),
+            Some(_) if log_checks::is_overtaken(contents, &self.visitors) => (reply, true),
+            Some(Obstacle::Wait(reason)) => (StoreReply::Failed(reason), false),
+            Some(Obstacle::Refuse(reason)) => {
+                (StoreReply::Failed(self.refusal.insert(reason).clone()), false)
+            }
+        }
+    }
+
+    pub(super) fn may_fall_back(&self) -> bool {
+        let CoordinatorConfig { site, is_store_shared, .. } = &self.config;
+        *is_store_shared && !site.is_copy && self.refusal.is_none() && self.exit_at.is_none()
+    }
+
+    /// Whether only the shared store, which does not answer, could show that the witnesses are not old.
+    pub(super) fn awaits_etcd(&self) -> bool {
+        self.fallback.is_unreadable()
+            && matches!(&self.role, Role::Standby(standby) if standby.lacks_sound_witness())
+    }
+
+    /// Has a standby take the store in memory, or give it up.
+    pub(super) fn review_fallback(&mut self, now: Time) {
+        let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
+        let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
+        if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
+            let word = CoordinatorToCoordinator::Leaderless(cluster, self.config.node);
+            self.colleagues.tell(now, &word, &mut self.links);
+        }
+        if self.awaits_etcd() {
+            reached("coordinator: waits for its store, since every witness has restarted");
+            self.fallback.note_waiting(now);
+        }
+        // No cluster is founded without its store, and an earlier release's witnesses have no record.
+        let mut marks = self.visitors.values().flatten().filter_map(|join| join.mark);
+        let mut has_record =
+            || self.fallback.has_record() || marks.any(|it| it.term != Term::default());
+        if self.fallback.is_active() {
+            if !self.fallback.has_expired(now) {
+                return;
+            }
+            self.fallback.leave(now);
+        } else if self.fallback.is_needed(now, self.config.site.coordinators.len())
+            && has_record()
+            && !planted("never lead without the store")
+        {
+            reached("coordinator: does without its store");
+            tracing::warn!("the coordinator's store is not working; trying the witnesses alone");
+            self.fallback.enter(now);
+        } else {
+            return;
+        }
+        self.role = Role::Standby(Box::new(Standby::new(now, self.cluster())));
+    }
+
+    pub(super) fn must_await_store(&self) -> bool {
+        self.is_store_busy && !self.fallback.is_active()
+    }
+
+    /// Has the store in memory answer the role's request, if that is in use. Gives the real store's.
+    pub(super) fn route(
+        &mut self,
+        now: Now,
+        request: Option<StoreRequest>,
+    ) -> Option<StoreRequest> {
+        if !self.fallback.is_active() {
+            return request;
+        }
+        if let Some(request) = request {
+            let reply = self.fallback.call(request);
+            self.handle_reply(now, reply);
+        }
+        match self.role {
+            _ if self.is_store_busy || !self.may_fall_back() => None,
+            Role::Leader(_) => self.fallback.poll_probe(now.time),
+            Role::Standby(_) => self.fallback.poll_read(now.time).filter(|_| self.awaits_etcd()),
+        }
+    }
+}

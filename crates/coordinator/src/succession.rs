@@ -1,0 +1,123 @@
+//! How the coordinators agree on who leads next: word of a leader or a claim, surveys, and giving way.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{ClusterId, NodeId, Time};
+use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Survey, Term};
+
+use crate::abdications::Cause;
+use crate::leader::nodes_heard;
+use crate::{Coordinator, CoordinatorConfig, Role};
+
+/// How long a leader that has resigned stays, for its last messages to leave.
+const RESIGNED_LINGER: Duration = Duration::from_millis(50);
+
+impl Coordinator {
+    pub(super) fn review_stop(&mut self, now: Time) {
+        let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
+        if let Some(revision) = leader.has_resigned(now) {
+            reached("coordinator: resigns");
+            self.colleagues.tell(
+                now,
+                &CoordinatorToCoordinator::Resigned(revision),
+                &mut self.links,
+            );
+            self.exit_at = Some(now + RESIGNED_LINGER);
+        } else if leader.poll_ask_for_successor(now) {
+            self.colleagues.tell(
+                now,
+                &CoordinatorToCoordinator::Resigning(leader.cluster()),
+                &mut self.links,
+            );
+        }
+    }
+
+    pub(super) fn offer_to_follow(&mut self, now: Time, cluster: ClusterId) {
+        if self.may_fall_back() && !self.is_stopping {
+            let offer = CoordinatorToCoordinator::MayFollow(cluster, self.config.node);
+            self.colleagues.tell(now, &offer, &mut self.links);
+        }
+    }
+
+    pub(super) fn review_abdication(&mut self, now: Time) {
+        let (Role::Leader(leader), None) = (&self.role, self.exit_at) else { return };
+        let isolation = if leader.is_slowed() { Cause::Slowed } else { Cause::CutOff };
+        let isolation = leader.is_isolated(now).then_some(isolation);
+        let (outdone, sick) = (
+            leader.is_outdone().then_some(Cause::Outdone),
+            leader.is_sick(now).then_some(Cause::Sick),
+        );
+        let mut causes = [isolation, outdone, sick].into_iter().flatten();
+        let Some(cause) = causes.find(|&cause| self.abdications.allow(now, cause)) else { return };
+        reached("coordinator: abdicates");
+        self.abdications.record(now, cause);
+        self.step_down(now, cause.reason());
+        if let Role::Standby(standby) = &mut self.role {
+            standby.stand_aside();
+        }
+    }
+
+    /// Tells the other coordinators that its swaps succeed.
+    pub(super) fn send_heartbeat(&mut self, now: Time) {
+        self.fallback.note_leader(now);
+        let may = self.may_fall_back() && self.fallback.is_heartbeat_due(now);
+        if let Some(cluster) = self.cluster().filter(|_| may) {
+            self.colleagues.tell(now, &CoordinatorToCoordinator::Leading(cluster), &mut self.links);
+        }
+    }
+
+    /// Only while its store answers, since a claim that waits for that should be overtaken.
+    pub(super) fn send_claim_notice(&mut self, now: Time) {
+        let (true, Role::Standby(standby)) = (self.may_fall_back(), &mut self.role) else { return };
+        if let Some((cluster, term)) = standby.poll_notice(now) {
+            let notice =
+                CoordinatorToCoordinator::Claiming(cluster, term, self.nodes_in_touch(now).len());
+            self.colleagues.tell(now, &notice, &mut self.links);
+        }
+    }
+
+    /// A claimant that hears fewer nodes may be waiting for a witness that it cannot reach.
+    pub(super) fn handle_claim_notice(&mut self, now: Time, term: Term, heard: usize) {
+        let is_as_good = heard >= self.nodes_in_touch(now).len();
+        if let (true, Role::Standby(standby)) = (is_as_good, &mut self.role) {
+            standby.handle_notice(now, &self.config, term);
+        }
+    }
+
+    /// A standby is stricter about whom it hears than the leader, so that a tie is no reason to move.
+    pub(super) fn handle_survey(&mut self, now: Time, link: Link, survey: &Survey) {
+        let in_touch = self.nodes_in_touch(now);
+        let Role::Standby(standby) = &mut self.role else { return };
+        let may_lead = self.refusal.is_none() && !self.is_stopping;
+        if !may_lead || standby.cluster() != Some(survey.cluster) || !standby.sees_leader(now) {
+            return;
+        }
+        if survey.nodes.iter().filter(|node| in_touch.contains(node)).count() > survey.heard {
+            standby.note_hearing_more(now);
+            self.links.send(link, &CoordinatorToNode::HearsMore(self.config.node));
+        }
+    }
+
+    /// A copy of a cluster has the original's id, and may still name its nodes, so it keeps quiet.
+    pub(super) fn introduce(&mut self, now: Time) {
+        let CoordinatorConfig { site, is_store_shared, .. } = &self.config;
+        let may = *is_store_shared && !site.is_copy && self.refusal.is_none() && !self.is_stopping;
+        if let Some((cluster, address)) = self.cluster().zip(site.address).filter(|_| may) {
+            if let Role::Standby(standby) = &mut self.role
+                && let Some(leader) = standby.take_leader_address().filter(|&it| it != address)
+            {
+                self.colleagues.handle_introduction(now, cluster, leader, &mut self.links);
+            }
+            self.colleagues.introduce(now, cluster, address, &mut self.links);
+        }
+    }
+
+    /// The nodes that have joined it, and have spoken within half a lease.
+    fn nodes_in_touch(&self, now: Time) -> BTreeSet<NodeId> {
+        let alive = nodes_heard(&self.signs, now, self.config.settings.lease / 2);
+        let joined = self.visitors.values().flatten().map(|it| it.worker.node);
+        joined.filter(|node| alive.contains(node)).collect()
+    }
+}
