@@ -1,6 +1,6 @@
 # D87. A copy that waits for a refill is blamed for a failure that has passed
 
-**Open.** The test is `a_copy_is_not_blamed_for_a_failure_that_has_passed`. It loses no data and changes no answer.
+**Fixed.** The test is `a_copy_is_not_blamed_for_a_failure_that_has_passed`. It loses no data and changes no answer.
 
 **How it shows.** `tidemark sim --mirrors --cluster-clients --chains --on-crash rollback --seed 34402` is not healthy 10 s after its last fault.
 Node 1's syncs fail from 1.5 s to 4.8 s, and its last such failure reaches the owner at 4.4 s. At 15.9 s the status still gives that failure. At 12.4 s the leader condemns the copy, and begins another on node 3.
@@ -13,5 +13,5 @@ Node 1's syncs fail from 1.5 s to 4.8 s, and its last such failure reaches the o
 
 **Without mirrors.** Neither piece of code knows of mirrors, so it should happen without them, whenever a refill is long. That is only argued: in two small stories without mirrors, the copy was well within a second of its disk.
 
-**A fix** would drop the old failure once a new stream has opened on the copy's files and waits for a refill. A disk that opens but fails every refill must still be condemned.
-The seed would then still be too slow, so give the test a story of its own with that fix.
+**Fix.** A copy that is open, can be written and waits for a refill is pardoned a failure that is 3 s old. That happens once until the copy works, so a disk that fails every refill is still condemned.
+The seed passes as it is. `a_copy_that_awaits_a_refill_is_pardoned_an_old_failure_but_only_once` in `crates/log/tests/repairs.rs` has both halves.

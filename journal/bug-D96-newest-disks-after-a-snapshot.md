@@ -1,6 +1,6 @@
 # D96. The newest disks are refused after a start from a snapshot
 
-**Open.** It was found on real processes ([273](273-breaking-the-new-mechanisms.md)). b3ba1c0e has it too, and 496776a does not.
+**Fixed.** It was found on real processes ([273](273-breaking-the-new-mechanisms.md)). b3ba1c0e has it too, and 496776a does not.
 
 **How it shows.** Every node is started from a snapshot that was taken since it last restarted, and etcd is not. No shard loads, which is right. The operator puts the newest disks back, and now no coordinator leads: each node `has an old disk`.
 No answer was wrong.
@@ -10,8 +10,15 @@ On the snapshot it now asks first for the newest disks, and on those it gives th
 
 **Cause.** etcd had the whole record, so a coordinator led beside the old disks, and recorded them as the nodes' own ([201](201-naming-each-disk.md)), though nothing was committed on them.
 
-**Why it is still open.** A disk that was replaced must not vouch for the record again. Telling that its stand-in committed nothing changes that rule, and needs its model searched first.
+**Fix.** With two copies, a start is not counted while a shard has not loaded whose last commit that disk never heard of, unless something has been written since (`leader/disks.rs`).
+So the newest disks stay on record. The model already lets a count come at any later time, so no rule of the witnesses changes.
 
-**What to do.** Keep the newest disks, stop every node, and start etcd empty. The witnesses write it again. In one run the cluster served 2 s later, with every write.
+| Option | Verdict |
+| --- | --- |
+| Let a replaced disk back if its stand-in committed nothing | Argued. It weakens the rule that the model searched |
+| Serve nothing at all from such disks | Argued. One lost shard would then stop a cluster after a blackout |
+| **Count the start at the first write** | Chosen |
 
-**Test.** `the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd` in `crates/cli/tests/procedures.rs` is expected to fail. `the_steps_in_the_status_lose_nothing_…`, beside it, follows the advice.
+**What is left is a limit.** A shard that was idle since the snapshot loads, and may confirm a write. Each set of disks then lacks a confirmed write, and only an operator can choose. `status` gives the steps.
+
+**Tests.** `the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd` in `crates/cli/tests/procedures.rs`. The test of the advice beside it now gives up the lost shards first, so that it still meets the refusal.

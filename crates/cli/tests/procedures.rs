@@ -574,7 +574,7 @@ fn a_cluster_that_has_restarted_waits_for_a_silent_etcd_until_the_risk_is_accept
 }
 
 /// Two writes, a start from a snapshot that lacks the second, and then the newest disks again.
-fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd) -> Fleet {
+fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd, on_the_snapshot: fn(&Fleet)) -> Fleet {
     let fleet = configured(&format!("etcd = {:?}", etcd.urls), 3);
     let [old, newest] = ["old", "newest"].map(|name| fleet.0.scratch().join(name));
     let spawn_all = || [0, 1, 2].map(|id| fleet.spawn(id));
@@ -594,6 +594,7 @@ fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd) -> Fleet {
     let mut nodes = spawn_all();
     fleet.wait_for_problem("No copy has it");
     fleet.wait_for_problem("put their newest disks back");
+    on_the_snapshot(&fleet);
     nodes.iter_mut().for_each(crash);
 
     fs::rename(fleet.0.dir(), &old).unwrap();
@@ -604,30 +605,28 @@ fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd) -> Fleet {
 #[test]
 fn the_steps_in_the_status_lose_nothing_after_a_start_from_a_snapshot_that_left_out_etcd() {
     let Some(mut etcd) = Etcd::start() else { return };
-    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd);
-    let mut nodes = [0, 1, 2].map(|id| fleet.spawn(id));
-    // If the snapshot's disks were not yet on record, there is nothing to do.
-    eventually("the advice, or a healthy cluster", || {
-        let status = fleet.status();
-        status.is_healthy() || status.0["problems"].to_string().contains("and start it empty")
+    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd, |fleet| {
+        eventually("the snapshot's disks to be in use", || {
+            fleet.command("accept lost-shards --yes").output().unwrap();
+            fleet.status().is_healthy()
+        });
     });
-    if !fleet.status().is_healthy() {
-        stop_all(&mut nodes);
-        etcd.stop_members();
-        fs::remove_dir_all(etcd.dir()).unwrap();
-        fs::create_dir(etcd.dir()).unwrap();
-        etcd.start_members();
-        nodes = [0, 1, 2].map(|id| fleet.spawn(id));
-    }
+    let mut nodes = [0, 1, 2].map(|id| fleet.spawn(id));
+    fleet.wait_for_problem("and start it empty");
+    stop_all(&mut nodes);
+    etcd.stop_members();
+    fs::remove_dir_all(etcd.dir()).unwrap();
+    fs::create_dir(etcd.dir()).unwrap();
+    etcd.start_members();
+    let _nodes = [0, 1, 2].map(|id| fleet.spawn(id));
     fleet.wait_until_healthy();
     assert_eq!(count(&fleet), 3);
-    drop(nodes);
 }
 
 #[test]
 fn the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd() {
     let Some(etcd) = Etcd::start() else { return };
-    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd);
+    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd, |_| {});
     let _nodes = [0, 1, 2].map(|id| fleet.spawn(id));
     eventually("a healthy cluster", || {
         let status = fleet.status();

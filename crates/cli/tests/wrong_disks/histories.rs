@@ -219,15 +219,13 @@ fn a_disk_that_was_left_out_when_the_others_went_back_to_a_snapshot_is_refilled(
     count_once(&fleet.0);
     running.iter_mut().for_each(Running::stop);
 
-    let _running = [0, 1, 2].map(|id| fleet.spawn(id));
-    eventually("its refill", || {
-        let status = fleet.status();
-        // A slow claim also asks node 2, and is then refused.
-        let problems = status.0["problems"].to_string();
-        let signs = ["has been replaced by that of", "another history"];
-        assert!(!signs.iter().any(|it| problems.contains(it)), "{problems}");
-        status.is_healthy()
-    });
+    let mut running = [0, 1, 2].map(|id| fleet.spawn(id));
+    eventually("its refill", || fleet.status().is_healthy());
+    assert_eq!(fleet.0.connect().counters(SHARDS), [2; SHARDS]);
+    // Every commit now needs node 2's copies.
+    running[1].stop();
+    count_once(&fleet.0);
+    assert_eq!(fleet.0.connect().counters(SHARDS), [3; SHARDS]);
 }
 
 /// Whether the last change of witnesses, if there has been one, left just these nodes.
