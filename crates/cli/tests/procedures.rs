@@ -574,7 +574,11 @@ fn a_cluster_that_has_restarted_waits_for_a_silent_etcd_until_the_risk_is_accept
 }
 
 /// Two writes, a start from a snapshot that lacks the second, and then the newest disks again.
-fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd, on_the_snapshot: fn(&Fleet)) -> Fleet {
+fn stopped_on_the_newest_disks_after_a_snapshot(
+    etcd: &Etcd,
+    end: fn(&mut [Running]),
+    on_the_snapshot: fn(&Fleet),
+) -> Fleet {
     let fleet = configured(&format!("etcd = {:?}", etcd.urls), 3);
     let [old, newest] = ["old", "newest"].map(|name| fleet.0.scratch().join(name));
     let spawn_all = || [0, 1, 2].map(|id| fleet.spawn(id));
@@ -588,7 +592,7 @@ fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd, on_the_snapshot: fn
         Command::new("cp").arg("-a").arg(fleet.0.dir()).arg(&old).status().unwrap().success()
     });
     count(&fleet);
-    stop_all(&mut nodes);
+    end(&mut nodes);
     fs::rename(fleet.0.dir(), &newest).unwrap();
     fs::rename(&old, fleet.0.dir()).unwrap();
     let mut nodes = spawn_all();
@@ -605,7 +609,7 @@ fn stopped_on_the_newest_disks_after_a_snapshot(etcd: &Etcd, on_the_snapshot: fn
 #[test]
 fn the_steps_in_the_status_lose_nothing_after_a_start_from_a_snapshot_that_left_out_etcd() {
     let Some(mut etcd) = Etcd::start() else { return };
-    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd, |fleet| {
+    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd, stop_all, |fleet| {
         eventually("the snapshot's disks to be in use", || {
             fleet.command("accept lost-shards --yes").output().unwrap();
             fleet.status().is_healthy()
@@ -625,8 +629,17 @@ fn the_steps_in_the_status_lose_nothing_after_a_start_from_a_snapshot_that_left_
 
 #[test]
 fn the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd() {
+    assert_the_newest_disks_serve_again(stop_all);
+}
+
+#[test]
+fn the_newest_disks_serve_again_though_a_crash_came_before_the_snapshot_that_left_out_etcd() {
+    assert_the_newest_disks_serve_again(|nodes| nodes.iter_mut().for_each(crash));
+}
+
+fn assert_the_newest_disks_serve_again(end: fn(&mut [Running])) {
     let Some(etcd) = Etcd::start() else { return };
-    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd, |_| {});
+    let fleet = stopped_on_the_newest_disks_after_a_snapshot(&etcd, end, |_| {});
     let _nodes = [0, 1, 2].map(|id| fleet.spawn(id));
     eventually("a healthy cluster", || {
         let status = fleet.status();

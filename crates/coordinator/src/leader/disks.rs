@@ -12,8 +12,8 @@
 //! doubt too, even with the right stamp, since it may be a copy that was made after the last start.
 //!
 //! With two copies, all the disks may be such copies, beside a newer store. Counting their start would
-//! make the nodes' own disks old ones. So while a shard whose last commit a disk never heard of has not
-//! loaded, that disk is *on trial*, and its start is counted only once something is written.
+//! make the nodes' own disks old ones. So while a shard whose last commit a disk never heard of does not
+//! serve, that disk is *on trial*, and its start is counted only once something is written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -130,7 +130,7 @@ impl Disks {
         heard: &[Heard],
         named: &Stamps,
     ) {
-        self.end_trials(view, finder, named);
+        self.end_trials(view, finder, heard, named);
         if self.nodes.values().all(|disk| disk.doubt.is_none()) {
             return;
         }
@@ -165,14 +165,16 @@ impl Disks {
         }
     }
 
-    fn end_trials(&mut self, view: &View, finder: &CutFinder, named: &Stamps) {
+    fn end_trials(&mut self, view: &View, finder: &CutFinder, heard: &[Heard], named: &Stamps) {
         if self.nodes.values().all(|disk| disk.on_trial_at.is_none()) {
             return;
         }
-        let shards = ShardId::all(view.layout.shards.len()).zip(&view.layout.shards);
-        let loading =
-            shards.filter(|(_, at)| matches!(at.phase, Phase::Loading(to) if to.offset > 0));
-        let awaited = loading.map(|(shard, _)| finder.cut()[shard]).max();
+        let is_awaited = |shard: &ShardId| {
+            let state = heard[shard.index()].state.as_ref();
+            finder.positions()[shard.index()].offset > 0
+                && state.is_none_or(|it| it.stage != Stage::Serving)
+        };
+        let awaited = ShardId::all(heard.len()).filter(is_awaited).map(|it| finder.cut()[it]).max();
         let committed = committed_bytes(finder);
         for (node, disk) in &mut self.nodes {
             let is_named = disk.stamp.is_some() && disk.stamp.as_ref() == named.get(node);
