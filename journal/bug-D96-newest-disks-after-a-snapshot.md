@@ -22,3 +22,5 @@ So the newest disks stay on record. The model already lets a count come at any l
 **What is left is a limit.** A shard that was idle since the snapshot loads, and may confirm a write. Each set of disks then lacks a confirmed write, and only an operator can choose. `status` gives the steps.
 
 **Tests.** `the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd` in `crates/cli/tests/procedures.rs`. The test of the advice beside it now gives up the lost shards first, so that it still meets the refusal.
+
+Later stamps shifted `a_blackout_leaves_no_note_that_the_witnesses_cannot_meet`, whose seed 0 then missed its planted bug in all three blackouts. It now has six, each checked as before.

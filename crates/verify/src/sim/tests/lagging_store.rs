@@ -54,9 +54,10 @@ fn a_store_that_lacks_the_last_commits_still_shows_that_every_disk_has_gone_back
 }
 
 /// The leader has reports to commit, and no witness can sync that before the power goes.
+/// The cut comes at the right moment only in some blackouts, so there are several.
 fn lose_power_while_the_witnesses_sync(seed: u64) -> Result<(), String> {
     let world = &mut three_nodes(seed, 0);
-    for _ in 0..3 {
+    for _ in 0..6 {
         add_players(world);
         play_to_path(world, OFFERS);
         for machine in &mut world.env.machines[..3] {
