@@ -205,6 +205,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
+| 306 | [Loading a shard in parts](306-loading-in-parts.md) |
 | 307 | [One rule for giving up on a worker](307-one-rule-for-giving-up.md) |
 
 ## Bugs

@@ -19,7 +19,6 @@
 //! [`Ack`]: tidemark_proto::Ack
 
 mod appender;
-mod beside;
 mod format;
 mod fs;
 mod hashed;
@@ -27,7 +26,6 @@ mod replica;
 mod shared_log;
 mod writer;
 
-pub use beside::apply_beside;
 pub use format::{Footprint, end_with};
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,

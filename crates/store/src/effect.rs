@@ -327,6 +327,12 @@ impl Writer {
     #[inline(always)]
     pub fn write_for_same_key(&mut self, out: &mut Vec<u8>, effect: Effect) {
         debug_assert!(self.last_key.is_some(), "a writer starts by naming a key");
+        Writer::continue_key(out, effect);
+    }
+
+    /// The same, whichever writer named that key.
+    #[inline(always)]
+    pub fn continue_key(out: &mut Vec<u8>, effect: Effect) {
         out.push(effect.opcode() | op::SAME_KEY);
         effect.put_operands(out);
     }

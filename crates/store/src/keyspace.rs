@@ -8,6 +8,8 @@
 //! Effects and reads go to the *selected* database, which is database 0 between two requests. The
 //! shard's numbered databases are set aside meanwhile, so they cost the others' commands nothing.
 
+mod parts;
+
 use std::mem::swap;
 
 use tidemark_command::Database;
@@ -75,6 +77,8 @@ pub struct Keyspace {
     /// The other databases that have been used, and the memory that they take.
     unselected: Vec<(Database, Entries, Timers)>,
     unselected_bytes: usize,
+    /// While it is one of several [`parts`], the region that all their databases share.
+    shared_region: Option<Region>,
     pub observers: Observers,
     pub activity: Activity,
     /// What sorted sets and fields' deadlines have spent on changes, beyond the usual price.
@@ -83,12 +87,17 @@ pub struct Keyspace {
 
 impl Keyspace {
     pub fn new(seed: u64) -> Self {
+        Keyspace::sharing(seed, None)
+    }
+
+    fn sharing(seed: u64, shared_region: Option<Region>) -> Self {
         Keyspace {
             selected: Database::SHARDED,
-            entries: Entries::new(seed),
+            entries: Entries::new(seed, shared_region.clone().unwrap_or_default()),
             timers: Timers::default(),
             unselected: Vec::new(),
             unselected_bytes: 0,
+            shared_region,
             observers: Observers::default(),
             activity: Activity::default(),
             unpaid_work: 0,
@@ -110,7 +119,8 @@ impl Keyspace {
         let (total_bytes, seed) = (self.memory_bytes(), self.table().seed());
         let known = self.unselected.iter().position(|(other, ..)| *other == database);
         let place = known.unwrap_or_else(|| {
-            self.unselected.push((database, Entries::new(seed), Timers::default()));
+            let region = self.shared_region.clone().unwrap_or_default();
+            self.unselected.push((database, Entries::new(seed, region), Timers::default()));
             self.unselected.len() - 1
         });
         let (other, entries, timers) = &mut self.unselected[place];
@@ -205,7 +215,7 @@ impl Keyspace {
             }
             Effect::Cell(name, value) => self.cell(at, name, value, past),
             Effect::NoCells(first, end) => self.remove_cells(at, first, end, past),
-            Effect::Clear => self.restore_all(Keyspace::new(self.table().seed()), past),
+            Effect::Clear => self.clear(past),
             Effect::Select(database) => past.record(&[], Effect::Select(self.select(database))),
             Effect::Restore => panic!("only an undo restores, and it does so itself"),
         }
@@ -286,6 +296,11 @@ impl Keyspace {
             are_kept &= self.observers.promise(id, Takers { of_list, of_zset });
         }
         are_kept
+    }
+
+    #[cold]
+    fn clear(&mut self, past: &mut impl Past) {
+        self.restore_all(Keyspace::sharing(self.table().seed(), self.shared_region.clone()), past);
     }
 
     /// Replaces the keys of the selected database.

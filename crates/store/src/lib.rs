@@ -7,7 +7,8 @@
 //!
 //! In reading order: `commands` has a file for each family; `db` is what a command sees, and
 //! `limits` what it may take; `effect` and `keyspace` define and apply effects; `changes` and
-//! `snapshot` record them, and `patterns` shortens their keys; `loader` builds a store from them;
+//! `snapshot` record them, and `patterns` shortens their keys; `loader` builds a store from them,
+//! which `parallel_loader` does on several threads;
 //! and `data` has the structures underneath.
 
 #![deny(unsafe_code)]
@@ -29,6 +30,7 @@ mod loader;
 mod manual;
 mod messages;
 mod observers;
+mod parallel_loader;
 mod patterns;
 mod replay;
 mod snapshot;
@@ -46,6 +48,7 @@ pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial, time_scripts_by};
 pub use loader::Loader;
 pub use messages::{Audience, ListenerId, Message};
 pub use observers::{KeyId, Takers};
+pub use parallel_loader::ParallelLoader;
 pub use snapshot::{ExportedKey, SnapshotCursor};
 pub use store::Store;
 pub use wants::{Want, Wanted};

@@ -1,11 +1,14 @@
 //! Building a store from a snapshot and redo, while nobody reads it yet.
+//!
+//! An effect is for one key, or for them all. So a load can be [split](Loader::split) by the keys' hashes,
+//! applied in parts on several threads, and joined.
 
 use bumpalo::Bump;
 use tidemark_command::Database;
 
 use crate::changes::Forgotten;
 use crate::data::{Key, Kind};
-use crate::effect::{Corrupt, Effect, Reader};
+use crate::effect::{Corrupt, Effect, Reader, Writer};
 use crate::keyspace::{Keyspace, NewScore};
 use crate::replay::Replay;
 use crate::store::{BATCH, Store};
@@ -30,6 +33,39 @@ impl Loader {
     /// The seed is as for [`Store::new`].
     pub fn new(seed: u64) -> Loader {
         Loader { keyspace: Keyspace::new(seed), omitted_bytes: 0 }
+    }
+
+    /// Loaders for what [`split`](Self::split) gives. `count` must be a power of two.
+    pub(crate) fn parts(seed: u64, count: usize) -> impl Iterator<Item = Loader> {
+        Keyspace::parts(seed, count).map(|keyspace| Loader { keyspace, omitted_bytes: 0 })
+    }
+
+    /// Appends each effect to its key's part. Returns how many bytes of keys had been omitted.
+    pub(crate) fn split(seed: u64, bytes: &[u8], parts: &mut [Vec<u8>]) -> Result<u64, Corrupt> {
+        let names = Bump::new();
+        let mut reader = Reader::with_names(bytes, &names);
+        let mut last: Option<(&[u8], usize)> = None;
+        loop {
+            let offset = reader.offset();
+            let Some((name, effect)) = reader.next().transpose()? else {
+                return Ok(reader.omitted_bytes());
+            };
+            match (effect, last) {
+                (Effect::Restore, _) => return Err(Corrupt { offset }),
+                (Effect::Clear | Effect::Select(_), _) => {
+                    parts.iter_mut().for_each(|part| Writer::default().write(part, &[], effect));
+                    last = None;
+                }
+                (_, Some((key, index))) if std::ptr::eq(key, name) => {
+                    Writer::continue_key(&mut parts[index], effect);
+                }
+                _ => {
+                    let index = (Key::new(name, seed).top() as usize * parts.len()) >> 32;
+                    Writer::default().write(&mut parts[index], name, effect);
+                    last = Some((name, index));
+                }
+            }
+        }
     }
 
     /// Takes what [`Store::apply`] does, and frees at once whatever an effect displaces.
@@ -100,5 +136,11 @@ impl Loader {
         self.keyspace.select(Database::SHARDED);
         self.keyspace.sort();
         Store::holding(self.keyspace, self.omitted_bytes)
+    }
+
+    /// For one of several [`parts`](Self::parts).
+    pub(crate) fn finish_part(mut self) -> Keyspace {
+        self.keyspace.sort();
+        self.keyspace
     }
 }

@@ -133,6 +133,10 @@ impl Region {
         }
     }
 
+    pub fn is(&self, other: &Region) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     fn slabs(&self) -> MutexGuard<'_, Slabs> {
         self.0.lock().expect("no thread panics while it holds a region")
     }

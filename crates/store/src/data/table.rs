@@ -6,6 +6,7 @@
 //! without following a pointer, and (segment, tag) is a cursor that survives every resize.
 //! Segments split but never merge; an empty one costs some tens of bytes.
 
+mod join;
 mod walk;
 
 use allocator_api2::boxed::Box as BoxIn;

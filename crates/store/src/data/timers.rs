@@ -124,6 +124,13 @@ impl Timers {
         self.find_first();
     }
 
+    /// Adds the alarms of keys with other hashes.
+    pub fn absorb(&mut self, mut other: Timers) {
+        self.alarms.append(&mut other.alarms);
+        self.hashes.append(&mut other.hashes);
+        self.find_first();
+    }
+
     fn find_first(&mut self) {
         self.first = self.alarms.first().copied().into_iter().chain(self.first_hash()).min();
     }

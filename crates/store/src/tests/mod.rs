@@ -20,7 +20,7 @@ mod streams;
 use tidemark_command::{Command, Reply, encode_command};
 use tidemark_dpr::WallTime;
 
-use crate::{Changes, Execution, Limits, Loader, Store};
+use crate::{Changes, Execution, Limits, Loader, ParallelLoader, Store};
 
 /// A store, its clock and its unsealed changes.
 struct Shard {
@@ -49,10 +49,17 @@ fn bulk(text: impl AsRef<[u8]>) -> Reply {
     Reply::Bulk(text.as_ref().into())
 }
 
+/// Loads both ways, which must agree.
 fn load(seed: u64, parts: &[&[u8]]) -> Store {
     let mut loader = Loader::new(seed);
     parts.iter().for_each(|part| loader.apply(part).unwrap());
-    loader.finish()
+    let mut parallel = ParallelLoader::new(seed);
+    parts.iter().for_each(|part| parallel.apply(part).unwrap());
+    let (plain, joined) = (loader.finish(), parallel.finish().unwrap());
+    let trace =
+        |it: &Store| (it.digest(), it.omitted_bytes(), it.next_expiry(), it.once_uncounted_bytes());
+    assert_eq!(trace(&plain), trace(&joined));
+    if seed.is_multiple_of(2) { joined } else { plain }
 }
 
 impl Shard {

@@ -11,6 +11,7 @@ use tidemark_dpr::WallTime;
 
 use super::generate::{CALLING_SCRIPT, FLUSHES, Generator, NEWER_TEMPLATES, TEMPLATES, templates};
 use super::{Shard, bulk, encode, in_database, load, words};
+use crate::ParallelLoader;
 use crate::data::Kind;
 use crate::effect::{Effect, Writer};
 use crate::{Limits, Loader, Refusal, SnapshotCursor, Store};
@@ -116,6 +117,25 @@ fn digest_at_the_end_of_time(store: Store) -> u64 {
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(400))]
+
+    #[test]
+    fn a_store_that_was_loaded_in_parts_goes_on_and_a_damaged_block_fails_the_load(seed in any::<u64>()) {
+        let (mut game, mut log) = (Game::new(seed), Vec::new());
+        for _ in 0..2 {
+            for _ in 0..20 {
+                game.play(20);
+                log.push(game.shard.changes.seal().0);
+            }
+            let loaded = load(seed & !1, &log.iter().map(|it| &it[..]).collect::<Vec<_>>());
+            assert_eq!(loaded.digest(), game.shard.store.digest());
+            game.shard.store = loaded;
+        }
+        let mut loader = ParallelLoader::new(seed);
+        log.insert(game.rng.random_range(0..=log.len()), vec![u8::MAX]);
+        log.iter().for_each(|block| _ = loader.apply(block));
+        assert!(loader.finish().is_none());
+        digest_at_the_end_of_time(game.shard.store);
+    }
 
     #[test]
     fn undo_returns_to_each_earlier_state_and_the_store_goes_on(seed in any::<u64>()) {

@@ -2,8 +2,8 @@
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, Position, Receipts};
-use tidemark_log::{Footprint, LoadError, Recent, Replica, apply_beside};
-use tidemark_store::{Corrupt, Loader, Store};
+use tidemark_log::{Footprint, LoadError, Recent, Replica};
+use tidemark_store::{Loader, ParallelLoader, Store};
 
 use crate::payload::unpack;
 
@@ -16,7 +16,7 @@ pub(crate) struct Recovered {
     pub is_only_in_memory: bool,
 }
 
-type Apply<'a> = &'a mut (dyn FnMut(&[u8]) -> Result<(), String> + Send);
+type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), String>;
 
 impl Recovered {
     /// What the payloads amount to that `read` gives to its argument.
@@ -26,8 +26,20 @@ impl Recovered {
     ) -> Result<Box<Recovered>, E> {
         let (mut loader, mut receipts) = (Loader::new(seed), Receipts::default());
         let footprint = read(&mut |payload| apply(payload, &mut receipts, |it| loader.apply(it)))?;
-        let (store, recent) = (loader.finish(), Recent::default());
-        Ok(Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory: false }))
+        Ok(Recovered::new(loader.finish(), receipts, footprint))
+    }
+
+    /// The quick way, which does not say why it has failed.
+    fn in_one_pass(replica: &mut Replica, position: Position, seed: u64) -> Option<Box<Recovered>> {
+        let (mut loader, mut receipts) = (ParallelLoader::new(seed), Receipts::default());
+        let mut apply = |payload: &[u8]| apply(payload, &mut receipts, |it| loader.apply(it));
+        let footprint = replica.load_in_one_pass(position, &mut apply);
+        Some(Recovered::new(loader.finish()?, receipts, footprint?))
+    }
+
+    fn new(store: Store, receipts: Receipts, footprint: Footprint) -> Box<Recovered> {
+        let recent = Recent::default();
+        Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory: false })
     }
 
     /// What a shard holds at a [fresh start](Position::fresh_start). Its copies are then refilled from
@@ -68,10 +80,10 @@ impl Recovered {
     }
 }
 
-fn apply(
+fn apply<E: ToString>(
     payload: &[u8],
     receipts: &mut Receipts,
-    apply_effects: impl FnOnce(&[u8]) -> Result<(), Corrupt>,
+    apply_effects: impl FnOnce(&[u8]) -> Result<(), E>,
 ) -> Result<(), String> {
     let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
     apply_effects(effects).map_err(|error| error.to_string())?;
@@ -93,9 +105,8 @@ pub(super) fn load(
 }
 
 fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
-    let in_one_pass =
-        |apply: Apply| apply_beside(apply, |it| replica.load_in_one_pass(position, it)).ok_or(());
-    Recovered::build(seed, in_one_pass)
+    Recovered::in_one_pass(replica, position, seed)
+        .ok_or(())
         .or_else(|()| Recovered::build(seed, |apply| replica.load(position, apply)))
         .or_else(|error| Recovered::afresh(position, seed).ok_or_else(|| error.to_string()))
 }

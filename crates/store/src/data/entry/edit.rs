@@ -22,14 +22,28 @@ pub struct Entries {
 }
 
 impl Entries {
-    pub fn new(seed: u64) -> Entries {
-        let region = Region::default();
+    pub fn new(seed: u64, region: Region) -> Entries {
         Entries {
             table: Table::new(seed, &region),
             pool: Pool::new(region),
             owned_bytes: 0,
             lists_and_zsets: 0,
         }
+    }
+
+    /// The `parts` are as for [`Table::join`].
+    pub fn join(parts: Vec<Entries>) -> Entries {
+        let mut whole = Entries::new(parts[0].table.seed(), parts[0].region().clone());
+        let mut tables = Vec::new();
+        for Entries { table, pool, owned_bytes, lists_and_zsets } in parts {
+            whole.pool.absorb(pool);
+            whole.owned_bytes += owned_bytes;
+            whole.lists_and_zsets += lists_and_zsets;
+            tables.push(table);
+        }
+        whole.table = Table::join(tables);
+        whole.tighten();
+        whole
     }
 
     pub fn region(&self) -> &Region {
@@ -302,7 +316,7 @@ mod tests {
     #[test]
     fn the_pool_stays_close_to_the_size_of_its_entries_as_they_change_size_and_go() {
         const SLACK_BYTES: usize = 6_000;
-        let (mut entries, mut rng) = (Entries::new(1), StdRng::seed_from_u64(1));
+        let (mut entries, mut rng) = (Entries::new(1, Region::default()), StdRng::seed_from_u64(1));
         let mut values = vec![None; 5_000];
         for (lengths, deleted) in [(0..20, 0.0), (50..80, 0.1), (0..80, 0.5), (20..30, 0.99)] {
             for _ in 0..30_000 {

@@ -141,6 +141,25 @@ impl Pool {
         }
     }
 
+    /// Takes over the pages of a pool of the same region. It may then be loose.
+    pub fn absorb(&mut self, mut other: Pool) {
+        assert!(self.region.is(&other.region));
+        self.used_bytes += other.used_bytes;
+        self.arrays.resize_with(self.arrays.len().max(other.arrays.len()), Array::default);
+        let sizes = (0..).step_by(STEP_BYTES).zip(&mut self.arrays).zip(other.arrays.drain(..));
+        for ((bytes, array), theirs) in sizes.filter(|(_, theirs)| !theirs.pages.is_empty()) {
+            if let Some(page) = array.pages.last() {
+                let unused = (array.end..=page.len() - bytes).step_by(bytes);
+                // SAFETY: a block at each of these offsets ends within the page.
+                array.gaps.extend(unused.map(|offset| unsafe { page.cast::<u8>().add(offset) }));
+            }
+            array.gaps.extend(theirs.gaps);
+            array.pages.extend(theirs.pages);
+            array.end = theirs.end;
+            self.loose.push(bytes);
+        }
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.used_bytes
     }
