@@ -74,6 +74,8 @@ pub(super) struct Budget {
     pub excess_bytes: u64,
     /// Whether a removal has found its disks' reserve nearly spent since then.
     pub is_pressed_for_disk: bool,
+    /// Whether a request has been undone for want of room since then.
+    pub has_lacked_disk: bool,
     pub removals: Removals,
     pub disks: Backpressure,
 }

@@ -5,6 +5,7 @@
 
 mod compaction;
 mod host;
+mod inquiry;
 mod outflow;
 mod pace;
 mod replication;

@@ -21,6 +21,7 @@ use tidemark_dpr::{NodeId, Now, Time, WallTime};
 use tidemark_log::room_for;
 use tidemark_store::{MAX_WORK, Trial};
 
+use super::inquiry::Inquiry;
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::run::Run;
@@ -86,6 +87,8 @@ pub(crate) struct Allowance {
     throttled_bytes_per_s: u64,
     /// What is free beside the disk's last room.
     spare_bytes: u64,
+    /// Whether all this may be out of date, so that a large excess must wait for an [`Inquiry`].
+    pub is_stale: bool,
 }
 
 /// What a worker's removals have logged. Any write that adds no data counts as one, and so does expiry.
@@ -256,6 +259,9 @@ impl Allowance {
 
     /// Whether a request may have this excess, once this worker's have had `spent`.
     pub fn takes(&self, (excess, spent): (u64, u64), trial: Trial, memory_bytes: usize) -> bool {
+        if self.is_stale && excess > 0 && spent + excess > SMALL_REQUEST_BYTES {
+            return false;
+        }
         self.fits_alone(excess, trial, spent)
             || excess <= self.most_bytes(trial.may_grow, trial, memory_bytes).saturating_sub(spent)
     }
@@ -315,6 +321,7 @@ pub(crate) struct Space {
     others: (u64, Time),
     measure_at: Time,
     try_at: Time,
+    inquiry: Inquiry,
 }
 
 impl Space {
@@ -386,7 +393,7 @@ impl Space {
         nodes.into_iter().rev().nth(needed - 1)
     }
 
-    fn allowance(&self, shard: &Shard, node: NodeId, writers: u64) -> Allowance {
+    fn allowance(&self, shard: &Shard, node: NodeId, writers: u64, now: Time) -> Allowance {
         let snapshot_bytes = snapshot_bytes(shard);
         // Not `coming_bytes`, which counts what has been removed as long as that can be undone.
         let left_bytes = self.free_bytes(node).saturating_sub(writers * self.unwritten_bytes);
@@ -415,6 +422,7 @@ impl Space {
             staged_bytes: self.staged_bytes,
             writers,
             is_settled: self.pending_bytes == 0 && self.unwritten_bytes < SMALL_REQUEST_BYTES / 4,
+            is_stale: self.free.get(&node).is_some_and(|&word| !self.inquiry.trusts(now, word)),
             is_stuck: self.free_bytes(node) < MIN_RESERVE_BYTES + snapshot_bytes,
         }
     }
@@ -433,10 +441,22 @@ impl Space {
 
     pub fn review(&mut self, cx: &mut Context, now: Time, budget: &mut Budget) {
         let Some(view) = &cx.view else { return };
-        let Space { neighbour, others, measure_at, try_at, .. } = *self;
+        let Space { neighbour, others, measure_at, try_at, mut inquiry, .. } = *self;
+        if std::mem::take(&mut budget.has_lacked_disk) || budget.excess_bytes > SMALL_REQUEST_BYTES
+        {
+            inquiry.renew(now);
+        }
         let others = if now < others.1 { others } else { Default::default() };
         let largest_bytes = if now < neighbour.1 { neighbour.0 } else { 0 };
-        *self = Space { neighbour, others, measure_at, try_at, largest_bytes, ..Space::default() };
+        *self = Space {
+            neighbour,
+            others,
+            measure_at,
+            try_at,
+            inquiry,
+            largest_bytes,
+            ..Space::default()
+        };
         // Each of those that write to a disk is taken to have as much on its way as this one.
         let writers = u64::from(cx.config.node_workers) * view.settings.full_copies() as u64;
         let (shared_log, mut held_bytes) = (cx.config.tuning.shared_log, 0);
@@ -473,13 +493,15 @@ impl Space {
         self.is_pressed = std::mem::take(&mut budget.is_pressed_for_disk);
         budget.removals.logged_bytes = 0;
         self.is_throttling = now < budget.removals.throttled_until;
+        let is_inquiry_due = now >= measure_at && inquiry.is_open(now);
         for shard in cx.shards.iter_mut() {
             let node = self.limiting_node(shard, view.settings.copies);
             shard.files.room_bytes = self.room_bytes(node);
-            shard.files.allowance = node.map(|node| self.allowance(shard, node, writers));
+            shard.files.allowance = node.map(|node| self.allowance(shard, node, writers, now));
             shard.files.full_since =
                 (shard.files.room_bytes == 0).then(|| shard.files.full_since.unwrap_or(now));
-            if now >= self.measure_at && nodes_of(shard).any(|node| self.is_short(node)) {
+            let is_short = || nodes_of(shard).any(|node| self.is_short(node));
+            if is_inquiry_due || (now >= self.measure_at && is_short()) {
                 shard.writer.measure_room();
                 self.measure_at = now + MEASURE_EVERY;
             }

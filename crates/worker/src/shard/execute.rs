@@ -176,6 +176,8 @@ impl Shard {
             // What a transaction had written is not counted once it has failed.
             let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
             let cannot_record = cannot_record(budget, cost);
+            budget.has_lacked_disk |= lacks_disk;
+            let awaits_disk = awaits_disk || self.files.allowance.is_some_and(|it| it.is_stale);
             let undone =
                 Undone { refusal, reply_bytes, is_final, lacks_disk, awaits_disk, cannot_record };
             let claim = run.is_write.then(|| claim_of(pending));

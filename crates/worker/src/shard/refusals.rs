@@ -33,7 +33,7 @@ pub(super) struct Undone {
     /// Whether it had all the time that any request can have.
     pub is_final: bool,
     pub lacks_disk: bool,
-    /// It turned out to add data, and waits for room as it would have if it had said so.
+    /// It waits for room as a whole: it turned out to add data, or the room has yet to be measured.
     pub awaits_disk: bool,
     /// Whether its slot has no room even for the receipt of a refusal.
     pub cannot_record: bool,

@@ -223,6 +223,7 @@ impl Shard {
         budget.spend(work);
         if let Some(refusal) = refusal {
             self.note_changes(now.time);
+            budget.has_lacked_disk |= lacks_disk;
             if lacks_disk || !is_final {
                 return Err(Outcome::Deferred);
             } else if is_first && refusal == Refusal::Memory {

@@ -424,9 +424,14 @@ fn a_workers_share_of_the_disk_leaves_room_for_a_snapshot_of_what_it_adds() {
     let mut bench = one_of_sixteen(128);
     assert!(bench.run(0, &[b"set", b"k", &[0; 512 * KIB]]));
     bench.wait(2);
-    (bench.rig.stamp, bench.tries) = (bench.rig.view.frontier.stamp(), 1);
-    let is_taken = |key: &u64| bench.run(0, &[b"copy", b"k", key.to_string().as_bytes()]);
-    let added_bytes = (0..).take_while(is_taken).count() as u64 * MIB / 2;
+    bench.rig.stamp = bench.rig.view.frontier.stamp();
+    // Only the first may wait, for a look at the disk.
+    let is_taken = |key: &u64| {
+        let is_taken = bench.run(0, &[b"copy", b"k", key.to_string().as_bytes()]);
+        bench.tries = 1;
+        is_taken
+    };
+    let added_bytes = (1..).take_while(is_taken).count() as u64 * MIB / 2;
     assert!(added_bytes >= 2 * MIB, "only {added_bytes} bytes were taken");
     assert!(2 * 16 * added_bytes <= 128 * MIB, "sixteen times {added_bytes} do not fit twice");
 }
@@ -461,7 +466,6 @@ fn a_snapshot_gives_its_room_back_to_a_short_disk_while_nothing_is_committed() {
 }
 
 #[test]
-#[should_panic(expected = "open bug D73:")]
 fn an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken() {
     let mut bench = one_of_sixteen(128);
     assert!(bench.run(0, &[b"set", b"k", &[0; 2048 * KIB]]));
@@ -470,7 +474,7 @@ fn an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken() {
     bench.rig.stamp = bench.rig.view.frontier.stamp();
     bench.run(0, &[b"copy", b"k", b"old"]);
     bench.wait(2);
-    assert!(bench.is_all_committed(), "open bug D73: the disk did not take what COPY logged");
+    assert!(bench.is_all_committed(), "the disk did not take what COPY logged");
 }
 
 #[test]
