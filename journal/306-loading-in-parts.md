@@ -19,6 +19,6 @@ There are up to eight parts, by the cores that the disk threads may use. A load 
 
 | | Before | After |
 | --- | --- | --- |
-| Until the slower shard served; one run | 5.05 s | 1.67 s |
+| Until the slower shard served; each figure is one run | 5.05 s | 1.67, 1.49 s |
 
 One huge key still loads on one thread. The simulator's loads are too small to be split, so the store's tests split every load, and compare it with a plain one.

@@ -1,6 +1,6 @@
 # D73. Large writes to several idle workers at once can overrun their disk
 
-**Open.** A tester of the operator's guide found it on real processes, along with [D72](bug-D72-transaction-of-copies-overruns-the-disk.md). It is older than the fix for D66.
+**Fixed.** A tester of the operator's guide found it on real processes, along with [D72](bug-D72-transaction-of-copies-overruns-the-disk.md). It is older than the fix for D66.
 
 **How it shows.** Eight workers have 92 MiB free. One pipeline has eight `COPY`s of 2 MiB for each. Most are answered, the disk cannot take them, and there is a rollback. Nothing committed is lost, and `FLUSHALL` works afterwards.
 
@@ -35,13 +35,18 @@ The snapshots took the disk to its last megabyte, so one block could not be writ
 
 It costs a short disk one commit between snapshots, and nothing elsewhere. `a_snapshot_gives_its_room_back_to_a_short_disk_while_nothing_is_committed` fails without it.
 
-**Why it is still open.** A worker still gives out room by a word that may be a second old, and claims none. If the others' logs, or another program, fill the disk meanwhile, what it answers cannot be written.
-No run on real processes has shown that since. Claiming room would rule it out, as by allocating a segment's space before the write runs.
+**The last cause.** A worker gave out room by a word that might be a second old. With under 2 GiB free, a request that logs over 256 KiB more than its size now waits for a word that comes after it (`copies/inquiry.rs`).
+That is the option which was taken out above, where the other two causes hid what it does.
+
+| A file fills the disk, and 0.1 s later an idle worker gets a `COPY` of 3 MiB; six runs | Before | After |
+| --- | --- | --- |
+| Answered, with no room for it | 6 | 0 |
+| With room, the first such `COPY` in a second took | 8 to 12 ms | 17 to 35 ms |
+
+The word is renewed every 50 ms while such requests keep coming, and a copy that is silent for a second is not waited for. Room is still not claimed. Another program that fills the disk between a reply and its write costs a rollback, as any failed disk does.
 
 **Perhaps the same cause.** In 2 of 33 runs of [D74](bug-D74-removals-starve-expiry.md)'s case with two workers, expiry and a stream of `EXPIRE`s filled the disk, and there was a rollback.
-In the run that was watched, 4.5 MiB went within a second, and every shard then served only reads until the run ended 14 s later. Two snapshots at once would explain it, but the files were not traced, and no test shows it yet.
+In the run that was watched, 4.5 MiB went within a second, and every shard then served only reads until the run ended 14 s later. Two snapshots at once would explain it, but the files were not traced, and no test shows it yet. It is listed with [D59](bug-D59-stream-of-removals-stalls.md).
 Both were among 17 runs of a debug build with the halved share. A release build without it had none in 16. The share is nil either way once a disk is at its reserve. 539d363 filled the disk in its one run of that case.
 
-**Test.** `an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken` in `crates/server/src/worker/tests/logs.rs` is expected to fail.
-
-**What to do.** Size the disk for the data that such a burst adds, as [the guide](../docs/operations.md#size-the-machines) says.
+**Test.** `an_idle_worker_does_not_give_out_room_that_the_others_have_just_taken` in `crates/worker/src/tests/logs.rs`. The test of a worker's share now lets its first `COPY` wait, with the same bounds.

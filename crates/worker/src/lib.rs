@@ -397,6 +397,9 @@ impl Worker {
 
     /// Does whatever is due. Call it after each batch of events; it is cheap when nothing is.
     pub fn tick(&mut self, now: Now) {
+        if self.requests.budget.has_lacked_disk {
+            self.cx.timers.set_by(Timer::Chores, now.time + CHORES_EVERY);
+        }
         if self.cx.timers.take(Timer::Chores, now.time) {
             self.do_chores(now);
         }
@@ -524,6 +527,7 @@ impl Worker {
         let is_quiet = !cx.is_stopping
             && cx.uplink.has_leader()
             && !self.space.is_any_short()
+            && !self.space.is_inquiring(now.time)
             && cx.shards.iter().all(|shard| shard.is_quiet(now.wall, IDLE_CHORES_EVERY));
         let is_waiting = !cx.is_stopping
             && !is_quiet

@@ -31,6 +31,8 @@ impl Inquiry {
 
     /// Whether much room may be given out by this word of a disk's free space.
     pub fn trusts(self, now: Time, (heard_at, free_bytes): (Time, u64)) -> bool {
-        free_bytes > SMALL_DISK_BYTES || (self.is_open(now) && heard_at >= self.began)
+        // One copy that has frozen must not hold up what the others can take.
+        let is_answered = heard_at >= self.began || now - self.began > LASTS;
+        free_bytes > SMALL_DISK_BYTES || (self.is_open(now) && is_answered)
     }
 }

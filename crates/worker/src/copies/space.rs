@@ -365,6 +365,10 @@ impl Space {
         self.free.keys().any(|&node| self.is_short(node))
     }
 
+    pub fn is_inquiring(&self, now: Time) -> bool {
+        self.inquiry.is_open(now)
+    }
+
     pub fn has_room_for(&self, snapshot_bytes: u64, node: NodeId) -> bool {
         self.free_bytes(node) >= room_for(snapshot_bytes) + self.unwritten_bytes
     }
