@@ -510,7 +510,7 @@ impl<T> Core<T> {
             self.tidy_slots(now);
         }
         if self.subscription.is_due(now) {
-            self.subscription.switch(now, &self.peers.hello(), &mut self.links);
+            self.subscription.tick(now, &self.peers.hello(), &mut self.links);
         }
         self.peers.tick(now, &mut self.links);
         self.tick_listener(now);
@@ -532,7 +532,7 @@ impl<T> Core<T> {
     pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
         self.latest = now.time;
         self.suspensions.watch(now, self.max_exposure);
-        let handled = if self.subscription.is_on(link) {
+        let handled = if self.subscription.hears(now.time, link, &mut self.links) {
             self.handle_feed(now, bytes)
         } else if self.listener.is_on(link) {
             self.handle_messages(now.time, link, bytes)
@@ -625,7 +625,7 @@ impl<T> Core<T> {
             };
             match decode(message)? {
                 WorkerToClient::Feed(feed) => {
-                    let news = self.subscription.follow(clocks, feed)?;
+                    let news = self.subscription.follow(clocks, feed, &mut self.links)?;
                     self.handle_news(now, news);
                 }
                 WorkerToClient::Confirmed(number) => {

@@ -2,12 +2,17 @@
 //!
 //! The feed has a link to itself. So it never queues behind replies, and leaving a worker that has
 //! lost touch with the coordinator puts no request in doubt.
+//!
+//! With mirrors the cut goes on past a silent worker, so its clients must not wait for it either. Once
+//! the source has missed one confirmation, a *standby* in another zone is called too, and the first of
+//! the two to speak is kept. Without mirrors there would be no commit to hear of.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_dpr::{ClusterId, Incarnation, Now, ShardId, Stamp, Time, Version, WorldLine};
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{ClusterId, Incarnation, NodeId, Now, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_proto::{ClientToWorker, Eras, Feed, Link, Links, Point, TokenKey, View};
 
 use super::peers::reconnect_delay;
@@ -16,6 +21,9 @@ use super::peers::reconnect_delay;
 pub const MAX_SILENCE: Duration = Duration::from_millis(400);
 /// A new feed is given this many times as long at most, once every worker has been too slow.
 const MAX_TIMEOUT: u32 = 3;
+/// A standby is called after this long, or a quarter of a lease if that is longer. A worker confirms
+/// its feed six times in a lease.
+const MIN_STANDBY_DELAY: Duration = Duration::from_millis(150);
 
 /// What a feed item changed, beyond the cut.
 #[derive(Clone, Copy, Default)]
@@ -73,6 +81,9 @@ pub struct Subscription {
     source: Option<Source>,
     /// When to give up the source, or if there is none, to find one.
     due: Time,
+    standby: Option<(Link, SocketAddr)>,
+    /// When to call one, unless the source speaks first.
+    standby_at: Option<Time>,
     latest: Option<SocketAddr>,
     /// Workers tried in this round. A round begins when a feed is live, or all have been tried.
     tried: BTreeSet<SocketAddr>,
@@ -106,22 +117,42 @@ impl Subscription {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        (!self.seeds.is_empty()).then_some(self.due)
+        (!self.seeds.is_empty()).then_some(self.due.min(self.standby_at.unwrap_or(self.due)))
     }
 
     #[inline]
     pub fn is_due(&self, now: Time) -> bool {
-        self.due <= now
+        self.due <= now || self.standby_at.is_some_and(|at| at <= now)
     }
 
-    /// Moves on to the next worker.
-    pub fn switch(&mut self, now: Time, hello: &ClientToWorker, links: &mut Links) {
+    /// Call it once it [is due](Self::is_due). It moves on to the next worker, or calls a standby.
+    pub fn tick(&mut self, now: Time, hello: &ClientToWorker, links: &mut Links) {
+        self.dismiss_standby(links);
+        if now < self.due {
+            self.standby = self.choose_standby().map(|it| (subscribe(it, hello, links), it));
+            return;
+        }
         self.heard_at.get_or_insert(now);
         let was_silent = self.source.take().map(|source| links.close(source.link)).is_some();
         let Some(address) = self.choose(was_silent) else { return };
-        let link = links.connect(address);
-        links.send(link, hello);
-        links.send(link, &ClientToWorker::Subscribe);
+        self.adopt(now, subscribe(address, hello, links), address, links);
+    }
+
+    /// Whether what has come on this link is the feed. A standby that speaks becomes the source.
+    #[inline]
+    pub fn hears(&mut self, now: Time, link: Link, links: &mut Links) -> bool {
+        if let Some((link, address)) = self.standby.take_if(|(standby, _)| *standby == link) {
+            reached("client: its feed moves to a standby");
+            self.adopt(now, link, address, links);
+        }
+        self.is_on(link)
+    }
+
+    #[cold]
+    fn adopt(&mut self, now: Time, link: Link, address: SocketAddr, links: &mut Links) {
+        if let Some(earlier) = self.source.replace(Source { link, has_whole: false }) {
+            links.close(earlier.link);
+        }
         if self.asked > self.confirmed {
             links.send(link, &ClientToWorker::Confirm(self.asked));
         }
@@ -129,11 +160,38 @@ impl Subscription {
             links.send(link, &ClientToWorker::Awaited(worldline, version));
         }
         self.tried.insert(address);
-        (self.source, self.latest) = (Some(Source { link, has_whole: false }), Some(address));
+        self.latest = Some(address);
         self.due = now + MAX_SILENCE * (self.failed_rounds + 1).min(MAX_TIMEOUT);
     }
 
-    /// Seeds first, then members. Silence is often a whole machine's, so after it another machine
+    /// The source has shown that it hears from the coordinator.
+    fn postpone_standby(&mut self, now: Time, links: &mut Links) {
+        self.dismiss_standby(links);
+        let mirrored = self.view.as_ref().filter(|view| !view.streams.is_empty());
+        self.standby_at = mirrored.map(|view| now + MIN_STANDBY_DELAY.max(view.settings.lease / 4));
+    }
+
+    fn dismiss_standby(&mut self, links: &mut Links) {
+        self.standby_at = None;
+        self.standby.take().into_iter().for_each(|(link, _)| links.close(link));
+    }
+
+    /// The nearest member before the source that does not fail with it. So if every feed falls silent
+    /// at once, the clients do not all call one worker.
+    fn choose_standby(&self) -> Option<SocketAddr> {
+        let (view, source) = (self.view.as_ref()?, self.latest_node()?);
+        let apart = view.layout.members().filter(|(worker, _)| {
+            worker.node != source && !view.zones.are_shared(worker.node, source)
+        });
+        Some(apart.max_by_key(|(worker, _)| (worker.node < source, worker.node))?.1.address)
+    }
+
+    fn latest_node(&self) -> Option<NodeId> {
+        let mut members = self.view.as_ref()?.layout.members();
+        Some(members.find(|(_, member)| Some(member.address) == self.latest)?.0.node)
+    }
+
+    /// Seeds first, then members. Silence is often a whole machine's or zone's, so after it another
     /// is preferred.
     fn choose(&mut self, was_silent: bool) -> Option<SocketAddr> {
         let members = self.view.iter().flat_map(|view| view.layout.members());
@@ -145,11 +203,19 @@ impl Subscription {
         }
         let suspect = self.latest.filter(|_| was_silent).map(|address| address.ip());
         let untried = all.into_iter().filter(|address| !self.tried.contains(address));
-        untried.min_by_key(|address| Some(address.ip()) == suspect)
+        let zone = self.latest_zone().filter(|_| was_silent).unwrap_or_default();
+        untried.min_by_key(|address| (zone.contains(address), Some(address.ip()) == suspect))
+    }
+
+    fn latest_zone(&self) -> Option<BTreeSet<SocketAddr>> {
+        let (view, node) = (self.view.as_ref()?, self.latest_node()?);
+        let inside = view.layout.members().filter(|(it, _)| view.zones.are_shared(it.node, node));
+        Some(inside.map(|(_, member)| member.address).collect())
     }
 
     /// The source's link broke, or it is not to be believed.
     pub fn abandon(&mut self, now: Time, links: &mut Links) {
+        self.dismiss_standby(links);
         if let Some(source) = self.source.take() {
             links.close(source.link);
             self.due = now + reconnect_delay(self.failures);
@@ -201,6 +267,7 @@ impl Subscription {
         let is_new = number > self.confirmed;
         self.confirmed = self.confirmed.max(number);
         self.note_current(now, links);
+        self.postpone_standby(now.time, links);
         is_new
     }
 
@@ -224,7 +291,12 @@ impl Subscription {
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.
-    pub fn follow(&mut self, now: Now, feed: Feed) -> Result<News, &'static str> {
+    pub fn follow(
+        &mut self,
+        now: Now,
+        feed: Feed,
+        links: &mut Links,
+    ) -> Result<News, &'static str> {
         let source = self.source.as_mut().expect("the item came from it");
         let has_layout = match (&feed, &self.view) {
             (Feed::Whole(whole), None)
@@ -257,6 +329,9 @@ impl Subscription {
             (Feed::Step(_), _) => return Err("its feed did not begin with a whole view"),
         };
         (source.has_whole, self.heard_at) = (true, Some(now.time));
+        if let Feed::Step(_) = feed {
+            self.postpone_standby(now.time, links);
+        }
         let before = self.view.as_ref().map(|view| (view.frontier.worldline, view.frontier.fenced));
         match (&mut self.view, feed) {
             (Some(view), Feed::Whole(mut whole)) if has_layout => {
@@ -277,4 +352,11 @@ impl Subscription {
             has_fence: before.is_none_or(|(_, fenced)| fenced != after.fenced),
         })
     }
+}
+
+fn subscribe(address: SocketAddr, hello: &ClientToWorker, links: &mut Links) -> Link {
+    let link = links.connect(address);
+    links.send(link, hello);
+    links.send(link, &ClientToWorker::Subscribe);
+    link
 }

@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 
 use tidemark_client_core::{Failure, Mode};
-use tidemark_dpr::{ClusterId, Session, SessionId, WorldLine};
-use tidemark_proto::{ClientToWorker, EraId, View, WorkerToClient};
+use tidemark_dpr::{
+    ClusterId, Epoch, Incarnation, MirrorStream, NodeId, Session, SessionId, ShardId, WorldLine,
+};
+use tidemark_proto::{ClientToWorker, EraId, View, WorkerToClient, Zone};
 
 use crate::script::{Script, worker};
 
@@ -59,6 +61,58 @@ fn a_silent_feed_moves_to_another_machine_and_puts_no_request_in_doubt() {
     assert_eq!(source(&script), worker(2));
     script.assert_quiet();
     assert!(script.core.links().is_open(sent.link));
+}
+
+/// Worker 0 feeds the core, and shares a zone with this one.
+fn in_zones(beside: u16, has_mirrors: bool) -> Script {
+    let mut script = Script::unfed(&[worker(0)]);
+    script.view.zones =
+        [0, beside].map(|node| (NodeId(node), Zone("a".into()))).into_iter().collect();
+    let stream = MirrorStream {
+        worldline: WorldLine(1),
+        epoch: Epoch(1),
+        number: 1,
+        mirror: Incarnation(1),
+    };
+    script.view.streams.extend(has_mirrors.then_some((ShardId(0), stream)));
+    script.feed_whole();
+    script.pass(1000);
+    script
+}
+
+#[test]
+fn a_silent_feed_moves_to_another_zone() {
+    let mut script = in_zones(1, false);
+    script.pass_silently(398);
+    assert_eq!(source(&script), worker(0));
+    script.pass_silently(2);
+    assert_eq!(source(&script), worker(2));
+}
+
+#[test]
+fn with_mirrors_a_standby_in_another_zone_takes_over_after_one_missed_confirmation() {
+    let mut script = in_zones(2, true);
+    let (old, number) = (script.feed.unwrap(), confirm(&mut script, Session::new(SessionId(1))));
+    script.pass_silently(148);
+    assert_eq!(source(&script), worker(0));
+    script.pass_silently(2);
+    assert_eq!(source(&script), worker(1));
+    script.feed_whole();
+    assert!(!script.core.links().is_open(old));
+    assert_eq!(last_asked(&mut script), number);
+    script.tell_feed(&WorkerToClient::Confirmed(number));
+    assert!(script.done().result.is_ok());
+}
+
+#[test]
+fn a_source_that_speaks_before_its_standby_is_kept() {
+    let mut script = in_zones(2, true);
+    let old = script.feed.unwrap();
+    script.pass_silently(300);
+    let standby = script.feed.unwrap();
+    script.tell(old, &WorkerToClient::Confirmed(0));
+    script.feed_whole();
+    assert!(script.core.links().is_open(old) && !script.core.links().is_open(standby));
 }
 
 #[test]
