@@ -15,6 +15,15 @@ Mirrors wait for 200,000 clean seeds. [Four seeds](223-mirrors-loose-ends.md) we
 
 No draw changed, so every other seed runs as before. A cluster that does not heal now also prints the shards that a drain waits for.
 
+## Fresh seeds, with mirrors
+
+| Seed | At | Cause | Change |
+| --- | --- | --- | --- |
+| 20001660 | 6bf4d859 | A `WATCH` was refused and the `GET` behind it served. The player overlooked the first, and was surprised by `EXECABORT` | It expects that exactly then, and now objects if such a transaction runs |
+| 20000137 | 6bf4d859 | A native write ran, and a read saw it. Its reply was lost, and a rollback took both. The client sent it again, and the new owner was full. So a write that got `OOM` had been seen, though by nothing that survived | The checker allows this as it did for tokens and plain commands, but only for `OOM`, and only if the client's world-line rose meanwhile. The contract now says so |
+
+The product could have answered the second with `InDoubt`. But that ends a native session, and the client knows for certain that the write has no effect.
+
 ## What a seed costs
 
 A seed with mirrors takes 0.16 s of processor time, and 0.22 to 0.36 s when every core is busy. We had hoped for a hot spot. There is none.

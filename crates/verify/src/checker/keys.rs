@@ -16,7 +16,7 @@ use tidemark_dpr::Time;
 
 use super::survival::times_applied;
 use super::{Checker, Fate, KeyOps, Op, OpIndex, Proof, Rule};
-use crate::history::{Action, History, Kind, Value, marks_in};
+use crate::history::{Action, History, Kind, Outcome, Value, marks_in};
 
 impl Checker<'_> {
     pub(super) fn check_key(&mut self, key: &KeyOps) {
@@ -85,9 +85,12 @@ impl Checker<'_> {
     }
 
     /// A plain command may get `TRYAGAIN` after a rollback took an attempt that others had seen.
+    /// So may a native one get `OOM`.
     fn has_never_run(&self, op: Op) -> bool {
         let was_undone = || self.may_roll_back(op.sent, self.event(op.at).replied);
-        op.fate == Fate::NotRun && !(self.kind_of(op.at).is_plain() && was_undone())
+        let may_have_run = self.kind_of(op.at).is_plain()
+            || self.event(op.at).outcome == Outcome::RefusedAfterRollback;
+        op.fate == Fate::NotRun && !(may_have_run && was_undone())
     }
 }
 

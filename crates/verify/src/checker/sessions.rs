@@ -87,7 +87,9 @@ impl Checker<'_> {
             (Ask::Do(_) | Ask::Retry(_) | Ask::Info, _, &Outcome::Rollback(rollback)) => {
                 self.roll_back(dialogue, rollback, at);
             }
-            (Ask::Do(_), Some(op), Outcome::NotRun) => self.refuse(dialogue, op, at),
+            (Ask::Do(_), Some(op), Outcome::NotRun | Outcome::RefusedAfterRollback) => {
+                self.refuse(dialogue, op, at)
+            }
             (Ask::Do(_), Some(op), Outcome::Halted) if dialogue.halted_by.is_some() => {
                 self.ops[op as usize].fate = Fate::NotRun;
                 dialogue.in_doubt.pop();

@@ -177,6 +177,21 @@ fn a_tokens_write_that_got_oom_does_not_survive() {
 }
 
 #[test]
+fn a_native_write_that_was_refused_may_have_been_seen_only_before_a_rollback_that_took_it() {
+    for is_kept in [false, true] {
+        guards(Rule::NotExecuted, &[Native, SessionKind::Fast], |s, broken| {
+            let [push, last] = s.on_one_key([Push, Last]);
+            let is_same_worldline = broken && !is_kept;
+            let outcome =
+                if is_same_worldline { Outcome::NotRun } else { Outcome::RefusedAfterRollback };
+            s.say(0, Ask::Do(push), outcome);
+            s.run(1, last, Int(push.value()));
+            s.ends_with(push, &[push.value()][..usize::from(broken && is_kept)]);
+        });
+    }
+}
+
+#[test]
 fn a_session_that_was_never_told_still_keeps_a_prefix() {
     guards(Rule::ExactPrefix, &[Connection], |s, broken| {
         let ([first], [second]) = (s.on_one_key([Push]), s.on_one_key([Push]));

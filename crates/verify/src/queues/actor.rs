@@ -58,6 +58,8 @@ pub struct Actor {
     state: State,
     /// How many replies its last commands are still owed.
     owed: usize,
+    /// Whether its last `WATCH` got an error, so that the next transaction must fail.
+    is_unwatched: bool,
     /// When to call [`next`](Self::next).
     pub due: Time,
     /// The longest pause between two pushes.
@@ -66,7 +68,17 @@ pub struct Actor {
 
 impl Actor {
     pub fn new(role: Role, is_durable: bool, queue: usize, pause_ms: usize) -> Actor {
-        Actor { role, is_durable, queue, state: State::Idle, owed: 0, due: Time(0), pause_ms }
+        let state = State::Idle;
+        Actor {
+            role,
+            is_durable,
+            queue,
+            state,
+            owed: 0,
+            is_unwatched: false,
+            due: Time(0),
+            pause_ms,
+        }
     }
 
     /// All that make up the load.
@@ -207,6 +219,9 @@ impl Actor {
             return ledger.subscriptions[at].heard.extend(words.last().and_then(number));
         }
         self.owed = self.owed.checked_sub(1).expect("a gateway answers only what it is asked");
+        if let (State::Watching, 1) = (self.state, self.owed) {
+            self.is_unwatched = matches!(reply, Reply::Error(_));
+        }
         if self.owed > 0 {
             return;
         }
@@ -216,7 +231,10 @@ impl Actor {
             (_, _, Some("INDOUBT")) => Fate::Unknown,
             (State::Pushing(job), Reply::Array(_), _) => Fate::Done(job),
             (State::Popping(_), Reply::Bulk(_), _) => number(&reply).map_or(Fate::Nil, Fate::Done),
-            (State::Incrementing(_, count), Reply::Array(_), _) => Fate::Done(count),
+            (State::Incrementing(..), _, Some("EXECABORT")) if self.is_unwatched => Fate::NotRun,
+            (State::Incrementing(_, count), Reply::Array(_), _) if !self.is_unwatched => {
+                Fate::Done(count)
+            }
             (State::Popping(_) | State::Incrementing(..), Reply::Nil, _) => Fate::Nil,
             (State::Watching, Reply::Bulk(_) | Reply::Nil, _) => {
                 self.state = State::Watched(number(&reply).unwrap_or(0));
