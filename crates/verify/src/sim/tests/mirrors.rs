@@ -103,12 +103,23 @@ fn a_machine_that_is_lost_or_cut_off_costs_a_session_its_last_request_at_most() 
     }
 }
 
+/// Has the victim answer requests that the leader does not know to be persisted. A fault that comes just
+/// after a commit would need no offer.
+fn leave_work_unreported(world: &mut World) {
+    let (victim, network) = (worker_on(world, VICTIM), &mut world.env.network);
+    let its = network.dialled(COORDINATOR_PORT).filter(|&it| network.owner(it) == Some(victim));
+    let until = world.env.now + Duration::from_millis(450);
+    its.collect::<Vec<_>>().into_iter().for_each(|it| network.hold(it, until));
+    play(world, 20);
+}
+
 #[test]
 fn a_mirror_replaces_a_link_to_a_copy_whose_first_packet_is_lost() {
     let lose = |world: &mut World| {
         let Mirroring::By(mirror) = status(world).shards[2 * NODES - 1].mirroring() else {
             panic!()
         };
+        leave_work_unreported(world);
         let earlier: Vec<_> = world.env.network.dialled(FIRST_WORKER_PORT).collect();
         let lag = |other| ((mirror.0.into(), other), Duration::from_millis(3));
         world.env.network.lags.extend((0..NODES).map(lag));
@@ -137,8 +148,9 @@ fn a_machine_that_is_lost_together_with_its_mirror_costs_what_it_would_with_none
 }
 
 /// Whether every other shard commits versions that began after these machines were paused.
-fn do_commits_pass(paused: &[Host]) -> bool {
-    let world = &mut busy_cluster(0, true);
+fn do_commits_pass(seed: u64, paused: &[Host]) -> bool {
+    let world = &mut busy_cluster(seed, true);
+    leave_work_unreported(world);
     let (until, worldline) = (world.env.now + Duration::from_millis(450), status(world).worldline);
     let pids = paused.iter().map(|&host| worker_on(world, host));
     pids.collect::<Vec<_>>().into_iter().for_each(|pid| world.hold(pid, until));
@@ -158,7 +170,7 @@ fn do_commits_pass(paused: &[Host]) -> bool {
 
 #[test]
 fn commits_go_on_past_a_machine_that_is_paused() {
-    assert!(do_commits_pass(&[VICTIM]));
+    assert!(do_commits_pass(0, &[VICTIM]));
 }
 
 #[test]
@@ -286,6 +298,8 @@ mod planted {
     #[test]
     fn an_offer_that_lets_no_commit_pass_is_caught() {
         let bug = Some("an offer meets only its own version");
-        assert!(!probe::observe(bug, || do_commits_pass(&[VICTIM])).0);
+        let shows = |&seed: &u64| !probe::observe(bug, || do_commits_pass(seed, &[VICTIM])).0;
+        let seed = (0..200).find(shows).expect("it goes unnoticed");
+        assert!(do_commits_pass(seed, &[VICTIM]), "the seed fails without the bug too");
     }
 }
