@@ -80,6 +80,11 @@ impl<'a> Hint<'a> {
         Hint { seed, key, member: MemberKey::new(Key::new(member, seed)), number, reach, stages: 3 }
     }
 
+    #[inline(always)]
+    pub(crate) fn hash(&self) -> u64 {
+        self.key.hash
+    }
+
     /// How many rounds of prefetching the command took after the first, as a measure of its cost.
     #[inline]
     pub fn stages(&self) -> u8 {

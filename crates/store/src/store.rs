@@ -173,7 +173,10 @@ impl Store {
     /// [`prefetch`](Self::prefetch) them together, then execute each with its hint.
     #[inline(always)]
     pub fn hint<'a>(&self, command: Command<'a>) -> Hint<'a> {
-        Hint::of_command(self.keyspace.table().seed(), command)
+        let table = self.keyspace.table();
+        let hint = Hint::of_command(table.seed(), command);
+        table.prefetch_segment(hint.hash());
+        hint
     }
 
     /// Prefetches for up to [`MAX_BATCH`] hints, each in the store that `stores` gives for it.

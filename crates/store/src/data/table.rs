@@ -144,6 +144,12 @@ impl<T: Bucket> Table<T> {
         self.directory[(hash >> 32 >> (32 - self.depth)) as usize] as usize
     }
 
+    /// Prefetches what [`prefetch_bucket`](Self::prefetch_bucket) must read.
+    #[inline(always)]
+    pub fn prefetch_segment(&self, hash: u64) {
+        tidemark_dpr::cache::prefetch(&self.segments[self.segment_of(hash)]);
+    }
+
     #[inline(always)]
     pub fn prefetch_bucket(&self, hash: u64) {
         let segment = &self.segments[self.segment_of(hash)];

@@ -2,6 +2,7 @@
 
 use tidemark_command::Keys;
 use tidemark_command::Reply;
+use tidemark_dpr::cache::prefetch_end;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, Caller, Claim, Edge, Now, SlotCost, Stamp, Time, Verdict, Version};
 use tidemark_proto::{Outcome, Request, TokenClaim};
@@ -244,6 +245,7 @@ impl Shard {
     pub(super) fn keep_receipt(&mut self, claim: &Claim, replies: &[u8]) {
         self.receipts.record(claim, self.versions.open(), replies);
         if let Some(tail) = self.tail.as_mut().filter(|_| !planted("save no receipts")) {
+            prefetch_end(&tail.receipts);
             self.receipts.note_record(claim, replies, &mut tail.receipts);
         }
         self.receipt_bytes += replies.len();
