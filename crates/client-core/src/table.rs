@@ -17,6 +17,8 @@ use super::{Failure, Lent, OnDeferral};
 /// A free entry keeps a command buffer of up to this size.
 const MAX_KEPT_COMMAND_BYTES: usize = 4096;
 const RESERVED_COMMAND_BYTES: usize = 64;
+/// Enough for a `SET` of a small value.
+const PREFETCHED_COMMAND_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Key(NonZeroU32);
@@ -208,7 +210,7 @@ impl<T> Table<T> {
         let key = self.free.pop().unwrap_or_else(|| self.grow(0));
         if let [.., after_next, next] = self.free[..] {
             self.prefetch(after_next);
-            prefetch_bytes(self.entries[next.index()].commands.as_ptr(), 1);
+            prefetch_bytes(self.entries[next.index()].commands.as_ptr(), PREFETCHED_COMMAND_BYTES);
         }
         let entry = &mut self.entries[key.index()];
         let pending = &mut entry.pending;

@@ -560,8 +560,8 @@ impl Connection {
         };
         let is_stranger = self.conversation.is_stranger();
         let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
-        let parsed = self.parser.parse(self.input.bytes(), limits);
-        let step = match parsed.map(|it| it.map(|args| self.conversation.execute(turn, &args))) {
+        let execute = |args: &[&[u8]]| self.conversation.execute(turn, args);
+        let step = match self.parser.parse_for(self.input.bytes(), limits, execute) {
             Ok(step) => step,
             Err(ProtocolError::TooLarge) if !is_stranger => {
                 let args = self.parser.first_args(self.input.bytes()).unwrap_or_default();
@@ -616,9 +616,9 @@ impl Connection {
     /// Adds the next command to `run`, if it has arrived and belongs there.
     #[inline]
     fn extend(&mut self, turn: &mut Turn, run: &mut Run) -> bool {
-        let next = self.parser.parse(self.input.bytes(), Limits::TRUSTED);
-        let Ok(Some(args)) = next else { return false };
-        self.conversation.check_rights(&args).is_ok() && run.extend(turn, &args)
+        let extend =
+            |args: &[&[u8]]| self.conversation.check_rights(args).is_ok() && run.extend(turn, args);
+        self.parser.parse_for(self.input.bytes(), Limits::TRUSTED, extend) == Ok(Some(true))
     }
 
     #[inline]

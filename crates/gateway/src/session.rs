@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidemark_client_core::{Answer, Failure, Mode, TokenAge};
 use tidemark_command::Database;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{AckError, Session, ShardId, Standing, Time, WorldLine};
+use tidemark_dpr::{AckError, Session, SessionId, ShardId, Standing, Time, WorldLine};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
@@ -239,7 +239,7 @@ impl Conversation {
 
     /// Turns a token that has expired, or is from another history, into a refusal. This view may lag
     /// too far to tell, and is then confirmed first. Returns whether that is still under way.
-    #[inline]
+    #[inline(always)]
     fn awaits_view(
         &mut self,
         turn: &mut Turn,
@@ -314,7 +314,11 @@ impl Conversation {
             return Ok(Step::Later);
         }
         let mut transaction = self.transaction.take();
-        let token = token?;
+        // A token is too large to move cheaply.
+        let token = match token {
+            Ok(ref mut token) => token,
+            Err(refusal) => return Err(refusal),
+        };
         let database = token.basis.database;
         if is_whole_word(args[0]) {
             transaction = Some(Box::new(read_whole(turn.now.time, database, args)?));
@@ -342,17 +346,18 @@ impl Conversation {
     }
 
     /// The command is in the turn's scratch.
-    #[inline]
+    #[inline(always)]
     fn submit_token_call(
         &mut self,
         turn: &mut Turn,
-        token: Token,
+        token: &mut Token,
         shard: ShardId,
         token_call: TokenCall,
     ) {
-        let Token { mut session, stamp, receipt, .. } = token;
+        let Token { ref mut session, stamp, receipt, .. } = *token;
         let made_in = session.worldline();
-        release_receipt(turn, receipt, &mut session, token_call.writes);
+        release_receipt(turn, receipt, session, token_call.writes);
+        let session = std::mem::replace(session, Session::new(SessionId::NONE));
         let mode = if token_call.is_retry {
             Mode::Retry { stamp }
         } else {

@@ -93,6 +93,29 @@ impl Parser {
         Ok(Some(self.spans.iter().map(arg).collect()))
     }
 
+    /// Lends `reader` what [`parse`](Self::parse) would return. It is quicker for a short command.
+    #[inline(always)]
+    pub fn parse_for<R>(
+        &mut self,
+        input: &[u8],
+        limits: Limits,
+        reader: impl FnOnce(&[&[u8]]) -> R,
+    ) -> Result<Option<R>, ProtocolError> {
+        let mut room = [&[][..]; _];
+        let long;
+        let args = if self.count.is_none()
+            && limits == Limits::TRUSTED
+            && let Some((args, bytes)) = parse_short(input, &mut room)
+        {
+            self.at = bytes;
+            Some(args)
+        } else {
+            long = self.parse(input, limits)?;
+            long.as_deref()
+        };
+        Ok(args.map(reader))
+    }
+
     /// How many bytes of the command have been read.
     pub fn parsed_bytes(&self) -> usize {
         self.at
