@@ -52,7 +52,7 @@ pub struct Args {
     /// Scale the workload's sessions, and its players with them
     #[arg(long, value_name = "N")]
     sessions: Option<NonZero<u32>>,
-    /// Threads that generate load [default: about a third of the cores, or two ninths with --client resp]
+    /// Threads that generate load [default: about a third of the cores, or nearly half with --client resp]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
     // At 7M operations a second on a quiet host, I/O threads cut reply p99 from 1,615 and 1,471 µs to
@@ -177,8 +177,8 @@ impl Args {
             // Its I/O threads need cores too.
             ClientKind::Reactor => (cores * 5 + 8) / 16,
             ClientKind::Async => (cores + 1) / 3,
-            // Each thread that speaks to a gateway keeps one of the gateway's busy too.
-            ClientKind::Resp => (cores + 1) * 2 / 9,
+            // A gateway serves each connection on one thread, so fewer would leave some of its threads idle.
+            ClientKind::Resp => cores * 7 / 16,
             ClientKind::Cluster => (cores + 1) / 3,
         };
         let threads = self.threads.map_or(default.max(1), |threads| threads.get().into());
