@@ -4,6 +4,7 @@
 //! one wait, one read for each link with news, and one write for each link with output. Between a
 //! gateway and the workers beside it, those reads and writes are of shared memory (`local`).
 
+mod alarm;
 mod clock;
 mod connection;
 pub mod cores;

@@ -10,6 +10,8 @@ use mio::{Poll, Registry, Token};
 use rand::TryRngCore;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
+use crate::alarm::Alarm;
+
 /// A link dies once its bytes have gone unacknowledged for this long. Left alone, TCP would back
 /// off for minutes, and stay silent long after the network had healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
@@ -145,12 +147,13 @@ pub(super) struct Poller {
     poll: Poll,
     events: Vec<libc::epoll_event>,
     has_fine_timeouts: bool,
+    pub(super) alarm: Option<Alarm>,
 }
 
 impl Poller {
     pub fn new() -> io::Result<Poller> {
         let events = vec![libc::epoll_event { events: 0, u64: 0 }; MAX_EVENTS_PER_WAIT];
-        Ok(Poller { poll: Poll::new()?, events, has_fine_timeouts: true })
+        Ok(Poller { poll: Poll::new()?, events, has_fine_timeouts: true, alarm: None })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -159,6 +162,10 @@ impl Poller {
 
     /// Appends what is ready. A signal ends the wait early, and is no error.
     pub fn wait(&mut self, timeout: Option<Duration>, out: &mut Vec<Readiness>) -> io::Result<()> {
+        let timeout = match (&mut self.alarm, timeout) {
+            (Some(alarm), Some(timeout)) => alarm.take_over(timeout)?,
+            _ => timeout,
+        };
         let count = match usize::try_from(self.call(timeout)) {
             Ok(count) => count,
             Err(_) => {

@@ -22,6 +22,7 @@ use tidemark_dpr::long_turn;
 use tidemark_proto::{Action, Event, Link, Links, Trust};
 
 use self::local_links::LocalLinks;
+use super::alarm::Alarm;
 use super::connection::{Connection, INBOX_BYTES};
 use super::handshake::{Dial, End, Keys};
 use super::local::{self, LocalStream};
@@ -51,6 +52,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 const WAKER: Token = Token(Hub::FOREIGN - 1);
 const LISTENER: Token = Token(Hub::FOREIGN - 2);
+const ALARM: Token = Token(Hub::FOREIGN - 3);
 
 enum Listener {
     Tcp(TcpListener),
@@ -184,6 +186,12 @@ impl Hub {
     /// How many links go through shared memory.
     pub fn local_links(&self) -> usize {
         self.local.keys.len()
+    }
+
+    /// Makes its sleeps cheaper, for a loop that is mostly woken long before its timeout.
+    pub fn keep_alarm(&mut self) -> io::Result<()> {
+        self.poller.alarm = Some(Alarm::new(self.registry(), ALARM)?);
+        Ok(())
     }
 
     /// Ends a [`poll`](Self::poll) early, from any thread.
@@ -344,6 +352,8 @@ impl Hub {
         let Token(key) = readiness.token;
         if readiness.token == LISTENER {
             self.accept_at.get_or_insert_with(Instant::now);
+        } else if readiness.token == ALARM {
+            self.poller.alarm.iter_mut().for_each(Alarm::note_rung);
         } else if let Some(connection) = self.connections.get_mut(key) {
             let (registry, is_closing) = (self.poller.registry(), readiness.is_closing);
             match connection.local().map(|it| it.handle_readiness(is_closing, registry, WAKER)) {

@@ -78,6 +78,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         tracing::warn!("this node's gateway will use TCP, since shared memory failed: {error}");
     }
     hub.advertise(options.advertise.ip());
+    hub.keep_alarm()?;
     let mut gateway = HostedGateway::listen(options.gateway, &hub)?;
     let stop = StopSignal::watch(hub.waker())?;
     let volume = Arc::new(dir.clone());
