@@ -73,6 +73,12 @@ pub struct Args {
     /// The password of that cluster
     #[arg(long, value_name = "FILE", requires = "cluster")]
     password_file: Option<PathBuf>,
+    // This adds the fast, durable and cluster ports to a check on real machines
+    // (journal/300-mirrors-on-many-machines.md). It is off because a config can move those ports.
+    // Use it whenever the config does not.
+    /// That cluster's other ports are at their default distance from these, so check them too
+    #[arg(long, requires = "cluster")]
+    all_ports: bool,
     // This judges a saved history without a new run. It is off because it tests no cluster. Use it
     // after changing the checker. No journal entry covers it, and no gain was measured.
     /// Instead, check again the history that a run left in `--dir`
@@ -311,10 +317,12 @@ fn watch_cluster(args: &Args, seed: u64, is_interrupted: &AtomicBool) -> Result<
     let gateways = args.cluster.iter().map(resolve).collect::<Result<_>>()?;
     let discover = |name: &String| tidemark_client::discover(name, &security).ok();
     let seeds = args.cluster.iter().find_map(discover).context("none of the gateways answers")?;
-    let target =
-        Target { gateways, seeds, security, has_plain_ports: false, op_timeout: Duration::ZERO };
+    let has_plain_ports = args.all_ports;
+    let target = Target { gateways, seeds, security, has_plain_ports, op_timeout: Duration::ZERO };
     let libraries = start_libraries(&args.stock, &target)?;
-    println!("skipping the fast and durable ports, since only the session ports are given");
+    if !has_plain_ports {
+        println!("skipping the fast, durable and cluster ports, which --all-ports would check");
+    }
     let load = Load::start(target, mix(args), libraries, seed)?;
     println!("recording for {} s", args.seconds);
     let deadline = Instant::now() + Duration::from_secs(args.seconds);
