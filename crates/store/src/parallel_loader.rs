@@ -22,8 +22,15 @@ const PARTS_PER_SPLITTER: usize = 2;
 pub struct ParallelLoader {
     seed: u64,
     batch: Batch,
-    threads: Option<Threads>,
+    spare_cores: fn() -> usize,
+    /// `None` while the load is small.
+    mode: Option<Mode>,
     has_failed: bool,
+}
+
+enum Mode {
+    Alone(Box<Loader>),
+    Threads(Threads),
 }
 
 #[derive(Default)]
@@ -40,46 +47,58 @@ struct Threads {
 }
 
 impl ParallelLoader {
-    pub fn new(seed: u64) -> ParallelLoader {
-        ParallelLoader { seed, batch: Batch::default(), threads: None, has_failed: false }
+    /// `spare_cores` is asked how many cores it may use, once the load has turned out to be large.
+    pub fn new(seed: u64, spare_cores: fn() -> usize) -> ParallelLoader {
+        ParallelLoader { seed, batch: Batch::default(), spare_cores, mode: None, has_failed: false }
     }
 
     /// It may hear late of effects that were rejected, or only as it finishes.
     pub fn apply(&mut self, effects: &[u8]) -> Result<(), &'static str> {
-        self.batch.payloads.push(effects.to_vec());
-        self.batch.bytes += effects.len() + size_of::<Vec<u8>>();
-        if self.batch.bytes >= if self.threads.is_some() { BATCH_BYTES } else { SMALL_LOAD_BYTES } {
-            self.threads = self.threads.take().or_else(|| Threads::start(self.seed));
-            self.send();
+        if let Some(Mode::Alone(loader)) = &mut self.mode {
+            self.has_failed |= loader.apply(effects).is_err();
+        } else {
+            self.batch.payloads.push(effects.to_vec());
+            self.batch.bytes += effects.len() + size_of::<Vec<u8>>();
+            if self.batch.bytes >= if self.mode.is_some() { BATCH_BYTES } else { SMALL_LOAD_BYTES }
+            {
+                self.flush(self.spare_cores);
+            }
         }
-        if self.has_failed { Err("a thread of the load has failed") } else { Ok(()) }
+        if self.has_failed { Err("some effects were rejected") } else { Ok(()) }
     }
 
-    fn send(&mut self) {
-        let batch = take(&mut self.batch);
-        let Some(Threads { inputs, .. }) = &mut self.threads else { return self.has_failed = true };
-        self.has_failed |= inputs[0].send(batch).is_err();
-        inputs.rotate_left(1);
+    fn flush(&mut self, cores: fn() -> usize) {
+        let (seed, batch) = (self.seed, take(&mut self.batch));
+        let alone = || Mode::Alone(Box::new(Loader::new(seed)));
+        let choose = || Threads::start(seed, cores()).map_or_else(alone, Mode::Threads);
+        match self.mode.get_or_insert_with(choose) {
+            Mode::Alone(loader) => {
+                self.has_failed |= batch.payloads.into_iter().any(|it| loader.apply(&it).is_err());
+            }
+            Mode::Threads(Threads { inputs, .. }) => {
+                self.has_failed |= inputs[0].send(batch).is_err();
+                inputs.rotate_left(1);
+            }
+        }
     }
 
     pub fn finish(mut self) -> Option<Store> {
-        if self.threads.is_none() && !self.has_failed {
-            let mut loader = Loader::new(self.seed);
-            self.batch.payloads.iter().try_for_each(|it| loader.apply(it)).ok()?;
-            return Some(loader.finish());
-        }
-        self.send();
-        let Threads { inputs, splitters, appliers } = self.threads?;
-        drop(inputs);
-        let (omitted, parts) = join(splitters).zip(join(appliers)).filter(|_| !self.has_failed)?;
-        Some(Store::holding(Keyspace::join(parts), omitted.iter().sum()))
+        self.flush(|| 1);
+        let store = match self.mode? {
+            Mode::Alone(loader) => loader.finish(),
+            Mode::Threads(Threads { inputs, splitters, appliers }) => {
+                drop(inputs);
+                let (omitted, parts) = join(splitters).zip(join(appliers))?;
+                Store::holding(Keyspace::join(parts), omitted.iter().sum())
+            }
+        };
+        (!self.has_failed).then_some(store)
     }
 }
 
 impl Threads {
-    fn start(seed: u64) -> Option<Threads> {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let parts = 1usize << cores.min(MAX_PARTS).ilog2();
+    fn start(seed: u64, cores: usize) -> Option<Threads> {
+        let parts = (cores > 1).then(|| 1usize << cores.min(MAX_PARTS).ilog2())?;
         let mut inboxes: Vec<_> = (0..parts).map(|_| Vec::new()).collect();
         let (mut inputs, mut splitters) = (Vec::new(), Vec::new());
         for _ in 0..parts.div_ceil(PARTS_PER_SPLITTER) {

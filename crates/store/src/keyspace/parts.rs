@@ -10,7 +10,7 @@ use crate::data::{Entries, Region};
 
 impl Keyspace {
     pub fn parts(seed: u64, count: usize) -> impl Iterator<Item = Keyspace> {
-        let region = (count > 1).then(Region::default);
+        let region = Some(Region::default());
         (0..count).map(move |_| Keyspace::sharing(seed, region.clone()))
     }
 

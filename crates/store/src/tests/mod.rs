@@ -53,7 +53,7 @@ fn bulk(text: impl AsRef<[u8]>) -> Reply {
 fn load(seed: u64, parts: &[&[u8]]) -> Store {
     let mut loader = Loader::new(seed);
     parts.iter().for_each(|part| loader.apply(part).unwrap());
-    let mut parallel = ParallelLoader::new(seed);
+    let mut parallel = ParallelLoader::new(seed, if seed & 2 == 0 { || 8 } else { || 2 });
     parts.iter().for_each(|part| parallel.apply(part).unwrap());
     let (plain, joined) = (loader.finish(), parallel.finish().unwrap());
     let trace =

@@ -130,7 +130,7 @@ proptest! {
             assert_eq!(loaded.digest(), game.shard.store.digest());
             game.shard.store = loaded;
         }
-        let mut loader = ParallelLoader::new(seed);
+        let mut loader = ParallelLoader::new(seed, if seed & 1 == 0 { || 8 } else { || 1 });
         log.insert(game.rng.random_range(0..=log.len()), vec![u8::MAX]);
         log.iter().for_each(|block| _ = loader.apply(block));
         assert!(loader.finish().is_none());

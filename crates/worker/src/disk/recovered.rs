@@ -1,11 +1,29 @@
 //! Rebuilding a shard's keys and receipts from its files.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, Position, Receipts};
 use tidemark_log::{Footprint, LoadError, Recent, Replica};
 use tidemark_store::{Loader, ParallelLoader, Store};
 
 use crate::payload::unpack;
+
+/// More loads than this at once mean a restart, in which the node's other workers fill the cores too.
+/// Threads then only cost time and memory (journal/306-loading-in-parts.md).
+const MAX_PARALLEL_LOADS: usize = 2;
+
+/// In this process.
+static LOADS_UNDER_WAY: AtomicUsize = AtomicUsize::new(0);
+
+fn spare_cores() -> usize {
+    match LOADS_UNDER_WAY.load(Ordering::Relaxed) {
+        loads @ 1..=MAX_PARALLEL_LOADS => {
+            std::thread::available_parallelism().map_or(1, |it| it.get() / loads)
+        }
+        _ => 1,
+    }
+}
 
 pub(crate) struct Recovered {
     pub store: Store,
@@ -31,9 +49,12 @@ impl Recovered {
 
     /// The quick way, which does not say why it has failed.
     fn in_one_pass(replica: &mut Replica, position: Position, seed: u64) -> Option<Box<Recovered>> {
-        let (mut loader, mut receipts) = (ParallelLoader::new(seed), Receipts::default());
+        let (mut loader, mut receipts) =
+            (ParallelLoader::new(seed, spare_cores), Receipts::default());
         let mut apply = |payload: &[u8]| apply(payload, &mut receipts, |it| loader.apply(it));
+        LOADS_UNDER_WAY.fetch_add(1, Ordering::Relaxed);
         let footprint = replica.load_in_one_pass(position, &mut apply);
+        LOADS_UNDER_WAY.fetch_sub(1, Ordering::Relaxed);
         Some(Recovered::new(loader.finish()?, receipts, footprint?))
     }
 
