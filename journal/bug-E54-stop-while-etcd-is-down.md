@@ -60,5 +60,6 @@ The tester judged the tests that the fix had changed to be as strict as before, 
 
 A stop now waits for a coordinator to [do without etcd](246-a-stop-without-etcd.md). None can under `up`, or with one copy and fewer than three witnesses, or while they all keep dying.
 Then, if every coordinator is stopped too, nobody knows what the workers had run, and the next start rolls back.
+While they keep dying, a worker could only wait for ever, or keep the file that was undone above. Neither was built.
 
 `a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback` in `sim/tests/stops.rs` is expected to fail.
