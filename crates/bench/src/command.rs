@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +17,7 @@ use tidemark_runtime::Security;
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
 use crate::run::{self, Controls, ProcessorTimes, Settings};
+use crate::target::multiplexer::Multiplexer;
 use crate::target::native::Tidemark;
 use crate::target::redis::Redis;
 use crate::target::slots::Directory;
@@ -234,6 +235,12 @@ impl Args {
     fn io_threads(&self, threads: u32) -> usize {
         self.io_threads.unwrap_or(if threads >= 8 { threads.div_ceil(4) as usize } else { 0 })
     }
+
+    /// For the Redis protocol. A lone server may be a gateway, which gives a connection only one thread.
+    fn multiplexer(&self, threads: u32, servers: usize) -> Result<Option<Arc<Multiplexer>>> {
+        let io_threads = NonZero::new(self.io_threads(threads));
+        Ok(io_threads.filter(|_| servers > 1).map(Multiplexer::start).transpose()?)
+    }
 }
 
 /// Runs a workload and prints its report. Fails on any wrong answer or error.
@@ -248,7 +255,9 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
     let seeds = match &args.target {
         TargetArgs { redis: Some(address), .. } => {
             let redis = Redis::new(address, security.password)?;
-            return print(run::run(&redis, |_| redis.connect(), &settings, controls)?, args.json);
+            let multiplexer = args.multiplexer(settings.threads, redis.topology().shards())?;
+            let connect = |_| redis.connect_by(multiplexer.clone());
+            return print(run::run(&redis, connect, &settings, controls)?, args.json);
         }
         TargetArgs { cluster: Some(gateway), .. } => discover(gateway, &security)?,
         TargetArgs { dir, .. } => seeds_in(dir.as_deref().expect("one target is required"))?,
@@ -269,7 +278,9 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
                 "--client resp and --client cluster do not speak TLS"
             );
             let directories = args.directories(settings.threads, options.security.password)?;
-            let routers = directories.into_iter().map(|it| tokens::router(it).map(Some));
+            let multiplexer = args.multiplexer(settings.threads, directories[0].servers().len())?;
+            let routers =
+                directories.into_iter().map(|it| tokens::router(it, multiplexer.clone()).map(Some));
             let routers = Mutex::new(routers.collect::<Result<Vec<_>>>()?);
             let connect = |lane: usize| {
                 let router = routers.lock().expect("no holder panics")[lane].take();

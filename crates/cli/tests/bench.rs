@@ -184,7 +184,7 @@ fn every_answer_is_right_through_those_deaths_with_tokens() {
 fn every_answer_is_right_through_those_deaths_with_tokens_sent_straight_to_the_workers() {
     run_through_deaths_on(
         &format!("{WORKLOAD}\nsale = 5"),
-        "--seconds 15 --threads 2 --client cluster",
+        "--seconds 15 --threads 2 --client cluster --couriers 1",
     );
 }
 
@@ -193,7 +193,11 @@ fn both_cluster_clients_follow_shards_that_move() {
     let cluster = Cluster::up("--shards 8 --nodes 4 --workers 4");
     let plain = format!("--redis 127.0.0.10:{}", cluster.ports.first + 6);
     for (node, client) in [("1", "--client cluster"), ("2", &plain)] {
-        let mut bench = Bench::start(&cluster, "run", &format!("--seconds 3 --threads 2 {client}"));
+        let mut bench = Bench::start(
+            &cluster,
+            "run",
+            &format!("--seconds 3 --threads 2 --couriers 2 {client}"),
+        );
         bench.wait_until_measuring();
         let drained = cluster.command(&format!("drain {node}")).output().unwrap();
         assert!(drained.status.success(), "{drained:?}");

@@ -59,6 +59,9 @@ pub use api::{
 };
 pub use discover::{ConnectError, discover, seeds_in};
 pub use multiplexer::Switchboard;
+// The load generator shares its Redis connections in the same way.
+#[doc(hidden)]
+pub use multiplexer::mail;
 pub use reactor::{Options, Reactor};
 pub use tidemark_client_core::{
     Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Replies, Returned,

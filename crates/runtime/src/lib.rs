@@ -23,7 +23,7 @@ mod transport;
 pub use clock::Clock;
 pub use handshake::admit_passwords;
 pub use hub::Hub;
-pub use os::{Readiness, listen, os_rng, resend_early, unacknowledged_bytes};
+pub use os::{Readiness, connect, listen, os_rng, resend_early, unacknowledged_bytes};
 pub use polling::PollingPolicy;
 pub use release::Release;
 pub use security::{Security, TlsFiles};

@@ -82,7 +82,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Starts to connect.
-pub(super) fn connect(source_ip: Option<IpAddr>, to: SocketAddr) -> io::Result<TcpStream> {
+pub fn connect(source_ip: Option<IpAddr>, to: SocketAddr) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None)?;
     // Or the port that this socket happens to get could keep a restarted process from listening.
     socket.set_reuse_address(true)?;

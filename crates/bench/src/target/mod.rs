@@ -5,6 +5,8 @@
 //! [`Link`].
 
 mod executor;
+mod input;
+pub mod multiplexer;
 pub mod native;
 mod pipe;
 pub mod redis;

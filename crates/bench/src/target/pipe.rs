@@ -1,18 +1,20 @@
 //! One pipelined connection that never blocks. It keeps each request until that is answered.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use tidemark_client::mail::Note;
 
+use super::input::Input;
+use super::multiplexer::{Channel, Line};
 use super::resp;
 
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
-const MIN_READ_BYTES: usize = 32 << 10;
 /// Answered requests are dropped from the front of the output once they come to this much.
 const MAX_ANSWERED_BYTES: usize = 16 << 10;
 
@@ -30,10 +32,18 @@ pub struct Sent<C> {
     is_asking: bool,
 }
 
+enum Wire {
+    /// Until it is needed, and after it has broken.
+    Closed,
+    Own(TcpStream),
+    /// An I/O thread is connecting.
+    Opening(Channel),
+    Shared(Channel),
+}
+
 pub struct Pipe<C> {
     pub address: SocketAddr,
-    /// `None` until it is needed, and after it has broken.
-    stream: Option<TcpStream>,
+    wire: Wire,
     /// What is still to be written of `AUTH`, and whether its reply is still to come.
     greeting: Vec<u8>,
     is_greeting_owed: bool,
@@ -43,10 +53,9 @@ pub struct Pipe<C> {
     output: Vec<u8>,
     answered: usize,
     written: usize,
-    /// Bytes from `parsed` to `filled` are replies that have not been taken.
-    input: Vec<u8>,
-    parsed: usize,
-    filled: usize,
+    /// How many commands no I/O thread has been given yet.
+    unshared_commands: usize,
+    input: Input,
     /// When it was first seen to owe a reply, with nothing read since.
     silent_since: Option<Instant>,
 }
@@ -55,16 +64,15 @@ impl<C: Prefetch> Pipe<C> {
     pub fn new(address: SocketAddr) -> Pipe<C> {
         Pipe {
             address,
-            stream: None,
+            wire: Wire::Closed,
             greeting: Vec::new(),
             is_greeting_owed: false,
             unanswered: VecDeque::new(),
             output: Vec::new(),
             answered: 0,
             written: 0,
-            input: Vec::new(),
-            parsed: 0,
-            filled: 0,
+            unshared_commands: 0,
+            input: Input::default(),
             silent_since: None,
         }
     }
@@ -78,7 +86,7 @@ impl<C: Prefetch> Pipe<C> {
     }
 
     pub fn is_open(&self) -> bool {
-        self.stream.is_some()
+        !matches!(self.wire, Wire::Closed)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -106,14 +114,23 @@ impl<C: Prefetch> Pipe<C> {
         if self.is_idle() { Duration::ZERO } else { now - *self.silent_since.get_or_insert(now) }
     }
 
-    /// Starts to connect. A failure shows here, or in a later read or write.
-    pub fn open(&mut self, registry: &Registry, token: Token, password: Option<&str>) {
+    /// Starts to connect, by a `line` if given one. A failure shows here, or later.
+    pub fn open(
+        &mut self,
+        (registry, line): (&Registry, Option<&mut Line>),
+        index: usize,
+        password: Option<&str>,
+    ) {
         let connect = || {
-            let mut stream = TcpStream::connect(self.address)?;
+            let mut stream = tidemark_runtime::connect(None, self.address)?;
             stream.set_nodelay(true)?;
-            registry.register(&mut stream, token, Interest::READABLE).map(|()| stream)
+            registry.register(&mut stream, Token(index), Interest::READABLE).map(|()| stream)
         };
-        (self.stream, self.silent_since) = (connect().ok(), None);
+        self.wire = match line {
+            Some(line) => Wire::Opening(line.open(index, self.address)),
+            None => connect().map_or(Wire::Closed, Wire::Own),
+        };
+        self.silent_since = None;
         self.greeting.clear();
         if let Some(password) = password {
             resp::write_words(&[b"AUTH", password.as_bytes()], &mut self.greeting);
@@ -121,8 +138,12 @@ impl<C: Prefetch> Pipe<C> {
         self.is_greeting_owed = password.is_some();
     }
 
-    pub fn close(&mut self) {
-        (self.stream, self.parsed, self.filled) = (None, 0, 0);
+    pub fn close(&mut self, line: Option<&mut Line>) {
+        if let (Wire::Opening(channel) | Wire::Shared(channel), Some(line)) = (&self.wire, line) {
+            line.close(*channel);
+        }
+        self.wire = Wire::Closed;
+        self.input.clear();
     }
 
     #[inline(always)]
@@ -131,21 +152,36 @@ impl<C: Prefetch> Pipe<C> {
         write(&mut call, &mut self.output);
         let bytes = (self.output.len() - start) as u32;
         self.unanswered.push_back(Sent { call, slot, bytes, is_asking: false });
+        self.unshared_commands += 1;
     }
 
     /// Queues a request that another server has answered with `ASK`.
     pub fn push_asking(&mut self, Sent { call, slot, bytes, .. }: Sent<C>, request: &[u8]) {
         self.output.extend([ASKING, request].concat());
         self.unanswered.push_back(Sent { call, slot, bytes, is_asking: true });
+        self.unshared_commands += 2;
     }
 
     /// What the socket will not take waits for a later turn.
-    pub fn write(&mut self) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else { return Ok(()) };
-        let written = if self.greeting.is_empty() {
-            stream.write(&self.output[self.written..]).map(|length| self.written += length)
-        } else {
-            stream.write(&self.greeting).map(|length| drop(self.greeting.drain(..length)))
+    #[inline]
+    pub fn write(&mut self, line: Option<&mut Line>) -> io::Result<()> {
+        let unwritten = &self.output[self.written..];
+        let written = match (&mut self.wire, line) {
+            (Wire::Shared(channel), Some(line)) => {
+                if !self.greeting.is_empty() {
+                    line.send(*channel, &std::mem::take(&mut self.greeting), 1);
+                }
+                line.send(*channel, unwritten, std::mem::take(&mut self.unshared_commands));
+                self.written = self.output.len();
+                Ok(())
+            }
+            (Wire::Own(stream), _) if self.greeting.is_empty() => {
+                stream.write(unwritten).map(|length| self.written += length)
+            }
+            (Wire::Own(stream), _) => {
+                stream.write(&self.greeting).map(|length| drop(self.greeting.drain(..length)))
+            }
+            _ => Ok(()),
         };
         match written {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
@@ -153,25 +189,27 @@ impl<C: Prefetch> Pipe<C> {
         }
     }
 
-    /// Reads all that has come. A short read says so, unless the server `is_closing`.
+    /// Reads all that has come to its own socket.
     pub fn read(&mut self, is_closing: bool) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else { return Ok(()) };
-        self.input.copy_within(self.parsed..self.filled, 0);
-        self.filled -= std::mem::take(&mut self.parsed);
-        loop {
-            if self.input.len() < self.filled + MIN_READ_BYTES {
-                self.input.resize(2 * (self.filled + MIN_READ_BYTES), 0);
+        let Wire::Own(stream) = &mut self.wire else { return Ok(()) };
+        self.silent_since = None;
+        self.input.read(stream, is_closing)
+    }
+
+    /// Takes in what an I/O thread says of a channel. Returns whether its connection has ended.
+    #[inline]
+    pub fn receive(&mut self, channel: Channel, note: Note<Channel>, replies: &[u8]) -> bool {
+        match (note, &self.wire) {
+            (_, Wire::Opening(own) | Wire::Shared(own)) if *own != channel => {}
+            (Note::Open(..), Wire::Opening(_)) => self.wire = Wire::Shared(channel),
+            (Note::Frames { .. }, Wire::Shared(_)) => {
+                self.silent_since = None;
+                self.input.extend(replies);
             }
-            self.filled += match stream.read(&mut self.input[self.filled..]) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => read?,
-            };
-            self.silent_since = None;
-            if self.filled < self.input.len() && !is_closing {
-                return Ok(());
-            }
+            (Note::Close(_), Wire::Opening(_) | Wire::Shared(_)) => return true,
+            _ => {}
         }
+        false
     }
 
     /// If the oldest request's reply has all come, makes `reply` that, in the store's encoding.
@@ -179,7 +217,7 @@ impl<C: Prefetch> Pipe<C> {
     pub fn pop_answered(&mut self, reply: &mut Vec<u8>) -> Result<Option<(Sent<C>, &[u8])>> {
         loop {
             reply.clear();
-            let unread = &self.input[self.parsed..self.filled];
+            let unread = self.input.unread();
             let Some(length) = resp::read_replies(unread, 1, reply).with_context(|| {
                 let start = unread[..unread.len().min(80)].escape_ascii();
                 format!("{} sent what is not a reply: {start}", self.address)
@@ -187,7 +225,7 @@ impl<C: Prefetch> Pipe<C> {
             else {
                 return Ok(None);
             };
-            self.parsed += length;
+            self.input.take(length);
             if !std::mem::take(&mut self.is_greeting_owed) && !self.pop_asking() {
                 break;
             }
@@ -219,6 +257,9 @@ impl<C: Prefetch> Pipe<C> {
     /// Frees the room of the requests that have been taken.
     pub fn compact(&mut self) {
         let left = self.output.len() - self.answered;
+        if left == 0 {
+            self.unshared_commands = 0;
+        }
         if left == 0 || self.answered > left.max(MAX_ANSWERED_BYTES) {
             self.output.drain(..self.answered);
             self.written = self.written.saturating_sub(std::mem::take(&mut self.answered));

@@ -5,6 +5,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::net::ToSocketAddrs;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,7 @@ use tidemark_client::{Answer, Replies};
 use tidemark_command::{Command, SLOTS, slot_of};
 use tidemark_dpr::{Session, SessionId, ShardId};
 
+use super::multiplexer::Multiplexer;
 use super::pipe::Prefetch;
 use super::resp;
 use super::router::{Outcome, Queue, Router};
@@ -45,6 +47,16 @@ impl Redis {
         let owners = owners.context("some slots have no master; finish creating the cluster")?;
         Ok(Redis { directory, topology: Topology::new(owners), first_slots })
     }
+
+    pub fn connect_by<T>(&self, multiplexer: Option<Arc<Multiplexer>>) -> Result<RedisLink<T>> {
+        Ok(RedisLink {
+            router: Router::new(self.directory.clone(), multiplexer, TIMEOUT)?,
+            first_slots: self.first_slots.clone(),
+            runs: HashMap::new(),
+            runs_begun: 0,
+            done: VecDeque::new(),
+        })
+    }
 }
 
 impl Target for Redis {
@@ -56,13 +68,7 @@ impl Target for Redis {
     }
 
     fn connect<T: Send>(&self) -> Result<RedisLink<T>> {
-        Ok(RedisLink {
-            router: Router::new(self.directory.clone(), TIMEOUT)?,
-            first_slots: self.first_slots.clone(),
-            runs: HashMap::new(),
-            runs_begun: 0,
-            done: VecDeque::new(),
-        })
+        self.connect_by(None)
     }
 }
 

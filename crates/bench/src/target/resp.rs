@@ -155,7 +155,19 @@ pub fn read_replies(input: &[u8], count: usize, out: &mut Vec<u8>) -> Result<Opt
     Ok(Some(input.len() - rest.len()))
 }
 
+/// Passes over as many of the `owed` items as have arrived whole, and says how many bytes they took.
 #[inline]
+pub fn skip_items(input: &[u8], owed: &mut usize) -> Result<usize> {
+    let mut length = 0;
+    while *owed > 0 {
+        let mut rest = &input[length..];
+        let Some(item) = read_item(&mut rest)? else { break };
+        (*owed, length) = (*owed - 1 + item.children(), input.len() - rest.len());
+    }
+    Ok(length)
+}
+
+#[inline(always)]
 pub fn read_item<'a>(input: &mut &'a [u8]) -> Result<Option<Item<'a>>> {
     let (kind, number);
     (kind, number, *input) = match **input {
@@ -164,6 +176,10 @@ pub fn read_item<'a>(input: &mut &'a [u8]) -> Result<Option<Item<'a>>> {
         }
         [kind @ b'$', ten @ b'0'..=b'9', one @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => {
             (kind, i64::from((ten - b'0') * 10 + (one - b'0')), rest)
+        }
+        [b'$', a @ b'0'..=b'9', b @ b'0'..=b'9', c @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => {
+            let [hundred, ten, one] = [a, b, c].map(|digit| i64::from(digit - b'0'));
+            (b'$', hundred * 100 + ten * 10 + one, rest)
         }
         _ => {
             let Some(end) = input.windows(2).position(|pair| pair == b"\r\n") else {

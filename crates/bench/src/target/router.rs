@@ -2,17 +2,20 @@
 //!
 //! A request goes to its slot's server, in one write with all else that is due there, and follows
 //! `MOVED` and `ASK`. While that server cannot be reached the request waits, and the slots are listed again.
-//! What to do about a request whose connection broke is left to the caller.
+//! What to do about a request whose connection broke is left to the caller. With a [`Multiplexer`],
+//! the connections for commands are shared with the other threads.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use mio::{Events, Poll, Token};
+use mio::{Events, Poll};
+use tidemark_client::mail::Note;
 use tidemark_command::SLOTS;
 use tidemark_command::reply::{Item, Reader};
 
+use super::multiplexer::{BELL, Line, Multiplexer};
 use super::pipe::{Pipe, Prefetch, Sent};
 use super::resp;
 use super::slots::{Directory, Runs, redirection};
@@ -59,19 +62,29 @@ pub struct Router<C> {
     max_silence: Duration,
     poll: Poll,
     events: Events,
+    line: Option<Line>,
+    /// The pipes that have news in this turn, and whether each has broken.
+    news: Vec<(usize, bool)>,
     review_at: Instant,
     reply: Vec<u8>,
 }
 
 impl<C: Prefetch> Router<C> {
     /// Starts to open every server's connection for commands.
-    pub fn new(directory: Directory, max_silence: Duration) -> Result<Router<C>> {
+    pub fn new(
+        directory: Directory,
+        multiplexer: Option<Arc<Multiplexer>>,
+        max_silence: Duration,
+    ) -> Result<Router<C>> {
+        let poll = Poll::new()?;
         let mut router = Router {
             runs: Arc::default(),
             owners: Box::new([0; SLOTS]),
             pipes: Vec::new(),
             max_silence,
-            poll: Poll::new()?,
+            line: multiplexer.map(|it| Line::new(it, poll.registry())).transpose()?,
+            news: Vec::new(),
+            poll,
             events: Events::with_capacity(MAX_EVENTS),
             review_at: Instant::now(),
             reply: Vec::new(),
@@ -114,7 +127,7 @@ impl<C: Prefetch> Router<C> {
     #[inline]
     pub fn turn(
         &mut self,
-        timeout: Duration,
+        mut timeout: Duration,
         mut take: impl FnMut(Outcome<C>) -> Result<()>,
     ) -> Result<()> {
         let now = Instant::now();
@@ -123,23 +136,45 @@ impl<C: Prefetch> Router<C> {
         }
         for index in 0..self.pipes.len() {
             let pipe = &mut self.pipes[index];
-            if pipe.unwritten_bytes() > 0 && pipe.write().is_err() {
+            if pipe.unwritten_bytes() > 0 && pipe.write(self.line.as_mut()).is_err() {
                 self.give_up(index, &mut take)?;
+            }
+        }
+        if let Some(line) = &mut self.line {
+            line.post();
+            if !timeout.is_zero() && !line.may_sleep() {
+                timeout = Duration::ZERO;
             }
         }
         resp::poll_precisely(&mut self.poll, &mut self.events, timeout)?;
-        let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
-        for event in &events {
-            let index = event.token().0;
-            (0..LOOKAHEAD).for_each(|ahead| self.pipes[index].prefetch(ahead));
-            let read = self.pipes[index].read(event.is_read_closed());
+        self.gather_news();
+        for at in 0..self.news.len() {
+            let (index, is_broken) = self.news[at];
             self.take_replies(index, &mut take)?;
-            if read.is_err() {
+            if is_broken {
                 self.give_up(index, &mut take)?;
             }
         }
-        self.events = events;
         Ok(())
+    }
+
+    /// Takes what has come, from the sockets and from the I/O threads.
+    #[inline]
+    fn gather_news(&mut self) {
+        self.news.clear();
+        for event in self.events.iter().filter(|event| event.token() != BELL) {
+            let index = event.token().0;
+            (0..LOOKAHEAD).for_each(|ahead| self.pipes[index].prefetch(ahead));
+            self.news.push((index, self.pipes[index].read(event.is_read_closed()).is_err()));
+        }
+        let Some(line) = &mut self.line else { return };
+        line.collect(|note, replies| {
+            if let Note::Open(link, _) | Note::Frames { link, .. } | Note::Close(link) = note {
+                let index = usize::from(link.pipe);
+                self.pipes[index].prefetch(0);
+                self.news.push((index, self.pipes[index].receive(link, note, replies)));
+            }
+        });
     }
 
     #[inline(always)]
@@ -198,7 +233,7 @@ impl<C: Prefetch> Router<C> {
         take: &mut impl FnMut(Outcome<C>) -> Result<()>,
     ) -> Result<()> {
         let pipe = &mut self.pipes[index];
-        pipe.close();
+        pipe.close(self.line.as_mut());
         if pipe.is_in_doubt() {
             while let Some((Sent { call, slot, .. }, request)) = pipe.pop() {
                 take(Outcome { call, slot, request, reply: None })?;
@@ -276,6 +311,8 @@ impl<C: Prefetch> Router<C> {
 
     fn open(&mut self, index: usize) {
         let password = self.directory.password.as_deref();
-        self.pipes[index].open(self.poll.registry(), Token(index), password);
+        // One thread's wait must not hold up another's.
+        let line = self.line.as_mut().filter(|_| index % QUEUES.len() == Queue::Commands as usize);
+        self.pipes[index].open((self.poll.registry(), line), index, password);
     }
 }

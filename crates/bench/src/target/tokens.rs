@@ -5,6 +5,7 @@
 //! wait for a commit goes on a second: chains, waits, retries and acknowledgements.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +15,7 @@ use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Command, Reply, SLOTS, chain};
 use tidemark_dpr::{Rollback, ShardId, WorldLine};
 
+use super::multiplexer::Multiplexer;
 use super::pipe::Prefetch;
 use super::resp::{self, Blocking};
 use super::router::{Outcome, Queue, Router};
@@ -118,8 +120,11 @@ impl Control {
 
 /// A gateway deals connections to its threads in turn. So that no two busy ones share a thread,
 /// make every link's router before any link.
-pub fn router<T>(directory: Directory) -> Result<Router<Call<T>>> {
-    Router::new(directory, MAX_SILENCE)
+pub fn router<T>(
+    directory: Directory,
+    multiplexer: Option<Arc<Multiplexer>>,
+) -> Result<Router<Call<T>>> {
+    Router::new(directory, multiplexer, MAX_SILENCE)
 }
 
 impl<T> TokenLink<T> {
@@ -206,6 +211,7 @@ fn settle<T>(call: &mut Call<T>, reply: &[u8]) -> Option<Result<Answer, Failure>
             newest.clear();
             newest.extend_from_slice(token);
             history.issued += 1;
+            history.prefetch();
             match Reader::new(reply.rest()).next() {
                 // It has taken a number, and has changed nothing.
                 Ok(Item::Error(error)) if error.starts_with("OOM") => Err(Failure::OutOfMemory),

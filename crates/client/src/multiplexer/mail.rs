@@ -17,40 +17,45 @@ const PREFETCH_BYTES: usize = 1024;
 
 /// Each link is the thread's own name for it.
 #[derive(Clone, Copy)]
-pub enum Note {
-    Open(Link, SocketAddr),
+pub enum Note<L = Link> {
+    Open(L, SocketAddr),
     /// The next `bytes` of the mail.
     Frames {
-        link: Link,
+        link: L,
         bytes: usize,
         requests: usize,
     },
     /// From either side.
-    Close(Link),
+    Close(L),
     /// The thread has gone.
     HangUp,
 }
 
-#[derive(Default)]
-pub struct Mail {
-    notes: Vec<Note>,
+pub struct Mail<L = Link> {
+    notes: Vec<Note<L>>,
     bytes: Vec<u8>,
 }
 
-impl Mail {
-    pub fn note(&mut self, note: Note) {
+impl<L> Default for Mail<L> {
+    fn default() -> Self {
+        Mail { notes: Vec::new(), bytes: Vec::new() }
+    }
+}
+
+impl<L: Copy> Mail<L> {
+    pub fn note(&mut self, note: Note<L>) {
         self.notes.push(note);
     }
 
     #[inline]
-    pub fn frames(&mut self, link: Link, frames: &[u8], requests: usize) {
+    pub fn frames(&mut self, link: L, frames: &[u8], requests: usize) {
         self.notes.push(Note::Frames { link, bytes: frames.len(), requests });
         self.bytes.extend_from_slice(frames);
     }
 
     /// Gives `read` each note, with its frames if it has any, and leaves the mail empty.
     #[inline]
-    pub fn read(&mut self, mut read: impl FnMut(Note, &[u8])) {
+    pub fn read(&mut self, mut read: impl FnMut(Note<L>, &[u8])) {
         let mut unread = &self.bytes[..];
         for note in self.notes.drain(..) {
             let length = if let Note::Frames { bytes, .. } = note { bytes } else { 0 };
@@ -62,17 +67,22 @@ impl Mail {
 }
 
 /// On cache lines of its own.
-#[derive(Default)]
 #[repr(align(128))]
-pub struct Mailbox {
+pub struct Mailbox<L = Link> {
     has_mail: AtomicBool,
-    mail: Mutex<Mail>,
+    mail: Mutex<Mail<L>>,
 }
 
-impl Mailbox {
+impl<L> Default for Mailbox<L> {
+    fn default() -> Self {
+        Mailbox { has_mail: AtomicBool::new(false), mail: Mutex::default() }
+    }
+}
+
+impl<L: Copy> Mailbox<L> {
     /// Empties `mail` into the box, and wakes its reader.
     #[inline]
-    pub fn post(&self, mail: &mut Mail, reader: &Bell) {
+    pub fn post(&self, mail: &mut Mail<L>, reader: &Bell) {
         if mail.notes.is_empty() {
             return;
         }
@@ -95,7 +105,7 @@ impl Mailbox {
 
     /// Swaps what the box holds for `empty`.
     #[inline]
-    pub fn collect(&self, empty: &mut Mail) {
+    pub fn collect(&self, empty: &mut Mail<L>) {
         if !self.has_mail() {
             return;
         }
@@ -109,9 +119,9 @@ impl Mailbox {
 }
 
 /// Where one thread's line meets one I/O thread.
-pub struct Jack {
-    pub requests: Mailbox,
-    pub replies: Mailbox,
+pub struct Jack<L = Link> {
+    pub requests: Mailbox<L>,
+    pub replies: Mailbox<L>,
     /// The thread's.
     pub bell: Arc<Bell>,
 }

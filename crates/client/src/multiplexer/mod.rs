@@ -8,7 +8,7 @@
 
 mod io_thread;
 mod line;
-mod mail;
+pub mod mail;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
