@@ -8,7 +8,6 @@
 use std::mem::take;
 
 use arrayvec::ArrayVec;
-use tidemark_dpr::{SessionId, ShardId, Stamp};
 use tidemark_store::{Hint, MAX_BATCH, Store, set_bits};
 
 use crate::run::Pending;
@@ -96,27 +95,15 @@ impl<'a> Batch<'a> {
             let Pending { client, frame, .. } = &requests[index];
             shards[index].receipts.prefetch(*client, frame.decode().slot);
         }
-        if self.token_writes != 0 {
-            let writes = set_bits(take(&mut self.token_writes)).map(|n| requests[n].frame.decode());
-            touch_receipts(
-                loaded,
-                writes.filter_map(|it| Some((it.shard, it.token?.session, Some(it.stamp)))),
-            );
-        }
+        let claim_of = |index: usize| {
+            let request = requests[index].frame.decode();
+            Some((&shards[index].receipts, request.token?.session, Some(request.stamp)))
+        };
+        let mut claims = ArrayVec::<_, MAX_BATCH>::new();
+        claims.extend(set_bits(take(&mut self.token_writes)).filter_map(claim_of));
+        // The receipts' indexes arrive while the store waits for its own.
+        claims.iter().for_each(|&(receipts, id, stamp)| receipts.prefetch_places(id, stamp));
         Store::prefetch(shards.iter().map(|shard| &shard.store), &mut self.hints);
+        claims.iter().for_each(|&(receipts, id, stamp)| receipts.prefetch_entries(id, stamp));
     }
-}
-
-/// Token sessions' receipts number in the millions, so nearly every one misses the cache. A write has
-/// a stamp, and a release has none.
-#[inline]
-pub(super) fn touch_receipts(
-    shards: &Shards,
-    sessions: impl Iterator<Item = (ShardId, SessionId, Option<Stamp>)>,
-) {
-    let found =
-        sessions.filter_map(|(shard, id, stamp)| Some((&shards.get(shard)?.receipts, id, stamp)));
-    let found: ArrayVec<_, MAX_BATCH> = found.collect();
-    found.iter().for_each(|&(receipts, id, stamp)| receipts.prefetch_places(id, stamp));
-    found.iter().for_each(|&(receipts, id, stamp)| receipts.prefetch_entries(id, stamp));
 }

@@ -18,7 +18,6 @@ use tidemark_proto::{Link, Outcome, Release, View};
 use tidemark_store::{Hint, MAX_BATCH};
 
 pub(super) use self::batch::Batch;
-use self::batch::touch_receipts;
 use self::waiters::Waiters;
 use super::Tuning;
 use super::backpressure::Logs;
@@ -304,7 +303,10 @@ impl Requests {
 pub(super) fn release_receipts(cx: &mut Context, now: Time, releases: &[Release]) {
     let worldline = cx.view.as_ref().map(|view| view.frontier.worldline);
     for batch in releases.chunks(MAX_BATCH) {
-        touch_receipts(&cx.shards, batch.iter().map(|hint| (hint.shard, hint.session, None)));
+        let found =
+            batch.iter().filter_map(|it| Some((&cx.shards.get(it.shard)?.receipts, it.session)));
+        found.clone().for_each(|(receipts, id)| receipts.prefetch_places(id, None));
+        found.for_each(|(receipts, id)| receipts.prefetch_entries(id, None));
         for hint in batch.iter().filter(|hint| Some(hint.worldline) == worldline) {
             release_receipt(cx, now, hint.shard, Caller::Session(hint.session), hint.number);
         }
