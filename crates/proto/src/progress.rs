@@ -114,6 +114,8 @@ pub struct ShardState {
     pub undone_operations: u64,
     /// How much work it is, in units of about a cache miss, once it has served long enough to say.
     pub load_per_s: Option<u64>,
+    /// Requests queue at its worker, so that load is what the worker can do, and not what is asked of it.
+    pub is_worker_saturated: bool,
     /// A backup is reading it, and would have to start again if any shard changed hands.
     pub is_tapped: bool,
     /// A sealed version is waiting for the disks.

@@ -225,6 +225,12 @@ impl Worker {
         self.cx.disk.bytes_read = bytes;
     }
 
+    /// Takes how long a turn spent on requests, and whether it left some unread.
+    #[inline]
+    pub fn handle_turn_time(&mut self, span: std::time::Duration, has_left_some: bool) {
+        self.reporter.saturation.note_turn(span, has_left_some);
+    }
+
     /// Takes the count of [`Disks::progress`].
     pub fn handle_disk_progress(&mut self, now: Now, count: u64) {
         if count != self.cx.disk.progress.0 {

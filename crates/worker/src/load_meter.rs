@@ -57,3 +57,52 @@ impl LoadMeter {
         (self.observed >= LOAD_SPAN / 2).then_some(self.per_s as u64)
     }
 }
+
+/// Whether requests queue at a worker. Being busy does not show that, since a worker with time to spare
+/// spends it on smaller batches. Long turns do.
+#[derive(Default)]
+pub(super) struct Saturation {
+    since: Time,
+    behind_for: Duration,
+    is_saturated: bool,
+}
+
+impl Saturation {
+    const LONG_TURN: Duration = Duration::from_micros(500);
+    const MIN_SHARE: f64 = 0.6;
+
+    #[inline]
+    pub fn note_turn(&mut self, span: Duration, has_left_some: bool) {
+        if has_left_some || span >= Self::LONG_TURN {
+            self.behind_for += span;
+        }
+    }
+
+    pub fn review(&mut self, now: Time) -> bool {
+        if now - self.since >= LOAD_SPAN / 4 {
+            let span = now - std::mem::replace(&mut self.since, now);
+            self.is_saturated =
+                std::mem::take(&mut self.behind_for) > span.mul_f64(Self::MIN_SHARE);
+        }
+        self.is_saturated
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_is_saturated_by_a_queue_and_not_by_short_turns_or_a_passing_stall() {
+        let (mut saturation, mut now) = (Saturation::default(), Time(0));
+        let mut after_a_second_of = |turns: u32, us, has_left_some| {
+            (0..turns).for_each(|_| saturation.note_turn(Duration::from_micros(us), has_left_some));
+            now = now + Duration::from_secs(1);
+            saturation.review(now)
+        };
+        assert!(after_a_second_of(900, 1_000, false));
+        assert!(!after_a_second_of(10_000, 100, false));
+        assert!(after_a_second_of(9_000, 100, true));
+        assert!(!after_a_second_of(1, 200_000, true));
+    }
+}

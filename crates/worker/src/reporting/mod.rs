@@ -20,6 +20,7 @@ use super::context::Context;
 use super::ownership::Ownership;
 use super::shard::Duty;
 use super::subscribers::Subscribers;
+use crate::load_meter::Saturation;
 
 /// The other components that a report describes.
 pub(super) struct Sources<'a> {
@@ -34,6 +35,7 @@ pub(super) struct Sources<'a> {
 pub(super) struct Reporter {
     backlog: Backlog,
     demand: Demand,
+    pub saturation: Saturation,
     load: Load,
     detoured: Detoured,
     /// What the worker's shards and the clients that it feeds have lost, by the world-line that ended.
@@ -140,12 +142,14 @@ impl Reporter {
         message: &mut ProgressReport,
     ) {
         cx.shards.iter_mut().for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
+        let is_worker_saturated = self.saturation.review(now);
         let kept = ownership.loads.in_memory().map(|(shard, position, _)| (shard, Some(position)));
         let preloaded =
             ownership.preloads.outcomes().into_iter().chain(ownership.remote_preloads.outcomes());
         message.preloaded = Some(preloaded.chain(kept).collect());
         let wants_mirrors = cx.config.tuning.mirrors && full_copies > 1;
         message.states.extend(cx.shards.iter().map(|shard| ShardState {
+            is_worker_saturated,
             mirroring: shard.mirroring(wants_mirrors),
             ..shard.state(now, full_copies)
         }));

@@ -529,6 +529,7 @@ impl Shard {
             operations: self.counts.operations,
             undone_operations: self.counts.undone_operations,
             load_per_s: self.load_meter.per_s(),
+            is_worker_saturated: false,
             chains: self.chain_counts(),
             mirroring: Mirroring::Off,
             is_tapped: self.tap.is_some(),

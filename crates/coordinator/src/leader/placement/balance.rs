@@ -5,6 +5,9 @@
 //! The *migration target* first preloads the load, while the owner serves. Then the owner leaves as it would
 //! for another node, and lets go of the files, and the migration target has only the last moments to replay.
 //!
+//! A load counts what was served, so a *saturated* worker, at which requests queue, may look like the
+//! quietest. It is given nothing, and while there is one no other worker of its node is relieved.
+//!
 //! Nothing migrates during a backup, on a draining node, or under a memory limit, which a node's
 //! workers share evenly.
 
@@ -178,6 +181,9 @@ impl Balance {
                 .map_or(layout.owner(shard).index, |migration_target| migration_target.index);
             let burden = burdens.get_mut(usize::from(index))?;
             burden.load += load;
+            let state = cx.heard[shard.index()].state.as_ref();
+            burden.is_saturated |= placement.migration_target.is_none()
+                && state.is_some_and(|it| it.is_worker_saturated);
             if placement.phase == Phase::Serving
                 && placement.migration_target.is_none()
                 && moves.target_of(shard).is_none()
@@ -193,6 +199,7 @@ impl Balance {
 #[derive(Clone, Default)]
 struct Burden {
     load: u64,
+    is_saturated: bool,
     /// The shards that are free to go.
     shards: Vec<(ShardId, u64)>,
 }
@@ -201,14 +208,20 @@ struct Burden {
 /// A worker keeps its hottest shard, for that is the one whose pause most requests would feel.
 fn take_best_migration(burdens: &mut [Burden], threshold: u64) -> Option<(ShardId, u16)> {
     let average = burdens.iter().map(|it| it.load).sum::<u64>() as f64 / burdens.len() as f64;
-    let (to, quietest) = burdens.iter().map(|it| it.load).enumerate().min_by_key(|it| it.1)?;
+    let with_room = burdens.iter().enumerate().filter(|(_, it)| !it.is_saturated);
+    let (to, quietest) = with_room.map(|(index, it)| (index, it.load)).min_by_key(|it| it.1)?;
+    let is_any_saturated = burdens.iter().any(|it| it.is_saturated);
     let best_of = |(from, burden): (usize, &Burden)| {
         let hottest = burden.shards.iter().max_by_key(|(_, load)| load)?.0;
         let peak_without = |load: u64| (burden.load - load).max(quietest + load);
         let others = burden.shards.iter().filter(|(shard, _)| *shard != hottest);
         let &(shard, load) = others.min_by_key(|(_, load)| peak_without(*load))?;
+        let is_too_busy = match is_any_saturated {
+            true => burden.is_saturated,
+            false => burden.load as f64 > average * TOLERANCE,
+        };
         let is_worthwhile = burden.load > threshold
-            && burden.load as f64 > average * TOLERANCE
+            && is_too_busy
             && (peak_without(load) as f64) < burden.load as f64 * (1.0 - MIN_RELIEF);
         is_worthwhile.then_some((burden.load, from, shard, load))
     };
@@ -227,6 +240,7 @@ mod tests {
         let mut ids = (0..).map(ShardId);
         let burden = |loads: &&[u64]| Burden {
             load: loads.iter().sum(),
+            is_saturated: false,
             shards: loads.iter().map(|&load| (ids.next().unwrap(), load)).collect(),
         };
         loads.iter().map(burden).collect()
@@ -241,6 +255,19 @@ mod tests {
     #[test]
     fn a_hot_shard_stays_and_its_neighbours_go_to_the_quietest_workers() {
         assert_eq!(shifts(&[&[10, 60, 11], &[10, 10, 10], &[10, 10, 9]], 0), [(2, 2), (0, 1)]);
+    }
+
+    #[test]
+    fn a_worker_that_serves_little_because_it_is_saturated_is_given_no_more() {
+        let first_shift = |saturated: &[usize]| {
+            let mut burdens = burdens(&[&[10, 60, 11], &[10, 10, 10], &[5, 5, 5]]);
+            saturated.iter().for_each(|&index| burdens[index].is_saturated = true);
+            take_best_migration(&mut burdens, 0).map(|(_, to)| to)
+        };
+        assert_eq!(
+            [&[][..], &[2], &[0, 2], &[0, 1, 2]].map(first_shift),
+            [Some(2), None, Some(1), None]
+        );
     }
 
     #[test]

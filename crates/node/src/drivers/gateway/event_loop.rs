@@ -234,8 +234,12 @@ impl Driver {
         now
     }
 
+    pub fn has_unread_input(&self) -> bool {
+        !self.to_read.is_empty()
+    }
+
     pub fn timeout(&mut self) -> Option<Duration> {
-        if !self.to_read.is_empty() || self.has_arrivals_left {
+        if self.has_unread_input() || self.has_arrivals_left {
             return Some(Duration::ZERO);
         }
         let linger = self.lingering.front().map(|&(until, _)| until);

@@ -144,6 +144,11 @@ impl HostedGateway {
         Ok(())
     }
 
+    #[inline]
+    pub fn has_unread_input(&self) -> bool {
+        self.driver.as_ref().is_some_and(Driver::has_unread_input)
+    }
+
     /// How long the worker may sleep.
     #[inline]
     pub fn timeout(&mut self, worker: &mut Worker) -> Option<Duration> {

@@ -208,7 +208,9 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         trunks.send(worker.links());
         hub.flush(worker.links());
         if gateway.turn(now.time, &mut worker, &mut hub)? || has_events {
-            polling.note_work(now.time, clock.now().time);
+            let ended = clock.now().time;
+            polling.note_work(now.time, ended);
+            worker.handle_turn_time(ended - now.time, gateway.has_unread_input());
         }
         events.clear();
     }
