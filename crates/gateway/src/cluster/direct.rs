@@ -24,8 +24,11 @@ use crate::session::{is_ready, release_receipt};
 
 /// With their requests, tokens and replies, so many stay in the processor's cache.
 const ROUND_COMMANDS: usize = 128;
+/// For the same reason, a round of large values ends at about this much of requests, or of replies.
+const ROUND_BYTES: usize = 64 << 10;
+const MIN_ROUND_COMMANDS: usize = 4;
 /// A longer reply needs room reserved for it.
-const MAX_REPLY_BYTES: usize = 16 << 10;
+const MAX_REPLY_BYTES: usize = 64 << 10;
 
 /// By each command's number, whether the gateway does no more than pass it on.
 static IS_PASSED_ON: LazyLock<Vec<bool>> = LazyLock::new(|| {
@@ -38,6 +41,8 @@ pub struct Round {
     /// Names the receipts of plain writes. They all use one slot, since each ends before the next.
     pub client: ClientId,
     serial: u64,
+    /// Judged by the replies of the last round.
+    max_calls: usize,
     pub requests: Vec<u8>,
     pub calls: Vec<Call>,
     /// Of the calls that have one.
@@ -54,15 +59,19 @@ pub struct Call {
 impl Round {
     pub fn new(core: &mut Core<Tag>) -> Round {
         let (requests, calls, tokens) = Default::default();
-        Round { client: ClientId(core.new_session().id().0), serial: 0, requests, calls, tokens }
+        let client = ClientId(core.new_session().id().0);
+        Round { client, serial: 0, max_calls: ROUND_COMMANDS, requests, calls, tokens }
     }
 
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.calls.len() == ROUND_COMMANDS
+        self.calls.len() == self.max_calls || self.requests.len() >= ROUND_BYTES
     }
 
-    pub fn clear(&mut self) {
+    /// Empties it, once its calls have had this much of replies.
+    pub fn end(&mut self, reply_bytes: usize) {
+        self.max_calls = (ROUND_BYTES * self.calls.len() / reply_bytes.max(1))
+            .clamp(MIN_ROUND_COMMANDS, ROUND_COMMANDS);
         self.requests.clear();
         self.calls.clear();
         self.tokens.clear();

@@ -67,7 +67,7 @@ impl Gateway {
             self.count(id);
             has_run
         });
-        round.clear();
+        round.end(replies.len());
         replies.clear();
         have_all_run
     }

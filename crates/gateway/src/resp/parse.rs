@@ -18,7 +18,7 @@ const MAX_SKIPPED_ARG_BYTES: usize = 512 << 20;
 const KEPT_ARGS: usize = 64;
 
 const SHORT_ARGS: usize = 24;
-const MAX_SHORT_BYTES: usize = 8 << 10;
+const MAX_SHORT_BYTES: usize = 64 << 10;
 
 /// One command, name first. It is empty for a blank line, which gets no reply.
 pub type Args<'a> = SmallVec<[&'a [u8]; 16]>;
@@ -249,13 +249,13 @@ pub fn parse_short<'a, 'r>(
     Some((args, input.len().min(MAX_SHORT_BYTES) - rest.len()))
 }
 
-/// A line of this kind with a number of up to four digits, and what follows it.
+/// A line of this kind with a number of up to five digits, and what follows it.
 #[inline(always)]
 fn short_number(kind: u8, input: &[u8]) -> Option<(usize, &[u8])> {
     let digit = |byte: u8| byte.is_ascii_digit().then(|| usize::from(byte - b'0'));
     let (&[first, high], mut rest) = input.split_first_chunk()?;
     let mut number = digit(high).filter(|_| first == kind)?;
-    for _ in 0..4 {
+    for _ in 0..5 {
         if let Some(rest) = rest.strip_prefix(b"\r\n") {
             return Some((number, rest));
         }
