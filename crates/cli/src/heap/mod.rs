@@ -7,10 +7,8 @@
 //!
 //! A server's general heap is usually small, and made of buffers and of each thread's barely used
 //! blocks. So it starts in small pages, which count only once touched and are cheap to touch again.
-//! Under heavy load, those that are well used get a [`promotion`].
 
 mod allocator;
-mod promotion;
 mod slabs;
 mod trim;
 
@@ -25,7 +23,6 @@ use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::allocator::{COLLECTION, REACHED};
-use self::promotion::Promoter;
 use self::slabs::{HUGE_PAGE_BYTES, Restocker};
 
 /// `mi_option_purge_delay`, which the bindings do not name.
@@ -47,8 +44,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 const IDLE_LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A process is busy if it uses more than one part in this many of a core.
 const BUSY_SHARE: u32 = 20;
-/// It works hard if it uses more than one part in this many.
-const HARD_SHARE: u32 = 3;
 const GIVE_BACK_AFTER: Duration = Duration::from_secs(5);
 /// Long enough for every thread that wakes by itself to allocate something.
 const COLLECT_FOR: Duration = Duration::from_secs(1);
@@ -80,18 +75,13 @@ fn tend(small: Range<usize>) {
     let (mut has_huge_pages, mut turnover, mut trimmed_at, mut collections) = (false, 0, 0, 0);
     // From when an idle process gives back its memory, until it is busy again.
     let mut is_resting = false;
-    let mut promoter = Promoter::new(small.clone());
     loop {
         let before = cpu_time();
         thread::sleep(pause);
         restocker.look(is_resting);
         let has_changed = std::mem::replace(&mut turnover, slabs::turnover()) != turnover;
         steady_for = if has_changed { Duration::ZERO } else { steady_for + pause };
-        let used = cpu_time() - before;
-        if used > pause / HARD_SHARE {
-            promoter.look(pause);
-        }
-        if used > pause / BUSY_SHARE {
+        if cpu_time() - before > pause / BUSY_SHARE {
             let mut reached = newly_reached(&mut seen);
             reached.retain(|page| !small.contains(page));
             if !reached.is_empty() {
@@ -119,7 +109,6 @@ fn tend(small: Range<usize>) {
             unsafe { mi_collect(true) };
             REACHED.iter().for_each(|note| note.store(0, Relaxed));
             seen.fill(0);
-            promoter = Promoter::new(small.clone());
         }
     }
 }

@@ -90,17 +90,6 @@ impl Restocker {
     }
 }
 
-/// Touches a huge page and frees it. The kernel hands that one out next, so whoever holds up an event
-/// loop while it fills the page need not also wait for a virtual machine's host.
-pub fn warm_one() {
-    let slab = map();
-    if !slab.is_null() {
-        super::touch(slab.addr(), HUGE_PAGE_BYTES);
-        // SAFETY: the slab is new.
-        unsafe { unmap(slab, HUGE_PAGE_BYTES) };
-    }
-}
-
 /// Maps twice the size and keeps the highest aligned part, which the system can then join to the
 /// slab before.
 fn map() -> *mut u8 {
