@@ -10,9 +10,10 @@
 //! The window follows what was written, and never a guess at what could be. So the windows of all
 //! the workers that share a disk add up to no more than that disk can take.
 //!
-//! A burst may still be more than a slow disk takes within a timeout. So for a moment, once in each
-//! spell of deferrals, writes that are about to time out pass the window. A burst then only commits
-//! late. A lasting overload gets no second such moment, so it cannot keep the small writes waiting.
+//! A burst may still be more than a slow disk takes within a timeout. So writes that are about to time
+//! out pass the window, for as long as the disks make progress. A burst then only commits late. Each
+//! spell of deferrals has one allowance of bytes for that, so a lasting overload cannot keep the small
+//! writes waiting.
 
 use std::time::Duration;
 
@@ -94,6 +95,8 @@ pub(super) struct Backpressure {
     pub limits: WindowLimits,
     reviewed_at: Time,
     persisted_bytes: u64,
+    /// When that last grew.
+    progressed_at: Time,
     persisted_per_s: f64,
     longest_wait_s: f64,
     /// Whether the disks had no sealed version to write.
@@ -113,6 +116,8 @@ pub(super) struct Backpressure {
     reprieved_at: Option<Time>,
     /// How much more may pass so.
     reprieve_bytes: u64,
+    /// Whether the disks have since taken nothing for `max_loss`.
+    is_stalled: bool,
 }
 
 impl Backpressure {
@@ -140,11 +145,14 @@ impl Backpressure {
         self.window_bytes = Some(least.max((usual + extra / sharers.max(1) as f64) as u64));
         self.is_one_due = now - self.admitted_at >= max_loss.mul_f64(WINDOW_SHARE);
         self.reprieved_at.take_if(|at| self.is_idle && now - self.deferred_at.max(*at) >= max_loss);
-        self.reprieve_bytes = match self.reprieved_at {
-            None => REPRIEVE_TIMES * self.limits.extra_bytes / sharers.max(1) as u64,
-            Some(at) if now - at < max_loss => self.reprieve_bytes,
-            Some(_) => 0,
-        };
+        if self.reprieved_at.is_none() {
+            self.reprieve_bytes = REPRIEVE_TIMES * self.limits.extra_bytes / sharers.max(1) as u64;
+        }
+        if new_bytes > 0.0 {
+            self.progressed_at = now;
+        }
+        self.is_stalled =
+            self.reprieved_at.is_some_and(|at| now - at.max(self.progressed_at) >= max_loss);
         (self.unpersisted_bytes, self.has_large_writes) = (logs.unpersisted_bytes, false);
     }
 
@@ -171,7 +179,7 @@ impl Backpressure {
 
     /// Whether a write that is about to time out may pass the window. If so, it is counted.
     fn reprieve(&mut self, bytes: usize) -> bool {
-        let has_room = self.reprieve_bytes > 0;
+        let has_room = self.reprieve_bytes > 0 && !self.is_stalled;
         if has_room {
             self.reprieve_bytes = self.reprieve_bytes.saturating_sub(bytes as u64);
             self.reprieved_at.get_or_insert(self.reviewed_at);
@@ -309,10 +317,9 @@ mod tests {
 
     /// A gateway reads the end of a long pipeline late, so that part has a later deadline.
     #[test]
-    #[should_panic(expected = "open bug E75:")]
     fn nor_is_one_at_the_end_of_a_long_pipeline() {
         let left = left_of_a_burst(4500, |index| if index < 43 { 2100 } else { 3600 });
-        assert!(left == 0, "open bug E75: {left} writes time out");
+        assert_eq!(left, 0, "some time out");
     }
 
     #[test]
