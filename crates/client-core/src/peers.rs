@@ -144,6 +144,12 @@ impl Peers {
         self.peers[id.0].address
     }
 
+    /// The link that requests take, if there is one.
+    #[inline]
+    pub fn open_link(&self, id: PeerId) -> Option<Link> {
+        self.peers.get(id.0)?.link
+    }
+
     pub fn at(&self, link: Link) -> Option<PeerId> {
         let is_on = |id: &PeerId| self.peers.get(id.0).is_some_and(|peer| peer.has(link));
         // A broken link's index can go to a new link before the news of the break is handled.

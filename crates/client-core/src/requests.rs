@@ -145,9 +145,23 @@ impl<T> Core<T> {
     /// Parks an entry whose caller waits for `edge` to commit, and asks the cluster to hurry.
     fn await_commit(&mut self, now: Time, key: Key, edge: Edge) {
         if self.table[key].deadline.is_none_or(|due| due > now) {
-            self.subscription.await_version(edge.version, &mut self.links);
+            self.hasten(edge);
         }
         self.park(key, committed(edge));
+    }
+
+    /// Says that the request which has just been submitted for `shard` will wait for its commit. On a
+    /// quiet cluster it runs in the version after the cut, so that word need not wait for its reply.
+    pub fn expect_wait(&mut self, shard: ShardId) {
+        if let Some(view) = &self.subscription.view {
+            self.hasten(Edge { shard, version: view.frontier.cut[shard].next() });
+        }
+    }
+
+    fn hasten(&mut self, Edge { shard, version }: Edge) {
+        let route = self.lanes.get(shard.index()).and_then(|lane| lane.route);
+        let owner = route.and_then(|route| self.peers.open_link(route.peer));
+        self.subscription.await_version(version, owner, &mut self.links);
     }
 
     #[inline(always)]

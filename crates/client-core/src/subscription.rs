@@ -235,11 +235,13 @@ impl Subscription {
     }
 
     /// Says that a session waits for a version of the view's world-line, once for each version.
-    pub fn await_version(&mut self, version: Version, links: &mut Links) {
+    /// The shard's `owner` hears first, since it may be able to seal at once.
+    pub fn await_version(&mut self, version: Version, owner: Option<Link>, links: &mut Links) {
         let worldline = self.view.as_ref().expect("a wait is judged by a view").frontier.worldline;
         if self.awaited < Some((worldline, version)) {
             self.awaited = Some((worldline, version));
-            self.send(&ClientToWorker::Awaited(worldline, version), links);
+            let to = owner.into_iter().chain(self.source.as_ref().map(|source| source.link));
+            to.for_each(|link| links.send(link, &ClientToWorker::Awaited(worldline, version)));
         }
     }
 

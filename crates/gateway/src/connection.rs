@@ -586,7 +586,10 @@ impl Connection {
                 while self.extend(turn, &mut run) {
                     self.take_command();
                 }
-                self.conversation.submit_run(turn, run);
+                match self.input.bytes().is_empty() {
+                    true => self.conversation.submit_last_run(turn, run),
+                    false => self.conversation.submit_run(turn, run),
+                }
                 return Ok(true);
             }
         }

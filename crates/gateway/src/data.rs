@@ -308,6 +308,16 @@ impl Conversation {
         self.submit(turn, session, to, Pending::Run(run));
     }
 
+    /// The same for a run with no input behind it, so that nothing is gained by putting off its commit.
+    #[inline]
+    pub fn submit_last_run(&mut self, turn: &mut Turn, run: Run) {
+        let Run { shard, has_write, .. } = run;
+        self.submit_run(turn, run);
+        if has_write && self.may_resend && self.blocked.is_none() {
+            turn.core.expect_wait(shard);
+        }
+    }
+
     #[inline]
     pub fn finish_run(
         &mut self,

@@ -57,8 +57,8 @@ pub enum ClientToWorker {
     Received { shard: ShardId, slot: u16, serial: u64 },
     /// To the worker that feeds it.
     Readings(Box<Readings>),
-    /// To the worker that feeds it: a session waits for this version to commit. It is only
-    /// a hint, and may be lost.
+    /// To the shard's owner, and the worker that feeds it: a session waits for this version to commit.
+    /// It is only a hint, and may be lost.
     Awaited(WorldLine, Version),
     /// To the worker that feeds it: its links to this process keep breaking, with nothing
     /// answered. Only a peer is believed. The address is its first seed, which for a gateway is a worker
@@ -217,6 +217,8 @@ pub enum CoordinatorToNode {
     /// The standby on this node hears more of them. It goes back the same way.
     HearsMore(NodeId),
     StopMirror(StopMirror),
+    /// After this long, a worker that hears of a waiter for this version may end it by itself.
+    MayEnd(WorldLine, Version, Duration),
 }
 
 /// Each gets one [`CoordinatorToOperator`].

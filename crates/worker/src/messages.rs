@@ -99,6 +99,7 @@ impl Worker {
                 self.subscribers.add(link, visitor.trust, cx.view.as_ref(), &mut cx.links);
             }
             ClientToWorker::Awaited(worldline, version) => {
+                self.subscribers.note_waiter(link);
                 self.reporter.handle_awaited(cx, now, worldline, version)
             }
             ClientToWorker::Lost(ended, lost) => self.reporter.handle_lost(cx, ended, lost),
@@ -251,6 +252,9 @@ impl Worker {
                 self.space.expect_from_others(bytes, now)
             }
             Some(CoordinatorToNode::Highest(_, version)) => cx.highest = cx.highest.max(version),
+            Some(CoordinatorToNode::MayEnd(_, version, after)) => {
+                self.reporter.handle_may_end(version, now + after)
+            }
             _ => {}
         }
         self.serve_uplink(now);

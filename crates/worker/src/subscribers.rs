@@ -24,6 +24,8 @@ pub(super) struct Subscribers {
     /// The newest `Confirm` of each link, by the renewal whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
     keepalive_at: Time,
+    /// The last to say that a session waits. Each wake-up delays the next, so it is fed first.
+    waiter: Option<Link>,
 }
 
 impl Subscribers {
@@ -39,14 +41,23 @@ impl Subscribers {
 
     pub fn remove(&mut self, link: Link) {
         if self.links.remove(&link).is_some() {
+            self.waiter.take_if(|waiter| *waiter == link);
             long_turn::expect(self.confirms.len() * CONFIRM_WORK);
             self.confirms.retain(|&(_, asker), _| asker != link);
         }
     }
 
+    pub fn note_waiter(&mut self, link: Link) {
+        if self.links.contains_key(&link) {
+            self.waiter = Some(link);
+        }
+    }
+
     pub fn relay(&self, feed: Feed, links: &mut Links) {
         let Feed::Whole(view) = feed else {
-            return links.broadcast(self.links.keys().copied(), &WorkerToClient::Feed(feed));
+            let others = self.links.keys().copied().filter(|&link| Some(link) != self.waiter);
+            return links
+                .broadcast(self.waiter.into_iter().chain(others), &WorkerToClient::Feed(feed));
         };
         for trust in [Trust::Peer, Trust::Client] {
             let trusted = self.links.iter().filter(|(_, theirs)| **theirs == trust);

@@ -352,7 +352,7 @@ pub fn announce_fence(cx: &mut Context, now: Time, links: &mut Links) {
 fn announce(cx: &mut Context, step: Step, links: &mut Links) {
     let feed = Feed::Step(step);
     cx.announced.follow(&feed);
-    links.broadcast(cx.roster.links(), &CoordinatorToNode::Feed(feed));
+    links.broadcast(cx.roster.links_of_waiters_first(), &CoordinatorToNode::Feed(feed));
 }
 
 /// A copy of a record with no shard in service would use the same versions again, with no rollback.

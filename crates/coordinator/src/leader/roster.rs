@@ -60,6 +60,8 @@ pub(super) struct Presence {
     /// When its supervisor last said that freeing a dead process's memory has made progress lately.
     pub freeing_at: Option<Time>,
     pub is_stopping: bool,
+    /// Whether a session has waited through it for one of the last few versions.
+    has_waiters: bool,
     /// Since when it has said that its link is too slow to bring a lease.
     pub slow_since: Option<Time>,
     /// Whether it is still trying other relays for a better one.
@@ -141,6 +143,12 @@ impl Roster {
         self.workers.values().filter_map(|presence| presence.link)
     }
 
+    /// The same links. Each write takes tens of microseconds, so the last worker hears much later.
+    pub fn links_of_waiters_first(&self) -> impl Iterator<Item = Link> + '_ {
+        let those = |is_so| self.workers.values().filter(move |it| it.has_waiters == is_so);
+        those(true).chain(those(false)).filter_map(|presence| presence.link)
+    }
+
     pub fn workers_of(&self, node: NodeId) -> impl Iterator<Item = &Presence> {
         let workers = WorkerId { node, index: 0 }..=WorkerId { node, index: u16::MAX };
         self.workers.range(workers).map(|(_, presence)| presence)
@@ -199,6 +207,7 @@ impl Roster {
         (presence.heard, presence.is_stopping) = (now, report.is_stopping);
         presence.note_link(now, report.is_link_slow);
         presence.is_rerouting = report.is_rerouting;
+        presence.has_waiters = report.awaited.next().next() >= report.highest;
         if let Some(count) = report.work_done.filter(|&count| count != presence.work_done.0) {
             presence.work_done = (count, now);
         }

@@ -283,6 +283,9 @@ impl Lanes {
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
         let on_deferral = if is_last_try { OnDeferral::Fail } else { OnDeferral::WaitAndTell };
         turn.core.submit_batch(turn.now, session, call, grant.limit, on_deferral, tag);
+        if self.is_durable && has_write && queue.ids().count() == parts as usize {
+            turn.core.expect_wait(shard);
+        }
         true
     }
 

@@ -400,7 +400,9 @@ impl Uplink {
                 return Some(message);
             }
             CoordinatorToNode::Noted => self.unanswered_since = None,
-            CoordinatorToNode::Highest(of, _) | CoordinatorToNode::Flush(of)
+            CoordinatorToNode::Highest(of, _)
+            | CoordinatorToNode::MayEnd(of, ..)
+            | CoordinatorToNode::Flush(of)
                 if Some(of) != worldline => {}
             CoordinatorToNode::Highest(..) if planted("ignore the highest version") => {}
             CoordinatorToNode::Highest(_, version) => {

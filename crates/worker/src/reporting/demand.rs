@@ -1,4 +1,5 @@
 //! What the leader needs from a worker to commit on demand: who waits, and how busy the worker is.
+//! With the leader's permit, the worker ends an awaited version first and tells the leader after.
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ pub(super) struct Demand {
     pub awaited: Version,
     /// The leader should hear of `awaited` at once.
     pub is_news: bool,
+    /// The version that this worker may end for a waiter, and from when.
+    pub permit: Option<(Version, Time)>,
 }
 
 impl Demand {
@@ -24,8 +27,13 @@ impl Demand {
     pub fn note(&mut self, version: Version, highest: Version, is_urgent: impl FnOnce() -> bool) {
         let version = version.min(Version(highest.0 + MAX_VERSIONS_AHEAD));
         if version >= highest && version > self.awaited {
-            *self = Demand { awaited: version, is_news: is_urgent() };
+            (self.awaited, self.is_news) = (version, is_urgent());
         }
+    }
+
+    pub fn may_end(&self, now: Time, highest: Version) -> bool {
+        self.awaited >= highest
+            && self.permit.is_some_and(|(version, from)| version == highest && from <= now)
     }
 }
 

@@ -7,7 +7,7 @@ mod detour;
 
 use std::collections::BTreeMap;
 
-use tidemark_dpr::probe::planted;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, ShardId, Time, Version, WorldLine};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Progress};
 use tidemark_proto::{Lost, LostCounts, ProgressReport, ShardReport, ShardState, View};
@@ -66,10 +66,18 @@ impl Reporter {
             // A large cluster's leader could not carry one more message from every worker.
             let is_small = || view.layout.members().nth(LARGE_CLUSTER_WORKERS).is_none();
             self.demand.note(version, cx.highest, is_small);
+            if self.demand.may_end(now, cx.highest) {
+                reached("worker: ends a version for a waiter");
+                (cx.highest, self.demand.is_news) = (cx.highest.next(), true);
+            }
             if self.demand.is_news {
                 cx.tend_by(now);
             }
         }
+    }
+
+    pub fn handle_may_end(&mut self, version: Version, from: Time) {
+        self.demand.permit = Some((version, from));
     }
 
     /// If the view has ended this world-line, counts what is about to be undone or given up.

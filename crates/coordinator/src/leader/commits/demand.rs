@@ -8,6 +8,11 @@
 //! cluster the gap is next to nothing, which makes this group commit. It grows with the load and
 //! with the length of rounds, until the workers' own timers come first and waiting costs nothing.
 //!
+//! If nobody waits when a commit is announced, a *permit* goes with it, which says when the open
+//! version's gap ends. The worker that then hears of a waiter seals at once, and the leader brings the
+//! idle shards along while that worker's disks sync. A worker may always seal, so a stale permit
+//! costs one early version and no more.
+//!
 //! `SESSION WAIT` with a time limit, `WAITAOF`, `RETRY`, a reply that is withheld until its commit
 //! and a message that has a subscriber all count as waiting. The client's word of it is only a
 //! hint: if it is lost, the timer seals. A large cluster, or one that uses relays, keeps to its
@@ -21,7 +26,7 @@ use tidemark_dpr::{Time, Version};
 const BUSY_PER_S: f64 = 100_000.0;
 const BUSY_GAP: Duration = Duration::from_millis(10);
 /// A version costs the leader a few messages for each worker.
-const QUIET_GAP_PER_WORKER: Duration = Duration::from_micros(100);
+const QUIET_GAP_PER_WORKER: Duration = Duration::from_micros(50);
 const BUSY_GAP_PER_WORKER: Duration = Duration::from_micros(500);
 /// Above this load a worker has little to spare, and the gap grows by a millisecond for each step.
 const FULL_PER_S: u64 = 500_000;
@@ -44,6 +49,7 @@ pub(super) struct Demand {
     opened_at: Time,
     is_on_demand: bool,
     is_round_over: bool,
+    has_permit: bool,
     /// The highest that a worker has reported in this version.
     load_per_s: u64,
     is_copy_behind: bool,
@@ -91,6 +97,19 @@ impl Demand {
     pub fn due(&self, workers: usize, min_gap: Duration) -> Option<Time> {
         (self.is_round_over && self.awaited >= self.open)
             .then(|| self.opened_at + self.gap(workers as u32).max(min_gap))
+    }
+
+    /// The open version and the end of its gap, once, if the workers should be given a permit.
+    pub fn poll_permit(&mut self, workers: usize, min_gap: Duration) -> Option<(Version, Time)> {
+        let gap = self.gap(workers as u32).max(min_gap);
+        let is_of_use = self.is_round_over && self.awaited < self.open && gap < MAX_GAP;
+        (is_of_use && !std::mem::replace(&mut self.has_permit, true))
+            .then(|| (self.open, self.opened_at + gap))
+    }
+
+    /// Whether a worker that says this has used its permit.
+    pub fn is_ended_by(&self, highest: Version, awaited: Version) -> bool {
+        self.has_permit && awaited == self.open && highest == self.open.next()
     }
 
     fn gap(&self, workers: u32) -> Duration {

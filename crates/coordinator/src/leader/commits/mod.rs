@@ -9,8 +9,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, Version};
 use tidemark_proto::{
-    CoordinatorToNode, Detour, LastReports, Link, Links, Placement, ProgressReport, ShardReport,
-    WorkerId,
+    CoordinatorToNode, Detour, LastReports, Link, Links, Placement, ProgressReport, Revision,
+    ShardReport, WorkerId,
 };
 
 use self::delays::Delays;
@@ -35,6 +35,8 @@ pub(super) struct Commits {
     search_at: Time,
     /// When a large cluster may next be sent a ragged cut.
     ragged_at: Time,
+    /// As of the last tick. A permit leaves only in the same packet as an announcement.
+    announced: Revision,
 }
 
 impl Commits {
@@ -96,6 +98,10 @@ impl Commits {
         report: ProgressReport,
     ) {
         self.handle_reports(cx, now, worker, report.highest, report.reports);
+        if self.demand.is_ended_by(report.highest, report.awaited) {
+            self.demand.end_version(now);
+            cx.timers.set(Timer::Stragglers, now);
+        }
         self.demand.note_highest(now, cx.highest);
         self.demand.note_worker(report.highest, report.awaited, report.load_per_s);
         if report.is_copy_behind {
@@ -197,7 +203,16 @@ impl Commits {
             reached("coordinator: ends a version for a waiter");
             cx.highest = self.demand.end_version(now);
             let order = CoordinatorToNode::Highest(cx.view.frontier.worldline, cx.highest);
-            links.broadcast(cx.roster.links(), &order);
+            links.broadcast(cx.roster.links_of_waiters_first(), &order);
+        }
+        let revision = cx.announced.revision;
+        if std::mem::replace(&mut self.announced, revision) != revision
+            && is_steady
+            && let Some((version, from)) =
+                self.demand.poll_permit(cx.roster.workers.len(), cx.config.min_checkpoint)
+        {
+            let permit = CoordinatorToNode::MayEnd(cx.view.frontier.worldline, version, from - now);
+            links.broadcast(cx.roster.links(), &permit);
         }
     }
 
