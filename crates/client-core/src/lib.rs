@@ -376,6 +376,7 @@ impl<T> Core<T> {
             is_timed,
             waits_since: None,
             was_deferred: false,
+            was_doubted: false,
             on_deferral,
             reply_limit,
             stamp,

@@ -172,7 +172,7 @@ impl<T> Core<T> {
         };
         let lane = &mut self.lanes[run.shard.index()];
         let attempt = match run.kind {
-            Kind::Retry => Attempt::Retry,
+            _ if run.kind == Kind::Retry || run.was_doubted => Attempt::Retry,
             _ if run.is_doubtful() => Attempt::Again,
             _ => Attempt::First,
         };
@@ -296,6 +296,12 @@ impl<T> Core<T> {
             }
             Outcome::Stale if run.kind.is_ours() => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
+            // Only this client could have released its receipt, so it has not run.
+            Outcome::Doubted if run.kind == Kind::OneChain && !run.was_doubted => {
+                reached("client: a doubted chain is sent as a retry");
+                run.was_doubted = true;
+                self.advance(now, key);
+            }
             Outcome::Doubted => self.complete(key, Err(Failure::InDoubt)),
             Outcome::OutOfMemory | Outcome::Refused => {
                 self.complete(key, Err(Failure::OutOfMemory))

@@ -71,6 +71,8 @@ pub struct Run {
     pub is_timed: bool,
     /// Whether it has had to wait for [`Until::Turn`].
     pub was_deferred: bool,
+    /// For [`Kind::OneChain`]: its shard has doubted a repeat, so it is now sent as a retry.
+    pub was_doubted: bool,
     pub on_deferral: OnDeferral,
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,

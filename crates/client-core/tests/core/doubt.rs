@@ -359,3 +359,22 @@ fn a_sessions_id_is_no_fixed_distance_from_its_clients() {
     };
     assert_ne!(distance(1), distance(2));
 }
+
+#[test]
+fn a_chain_that_a_forgetful_shard_doubts_is_tried_until_its_timeout() {
+    let mut script = Script::new();
+    let (session, commands) = (script.core.new_session(), &tidemark_command::chain::PREFIX);
+    let (mode, deadline) = (Mode::Native, script.in_ms(100));
+    let call = Call { shard: ShardId(1), commands, operations: 1, mode, deadline };
+    script.core.submit(script.now, session, call, 0);
+    let first = script.one_sent();
+    script.cut_link(first.link);
+    script.pass(1);
+    let second = script.one_sent();
+    script.answer(second, Outcome::Doubted);
+    assert_eq!(script.one_sent().request, Request { attempt: Attempt::Retry, ..first.request });
+    script.pass(90);
+    script.assert_quiet();
+    script.pass(20);
+    assert_eq!(script.failure(), Failure::InDoubt);
+}

@@ -80,7 +80,8 @@ impl Shard {
     ) -> Option<Outcome> {
         let Caller::Session(name) = claim.caller else { unreachable!("a chain has a session") };
         let Some(token) = request.token.filter(|it| it.number != ONE_CHAIN_CLAIM) else {
-            return self.receipts.may_have_forgotten(name, claim.stamp).then_some(Outcome::Doubted);
+            let may_have_run = self.receipts.may_have_forgotten(name, claim.stamp);
+            return (may_have_run && claim.attempt != Attempt::Retry).then_some(Outcome::Doubted);
         };
         if claim.attempt != Attempt::Retry && self.may_be_late(token, claim.stamp) {
             return Some(Outcome::Doubted);

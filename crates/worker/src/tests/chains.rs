@@ -1,6 +1,6 @@
 //! Which chains a shard lets begin.
 
-use tidemark_dpr::{ChainNumber, Deps, probe};
+use tidemark_dpr::{ChainNumber, Deps, TombstoneLimits, probe};
 use tidemark_proto::ONE_CHAIN_CLAIM;
 
 use super::*;
@@ -63,6 +63,27 @@ fn a_late_attempt_at_a_chain_that_was_rolled_back_begins_only_as_a_retry() {
     rig.roll_back();
     assert_eq!(send(&mut rig, Attempt::First, 1), (Outcome::Doubted, false));
     assert!(send(&mut rig, Attempt::Retry, 1).1);
+}
+
+#[test]
+fn a_doubted_chain_with_no_token_begins_as_a_retry_and_is_then_never_forgotten() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.worker.cx.config.tuning.tombstones =
+        TombstoneLimits { min_life: Duration::ZERO, spare_bytes: 0 };
+    let forget = |rig: &mut Rig| {
+        rig.tell(rig.visitor, ClientToWorker::ChainReceived(SHARD, rig.session));
+        rig.worker.requests.expire(&mut rig.worker.cx, Now::default());
+    };
+    assert!(send(&mut rig, Attempt::First, ONE_CHAIN_CLAIM).1);
+    forget(&mut rig);
+    rig.session.0 += 1;
+    assert_eq!(send(&mut rig, Attempt::Again, ONE_CHAIN_CLAIM), (Outcome::Doubted, false));
+    assert!(send(&mut rig, Attempt::Retry, ONE_CHAIN_CLAIM).1);
+    forget(&mut rig);
+    for late in [Attempt::Retry, Attempt::Again, Attempt::First] {
+        assert!(!send(&mut rig, late, ONE_CHAIN_CLAIM).1);
+    }
+    assert_eq!(rig.worker.cx.shards.get(SHARD).unwrap().chain_counts().begun, 2);
 }
 
 /// Otherwise a cut could keep the pay-back and lose the failure, and the condition might then hold.

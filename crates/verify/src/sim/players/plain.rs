@@ -155,17 +155,7 @@ impl PlainClient {
             && env.machines.iter().all(|it| it.gateway_jumped_at < Some(sent));
         // A write that ran in part gets `INDOUBT` as soon as the other part is refused for memory.
         if matches!(&reply, Reply::Error(error) if is_timeout(error)) && is_early {
-            let is_chain = ops.iter().any(|&op| env.history.workload.command(op).0[0] == "CHAIN");
-            let is_doubted = matches!(&reply, Reply::Error(it) if it.starts_with("INDOUBT"))
-                && env.shape.forgets_tombstones();
-            if is_chain && is_doubted {
-                reached("player: a chain is given up before its timeout");
-            } else {
-                assert!(
-                    ops.len() > 1 && env.shape.has_memory_limits,
-                    "{reply:?} before the timeout"
-                );
-            }
+            assert!(ops.len() > 1 && env.shape.has_memory_limits, "{reply:?} before the timeout");
         }
         if ops.is_empty() {
             let outcome = match reply {

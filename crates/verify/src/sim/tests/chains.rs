@@ -18,16 +18,6 @@ fn chains_are_whole_or_not_at_all_through_random_faults() {
     }
 }
 
-#[test]
-#[should_panic(expected = "open bug E76:")]
-fn a_chain_that_a_forgetful_shard_doubts_is_tried_until_its_timeout() {
-    let results = with_chains(OnCrash::Recover).run(929..930);
-    assert!(results.failures.is_empty(), "{results}");
-    let is_given_up =
-        results.reached.contains_key("player: a chain is given up before its timeout");
-    assert!(!is_given_up, "open bug E76: it got INDOUBT early");
-}
-
 #[cfg(debug_assertions)]
 mod planted {
     use super::*;
