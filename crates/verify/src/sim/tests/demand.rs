@@ -149,6 +149,13 @@ fn a_waiter_on_a_quiet_cluster_waits_for_disks_and_not_for_a_timer() {
     assert!(measured.syncs < measured.versions * 11 / 10, "{measured:?}");
 }
 
+#[cfg(debug_assertions)]
+#[test]
+fn a_lone_waiters_own_worker_ends_its_versions() {
+    let (measured, paths) = tidemark_dpr::probe::observe(None, || measure(Then::Wait, 0, |_| {}));
+    assert!(paths.contains_key("worker: ends a version for a waiter"), "{measured:?}");
+}
+
 #[test]
 fn nothing_but_a_waiter_ends_a_version_early() {
     let rarely = |env: &mut Env| {
