@@ -109,6 +109,7 @@ impl StepRunner {
         let checked = match command.spec().name {
             "debit" | "hdebit" => args::debit_amount(&mut amount),
             "incrby" | "hincrby" => amount.int(),
+            "zincrby" if command.args().nth(1).and_then(parse_int).is_some() => Ok(0),
             _ => return self.trial.get_or_insert_with(Trial::new).check(command, now),
         };
         checked.map(|_| 0).map_err(String::from)

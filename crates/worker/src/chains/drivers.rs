@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_command::chain::{Course, Role};
+use tidemark_command::chain::{Course, Role, Step};
 use tidemark_command::shard_of;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, Edge, Epoch, RanAt, ShardId, StepId, Time, Version, WorldLine};
@@ -44,7 +44,7 @@ struct Driver {
 
 impl Driver {
     /// The next step, or else the closing.
-    fn next_operation(&self, home: ShardId, view: &View) -> Operation {
+    fn next_operation(&self, home: ShardId, view: &View) -> (Operation, Option<Step<'_>>) {
         let (step, cut) = (self.course.next_step(), &view.frontier.cut);
         let shard = step.map_or(home, |step| shard_of(step.slot(), view.settings.shards));
         let has_no_dependency = match step.map(|step| step.role) {
@@ -55,14 +55,14 @@ impl Driver {
         let after = self.last.filter(|it| !cut.covers(it.shard, it.version) && !has_no_dependency);
         let waited = self.waits_since.map_or(0, |since| cut[shard].0.saturating_sub(since.0));
         let versions_waited = waited.min(Request::MAX_VERSIONS_WAITED.into()) as u8;
-        Operation { shard, worldline: view.frontier.worldline, after, versions_waited }
+        (Operation { shard, worldline: view.frontier.worldline, after, versions_waited }, step)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Drivers {
     worldline: WorldLine,
-    drivers: BTreeMap<ChainId, Driver>,
+    drivers: BTreeMap<ChainId, Box<Driver>>,
     ready: VecDeque<ChainId>,
     awaiting_mirror: Vec<(RanAt, ChainId)>,
     /// By the shard that they wait for. No queue is empty.
@@ -120,7 +120,7 @@ impl Drivers {
         let unmirrored = last.and(home.newest_seq()).map(|seq| RanAt::new(home.id, seq));
         let driver =
             Driver { epoch, course, last, unmirrored, waits_since: None, promised_bytes, waiters };
-        self.drivers.insert((home.id, number), driver);
+        self.drivers.insert((home.id, number), Box::new(driver));
         self.ready.push_back((home.id, number));
     }
 
@@ -163,7 +163,7 @@ impl Drivers {
         loop {
             let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
             let view = cx.view.as_ref().expect("a shard is loaded only under a view");
-            let operation @ Operation { shard, .. } = driver.next_operation(home, view);
+            let (operation @ Operation { shard, .. }, step) = driver.next_operation(home, view);
             if let Some(at) = driver.unmirrored.filter(|&at| at.shard != shard && !is_safe(cx, at))
             {
                 reached("mirrors: a chain waits");
@@ -172,7 +172,6 @@ impl Drivers {
             if !std::mem::take(&mut is_probe) && self.put_off.contains_key(&shard) {
                 return self.put_off(cx, with.now.time, [chain]);
             }
-            let step = driver.course.next_step();
             let step = step
                 .filter(|_| !(planted("chains: pay nothing back") && driver.course.is_refused()));
             let Some(step) = step else { return self.close(cx, with, chain, operation) };
@@ -198,8 +197,8 @@ impl Drivers {
     }
 
     fn close(&mut self, cx: &mut Context, with: &mut Turn, chain: ChainId, closing: Operation) {
-        let (now, (home, number), mut reply) = (with.now.time, chain, Vec::new());
-        let Driver { course, waiters, .. } = &self.drivers[&chain];
+        let (now, (home, number), mut reply) = (with.now.time, chain, Vec::with_capacity(64));
+        let Driver { course, waiters, .. } = &*self.drivers[&chain];
         course.write_reply(&mut reply);
         let close = |shard: &mut Shard, _: &mut StepContext| {
             shard.close_chain(now, number, (course, &reply), closing.after)
@@ -238,8 +237,9 @@ impl Drivers {
     /// Appends the request for a chain's next step, and returns the shard that it is for.
     pub fn write_step(&self, cx: &Context, chain: ChainId, out: &mut Vec<u8>) -> ShardId {
         let (driver, view) = (&self.drivers[&chain], cx.view.as_ref().expect("it has a shard"));
-        let Operation { shard, after, versions_waited, .. } = driver.next_operation(chain.0, view);
-        let step = driver.course.next_step().expect("a closing is never sent");
+        let (Operation { shard, after, versions_waited, .. }, step) =
+            driver.next_operation(chain.0, view);
+        let step = step.expect("a closing is never sent");
         let id = StepId { home: chain.0, chain: chain.1, index: driver.course.index() };
         let (pays_back, command) = (step.role.pays_back(), step.command.as_bytes());
         put_step(&StepRequest { shard, id, after, versions_waited, pays_back, command }, out);
@@ -275,7 +275,7 @@ impl Drivers {
         for chain in chains {
             let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
             let view = cx.view.as_ref().expect("a shard is loaded only under a view");
-            let shard = driver.next_operation(chain.0, view).shard;
+            let shard = driver.next_operation(chain.0, view).0.shard;
             driver.waits_since.get_or_insert(view.frontier.cut[shard]);
             // A probe that is due must stay due, or a stream of new chains could keep putting it off.
             if self.put_off.is_empty() {

@@ -6,11 +6,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use tidemark_command::Command;
 use tidemark_command::chain::{Role, Step};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ChainNumber, Now, ShardId, Time};
 use tidemark_proto::{Link, StepRequest, StepResult, StepResults, Steps, put_step, take_step};
+use tidemark_store::{MAX_BATCH, Store};
 
 use super::withheld::LastSteps;
 use super::{Chains, Operation, Turn};
@@ -24,6 +26,39 @@ const MAX_RESULT_BYTES: usize = 256 << 10;
 /// How many failed chains a shard may log between two batches of requests.
 const FAILURES_PER_ROUND: usize = 256;
 
+/// Reads a batch's steps several at a time, so that their keys' cache misses overlap.
+struct StepReader<'a> {
+    bytes: &'a [u8],
+    /// The next is last. A malformed step has no command.
+    prefetched: ArrayVec<(StepRequest<'a>, Option<Command<'a>>), MAX_BATCH>,
+}
+
+impl<'a> StepReader<'a> {
+    fn next(&mut self, cx: &Context) -> Option<(StepRequest<'a>, Option<Command<'a>>)> {
+        if self.prefetched.is_empty() && !self.bytes.is_empty() {
+            let mut stores = ArrayVec::<_, MAX_BATCH>::new();
+            let mut hints = ArrayVec::<_, MAX_BATCH>::new();
+            while !self.prefetched.is_full()
+                && let Some(request @ StepRequest { shard, command, .. }) =
+                    take_step(&mut self.bytes)
+            {
+                let command = Command::parse(command).ok().map(|(command, _)| command);
+                if let Some((shard, command)) = cx.shards.get(shard).zip(command) {
+                    stores.push(&shard.store);
+                    hints.push(shard.store.hint(command));
+                }
+                self.prefetched.push((request, command));
+            }
+            Store::prefetch(stores.iter().copied(), &mut hints);
+            self.prefetched.reverse();
+            if !self.prefetched.is_full() {
+                self.bytes = &[];
+            }
+        }
+        self.prefetched.pop()
+    }
+}
+
 impl Chains {
     pub fn handle_steps(
         &mut self,
@@ -34,20 +69,22 @@ impl Chains {
         steps: Steps,
     ) {
         let mut with = Turn { now, requests, runner: &mut self.runner };
-        let (mut unread, mut results, mut result) = (&steps.requests[..], Vec::new(), Vec::new());
+        let mut unread = StepReader { bytes: &steps.requests, prefetched: ArrayVec::new() };
+        let (mut results, mut result) =
+            (Vec::with_capacity(steps.requests.len().min(4096)), Vec::new());
         let ours = cx.view.as_ref().map(|view| view.frontier.worldline);
         let worldline = ours
             .filter(|_| planted("chains: no fence between world-lines"))
             .unwrap_or(steps.worldline);
         let mut last_steps = LastSteps::new();
-        while let Some(request) =
-            take_step(&mut unread).filter(|_| results.len() < MAX_RESULT_BYTES)
+        while results.len() < MAX_RESULT_BYTES
+            && let Some((request, command)) = unread.next(cx)
         {
-            let StepRequest { shard, id, after, versions_waited, pays_back, command } = request;
+            let StepRequest { shard, id, after, versions_waited, pays_back, .. } = request;
             let operation = Operation { shard, worldline, after, versions_waited };
             let role = Role::from_pays_back(pays_back);
             result.clear();
-            let version = Command::parse(command).ok().and_then(|(command, _)| {
+            let version = command.and_then(|command| {
                 operation.run_step(cx, &mut with, (id, Step { command, role }), &mut result)
             });
             if let Some(at) = version.and_then(|_| operation.unmirrored(cx)) {
