@@ -22,7 +22,7 @@ use super::players::queues::QueueClient;
 use super::players::redis::RedisClient;
 use super::players::shared::SharedConnection;
 use super::process::Program;
-use super::shape::{Shape, Weather};
+use super::shape::{Shape, Weather, may_outrun, may_throttle};
 use super::world::{Role, World};
 use crate::checker::{Tally, check};
 use crate::history::{Fault, SessionKind};
@@ -30,6 +30,9 @@ use crate::queues::{self, Actor};
 
 /// How long the cluster may take over each step, once no fault is left.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// A copy that only a tiny window holds back gets this much longer, still under load, on the quickest disks.
+const QUICK_TIMEOUT: Duration = Duration::from_secs(5);
+const QUICK_DISK_US: u64 = 400;
 /// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
 pub const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 /// One seed in this many runs its cluster as a large cluster, and another commits only by its timers.
@@ -285,6 +288,18 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
             add_players(world);
             Ok(healed_in)
         }
+        Err(_) if is_only_throttled(&world.env) => {
+            reached("sim: the disks speed up for a copy that a tiny window holds back");
+            let drawn_us = std::mem::replace(&mut world.env.shape.max_disk_us, QUICK_DISK_US);
+            let healed_in = wait_until_healthy(world)?;
+            world.env.shape.max_disk_us = drawn_us;
+            if healed_in > QUICK_TIMEOUT {
+                return Err(format!(
+                    "Progress: even with quick disks, a copy took {healed_in:?} more"
+                ));
+            }
+            Ok(TIMEOUT + healed_in)
+        }
         result => result,
     }
 }
@@ -303,7 +318,27 @@ fn is_only_outrun(env: &Env) -> bool {
     let drains = undrained(env).filter(|it| has_outrun_copy(it)).map(|it| (it.worker, true));
     let mut troubled = problems.chain(drains).peekable();
     troubled.peek().is_some()
-        && troubled.all(|(owner, is_outrun)| env.may_outrun[&owner] && is_outrun)
+        && troubled
+            .all(|(owner, is_outrun)| may_outrun(&env.tunings[&owner], &env.shape) && is_outrun)
+}
+
+/// Whether every shard that is not well has a copy that is catching up, through a tiny window over slow disks.
+fn is_only_throttled(env: &Env) -> bool {
+    let shards = env.status.iter().flat_map(|(_, status)| &status.shards);
+    let mut troubled = shards.filter(|it| it.problem.is_some()).chain(undrained(env)).peekable();
+    troubled.peek().is_some()
+        && troubled.all(|shard| {
+            shard.state.as_ref().is_some_and(|state| {
+                let is_refilling = state.copies.iter().any(|it| it.state == CopyState::Refilling);
+                (is_refilling || has_outrun_copy(shard))
+                    && may_throttle(
+                        &env.tunings[&shard.worker],
+                        &env.shape,
+                        state.memory_bytes,
+                        TIMEOUT,
+                    )
+            })
+        })
 }
 
 fn has_outrun_copy(shard: &ShardStatus) -> bool {

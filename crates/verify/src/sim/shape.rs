@@ -253,3 +253,11 @@ pub fn may_outrun(tuning: &Tuning, shape: &Shape) -> bool {
     (tuning.log.log_window_bytes, tuning.log.retained_bytes) == (8192, 20_000)
         && version_lasts * 7 < Duration::from_micros(4 * shape.max_disk_us)
 }
+
+/// Whether an owner's windows alone may keep a shard of so many `bytes` from being copied `within` this time.
+///
+/// A refill may have to wait for another snapshot, and a job may take four turns of a disk.
+pub fn may_throttle(tuning: &Tuning, shape: &Shape, bytes: u64, within: Duration) -> bool {
+    let window_bytes = tuning.log.snapshot_window_bytes.min(tuning.log.log_window_bytes);
+    Duration::from_micros(2 * bytes / window_bytes * 4 * shape.max_disk_us) > within
+}

@@ -15,7 +15,7 @@ use super::GatewayProcess;
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program, Wires};
-use crate::sim::shape::{Weather, draw_tuning, may_outrun, tune_for_chains};
+use crate::sim::shape::{Weather, draw_tuning, tune_for_chains};
 use crate::sim::tail::{Countdown, MappedTail, TailBytes};
 
 /// A tail that never overflows, and one that often does.
@@ -85,7 +85,7 @@ impl WorkerProcess {
         if env.shape.extras.has_chains {
             tune_for_chains(&mut config.tuning, env.shape.op_timeout, &mut env.dice);
         }
-        env.may_outrun.insert(config.worker, may_outrun(&config.tuning, &env.shape));
+        env.tunings.insert(config.worker, config.tuning.clone());
         env.network.listen(address, me.pid);
         let mut process = WorkerProcess {
             heartbeats: Heartbeats::new(
