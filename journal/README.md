@@ -282,6 +282,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A59 | [With one copy, a shard was moved to a disk that `status` asked to have replaced](bug-A59-shard-moves-to-a-wrong-disk.md) |
 | A60 | [With one copy, a shard confirms writes on a disk that `status` asks to have replaced](bug-A60-idle-shard-serves-from-a-wrong-disk.md) |
 | A61 | [A disk that is mounted over a running node shares the old one's stamp](bug-A61-disk-mounted-over-a-running-node.md) |
+| A77 | [A chain that is refused for memory tells its gateway that everything is mirrored](bug-A77-refused-chain-claims-to-be-mirrored.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -5,6 +5,7 @@
 
 use tidemark_command::chain::{Chain, Course};
 use tidemark_command::shard_of;
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, ChainNumber, Claim, Edge, Now};
 use tidemark_proto::{Link, ONE_CHAIN_CLAIM, Outcome, Request, RequestFrame, Trust};
 use xxhash_rust::xxh3::xxh3_64;
@@ -37,6 +38,14 @@ impl Chains {
             body = reason.into_bytes();
             Outcome::Invalid
         });
+        // A refusal takes a token's number, as if it had run. But a chain's reply names no part, since its
+        // client waits for the whole version.
+        let outcome = match outcome {
+            Outcome::Streamed(version) if !planted("chains: a refusal claims to have parts") => {
+                Outcome::Ran(version)
+            }
+            other => other,
+        };
         if let (Outcome::Ran(_), Some(number)) = (outcome, ChainNumber::in_receipt(&body)) {
             self.drivers.add_waiter((request.shard, number), link, request.reply_limit, &cx.links);
         }

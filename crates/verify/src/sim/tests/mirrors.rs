@@ -239,6 +239,16 @@ fn outrun_with_chains_and_lose(seed: u64) -> Result<Summary, String> {
     lose(outrun(seed, true))
 }
 
+/// The machine is also at its memory limit, so it refuses some of the chains.
+fn outrun_when_full_and_lose(seed: u64) -> Result<Summary, String> {
+    let mut world = outrun(seed, true);
+    world.env.shape.has_memory_limits = true;
+    world.env.machines[VICTIM].memory_full_until = world.env.now + Duration::from_millis(50);
+    (0..8).for_each(|_| add_players(&mut world));
+    play(&mut world, 60);
+    lose(world)
+}
+
 /// It stands still and is held, and then another worker's death brings a rollback.
 fn outrun_and_stand_still(seed: u64) -> Result<Summary, String> {
     let world = &mut outrun(seed, false);
@@ -251,7 +261,12 @@ fn outrun_and_stand_still(seed: u64) -> Result<Summary, String> {
 
 #[test]
 fn every_promise_holds_when_a_mirror_is_outrun() {
-    for story in [outrun_and_lose, outrun_with_chains_and_lose, outrun_and_stand_still] {
+    for story in [
+        outrun_and_lose,
+        outrun_with_chains_and_lose,
+        outrun_when_full_and_lose,
+        outrun_and_stand_still,
+    ] {
         story(0).unwrap();
     }
 }
@@ -284,6 +299,7 @@ mod planted {
     are_caught_in_a_story! {
         a_session_that_does_not_wait_is_caught: "a session does not wait", outrun_and_lose;
         a_chain_that_does_not_wait_is_caught: "chains: a step does not wait for the mirror", outrun_with_chains_and_lose;
+        a_refused_chain_whose_text_is_read_as_parts_is_caught: "chains: a refusal claims to have parts", outrun_when_full_and_lose;
         an_acknowledgement_of_what_was_only_sent_is_caught: "pass on what was only sent", outrun_and_lose;
         a_repeat_that_does_not_wait_is_caught: "answer a repeat before it is mirrored", outrun_and_lose;
         a_last_request_without_its_part_is_caught: "the last request keeps no part", outrun_and_lose;
