@@ -93,6 +93,7 @@ pub struct Gateway {
     starting_until: Option<Time>,
     /// The last turn may have left some that its client has heard.
     has_messages_left: bool,
+    fan_out: Option<messages::FanOut>,
     sources: Sources,
     pub(super) home: Option<Home>,
     pub(super) loopback: Option<Loopback>,
@@ -121,6 +122,7 @@ impl Gateway {
             starting: Share::default(),
             starting_until: None,
             has_messages_left: false,
+            fan_out: None,
             sources: Sources::default(),
             home: None,
             loopback: None,

@@ -1,6 +1,7 @@
 //! Which of a gateway thread's connections are subscribed to what.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use tidemark_client_core::Listener;
 use tidemark_command::{SubscriptionId, Topic, TopicKind};
@@ -101,10 +102,16 @@ impl Topics {
         self.by_connection.get(&connection).into_iter().flat_map(BTreeMap::keys)
     }
 
-    /// Those whose subscription is no newer than `newest`.
-    pub fn subscribers(&self, topic: &Topic, newest: SubscriptionId) -> Vec<ConnectionId> {
+    /// Those whose subscription is no newer than `newest`, and newer than `after`. The oldest is first.
+    pub fn subscribers(
+        &self,
+        topic: &Topic,
+        after: Bound<SubscriptionId>,
+        newest: SubscriptionId,
+    ) -> impl Iterator<Item = (SubscriptionId, ConnectionId)> {
         let all = self.by_topic.get(topic).into_iter();
-        all.flat_map(|it| it.range(..=newest)).map(|(_, &connection)| connection).collect()
+        let chosen = all.flat_map(move |it| it.range((after, Bound::Included(newest))));
+        chosen.map(|(&id, &connection)| (id, connection))
     }
 
     pub fn all_subscribers(&self) -> Vec<ConnectionId> {

@@ -1,10 +1,12 @@
 //! Gives a thread's subscribers what its client has heard.
 //!
-//! A burst for many subscribers is spread over turns, since the thread may be a worker's.
+//! A burst, or one large message for many subscribers, is spread over turns, since the thread may be a worker's.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use tidemark_client_core::{Core, Heard};
+use tidemark_command::SubscriptionId;
 use tidemark_dpr::{Time, long_turn};
 use tidemark_proto::Delivery;
 
@@ -13,12 +15,20 @@ use crate::Tag;
 
 /// The longest that a thread's first subscription holds back the gateway's `PUBLISH` commands.
 const MAX_PUBLISH_DELAY: Duration = Duration::from_millis(50);
-/// No further message is begun after this much work. The unit is about a nanosecond, or a byte copied.
+/// No further subscriber is served after this much work. The unit is about a nanosecond, or a byte copied.
 const MAX_WORK_AT_ONCE: usize = 10_000_000;
 /// What a message takes for each subscriber, besides its bytes.
 const DELIVERY_WORK: usize = 64;
 /// Messages cannot wait for room. A thread that is this far behind gives them up, with its subscribers.
 const MAX_UNDELIVERED_BYTES: usize = 256 << 20;
+
+/// A message that is being given out, topic by topic.
+pub(super) struct FanOut {
+    delivery: Delivery,
+    topics_done: usize,
+    /// The last subscription to the next topic that has had it.
+    after: Bound<SubscriptionId>,
+}
 
 impl Gateway {
     #[inline]
@@ -29,12 +39,18 @@ impl Gateway {
             }
         }
         let mut work = 0;
-        while work < MAX_WORK_AT_ONCE
-            && let Some(heard) = core.listener().poll_heard()
-        {
-            match heard {
-                Heard::Message(delivery) => work += self.deliver(&delivery),
-                Heard::Gap => self.end_all_subscribers(),
+        while work < MAX_WORK_AT_ONCE {
+            if let Some(fan_out) = self.fan_out.take() {
+                work += self.deliver(fan_out, MAX_WORK_AT_ONCE - work);
+                continue;
+            }
+            match core.listener().poll_heard() {
+                Some(Heard::Message(delivery)) => {
+                    self.fan_out =
+                        Some(FanOut { delivery, topics_done: 0, after: Bound::Unbounded });
+                }
+                Some(Heard::Gap) => self.end_all_subscribers(),
+                None => break,
             }
         }
         self.has_messages_left = work >= MAX_WORK_AT_ONCE;
@@ -55,27 +71,32 @@ impl Gateway {
         self.starting.set(&self.shared.starting_listeners, self.starting_until.iter().count());
     }
 
-    /// Returns the work that it took.
-    fn deliver(&mut self, delivery: &Delivery) -> usize {
-        let (each, mut work) = (DELIVERY_WORK + delivery.channel.len() + delivery.payload.len(), 0);
-        for (topic, newest) in &delivery.topics {
-            let subscribers = self.topics.subscribers(topic, *newest);
-            long_turn::expect(each * subscribers.len());
-            work += each * subscribers.len();
-            for id in subscribers {
-                let holdings = self.holdings;
-                if delivery.marks_loss {
-                    self.end_subscriber(id);
-                } else if !self.slot(id).connection.deliver(topic, delivery, holdings) {
-                    let peer = self.connection(id).peer();
-                    tracing::warn!(%peer, "dropped a subscriber that does not read its messages");
-                    self.handle_reset(id);
-                }
-                self.wake(id);
-                self.recount(id);
+    /// Serves one topic's subscribers, as far as `max_work` goes. Returns the work that it took.
+    fn deliver(&mut self, mut fan_out: FanOut, max_work: usize) -> usize {
+        let FanOut { delivery, topics_done, after } = &mut fan_out;
+        let Some((topic, newest)) = delivery.topics.get(*topics_done) else { return 0 };
+        let each = DELIVERY_WORK + delivery.channel.len() + delivery.payload.len();
+        let most = max_work.div_ceil(each);
+        let served: Vec<_> = self.topics.subscribers(topic, *after, *newest).take(most).collect();
+        long_turn::expect(each * served.len());
+        for &(_, id) in &served {
+            let holdings = self.holdings;
+            if delivery.marks_loss {
+                self.end_subscriber(id);
+            } else if !self.slot(id).connection.deliver(topic, delivery, holdings) {
+                let peer = self.connection(id).peer();
+                tracing::warn!(%peer, "dropped a subscriber that does not read its messages");
+                self.handle_reset(id);
             }
+            self.wake(id);
+            self.recount(id);
         }
-        work
+        match served.get(most - 1) {
+            Some(&(last, _)) => *after = Bound::Excluded(last),
+            None => (*topics_done, *after) = (*topics_done + 1, Bound::Unbounded),
+        }
+        self.fan_out = Some(fan_out);
+        each * served.len()
     }
 
     #[cold]

@@ -62,6 +62,27 @@ fn a_burst_for_many_subscribers_takes_many_turns_and_arrives_whole() {
 }
 
 #[test]
+fn one_large_message_takes_many_turns_and_reaches_once_those_who_were_subscribed() {
+    let rig = &mut Rig::new();
+    let mut subscribers: Vec<_> = (0..100).map(|_| subscriber(rig, "news")).collect();
+    let (late, large) = (rig.connect_stock(Port::Fast), "x".repeat(1_000_000));
+    rig.hand_message(0, "news", large.clone());
+    rig.hand_message(1, "news", "next".into());
+    rig.turn();
+    let served = subscribers.iter().filter(|&&id| !rig.gateway.unsent(id).is_empty()).count();
+    assert!((1..50).contains(&served), "{served} were served in one turn");
+    for gone in [subscribers.remove(99), subscribers.remove(0)] {
+        rig.gateway.handle_reset(gone);
+        rig.gateway.remove(gone);
+    }
+    rig.send(late, "SUBSCRIBE news");
+    let both = format!("*3 $7 message $4 news $1000000 {large} *3 $7 message $4 news $4 next");
+    assert!(subscribers.into_iter().all(|id| rig.hear(id) == both));
+    rig.answer_listener();
+    assert_eq!(rig.hear(late), "*3 $9 subscribe $4 news :1");
+}
+
+#[test]
 fn a_thread_that_is_too_far_behind_with_its_messages_disconnects_its_subscribers() {
     let rig = &mut Rig::new();
     let (busy, quiet) = (subscriber(rig, "news"), subscriber(rig, "rare"));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
-use tidemark_command::{Command, Reply, SubscriptionId, Topic, TopicKind, chain};
+use tidemark_command::{Command, Reply, Topic, TopicKind, chain};
 use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Part, Recovery, Seq, ShardId, Time,
     WallTime,
@@ -395,7 +395,7 @@ impl Rig {
             channel: channel.to_owned().into(),
             payload: payload.into(),
             marks_loss: false,
-            topics: vec![(topic, SubscriptionId(u64::MAX))],
+            topics: vec![(topic, self.core.listener().changed())],
         }];
         let stretch = Published { shard: ShardId(0), after, through: after + 1, deliveries };
         let frame = WorkerToClient::Published(vec![stretch]).to_frame();
