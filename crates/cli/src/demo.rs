@@ -1,9 +1,9 @@
 //! `tidemark demo`: players trade, and the books are checked. First a worker is killed under them,
 //! which loses nothing. Then the whole machine is, which leaves each of them an exact prefix.
 //!
-//! Each player pays the next, again and again, by a debit on one shard and a credit on another.
-//! Odd operations are debits and even ones credits, so what a session is told says exactly what the
-//! data must hold. The demo reads the data back to see that it does.
+//! Each player pays the next, again and again, by a chain. Meanwhile another session earns points, and
+//! waits for no commit. What the two are told says exactly what the data must hold, and the demo reads
+//! the data back to see that it does.
 
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use pollster::block_on;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tidemark_client::{Client, Error, Rollback, Session};
+use tidemark_client::{Chain, Client, Error, Rollback, Session};
 use tidemark_node::Role;
 use tidemark_node::admin::{Report, runs};
 
@@ -34,8 +34,19 @@ struct Sandbox {
 }
 
 struct Player {
+    trader: Trader,
+    earner: Earner,
+}
+
+struct Trader {
     name: &'static str,
     payee: &'static str,
+    session: Session,
+    trades: i64,
+}
+
+struct Earner {
+    name: &'static str,
     session: Session,
     told: Option<Rollback>,
 }
@@ -50,29 +61,33 @@ pub fn run() -> Result<()> {
     }
     block_on(bank.wait_committed())?;
 
-    println!("Each player pays the next {PRICE} gold, over and over: a DEBIT, then a credit.");
-    println!("Every reply comes from memory, and nobody waits for a commit.\n");
+    println!(
+        "Each player pays the next {PRICE} gold, over and over: a chain of a debit and a credit."
+    );
+    println!("Each also earns points. Those replies come from memory, and wait for no commit.\n");
     let player = |(index, &name): (usize, &&'static str)| {
         let payee = PLAYERS[(index + 1) % PLAYERS.len()];
-        Player { name, payee, session: client.session(), told: None }
+        Player {
+            trader: Trader { name, payee, session: client.session(), trades: 0 },
+            earner: Earner { name, session: client.session(), told: None },
+        }
     };
     let mut players: Vec<_> = PLAYERS.iter().enumerate().map(player).collect();
 
     println!("First, a process dies.");
     trade_through(&mut players, || sandbox.kill_the_busiest_worker())?;
     audit(&mut client.session(), &players)?;
-    ensure!(players.iter().all(|it| it.told.is_none()), "a killed worker lost operations");
+    ensure!(players.iter().all(|it| it.earner.told.is_none()), "a killed worker lost operations");
     println!("\nIts successor saved all that it had answered. Nothing was lost.\n");
 
     println!("Now the machine dies, and its memory with it.");
-    trade_through(&mut players, || sandbox.crash_and_restart())?;
-    let in_flight = audit(&mut client.session(), &players)?;
-    println!("\nNo credit outlived its debit, and the data is exactly what each session was told.");
-
-    for player in &mut players {
-        block_on(player.finish())?;
+    // A crash just after a commit has nothing to show.
+    while players.iter().all(|it| it.earner.told.is_none()) {
+        trade_through(&mut players, || sandbox.crash_and_restart())?;
+        audit(&mut client.session(), &players)?;
     }
-    println!("{in_flight} of the players had a debit without its credit, and have now finished.");
+    println!("\nEvery trade is whole, and the points are exactly what each session was told.");
+
     let (mut auditor, mut total) = (client.session(), 0);
     for key in PLAYERS.into_iter().flat_map(|name| [purse(name), inbox(name)]) {
         total += read(&mut auditor, &key)?;
@@ -86,39 +101,44 @@ pub fn run() -> Result<()> {
 fn trade_through(players: &mut [Player], fault: impl FnOnce() -> Result<()>) -> Result<()> {
     let is_over = &AtomicBool::new(false);
     thread::scope(|scope| {
-        let mut trading = Vec::new();
-        for (index, player) in (0..).zip(players) {
-            let pace = Duration::from_millis(5 + 3 * index);
-            trading.push(scope.spawn(move || block_on(player.trade(pace, is_over))));
+        let mut playing = Vec::new();
+        for (index, Player { trader, earner }) in (0..).zip(players) {
+            let pause = Duration::from_millis(5 + 3 * index);
+            playing.push(scope.spawn(move || block_on(trader.trade(is_over))));
+            playing.push(scope.spawn(move || block_on(earner.earn(pause, is_over))));
         }
         thread::sleep(TRADING_BEFORE_THE_KILL);
         let killed = fault();
         thread::sleep(TRADING_AFTER_IT);
         is_over.store(true, Ordering::Relaxed);
         killed?;
-        trading.into_iter().try_for_each(|player| Ok(player.join().expect("a player panicked")?))
+        playing.into_iter().try_for_each(|player| Ok(player.join().expect("a player panicked")?))
     })
 }
 
-/// Prints what each player was told beside what the shards hold. Returns how many are mid-trade.
-fn audit(auditor: &mut Session, players: &[Player]) -> Result<usize> {
-    println!("\n{:<8}{:<48}{:>7}{:>9}", "player", "was told", "debits", "credits");
-    let mut in_flight = 0;
-    for Player { name, payee, session, told } in players {
+/// Prints what each player was told beside what the shards hold.
+fn audit(auditor: &mut Session, players: &[Player]) -> Result<()> {
+    println!("\nplayer  trades  debits  credits  points  was told of its points");
+    for Player { trader, earner: Earner { session, told, .. } } in players {
+        let &Trader { name, payee, trades, .. } = trader;
         let debits = (STARTING_GOLD - read(auditor, &purse(name))?) / PRICE;
         let credits = read(auditor, &inbox(payee))? / PRICE;
+        let points = read(auditor, &score(name))?;
         let kept = told.as_ref().map_or(session.issued(), |rollback| rollback.kept) as i64;
         let words = match told {
             Some(lost) => {
                 format!("ROLLBACK: 1..{kept} are kept, {}..{} are lost", kept + 1, lost.issued)
             }
-            None => format!("nothing: all {kept} operations are committed"),
+            None => format!("nothing: all {kept} are committed"),
         };
-        println!("{name:<8}{words:<48}{debits:>7}{credits:>9}");
-        ensure!((debits, credits) == ((kept + 1) / 2, kept / 2), "{name} was told wrong");
-        in_flight += usize::from(debits > credits);
+        println!("{name:<6}{trades:>8}{debits:>8}{credits:>9}{points:>8}  {words}");
+        ensure!((debits, credits, points) == (trades, trades, kept), "{name} was told wrong");
     }
-    Ok(in_flight)
+    Ok(())
+}
+
+fn score(name: &str) -> String {
+    format!("score:{name}")
 }
 
 fn purse(name: &str) -> String {
@@ -134,13 +154,26 @@ fn read(session: &mut Session, key: &str) -> Result<i64> {
     Ok(String::from_utf8(value)?.parse()?)
 }
 
-impl Player {
+impl Trader {
+    /// A chain is answered only once it is committed, so no rollback takes one that is counted here.
+    async fn trade(&mut self, is_over: &AtomicBool) -> Result<(), Error> {
+        let pay =
+            Chain::new().debit(purse(self.name), PRICE as u64).incrby(inbox(self.payee), PRICE);
+        while !is_over.load(Ordering::Relaxed) {
+            self.session.chain(&pay).to::<()>().await?;
+            self.trades += 1;
+        }
+        Ok(())
+    }
+}
+
+impl Earner {
     /// Until the demo is over, or the session hears of a rollback.
-    async fn trade(&mut self, pace: Duration, is_over: &AtomicBool) -> Result<(), Error> {
+    async fn earn(&mut self, pause: Duration, is_over: &AtomicBool) -> Result<(), Error> {
         let mut outcome = Ok(());
         while outcome.is_ok() && !is_over.load(Ordering::Relaxed) {
-            outcome = self.step().await;
-            thread::sleep(pace);
+            outcome = self.session.incrby(score(self.name), 1).await.map(drop);
+            thread::sleep(pause);
         }
         if outcome.is_ok() {
             outcome = self.session.wait_committed().await;
@@ -150,24 +183,6 @@ impl Player {
             other => other?,
         }
         Ok(())
-    }
-
-    /// The session's count of operations is all the bookkeeping that a trade needs.
-    async fn step(&mut self) -> Result<(), Error> {
-        match self.session.issued() % 2 {
-            0 => self.session.debit(purse(self.name), PRICE as u64).await.map(drop),
-            _ => self.session.incrby(inbox(self.payee), PRICE).await.map(drop),
-        }
-    }
-
-    async fn finish(&mut self) -> Result<(), Error> {
-        if let Some(rollback) = &self.told {
-            self.session.acknowledge(rollback).await?;
-        }
-        if self.session.issued() % 2 == 1 {
-            self.step().await?;
-        }
-        self.session.wait_committed().await
     }
 }
 
