@@ -134,8 +134,10 @@ class Gateways:
         return {"socket_timeout": timeout_s, "socket_connect_timeout": connect_s}
 
     def pack(self, *args: Any) -> bytes:
-        parts = [b"*%d\r\n" % len(args)]
-        for arg in map(self._encoder.encode, args):
+        parts, encoder = [b"*%d\r\n" % len(args)], self._encoder
+        for arg in args:
+            # redis-py tries every other type before text, which is the usual one.
+            arg = arg.encode(encoder.encoding, encoder.encoding_errors) if type(arg) is str else encoder.encode(arg)
             parts += (b"$%d\r\n" % len(arg), arg, b"\r\n")
         return b"".join(parts)
 
@@ -162,4 +164,4 @@ def copy_of(command: Command) -> Command:
     """The command with nothing in it that its caller could change afterwards."""
     if not command:
         raise exceptions.DataError("give a command's name")
-    return tuple(bytes(a) if isinstance(a, (bytearray, memoryview)) else a for a in command)
+    return tuple([bytes(a) if isinstance(a, (bytearray, memoryview)) else a for a in command])

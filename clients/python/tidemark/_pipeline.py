@@ -144,20 +144,26 @@ class Pipelines:
 
     def send(self, request: Request) -> asyncio.Future[Any]:
         server, _, may_wait, _, has_fallback, is_aside = request
-        most = MAX_CONNECTIONS if isinstance(server, int) else MAX_WORKER_CONNECTIONS
-        most = 1 if is_aside else most
         group = self._groups.setdefault((server, may_wait, has_fallback, is_aside), [])
-        group[:] = (pipeline for pipeline in group if pipeline.is_open)
-        best = min(group, key=Pipeline.waited_s, default=None)
-        if best is None or (best.waited_s() > STALLED_AFTER_S and len(group) < most):
-            check = partial(self._ping, server) if has_fallback else None
-            best = Pipeline(self._gateways, server, check)
-            group.append(best)
+        # Quick requests keep to one connection while it moves, so that many share each write.
+        is_moving = group and not may_wait and group[0].is_open and group[0].waited_s() <= STALLED_AFTER_S
+        best = group[0] if is_moving else self._least_held_up(group, request)
         result = best.send(request.packed)
         if request.timeout_s < math.inf:
             timer = result.get_loop().call_later(request.timeout_s, _give_up, result)
             result.add_done_callback(lambda _: timer.cancel())
         return result
+
+    def _least_held_up(self, group: list[Pipeline], request: Request) -> Pipeline:
+        most = MAX_CONNECTIONS if isinstance(request.server, int) else MAX_WORKER_CONNECTIONS
+        most = 1 if request.is_aside else most
+        group[:] = (pipeline for pipeline in group if pipeline.is_open)
+        best = min(group, key=Pipeline.waited_s, default=None)
+        if best is None or (best.waited_s() > STALLED_AFTER_S and len(group) < most):
+            check = partial(self._ping, request.server) if request.has_fallback else None
+            best = Pipeline(self._gateways, request.server, check)
+            group.append(best)
+        return best
 
     async def close(self) -> None:
         pipelines = [pipeline for group in self._groups.values() for pipeline in group]

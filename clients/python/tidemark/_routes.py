@@ -10,6 +10,7 @@ import socket
 import time
 from binascii import crc_hqx
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Any
 
 from ._errors import Command
@@ -28,6 +29,10 @@ _KEY_AT = {
 _WAITING = frozenset(
     b"BLMOVE BLMPOP BLPOP BRPOP BRPOPLPUSH BZMPOP BZPOPMAX BZPOPMIN CHAIN XREAD XREADGROUP".split()
 )
+
+
+def _key_at(name: bytes) -> int | None:
+    return None if name in _WAITING else _KEY_AT.get(name, 1)
 
 
 def slot_of(key: bytes) -> int:
@@ -103,6 +108,7 @@ class Worker:
 class Routes:
     def __init__(self, encode: Callable[[Any], bytes]) -> None:
         self._encode = encode
+        self._key_at = lru_cache(1024)(lambda name: _key_at(bytes(encode(name)).upper()))
         self._workers: dict[tuple[str, int], Worker] = {}
         self._owners: list[Worker | None] = [None] * SLOTS
         self._listing = Backoff()
@@ -110,11 +116,8 @@ class Routes:
 
     def slot_for(self, command: Command) -> int | None:
         """None if the command is better sent to a gateway."""
-        name = bytes(self._encode(command[0])).upper()
-        at = _KEY_AT.get(name, 1)
-        if at >= len(command) or name in _WAITING:
-            return None
-        return slot_of(self._encode(command[at]))
+        at = self._key_at(command[0]) if isinstance(command[0], (str, bytes)) else None
+        return slot_of(self._encode(command[at])) if at and at < len(command) else None
 
     def worker_at(self, slot: int) -> Worker | None:
         worker = self._owners[slot]

@@ -68,7 +68,7 @@ export function* methods(): Generator<[string, (args: unknown[]) => Call]> {
 }
 
 function commandOf(name: string, given: unknown[]): Command {
-  const args = given.flat();
+  const args = given.some(Array.isArray) ? given.flat() : given;
   const last = args.at(-1);
   const isAlone = args.length === (name.startsWith("h") ? 2 : 1);
   if (TAKE_PAIRS.has(name) && isAlone && last && typeof last === "object" && !isBytes(last)) {

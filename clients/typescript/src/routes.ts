@@ -33,12 +33,16 @@ const CRC = Uint16Array.from({ length: 256 }, (_, byte) => {
 
 /** As in Redis Cluster, only the text inside the first `{…}` counts, if there is any. */
 export function slotOf(key: Argument): number {
-  const bytes = key instanceof Uint8Array ? key : Buffer.from(`${key}`);
-  const start = bytes.indexOf(0x7b) + 1;
-  const end = start && bytes.indexOf(0x7d, start);
+  // A character for each byte. Most keys are that already, and making a Buffer costs more than the sum.
+  const given = key instanceof Uint8Array ? key : `${key}`;
+  const isAscii = typeof given === "string" && !/[^\0-\x7f]/.test(given);
+  const bytes = isAscii ? given : Buffer.from(given).toString("latin1");
+  const open = bytes.indexOf("{") + 1;
+  const close = open && bytes.indexOf("}", open);
+  const end = close > open ? close : bytes.length;
   let crc = 0;
-  for (const byte of end > start ? bytes.subarray(start, end) : bytes) {
-    crc = ((crc << 8) & 0xffff) ^ CRC[(crc >> 8) ^ byte];
+  for (let at = close > open ? open : 0; at < end; at++) {
+    crc = ((crc << 8) & 0xffff) ^ CRC[(crc >> 8) ^ bytes.charCodeAt(at)];
   }
   return crc % SLOTS;
 }

@@ -40,7 +40,9 @@ class Pipeline {
   /** Gives the reason, if it could not be set up. */
   readonly #setUp: Promise<Error | undefined>;
   /** When each unanswered request was made, oldest first. */
-  readonly #owed = new Set<{ sinceMs: number }>();
+  readonly #owed: number[] = [];
+  #answers = 0;
+  #isSetUp = false;
   /** Ends the setting up, if that is still under way. */
   #abort!: (error: Error) => void;
   #isWatched = false;
@@ -55,52 +57,58 @@ class Pipeline {
     // The event has the reason, such as a wrong password; `connect` says only that it failed.
     const failure = new Promise<never>((_, reject) => redis.on("error", (this.#abort = reject)));
     this.#setUp = Promise.race([failure, redis.connect()]).then(
-      () => undefined,
+      () => void (this.#isSetUp = true),
       (error: Error) => (this.close(), error),
     );
   }
 
   get waitedMs(): number {
-    for (const { sinceMs } of this.#owed) return performance.now() - sinceMs;
-    return 0;
+    return this.#owed.length > 0 ? performance.now() - this.#owed[0] : 0;
   }
 
-  async send(name: string, args: Argument[]): Promise<Result> {
-    const request = { sinceMs: performance.now() };
-    this.#owed.add(request);
+  send(name: string, args: Argument[]): Promise<Result> {
+    this.#owed.push(performance.now());
     if (this.ping && !this.#isWatched) void this.#watch(this.ping);
-    try {
-      const error = await this.#setUp;
-      if (error || !this.isOpen) {
-        return { kind: "not sent", error: error ?? new Error("the connection has closed") };
-      }
-      // All that the sessions send in this turn of the event loop goes out in one write.
-      const { stream } = this.#redis;
-      if (!stream.writableCorked) {
-        stream.cork();
-        setImmediate(() => stream.uncork());
-      }
-      return { kind: "reply", reply: await this.#redis.callBuffer(name, args as string[]) };
-    } catch (thrown) {
-      const error = thrown as Error;
-      if (error.name === "ReplyError") {
-        return { kind: "refused", code: error.message.split(" ", 1)[0], error };
-      }
-      this.close();
-      return { kind: "no answer", error };
-    } finally {
-      this.#owed.delete(request);
+    return this.#isSetUp ? this.#write(name, args) : this.#setUp.then((error) => this.#write(name, args, error));
+  }
+
+  #write(name: string, args: Argument[], error?: Error): Promise<Result> {
+    if (!this.isOpen) {
+      return Promise.resolve({ kind: "not sent", error: error ?? new Error("the connection has closed") });
     }
+    // All that the sessions send in this turn of the event loop goes out in one write.
+    const { stream } = this.#redis;
+    if (!stream.writableCorked) {
+      stream.cork();
+      setImmediate(() => stream.uncork());
+    }
+    return this.#redis.callBuffer(name, args as string[]).then(this.#takeReply, this.#takeError);
+  }
+
+  readonly #takeReply = (reply: unknown) => this.#answered({ kind: "reply", reply });
+
+  readonly #takeError = (error: Error): Result => {
+    if (error.name === "ReplyError") {
+      return this.#answered({ kind: "refused", code: error.message.split(" ", 1)[0], error });
+    }
+    this.close();
+    return { kind: "no answer", error };
+  };
+
+  #answered(result: Result): Result {
+    this.#owed.shift();
+    this.#answers++;
+    return result;
   }
 
   async #watch(ping: () => Promise<Result>): Promise<void> {
     this.#isWatched = true;
-    while (this.isOpen && this.#owed.size > 0) {
+    while (this.isOpen && this.#owed.length > 0) {
       await sleep(SUSPECT_AFTER_MS, undefined, { ref: false });
-      if (this.waitedMs < SUSPECT_AFTER_MS) continue;
-      const [oldest] = this.#owed;
+      if (!this.isOpen || this.waitedMs < SUSPECT_AFTER_MS) continue;
+      const answers = this.#answers;
       const { kind } = await ping();
-      if ((kind === "not sent" || kind === "no answer") && this.#owed.has(oldest)) this.close();
+      if ((kind === "not sent" || kind === "no answer") && this.#answers === answers) this.close();
     }
     this.#isWatched = false;
   }
@@ -132,9 +140,12 @@ export class Server {
    * Sends a `SESSION` command once. Those that `mayWait` are kept from holding up the others. One whose
    * caller `hasFallback` is given up as soon as the server is silent.
    */
-  async send(args: Argument[], mayWait: boolean, hasFallback: boolean): Promise<Result> {
-    if (this.#isClosed) return { kind: "not sent", error: new Error("the client is closed") };
+  send(args: Argument[], mayWait: boolean, hasFallback: boolean): Promise<Result> {
+    if (this.#isClosed) return Promise.resolve({ kind: "not sent", error: new Error("the client is closed") });
     const kind = 2 * Number(mayWait) + Number(hasFallback);
+    // Quick requests keep to one connection while it moves, so that many share each write.
+    const first: Pipeline | undefined = this.#groups[kind][0];
+    if (!mayWait && first?.isOpen && first.waitedMs <= STALLED_AFTER_MS) return first.send("SESSION", args);
     const group = (this.#groups[kind] = this.#groups[kind].filter((pipeline) => pipeline.isOpen));
     let best: Pipeline | undefined = group[0];
     for (const pipeline of group) if (pipeline.waitedMs < best.waitedMs) best = pipeline;

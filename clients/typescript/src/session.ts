@@ -244,7 +244,7 @@ export class Session {
   }
 
   async #execute(given: Call): Promise<unknown> {
-    const call = { ...given, command: copyOf(given.command) };
+    const call = { command: copyOf(given.command), asBuffers: given.asBuffers, convert: given.convert };
     this.#checkUsable();
     // A gateway would take it for the end of a repeat, and doubt it for ever.
     if (/^exec$/i.test(`${call.command[0]}`)) {
