@@ -207,6 +207,10 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
 | 306 | [Loading a shard in parts](306-loading-in-parts.md) |
 | 307 | [One rule for giving up on a worker](307-one-rule-for-giving-up.md) |
+| 311 | [One large request, and a worker's other clients](311-one-large-request.md) |
+| 312 | [go-redis, StackExchange.Redis and Jedis](312-three-more-stock-clients.md) |
+| 313 | [Winning back what routing cost a busy program](313-the-cost-of-routing.md) |
+| 314 | [The demo trades by chains, and the examples are killed](314-trades-and-kills.md) |
 
 ## Bugs
 
