@@ -203,6 +203,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 277 | [The last check of the promises](277-the-last-check.md) |
 | 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
+| 315 | [A lone committed write](315-a-lone-write.md) |
+| 316 | [Chains and waits under load](316-chains-and-waits-under-load.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
 | 306 | [Loading a shard in parts](306-loading-in-parts.md) |
@@ -572,3 +574,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E96 | [Pipelines on a worker's port stalled it for seconds](bug-E96-direct-rounds-renew-the-budget.md) |
 | E97 | [A burst of messages got a worker killed](bug-E97-burst-of-messages-kills-a-worker.md) |
 | E101 | [ioredis ends its program behind an `ASK`](bug-E101-ioredis-and-ask.md) |
+| E116 | [A new leader blames the first machines that reach it](bug-E116-new-leader-blames-the-first.md) |

@@ -271,7 +271,7 @@ impl World {
         self.run_to(end);
     }
 
-    fn start(&mut self, host: Host, role: Role) {
+    pub(super) fn start(&mut self, host: Host, role: Role) {
         tracing::info!("{role:?} starts on {host}");
         match role {
             Role::Worker(index) => self.spawn((host, role, Trust::Peer), |env, me, incarnation| {

@@ -67,7 +67,8 @@ impl Sickness {
         self.lateness.retain(|_, (at, _)| now - *at < lease * REPORT_LASTS);
         self.stays.retain(|_, stay| now - stay.until < lease * REMEMBERED);
         self.sick.clear();
-        if self.lateness.is_empty() {
+        // A machine that has yet to reach a new leader would count as one that is never late.
+        if self.lateness.is_empty() || now - self.since < lease {
             return;
         }
         let of_worker = |worker| self.lateness.get(&worker).map_or(Duration::ZERO, |it| it.1);

@@ -104,6 +104,8 @@ pub(super) fn play_to_path(world: &mut World, path: &str) {
 fn a_long_repair_of_the_only_copy_commits_no_write_and_costs_no_rollback() {
     for seed in 0..3 {
         let world = &mut under_repair(seed, 1);
+        // So that the repair outlasts every timeout, whatever size the shard has reached.
+        world.env.machines[0].disk_delay = Duration::from_millis(180);
         // Requests wait, and may time out. Nobody may lose one that was answered.
         allow_rollbacks(world);
         world.env.history.faults[0].may_roll_back = false;

@@ -536,7 +536,8 @@ fn the_stores_machine_becomes_a_witness_again_beside_a_drained_node() {
                 world.run_for(Duration::from_micros(900));
                 world.cancel_restarts(0);
             }
-            world.boot(0);
+            // To boot the machine would start a second coordinator beside the one that runs.
+            world.start(0, Role::Worker(0));
             play(world, 3000);
             await_health(world).is_err()
         };

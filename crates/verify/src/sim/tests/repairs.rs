@@ -118,6 +118,8 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
                 |it: &String| it.contains("slower than") || it.contains("being refilled");
             assert!(status(world).shards.iter().flat_map(|it| &it.problem).all(is_behind));
             cases.push((seed, coordinators, true));
+            // With those limits a sound copy may never keep up, so this run heals with no writes.
+            settle(world).unwrap();
         } else {
             assert!(status(world).healthy && copies_on(world, host) == 0, "{:?}", status(world));
         }

@@ -184,9 +184,10 @@ fn a_zone_that_is_lost_while_a_shard_moves_inside_it_takes_no_commit_with_it() {
         }
         play(world, 900);
         lose_zone(world, 0);
-        world.env.network.firewalls.clear();
         (world.env.draining, world.env.machines[0].read_time_per_kib) = (None, Duration::ZERO);
         outlast_one_rollback(world)?;
+        // Any sooner, and the blocks that were on their way could still arrive.
+        world.env.network.firewalls.clear();
         mend_and_finish(world)
     });
 }
