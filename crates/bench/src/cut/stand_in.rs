@@ -121,7 +121,8 @@ impl StandIn {
             CoordinatorToNode::Noted
             | CoordinatorToNode::Survey(_)
             | CoordinatorToNode::KeepRoomFor(_)
-            | CoordinatorToNode::OthersMayLog(_) => {}
+            | CoordinatorToNode::OthersMayLog(_)
+            | CoordinatorToNode::MayEnd(..) => {}
             CoordinatorToNode::Grant(renewal) => {
                 let last = self.lease_until.replace(renewal.sent + LEASE);
                 self.lapses += u64::from(last.is_some_and(|until| until < now));
