@@ -2,7 +2,7 @@
 //! [mirrored](tidemark_dpr::Mirror) or committed.
 //!
 //! Every reply says how far its shard is mirrored, so a session that has paused seldom waits. For one
-//! that must, the client asks the owner, who then tells it of each of its replies for a version or two.
+//! that must, the client asks the owner, and is then told of each of its replies for a version or two.
 //! So it asks once in a version, and otherwise only for a session that was answered elsewhere. A question
 //! may be lost, since a commit ends the wait too.
 

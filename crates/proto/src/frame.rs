@@ -64,7 +64,12 @@ pub struct Encoded<'a> {
     body: &'a [u8],
 }
 
-impl Encoded<'_> {
+impl<'a> Encoded<'a> {
+    #[inline]
+    pub(crate) fn body_if(self, kind: u8) -> Option<&'a [u8]> {
+        (self.kind == kind).then_some(self.body)
+    }
+
     /// `None` if it is malformed, or of another kind.
     pub fn decode<M: Message>(self) -> Option<M> {
         (self.kind == M::KIND).then(|| postcard::from_bytes(self.body).ok())?
@@ -87,7 +92,7 @@ impl<'a> Pieces<'a> {
 
     #[inline]
     pub fn of(message: Encoded<'a>) -> Option<Pieces<'a>> {
-        (message.kind == Self::KIND).then_some(Pieces(message.body))
+        message.body_if(Self::KIND).map(Pieces)
     }
 
     #[inline]

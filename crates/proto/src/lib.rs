@@ -56,7 +56,9 @@ pub use message::{
     NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker, WorkerToClient,
     WorkerToWorker,
 };
-pub use mirror::{FromMirror, Keep, KeptOffer, Mirrored, NewStream, Parts, StopMirror, ToMirror};
+pub use mirror::{
+    FromMirror, Keep, KeptOffer, Mirrored, NewStream, Notice, Parts, StopMirror, ToMirror,
+};
 pub use progress::{
     Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
 };

@@ -13,6 +13,8 @@ use crate::Message;
 /// Batches of requests that a link may have unanswered. What is written meanwhile makes up the
 /// next, so a network or a worker that slows down is sent fewer packets, and fuller ones.
 const MAX_BATCHES_IN_FLIGHT: usize = 2;
+/// The same for an urgent link, whose other end may take several of this end's turns over one of its own.
+const MAX_URGENT_BATCHES_IN_FLIGHT: usize = 16;
 
 /// One connection. Its index is reused once it is closed; the link as a whole never is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,6 +62,7 @@ struct Slot {
     is_open: bool,
     is_dirty: bool,
     is_urgent: bool,
+    is_looped: bool,
     /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's channel.
     is_carried: bool,
     is_channel: bool,
@@ -278,7 +281,9 @@ impl Links {
             }
             let slot = &mut self.slots[link.index()];
             slot.is_dirty = false;
-            if slot.owed.len() < MAX_BATCHES_IN_FLIGHT {
+            let most =
+                if slot.is_urgent { MAX_URGENT_BATCHES_IN_FLIGHT } else { MAX_BATCHES_IN_FLIGHT };
+            if slot.owed.len() < most {
                 if slot.unsent > 0 {
                     slot.owed.push_back(std::mem::take(&mut slot.unsent));
                 }
@@ -297,8 +302,13 @@ impl Links {
     /// The link counts as dirty for ever, so it is never queued for a hub.
     pub fn accept_looped(&mut self) -> Link {
         let link = self.accept();
-        self.slots[link.index()].is_dirty = true;
+        let slot = &mut self.slots[link.index()];
+        (slot.is_dirty, slot.is_looped) = (true, true);
         link
+    }
+
+    pub fn is_looped(&self, link: Link) -> bool {
+        self.is_open(link) && self.slots[link.index()].is_looped
     }
 
     #[inline]

@@ -70,7 +70,7 @@ pub enum ClientToWorker {
     ChainReceived(ShardId, SessionId),
     /// A session waits for the shard to be mirrored this far. It is answered by a
     /// [`Mirrored`](crate::Mirrored), if ever. So is each of the worker's later replies on this link, until
-    /// the end of the next version.
+    /// the end of the next version. Those answers may come from its mirror.
     AwaitMirror(WorldLine, ShardId, Seq),
 }
 

@@ -5,8 +5,8 @@
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Caller, ClientId, ClusterId, Now, RanAt, SessionId, Time};
 use tidemark_proto::{
-    ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, ONE_CHAIN_CLAIM, Pieces,
-    ToMirror, Trust, TrustedToWorker, View, WorkerToClient, WorkerToWorker,
+    ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, Notice, ONE_CHAIN_CLAIM,
+    Pieces, ToMirror, Trust, TrustedToWorker, View, WorkerToClient, WorkerToWorker,
 };
 
 use super::context::{Context, Timer, Visitor};
@@ -45,6 +45,9 @@ impl Worker {
             if !self.mirror.handle_pieces(&mut self.cx, link, pieces) {
                 self.close(now, link);
             }
+        } else if let Some(notices) = Notice::all_in(message).filter(|_| visitor.owner_in.is_some())
+        {
+            self.mirror.handle_notices(&mut self.cx, link, notices);
         } else if visitor.owner_in.is_some()
             && let Some(message) = message.decode()
         {
@@ -65,6 +68,8 @@ impl Worker {
             self.chains.handle_results(&mut self.cx, now, link, results);
         } else if let Some(answer) = message.decode() {
             self.handle_from_mirror(now, link, answer);
+        } else if let Some(notices) = Notice::all_in(message) {
+            mirrors::handle_returned(&mut self.cx, notices);
         } else {
             self.close(now, link);
         }

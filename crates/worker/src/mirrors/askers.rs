@@ -3,29 +3,75 @@
 //! A question would cost a waiting session a round trip, and a place in a queue at each end. So a client
 //! that has asked once is told of all its replies, unasked, until the next version ends. One whose sessions
 //! never wait is sent nothing.
+//!
+//! The mirror tells it, if it has asked that worker too. So the news does not wait for another of the
+//! owner's turns.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use tidemark_dpr::{RanAt, Seq, Version, WorldLine};
-use tidemark_proto::{Link, Links, Mirrored};
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{ClientId, RanAt, Seq, ShardId, Version, WorldLine};
+use tidemark_proto::{Link, Links, Mirrored, Notice};
 
+use super::ShardStream;
 use crate::context::Context;
 
-/// The links that have asked, by index, each with the last version of which it is told.
 #[derive(Default)]
-pub(crate) struct Askers(Vec<Option<(Link, Version)>>);
+pub(crate) struct Askers {
+    /// By link index.
+    by_link: Vec<Option<Asker>>,
+    /// The link on which each last asked.
+    by_client: BTreeMap<ClientId, Link>,
+    /// For the mirror, behind the next pieces.
+    pub notices: Vec<Notice>,
+}
+
+#[derive(Clone, Copy)]
+struct Asker {
+    link: Link,
+    client: ClientId,
+    /// The last of which it is told.
+    version: Version,
+    /// It is this worker's own gateway, to which the mirror has no shorter way.
+    is_hosted: bool,
+}
 
 impl Askers {
+    /// Sees to it that a link which has asked is told when the part that its reply names is mirrored.
     #[inline]
-    pub fn has(&self, link: Link, version: Version) -> bool {
-        matches!(self.0.get(link.index()), Some(&Some((it, last))) if it == link && version <= last)
+    pub fn note_reply(&mut self, link: Link, shard: ShardId, stream: &mut ShardStream, seq: Seq) {
+        let Some(asker) = self.on(link).filter(|it| seq.version <= it.version) else { return };
+        if asker.is_hosted || !stream.is_working() {
+            return stream.owed.add(seq, link);
+        }
+        let notice = Notice::new(asker.client, (shard, stream.source.stream().number, seq));
+        if self.notices.last() != Some(&notice) {
+            self.notices.push(notice);
+        }
     }
 
-    fn add(&mut self, link: Link, last: Version) {
-        if !self.has(link, last) {
-            self.0.resize(self.0.len().max(link.index() + 1), None);
-            self.0[link.index()] = Some((link, last));
+    #[inline]
+    pub fn link_to(&self, client: ClientId, links: &Links) -> Option<Link> {
+        self.by_client.get(&client).copied().filter(|&link| links.is_open(link))
+    }
+
+    #[inline]
+    fn on(&self, link: Link) -> Option<&Asker> {
+        self.by_link.get(link.index())?.as_ref().filter(|it| it.link == link)
+    }
+
+    /// It replaces whoever had the link's index, so neither table outgrows the links.
+    fn add(&mut self, mut asker: Asker) {
+        let link = asker.link;
+        asker.version = self.on(link).map_or(asker.version, |it| it.version.max(asker.version));
+        self.by_link.resize(self.by_link.len().max(link.index() + 1), None);
+        if let Some(earlier) = self.by_link[link.index()].replace(asker)
+            && earlier.client != asker.client
+            && self.by_client.get(&earlier.client) == Some(&earlier.link)
+        {
+            self.by_client.remove(&earlier.client);
         }
+        self.by_client.insert(asker.client, link);
     }
 }
 
@@ -66,14 +112,28 @@ impl Owed {
 }
 
 pub(crate) fn handle_await(cx: &mut Context, link: Link, worldline: WorldLine, at: RanAt) {
+    let Some(client) = cx.visitor(link).and_then(|it| it.client) else { return };
     let Some(shard) = cx.shards.get_untouched(at.shard) else { return };
     let Some((newest, stream)) = shard.newest_seq().zip(shard.stream.as_mut()) else { return };
     if stream.source.stream().worldline == worldline {
-        cx.askers.add(link, at.version.min(newest.version).next());
+        let version = at.version.min(newest.version).next();
+        cx.askers.add(Asker { link, client, version, is_hosted: cx.links.is_looped(link) });
         stream.owed.add_once(at.seq().min(newest), link);
         // Some replies have crossed the question.
         let last_named = if shard.versions.is_used() { newest } else { stream.source.published() };
         stream.owed.add_once(last_named, link);
         stream.tell_askers(at.shard, &mut cx.links);
+    }
+}
+
+/// The mirror has no link to their clients.
+pub(crate) fn handle_returned(cx: &mut Context, notices: &[Notice]) {
+    reached("mirrors: a notice is sent back");
+    for (client, (shard, _, seq)) in notices.iter().map(|it| it.get()) {
+        let stream = cx.shards.get_untouched(shard).and_then(|it| it.stream.as_mut());
+        if let Some((stream, link)) = stream.zip(cx.askers.link_to(client, &cx.links)) {
+            stream.owed.add(seq, link);
+            stream.tell_askers(shard, &mut cx.links);
+        }
     }
 }

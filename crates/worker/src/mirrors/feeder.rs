@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{MirrorStream, Seq, ShardId, Source, Time};
-use tidemark_proto::{CopyState, FromMirror, Link, NewStream, NodeToCoordinator, ToMirror};
+use tidemark_proto::{CopyState, FromMirror, Link, NewStream, NodeToCoordinator, Notice, ToMirror};
 
 use super::ShardStream;
 use super::search::{Peer, Search};
@@ -38,6 +38,10 @@ impl Feeder {
             self.peer.iter_mut().for_each(|peer| peer.send(&self.records, &mut cx.links));
             self.records.clear();
         }
+        if let Some(peer) = self.peer.as_ref().filter(|_| !cx.askers.notices.is_empty()) {
+            Notice::encode_all(&cx.askers.notices, cx.links.out(peer.link));
+        }
+        cx.askers.notices.clear();
     }
 
     /// Keeps a mirror, and seals the shards that need a new stream. If it says that there are any,

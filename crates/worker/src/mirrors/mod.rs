@@ -22,7 +22,7 @@ mod received;
 mod search;
 mod stream;
 
-pub(crate) use self::askers::{Askers, handle_await};
+pub(crate) use self::askers::{Askers, handle_await, handle_returned};
 pub(crate) use self::feeder::Feeder;
 pub(crate) use self::host::MirrorHost;
 pub(crate) use self::stream::{ShardStream, is_safe};

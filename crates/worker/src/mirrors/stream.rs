@@ -34,6 +34,11 @@ impl ShardStream {
         sent.map(|_| self.source.published()).or(acknowledged).unwrap_or_default()
     }
 
+    #[inline]
+    pub fn is_working(&self) -> bool {
+        self.is_fed && self.recorded == Some(self.source.stream())
+    }
+
     /// Call it whenever more may be mirrored.
     #[inline]
     pub fn tell_askers(&mut self, shard: ShardId, links: &mut Links) {
@@ -46,9 +51,7 @@ impl Shard {
     pub fn mirroring(&self, is_wanted: bool) -> Mirroring {
         match &self.stream {
             _ if !(is_wanted && self.is_serving()) => Mirroring::Off,
-            Some(it) if it.is_fed && it.recorded == Some(it.source.stream()) => {
-                Mirroring::By(it.node)
-            }
+            Some(it) if it.is_working() => Mirroring::By(it.node),
             _ => Mirroring::Lacking,
         }
     }
@@ -69,12 +72,18 @@ impl Shard {
 
     /// Ends a `Streamed` reply. Only a read that asks for the last change names a sealed version.
     #[inline]
-    pub fn append_parts(&mut self, version: Version, to: Link, askers: &Askers, out: &mut Vec<u8>) {
+    pub fn append_parts(
+        &mut self,
+        version: Version,
+        to: Link,
+        askers: &mut Askers,
+        out: &mut Vec<u8>,
+    ) {
         let (newest, stream) = self.newest_seq().zip(self.stream.as_mut()).expect("it is streamed");
         let ran = if version == newest.version { newest.part } else { Part::WHOLE };
         let (seq, mirrored) = (Seq { version, part: ran }, stream.mirrored());
-        if seq > mirrored && askers.has(to, version) {
-            stream.owed.add(seq, to);
+        if seq > mirrored {
+            askers.note_reply(to, self.id, stream, seq);
         }
         let mirrored = Some(mirrored).filter(|it| it.version == version);
         Parts { ran, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);

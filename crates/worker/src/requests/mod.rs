@@ -223,7 +223,7 @@ impl Requests {
                     *version = if is_spared { Version(0) } else { shard.last_change(run) };
                 }
                 if let Outcome::Streamed(version) = outcome {
-                    shard.append_parts(version, *link, &cx.askers, out);
+                    shard.append_parts(version, *link, &mut cx.askers, out);
                 }
                 shard.load_meter.add(hint.stages(), frame.commands.len() + out.len() - start);
                 if shard.versions.open() > cx.highest {

@@ -200,7 +200,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         if !urgent.is_empty() {
             worker.handle_events(now, &urgent);
             urgent.clear();
-            trunks.send(worker.links());
+            // What is for a trunk leaves with this turn's replies, which saves a packet.
             hub.flush(worker.links());
         }
         worker.handle_events(now, &events);

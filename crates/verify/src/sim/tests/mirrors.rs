@@ -301,6 +301,7 @@ mod planted {
         a_chain_that_does_not_wait_is_caught: "chains: a step does not wait for the mirror", outrun_with_chains_and_lose;
         a_refused_chain_whose_text_is_read_as_parts_is_caught: "chains: a refusal claims to have parts", outrun_when_full_and_lose;
         an_acknowledgement_of_what_was_only_sent_is_caught: "pass on what was only sent", outrun_and_lose;
+        a_mirror_that_tells_of_more_than_it_has_is_caught: "a mirror tells of a whole version", outrun_and_lose;
         a_repeat_that_does_not_wait_is_caught: "answer a repeat before it is mirrored", outrun_and_lose;
         a_last_request_without_its_part_is_caught: "the last request keeps no part", outrun_and_lose;
         a_span_that_needs_its_whole_version_is_caught: "a span needs its whole version", outrun_and_lose;
