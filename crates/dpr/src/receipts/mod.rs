@@ -131,6 +131,8 @@ pub struct ReceiptsCursor {
     unfinished: Option<(ClientId, u16)>,
     /// The generations of tombstones that are still to be written, from and to.
     generations: Option<(usize, usize)>,
+    /// The next one to write, in the first of those.
+    tombstone: usize,
     chains: ChainsCursor,
 }
 
@@ -482,8 +484,9 @@ impl Receipts {
         let clients = &self.slots.clients;
         loop {
             if generation < end {
-                tombstones.write(*generation, &mut journal);
-                *generation += 1;
+                let next = tombstones.write(*generation, cursor.tombstone, &mut journal);
+                *generation += usize::from(next.is_none());
+                cursor.tombstone = next.unwrap_or(0);
             } else if let Some(index) = cursor.sessions.next(receipts.len()) {
                 let (id, receipt) = &receipts.entries()[index];
                 journal.write(Entry::Session(*id, Some(receipt)));

@@ -25,6 +25,8 @@ use crate::probe::reached;
 /// A tombstone is kept at least this long, unless its token has expired.
 pub const MIN_TOMBSTONE_LIFE: Duration = Duration::from_secs(30);
 const NUMBER_BITS: u32 = 48;
+/// A snapshot writes so many at a time. A whole generation would hold up this worker and its copies' too.
+const PIECE_TOMBSTONES: usize = 4096;
 
 /// How long tombstones are kept. Any limits are safe, and lower ones only put more writes in doubt.
 #[derive(Clone, Copy, Debug)]
@@ -183,25 +185,27 @@ impl Tombstones {
         (self.dropped, self.dropped + self.generations.len())
     }
 
-    pub fn write(&self, generation: usize, journal: &mut Journal) {
-        if let Some(it) = generation.checked_sub(self.dropped).and_then(|n| self.generations.get(n))
-        {
-            // Requests wait meanwhile, and postcard would write the list a byte at a time. So an
-            // empty list's length is replaced with the true one, and the list follows it.
-            journal.write(Entry::Generation(it.newest, it.added_at, Vec::new()));
-            journal.0.pop();
-            journal.put(&it.table.entries().len());
-            journal.0.reserve(size_of_val(it.table.entries()));
-            it.table
-                .entries()
-                .iter()
-                .for_each(|it| journal.0.extend_from_slice(&it.0.to_le_bytes()));
-        }
+    /// Writes a piece of a generation, from its `first` tombstone. Returns where the next begins, if any.
+    pub fn write(&self, generation: usize, first: usize, journal: &mut Journal) -> Option<usize> {
+        let it = self.generations.get(generation.checked_sub(self.dropped)?)?;
+        let rest = it.table.entries().get(first..)?;
+        let piece = &rest[..rest.len().min(PIECE_TOMBSTONES)];
+        // Requests wait meanwhile, and postcard would write the list a byte at a time. So an
+        // empty list's length is replaced with the true one, and the list follows it.
+        journal.write(Entry::Generation(it.newest, it.added_at, Vec::new()));
+        journal.0.pop();
+        journal.put(&piece.len());
+        journal.0.reserve(size_of_val(piece));
+        piece.iter().for_each(|it| journal.0.extend_from_slice(&it.0.to_le_bytes()));
+        (piece.len() < rest.len()).then_some(first + piece.len())
     }
 
-    /// The inverse of [`write`](Self::write).
+    /// The inverse of [`write`](Self::write). Pieces that would be dropped together are joined.
     pub fn load(&mut self, newest: Stamp, added_at: Uptime, tombstones: Vec<Tombstone>) {
-        self.close_generation();
+        if self.generations.back().is_some_and(|it| (it.newest, it.added_at) != (newest, added_at))
+        {
+            self.close_generation();
+        }
         tombstones.into_iter().for_each(|it| _ = self.add(it, newest, added_at));
     }
 
@@ -233,6 +237,32 @@ impl Hash for Tombstones {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Receipts, ReceiptsCursor};
+
+    #[test]
+    fn a_generation_that_changes_while_it_is_written_in_pieces_loses_no_tombstone() {
+        let of = |id: usize| Tombstone::new(SessionId(id as u128), 1);
+        let (mut written, mut loaded) = <(Receipts, Receipts)>::default();
+        let count = MAX_TOMBSTONES + 2 * PIECE_TOMBSTONES + 1;
+        let add = |to: &mut Receipts, id| {
+            to.sessions.tombstones.add(of(id), Stamp(id as u64), Uptime::default());
+        };
+        (0..count).for_each(|id| add(&mut written, id));
+        let mut cursor = ReceiptsCursor::default();
+        for later in count.. {
+            let mut piece = Vec::new();
+            let is_last = written.snapshot_step(&mut cursor, &mut piece, 1);
+            assert!(piece.len() < PIECE_TOMBSTONES * size_of::<Tombstone>() + 100);
+            loaded.apply(&piece).unwrap();
+            add(&mut written, later);
+            if is_last {
+                break;
+            }
+        }
+        let loaded = loaded.sessions.tombstones;
+        assert!((0..count).all(|id| loaded.covers(of(id), Stamp(id as u64))));
+        assert_eq!(loaded.generations[0].table.entries().len(), MAX_TOMBSTONES);
+    }
 
     #[test]
     fn a_tombstone_is_found_behind_generations_of_older_requests() {
