@@ -15,9 +15,10 @@
 //! allocates nothing for an ordinary session.
 
 use std::fmt;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
-use base64_simd::{AsOut, URL_SAFE_NO_PAD as BASE64};
+use base64_simd::{Out, URL_SAFE_NO_PAD as BASE64};
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 use tidemark_command::Database;
@@ -177,7 +178,7 @@ impl Token {
         reader: impl FnOnce(&[u8]) -> R,
     ) -> R {
         let spans = session.spans(now.time);
-        with_buffer(MAX_OTHER_BYTES + spans.len() * MAX_SPAN_BYTES, |bytes| {
+        with_buffer(0, MAX_OTHER_BYTES + spans.len() * MAX_SPAN_BYTES, |bytes| {
             let mut out = Writer { bytes, at: 0 };
             out.put_bytes([FORMAT]).put_bytes(session.id().0.to_le_bytes());
             out.put(session.worldline().0.into()).put(session.issued()).put(basis.wall(now).0);
@@ -204,8 +205,8 @@ impl Token {
             let mac = key.mac(&bytes[..length]);
             bytes[length..][..MAC_BYTES].copy_from_slice(&mac);
             let signed = &bytes[..length + MAC_BYTES];
-            with_buffer(BASE64.encoded_length(signed.len()), |text| {
-                reader(BASE64.encode(signed, text.as_out()))
+            with_buffer(MaybeUninit::uninit(), BASE64.encoded_length(signed.len()), |text| {
+                reader(BASE64.encode(signed, Out::from_uninit_slice(text)))
             })
         })
     }
@@ -213,8 +214,10 @@ impl Token {
     /// Its age is for the caller to judge, by a view.
     #[inline]
     pub fn decode(text: &[u8], key: &TokenKey, now: Now) -> Result<Token, BadToken> {
-        with_buffer(BASE64.estimated_decoded_length(text.len()), |bytes| {
-            let bytes = BASE64.decode(text, bytes.as_out()).map_err(|_| BadToken::Invalid)?;
+        with_buffer(MaybeUninit::uninit(), BASE64.estimated_decoded_length(text.len()), |bytes| {
+            let bytes = BASE64
+                .decode(text, Out::from_uninit_slice(bytes))
+                .map_err(|_| BadToken::Invalid)?;
             let (body, mac) = bytes.split_last_chunk().ok_or(BadToken::Invalid)?;
             // One wide comparison, so that timing does not show how much of a guess was right.
             if u128::from_le_bytes(*mac) != u128::from_le_bytes(key.mac(body)) {
@@ -285,12 +288,12 @@ impl Token {
 
 /// Lends a buffer of at least `length` bytes, from the stack if it is short.
 #[inline(always)]
-fn with_buffer<R>(length: usize, borrower: impl FnOnce(&mut [u8]) -> R) -> R {
-    let (mut short, mut long) = ([0; STACK_BUFFER_BYTES], Vec::new());
+fn with_buffer<T: Copy, R>(blank: T, length: usize, borrower: impl FnOnce(&mut [T]) -> R) -> R {
+    let (mut short, mut long) = ([blank; STACK_BUFFER_BYTES], Vec::new());
     borrower(if length <= short.len() {
         &mut short
     } else {
-        long.resize(length, 0);
+        long.resize(length, blank);
         &mut long
     })
 }
