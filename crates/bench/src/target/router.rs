@@ -24,6 +24,8 @@ use super::slots::{Directory, Runs, redirection};
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// A server that owes a reply for this long may have lost its slots.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
+/// How often a busy thread looks at its own sockets, if they carry only waits.
+const POLL_WAITS_EVERY: Duration = Duration::from_micros(50);
 const MAX_EVENTS: usize = 256;
 /// A call is fetched this many replies ahead.
 const LOOKAHEAD: usize = 6;
@@ -65,6 +67,7 @@ pub struct Router<C> {
     line: Option<Line>,
     /// The pipes that have news in this turn, and whether each has broken.
     news: Vec<(usize, bool)>,
+    poll_at: Instant,
     review_at: Instant,
     reply: Vec<u8>,
 }
@@ -86,6 +89,7 @@ impl<C: Prefetch> Router<C> {
             news: Vec::new(),
             poll,
             events: Events::with_capacity(MAX_EVENTS),
+            poll_at: Instant::now(),
             review_at: Instant::now(),
             reply: Vec::new(),
             directory,
@@ -146,7 +150,12 @@ impl<C: Prefetch> Router<C> {
                 timeout = Duration::ZERO;
             }
         }
-        resp::poll_precisely(&mut self.poll, &mut self.events, timeout)?;
+        if self.line.is_none() || !timeout.is_zero() || now >= self.poll_at {
+            self.poll_at = now + POLL_WAITS_EVERY;
+            resp::poll_precisely(&mut self.poll, &mut self.events, timeout)?;
+        } else {
+            self.events.clear();
+        }
         self.gather_news();
         for at in 0..self.news.len() {
             let (index, is_broken) = self.news[at];

@@ -19,6 +19,10 @@ use crate::target::input::Input;
 use crate::target::resp;
 
 const MAX_EVENTS: usize = 256;
+/// A server that has yet to answer this many writes would only leave another in its socket. So commands
+/// gather until it answers, or until they fill a few packets anyway.
+const MAX_UNANSWERED_WRITES: usize = 2;
+const MAX_GATHERED_BYTES: usize = 8 << 10;
 
 pub(super) struct IoThread {
     poll: Poll,
@@ -44,20 +48,48 @@ struct Server {
     /// Its channels, each with its line.
     members: Vec<(usize, Channel)>,
     output: VecDeque<u8>,
+    /// The socket took only a part of the last write.
+    is_midway: bool,
     input: Input,
     /// Who is owed the next items of the input, and how many. An array adds its elements.
     owed: VecDeque<(usize, Channel, usize)>,
+    /// How many entries have left `owed`, and how many will have once each unanswered write is answered.
+    answered: usize,
+    writes: VecDeque<usize>,
 }
 
 impl Server {
     fn new(address: SocketAddr) -> Server {
-        let (stream, is_connected, members, output, input, owed) = Default::default();
-        Server { address, stream, is_connected, members, output, input, owed }
+        let (stream, is_connected, members, output, input, owed, writes) = Default::default();
+        Server {
+            address,
+            stream,
+            is_connected,
+            members,
+            output,
+            input,
+            owed,
+            answered: 0,
+            is_midway: false,
+            writes,
+        }
     }
 
     /// What the socket will not take waits for a later turn.
     fn write(&mut self) -> io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
+        while self.writes.front().is_some_and(|&end| end <= self.answered) {
+            self.writes.pop_front();
+        }
+        let end = self.answered + self.owed.len();
+        if !self.output.is_empty() && !self.is_midway {
+            if self.writes.len() >= MAX_UNANSWERED_WRITES && self.output.len() < MAX_GATHERED_BYTES
+            {
+                return Ok(());
+            }
+            self.writes.push_back(end);
+        }
+        self.is_midway = true;
         while !self.output.is_empty() {
             match stream.write(self.output.as_slices().0) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
@@ -66,6 +98,7 @@ impl Server {
         }
         // The next commands then lie in one piece.
         self.output.clear();
+        self.is_midway = false;
         Ok(())
     }
 }
@@ -196,6 +229,7 @@ impl IoThread {
                 return Ok(read?);
             }
             server.owed.pop_front();
+            server.answered += 1;
         }
         // So does a reply that nobody is owed.
         let is_too_much = !server.input.unread().is_empty();
