@@ -201,6 +201,10 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 274 | [Trying to break the cluster ports, mirrors and wide hashes](274-breaking-cluster-ports-and-mirrors.md) |
 | 275 | [A review of the new tests and of the direct path](275-reviewing-tests-and-the-direct-path.md) |
 | 277 | [The last check of the promises](277-the-last-check.md) |
+| 280 | [Sharing the generator's Redis connections, and what a token costs](280-sharing-redis-connections.md) |
+| 281 | [A saturated worker looks quiet](281-a-saturated-worker-looks-quiet.md) |
+| 282 | [Huge pages on demand](282-huge-pages-on-demand.md) |
+| 283 | [`valkey-benchmark --cluster`, and large values](283-valkey-benchmark.md) |
 | 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
 | 315 | [A lone committed write](315-a-lone-write.md) |
