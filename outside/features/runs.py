@@ -316,7 +316,7 @@ def without_a_zone(cluster: Cluster, name: str, tuning: dict[str, Any]) -> None:
 
 @rule()
 def every_shard_serves_without_one_zone(cluster: Cluster) -> None:
-    without_a_zone(cluster, "zones", {})
+    without_a_zone(cluster, "zones", {"mirrors": False})
 
 
 @rule()

@@ -48,7 +48,7 @@ fn workers_that_are_killed_or_paused_under_load_cost_no_rollback() {
 
 #[test]
 fn every_promise_holds_with_mirrors_while_nodes_are_killed_and_paused() {
-    let shape = "--shards 8 --nodes 4 --workers 4 --copies 2 --mirrors";
+    let shape = "--shards 8 --nodes 4 --workers 4 --copies 2";
     chaos(&format!("--seconds 5 --faults kill-node,pause-node {shape}"));
 }
 

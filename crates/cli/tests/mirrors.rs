@@ -6,7 +6,7 @@ mod common;
 use common::{Cluster, Load, Status, eventually, http};
 
 const SHARDS: usize = 6;
-const SHAPE: &str = "--shards 6 --nodes 3 --workers 3 --copies 2 --mirrors";
+const SHAPE: &str = "--shards 6 --nodes 3 --workers 3 --copies 2";
 
 fn has_every_mirror(status: &Status) -> bool {
     let is_elsewhere = |it: &serde_json::Value| it["mirror"].is_u64() && it["mirror"] != it["node"];
@@ -34,7 +34,8 @@ fn a_dead_worker_a_backup_and_a_clean_stop_lose_nothing_with_mirrors() {
     });
 
     cluster.stop();
-    cluster.start(&SHAPE.replace("--mirrors", "--lease-ms 3000"));
+    cluster.start(&format!("{SHAPE} --lease-ms 3000 --mirrors false"));
     assert_eq!(cluster.connect().counters(SHARDS), [rounds; SHARDS]);
     assert_eq!(cluster.status().worldline(), 1);
+    assert!(cluster.status().shards().iter().all(|it| !it["mirror"].is_u64()));
 }

@@ -123,7 +123,7 @@ fn serve_shards(
 ) -> Result<(), Failure> {
     let (machine, knobs) = (cluster.machine(orders.node)?, &cluster.config.tuning);
     let mut tuning = Tuning {
-        mirrors: knobs.mirrors,
+        mirrors: knobs.mirrors && cluster.config.copies() > 1,
         checkpoint: Duration::from_millis(knobs.checkpoint_ms),
         max_memory_bytes: knobs.max_memory.map(|all| (all.0 / u64::from(machine.workers)) as usize),
         ..Tuning::default()

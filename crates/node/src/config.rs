@@ -214,14 +214,10 @@ pub struct Knobs {
     /// What the death of a worker costs, while its machine lives on
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     pub on_crash: OnCrash,
-    // With mirrors a lost machine rolled back 0 sessions in 10,000, against 5,660 (journal 222), but the
-    // main job's reply p99 rose from under 1 ms to between 2 and 6 (journal 221). They are off until the
-    // check of the promises and 200,000 fresh seeds have passed with them on. Turn them on, with two
-    // copies, where rollbacks matter more than that millisecond.
-    /// Have each worker stream its newest work to another machine, so that losing or pausing one
-    /// machine costs the others' sessions nothing. It needs two copies
-    #[arg(long)]
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    /// With two copies, have each worker stream its newest work to another machine, so that losing or
+    /// pausing one machine costs the others' sessions nothing
+    #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().mirrors)]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub mirrors: bool,
     /// The load a second (about 4 for a plain request, or 13 for a token's at a worker's port) above which a worker's shards may be
     /// migrated to quieter workers of its node; 0 for never. Ignored with --max-memory
@@ -269,7 +265,7 @@ impl Default for Knobs {
             lease_ms: 600,
             evict_stalled_ms: 4000,
             on_crash: OnCrash::default(),
-            mirrors: false,
+            mirrors: true,
             balance_above: 3_500_000,
             relay_above: LARGE_CLUSTER_WORKERS,
             max_memory: None,

@@ -38,8 +38,7 @@ pub struct Tuning {
     pub window: WindowLimits,
     pub log: Limits,
     pub shared_log: SharedLogLimits,
-    // `Knobs` in node/config.rs says what this gains, why it is off and when to turn it on
-    // (journal/220-mirrors.md).
+    // It is off here, and a node turns it on if there are two copies (journal/297-mirrors-by-default.md).
     /// Whether it streams its tail to a mirror, if there are two copies. Any worker serves as one.
     pub mirrors: bool,
 }

@@ -187,7 +187,7 @@ impl Cluster {
             up.args(self.shape.zones.map(|zones| format!("--zones={zones}")));
             up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
-            up.args(self.shape.mirrors.then_some("--mirrors"));
+            up.arg(format!("--mirrors={}", self.shape.mirrors));
             let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
             up.args(["--on-crash", on_crash.get_name()]);
             if self.shape.etcd {

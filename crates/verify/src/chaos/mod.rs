@@ -154,10 +154,9 @@ struct Shape {
     /// As for `up`. With `recover`, killing or pausing workers must cost no rollback
     #[arg(long, value_name = "MODE", value_enum, default_value_t)]
     on_crash: OnCrash,
-    // It is off as it is for `up` (journal/220-mirrors.md). Use it, with two copies, after changing
-    // the protocol.
     /// As for `up`
-    #[arg(long)]
+    #[arg(long, value_name = "BOOL", default_value_t = true)]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     mirrors: bool,
     // This puts etcd and the standbys under faults (journal/28-bugs-found-on-real-processes.md). No
     // gain was measured. It is off as it is for `up`, and needs etcd installed. Use it after

@@ -78,8 +78,9 @@ pub struct Args {
     /// Add cluster clients, which the workers serve themselves. That changes the story too
     #[arg(long)]
     cluster_clients: bool,
-    // It is off as it is for `up` (journal/220-mirrors.md). Run it too after changing the protocol.
-    /// As for `up`. Every seed then has two copies, and tells a different story
+    // It is off so that a sweep also tests clusters without mirrors. Use it after changing them
+    // (journal/297-mirrors-by-default.md).
+    /// Give every seed two copies and mirrors, which otherwise a third have. That changes the story too
     #[arg(long)]
     mirrors: bool,
     /// [default: one for each core]
@@ -125,6 +126,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_queues: args.queues,
         has_cluster_clients: args.cluster_clients,
         has_mirrors: args.mirrors,
+        may_draw_mirrors: true,
     };
     let started = Instant::now();
     let results = campaign.run(first..first.saturating_add(count));
@@ -184,6 +186,10 @@ pub struct Campaign {
     pub has_queues: bool,
     pub has_cluster_clients: bool,
     pub has_mirrors: bool,
+    // It is off where planted bugs are sought, since mirrors leave a rollback little to get wrong
+    // (journal/297-mirrors-by-default.md). Turn it on in a campaign that must be clean.
+    /// Whether most seeds that have two copies have mirrors too.
+    pub may_draw_mirrors: bool,
 }
 
 impl Default for Campaign {
@@ -199,6 +205,7 @@ impl Default for Campaign {
             has_queues: false,
             has_cluster_clients: false,
             has_mirrors: false,
+            may_draw_mirrors: false,
         }
     }
 }

@@ -41,6 +41,8 @@ const LARGE_CLUSTER_EVERY: u64 = 4;
 const BRITTLE_STORE_EVERY: u64 = 7;
 /// One seed in this many has three zones, if it has two copies.
 const ZONES_EVERY: u64 = 5;
+/// So many seeds in so many may have mirrors, if they have two copies.
+const MIRRORS_IN: (u64, u64) = (8, 11);
 const STATES_AGE: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// What the status says of a copy that has been left behind twice running.
@@ -82,6 +84,9 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
     if seed % ZONES_EVERY == 3 && shape.settings.copies > 1 {
         shape.zones = &[0, 1, 2];
     }
+    shape.has_mirrors |= campaign.may_draw_mirrors
+        && shape.settings.copies > 1
+        && seed % MIRRORS_IN.1 < MIRRORS_IN.0;
     shape.has_cluster_clients = campaign.has_cluster_clients;
     let world = &mut World::new(Env::new(shape, dice));
     found(world);

@@ -35,7 +35,8 @@ pub struct Shape {
     // gain was measured. It is off here because the older tests were written for rollbacks
     // (journal/96-tests-that-changed-with-their-code.md). Choose it in a test of dying workers.
     pub on_crash: OnCrash,
-    // It is off as it is for `up` (journal/220-mirrors.md).
+    // Stories have none unless they ask, since most need a rollback to undo something
+    // (journal/297-mirrors-by-default.md).
     pub has_mirrors: bool,
     /// With more than one, their store is shared.
     pub coordinators: usize,

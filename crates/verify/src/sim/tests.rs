@@ -66,14 +66,16 @@ const SEEDS_PER_CORE: u64 = 334;
 
 #[test]
 fn a_seed_replays_its_run_exactly() {
-    let [first, second] = [(); 2].map(|()| Campaign::default().run(0..30));
+    let campaign = Campaign { may_draw_mirrors: true, ..Campaign::default() };
+    let [first, second] = [(); 2].map(|()| campaign.run(0..30));
     assert_eq!(first.clean.len(), 30, "{first}");
     assert_eq!((first.clean, first.reached), (second.clean, second.reached));
 }
 
 #[test]
 fn every_promise_holds_through_random_faults() {
-    let results = Campaign::default().run(0..SEEDS_PER_CORE * cores() as u64);
+    let campaign = Campaign { may_draw_mirrors: true, ..Campaign::default() };
+    let results = campaign.run(0..SEEDS_PER_CORE * cores() as u64);
     assert!(results.failures.is_empty(), "{results}");
     assert!(results.reached.contains_key("coordinator: does without its store"), "{results}");
     assert!(results.reached.len() >= 30, "the runs have become too tame\n{results}");
