@@ -23,7 +23,7 @@ No step waited for a tick.
 | A quiet version lasts 50 µs for each worker | `demand.rs` |
 
 None of this touches what counts as committed, since a worker's timer could always seal at any moment. The leader still sets the pace, because a permit is for one version and names the end of its gap.
-Messages and chains wait by the same word. They were not timed again.
+Messages and chains wait by the same word.
 
 ## Measured
 
@@ -41,6 +41,8 @@ One release build on a quiet 32-vCPU EPYC, with switches that changed while it r
 | Without handing a lone block straight to a disk thread | 3.19 / 4.8 | 3.43 / 5.2 | | |
 
 Only the permit shows by itself. Without it, the other four together gain 0.4 ms. The order could not show, since this client's gateway was first already. The last was taken out again, as it needed a count of batches to keep a shard's tasks in order.
+
+Default redis-py was timed only on a crowded machine, with debug builds in turn and the files in memory. A `SET`'s median went from 3.4 and 2.2 ms to 2.3 and 1.8, and a message's from 2.7 and 2.3 to 2.2 and 1.8.
 
 ## What is left
 

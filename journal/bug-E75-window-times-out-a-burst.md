@@ -31,6 +31,6 @@ Each burst took 4.5 to 5.1 s.
 | Refill the allowance as the disk writes | Argued. A lasting overload would then keep 256 MiB waiting for ever, and every small write behind it |
 | **The reprieve lasts for as long as the disks make progress, with the same 256 MiB for each spell** | Chosen. The limit in time added nothing to the one in bytes, but on a stalled disk, where it stays |
 
-At a load average of about 100, two bursts of two failed before, and none of three after. `nor_is_one_at_the_end_of_a_long_pipeline` passes unchanged, and so do the tests of the limits.
+At a load average of about 100, two bursts of two failed before, and none of ten after. `nor_is_one_at_the_end_of_a_long_pipeline` passes unchanged, and so do the tests of the limits.
 
 **What still times out.** A burst beyond that allowance, which a node's workers share. And any write for a shard that has had something uncommitted for `max_loss`, as at 496776a.
