@@ -25,6 +25,9 @@ pub(super) const CORES_PER_FREE_CORE: usize = 16;
 /// milliseconds.
 const DISTURBED: f32 = 0.04;
 const QUIET: f32 = 0.5;
+/// It then stays this long. Other pinners' threads leave its new core, and find its old one, only at
+/// their next review. Until then the move looks like a mistake, and undoing it would never end.
+const STAY_FOR: Duration = Duration::from_millis(500);
 /// A loop that waits this much for [`CONFIRM_AFTER`] is left to the scheduler for [`RETRY_AFTER`].
 const CONTENDED: f32 = 0.3;
 const CONFIRM_AFTER: Duration = Duration::from_millis(250);
@@ -66,6 +69,7 @@ pub(super) struct Loop {
     inactive_for: Duration,
     contended_for: Duration,
     retry_in: Duration,
+    stays_for: Duration,
 }
 
 impl Loop {
@@ -77,8 +81,11 @@ impl Loop {
         self.core.is_none() && self.running >= BUSY && self.retry_in.is_zero()
     }
 
-    fn review_core(&mut self, window: Duration, free: &mut Vec<Core>) {
+    /// `neighbours` will not leave a core at once, so a move must not meet more of them than it escapes.
+    fn review_core(&mut self, window: Duration, free: &mut Vec<Core>, neighbours: f32) {
         self.retry_in = self.retry_in.saturating_sub(window);
+        self.stays_for = self.stays_for.saturating_sub(window);
+        let is_better = |it: &mut Core| it.busy < QUIET && it.busy.min(neighbours) < self.waiting;
         let is_contended = self.core.is_some() && self.waiting >= CONTENDED;
         extend_if(self.running < ACTIVE, &mut self.inactive_for, window);
         extend_if(is_contended, &mut self.contended_for, window);
@@ -86,9 +93,11 @@ impl Loop {
             self.core = None;
         } else if self.core.is_some()
             && self.waiting >= DISTURBED
-            && let Some(quiet) = free.pop_if(|core| core.busy < QUIET)
+            && self.stays_for.is_zero()
+            && let Some(quiet) = free.pop_if(is_better)
         {
-            (self.core, self.contended_for) = (Some(quiet.id), Duration::ZERO);
+            self.core = Some(quiet.id);
+            (self.contended_for, self.stays_for) = (Duration::ZERO, STAY_FOR);
         } else if self.contended_for >= CONFIRM_AFTER {
             (self.core, self.retry_in) = (None, RETRY_AFTER);
         }
@@ -135,7 +144,8 @@ impl Placement {
         let mut free = free_among(cores, loops);
         let busy: f32 = free.iter().map(|core| core.busy).sum();
         let unpinned: f32 = loops.iter().filter(|it| it.core.is_none()).map(|it| it.running).sum();
-        self.review_contest(window, loops, busy - unpinned - background);
+        let neighbours = busy - unpinned - background;
+        self.review_contest(window, loops, neighbours);
         let is_starved =
             free.len() as f32 - busy < MIN_IDLE && background >= free.len() as f32 / 2.0;
         self.background_starved_for = match is_starved {
@@ -150,7 +160,7 @@ impl Placement {
             loops.iter_mut().for_each(|it| it.core = None);
         } else {
             pin_the_busy(loops, &mut free, min_free);
-            loops.iter_mut().for_each(|it| it.review_core(window, &mut free));
+            loops.iter_mut().for_each(|it| it.review_core(window, &mut free, neighbours));
         }
         loops.iter_mut().for_each(|it| it.review_polling(window, self.is_contested));
 
@@ -281,6 +291,29 @@ mod tests {
         machine.run(1).others[0] = 1.0;
         assert!(machine.run(1).cores()[0].is_some_and(|core| core > 1));
         assert_eq!(machine.run(30).pinned_and_polling(), (2, 0));
+    }
+
+    #[test]
+    fn a_loop_that_has_moved_gives_other_nodes_threads_time_to_leave_its_core() {
+        let mut machine = Machine::with(&[0.4; 14]);
+        machine.run(1).others[0] = 0.5;
+        let moved_to = machine.run(1).cores()[0].unwrap();
+        assert!(moved_to >= 14);
+        machine.others.swap(0, moved_to);
+        assert_eq!(machine.run(1).cores()[0], Some(moved_to));
+        machine.others.swap(0, moved_to);
+        assert_eq!(machine.run(20).cores()[0], Some(moved_to));
+    }
+
+    #[test]
+    fn a_loop_moves_among_its_own_background_threads_but_not_among_busier_neighbours() {
+        let has_moved = |background_load| {
+            let mut machine = Machine { background_load, ..Machine::with(&[0.4; 14]) };
+            machine.run(1).others[14..].fill(0.4);
+            machine.others[0] = 0.1;
+            machine.run(1).cores()[0] != Some(0)
+        };
+        assert_eq!([0.8, 0.0].map(has_moved), [true, false]);
     }
 
     #[test]
