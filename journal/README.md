@@ -209,6 +209,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
 | 315 | [A lone committed write](315-a-lone-write.md) |
 | 316 | [Chains and waits under load](316-chains-and-waits-under-load.md) |
+| 322 | [A long run, and the seconds that missed](322-a-long-run.md) |
 | 297 | [Mirrors by default](297-mirrors-by-default.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
