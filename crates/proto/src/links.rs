@@ -272,6 +272,12 @@ impl Links {
         self.slots.iter_mut().for_each(|slot| slot.out.shrink_to(bytes_each));
     }
 
+    /// How many urgent links have been written to. [`poll_output`](Self::poll_output) takes them first.
+    #[inline]
+    pub fn urgent_outputs(&self) -> usize {
+        self.dirty_urgent.len()
+    }
+
     /// The next link with bytes to send now. The driver must take them all out of the buffer.
     pub fn poll_output(&mut self) -> Option<(Link, &mut Vec<u8>)> {
         loop {

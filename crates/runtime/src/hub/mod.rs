@@ -246,6 +246,15 @@ impl Hub {
         is_finished
     }
 
+    /// Writes the urgent links. The others may wait for the next flush, and then take one packet.
+    #[inline]
+    pub fn flush_urgent(&mut self, links: &mut Links) {
+        let mut writes = 0..links.urgent_outputs();
+        if writes.next().is_some() {
+            self.flush_while(links, || writes.next().is_some());
+        }
+    }
+
     /// Waits for at most `timeout`, and appends what happened. It may return early with nothing.
     ///
     /// Received bytes share a large buffer, which is reused once they are all dropped. Copy out

@@ -30,7 +30,8 @@ pub(crate) struct Askers {
 struct Asker {
     link: Link,
     client: ClientId,
-    /// The last of which it is told.
+    /// It is told of every reply in the versions after the first, up to the second.
+    told_after: Version,
     version: Version,
     /// It is this worker's own gateway, to which the mirror has no shorter way.
     is_hosted: bool,
@@ -60,10 +61,14 @@ impl Askers {
         self.by_link.get(link.index())?.as_ref().filter(|it| it.link == link)
     }
 
-    /// It replaces whoever had the link's index, so neither table outgrows the links.
-    fn add(&mut self, mut asker: Asker) {
+    /// It replaces whoever had the link's index, so neither table outgrows the links. Returns the version
+    /// after which the link is told of every reply.
+    fn add(&mut self, mut asker: Asker) -> Version {
         let link = asker.link;
-        asker.version = self.on(link).map_or(asker.version, |it| it.version.max(asker.version));
+        if let Some(unlapsed) = self.on(link).filter(|it| it.version >= asker.told_after) {
+            asker.told_after = unlapsed.told_after;
+            asker.version = asker.version.max(unlapsed.version);
+        }
         self.by_link.resize(self.by_link.len().max(link.index() + 1), None);
         if let Some(earlier) = self.by_link[link.index()].replace(asker)
             && earlier.client != asker.client
@@ -72,6 +77,7 @@ impl Askers {
             self.by_client.remove(&earlier.client);
         }
         self.by_client.insert(asker.client, link);
+        asker.told_after
     }
 }
 
@@ -117,11 +123,14 @@ pub(crate) fn handle_await(cx: &mut Context, link: Link, worldline: WorldLine, a
     let Some((newest, stream)) = shard.newest_seq().zip(shard.stream.as_mut()) else { return };
     if stream.source.stream().worldline == worldline {
         let version = at.version.min(newest.version).next();
-        cx.askers.add(Asker { link, client, version, is_hosted: cx.links.is_looped(link) });
+        let (told_after, is_hosted) = (cx.highest.max(newest.version), cx.links.is_looped(link));
+        let told_after = cx.askers.add(Asker { link, client, told_after, version, is_hosted });
         stream.owed.add_once(at.seq().min(newest), link);
-        // Some replies have crossed the question.
-        let last_named = if shard.versions.is_used() { newest } else { stream.source.published() };
-        stream.owed.add_once(last_named, link);
+        // Some replies may have crossed the question.
+        if at.version <= told_after {
+            let last = if shard.versions.is_used() { newest } else { stream.source.published() };
+            stream.owed.add_once(last, link);
+        }
         stream.tell_askers(at.shard, &mut cx.links);
     }
 }

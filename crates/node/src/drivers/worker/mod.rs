@@ -200,8 +200,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         if !urgent.is_empty() {
             worker.handle_events(now, &urgent);
             urgent.clear();
-            // What is for a trunk leaves with this turn's replies, which saves a packet.
-            hub.flush(worker.links());
+            hub.flush_urgent(worker.links());
         }
         worker.handle_events(now, &events);
         // Replies leave before any checkpoint or snapshot step is made.
