@@ -23,6 +23,7 @@ No draw changed, so every other seed runs as before. A cluster that does not hea
 | 20000137 | 6bf4d859 | A native write ran, and a read saw it. Its reply was lost, and a rollback took both. The client sent it again, and the new owner was full. So a write that got `OOM` had been seen, though by nothing that survived | The checker allows this as it did for tokens and plain commands, but only for `OOM`, and only if the client's world-line rose meanwhile. The contract now says so |
 | 20020573, 20021174, 20050238 | Just before a139a839 | One shard of 0.5 to 0.9 MB was refilled through a window of 4 or 8 kB, over disks that take up to 30 ms a turn. That cannot be sure to end in 10 s | If that sum is over 10 s for every troubled shard, the disks become quick, the load goes on, and the cluster has 5 s more. These took 0.6, 0.9 and 2.0 s |
 | 20056381 | Just before 5d5ca113 | **The product's:** [A77](bug-A77-refused-chain-claims-to-be-mirrored.md) | |
+| 20060393, 20062106 | The same | Slow refills too. The second took 11 s even once the writes had stopped | Quick disks are tried before a pause in the writes, and never after one |
 
 The product could have answered the second with `InDoubt`. But that ends a native session, and the client knows for certain that the write has no effect.
 

@@ -25,3 +25,4 @@ All ran on a debug build, on one heavily loaded machine.
 - In a sweep, eight of eleven seeds with two copies have mirrors, which is a third of all. The seed's number decides, so the others run as before.
 - Campaigns that seek an older planted bug have none. The rarest shows in one seed of 1,100, and we expect mirrors to make that rarer, since they leave a rollback little to undo. That was not measured.
 - CI's fault runner has mirrors in every run with two copies but one. A new run loses zones, and takes the 20 s that two others gave up. Adding zones to an old run was tried first, and drew no fault of a zone in 55 s.
+- The outside check turns them off in each run that must see a loss, unless it is about mirrors. So those runs test what they did before.

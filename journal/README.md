@@ -207,6 +207,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 283 | [`valkey-benchmark --cluster`, and large values](283-valkey-benchmark.md) |
 | 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
+| 296 | [A standby for a client's feed](296-a-standby-for-the-feed.md) |
 | 315 | [A lone committed write](315-a-lone-write.md) |
 | 316 | [Chains and waits under load](316-chains-and-waits-under-load.md) |
 | 322 | [A long run, and the seconds that missed](322-a-long-run.md) |

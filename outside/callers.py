@@ -54,7 +54,7 @@ def echoing(echoes):
 def an_attempt_that_is_held_up_across_a_rollback_never_runs(cluster):
     cluster.stop()
     echoes = []
-    with Fleet(cluster.binary, f"{cluster.dir}-fleet", 3, copies=2, tuning=SLOW_COMMITS) as fleet:
+    with Fleet(cluster.binary, f"{cluster.dir}-fleet", 3, copies=2, tuning=SLOW_COMMITS | dict(mirrors=False)) as fleet:
         with recorded(fleet.start(), "echoes", proofs=["sessions rolled back"], more=echoing(echoes)):
             for node in [0, 1, 2] * 2:
                 kill(workers(fleet, node))
@@ -80,7 +80,7 @@ def a_write_that_got_oom_does_not_run_when_its_twin_finds_room(cluster):
 def the_memory_limit_breaks_no_promise_through_rollbacks(cluster):
     """A hog takes every worker to its limit and lets go, again and again, while workers die."""
     cluster.stop()
-    with Fleet(cluster.binary, f"{cluster.dir}-fleet", 3, copies=2, tuning=SLOW_COMMITS | dict(max_memory="24MiB")) as fleet:
+    with Fleet(cluster.binary, f"{cluster.dir}-fleet", 3, copies=2, tuning=SLOW_COMMITS | dict(max_memory="24MiB", mirrors=False)) as fleet:
         proofs = ["sessions rolled back", "tokens out of memory", "DO OOM", "durable DO OOM"]
         with recorded(fleet.start(), "hog", proofs=proofs, more=echoing([])) as history:
             history["has_memory_limit"], hog, tags = True, fleet.connect(offset=PORTS["fast"]), tags_of(fleet, "hog")

@@ -140,6 +140,9 @@ def check_shape(shape, root, options):
     kind = families.get(shape.split("-")[0], RelayFaults if "relay_above" in flags else Faults)
     if kind is Crashes:
         flags["on_crash"] = "recover"
+    else:
+        # The run must roll some session back, which mirrors seldom allow.
+        flags.setdefault("mirrors", "false")
     cluster = Cluster(options.binary, f"{root}/cluster", **flags, **keys)
     faults = kind(cluster, root, f"{options.seed}/{shape}")
     try:

@@ -253,6 +253,8 @@ def machines(cluster: Cluster, nodes: int, tuning: dict[str, Any], **settings: A
     settings |= {"copies": 2, "shards": 12, "acl_file": f"{cluster.dir}.acl"}
     with open(settings["acl_file"], "w", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
         file.write(work.USERS)
+    # Every run must see a loss, so it has mirrors only if it asks.
+    tuning = {"mirrors": False} | tuning
     return Fleet(cluster.binary, f"{cluster.dir}-fleet", nodes, etcd=True, tuning=SLOW_COMMITS | tuning, **settings)
 
 
@@ -316,7 +318,7 @@ def without_a_zone(cluster: Cluster, name: str, tuning: dict[str, Any]) -> None:
 
 @rule()
 def every_shard_serves_without_one_zone(cluster: Cluster) -> None:
-    without_a_zone(cluster, "zones", {"mirrors": False})
+    without_a_zone(cluster, "zones", {})
 
 
 @rule()

@@ -285,14 +285,6 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
             world.env.history.faults.push(Fault { what, began, ended, may_roll_back: true });
             Ok(TIMEOUT + await_health(world)?)
         }
-        Err(_) if !world.env.is_settling && is_only_outrun(&world.env) => {
-            reached("sim: the writes stop for a copy that is outrun");
-            settle(world)?;
-            let healed_in = TIMEOUT + wait_until_healthy(world)?;
-            world.env.is_settling = false;
-            add_players(world);
-            Ok(healed_in)
-        }
         Err(_) if is_only_throttled(&world.env) => {
             reached("sim: the disks speed up for a copy that a tiny window holds back");
             let drawn_us = std::mem::replace(&mut world.env.shape.max_disk_us, QUICK_DISK_US);
@@ -304,6 +296,14 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
                 ));
             }
             Ok(TIMEOUT + healed_in)
+        }
+        Err(_) if !world.env.is_settling && is_only_outrun(&world.env) => {
+            reached("sim: the writes stop for a copy that is outrun");
+            settle(world)?;
+            let healed_in = TIMEOUT + wait_until_healthy(world)?;
+            world.env.is_settling = false;
+            add_players(world);
+            Ok(healed_in)
         }
         result => result,
     }
