@@ -112,6 +112,9 @@ impl<'a> Hint<'a> {
 /// Prefetches for each hint, in the table beside it. There are at most [`MAX_BATCH`].
 pub(crate) fn prefetch_batch(tables: &[&Table<Entry>], hints: &mut [Hint]) {
     for (table, hint) in tables.iter().zip(&*hints) {
+        table.prefetch_segment(hint.key.hash);
+    }
+    for (table, hint) in tables.iter().zip(&*hints) {
         table.prefetch_bucket(hint.key.hash);
     }
     let (mut entries, mut members) = (ArrayVec::<_, MAX_BATCH>::new(), 0u64);
@@ -157,6 +160,9 @@ fn prefetch_members(tables: &[&Table<Entry>], hints: &mut [Hint], members: u64) 
         }
     }
     for path in &paths {
+        path.zset.prefetch_segment(hints[path.index].member.key.hash);
+    }
+    for path in &paths {
         path.zset.prefetch_bucket(hints[path.index].member.key.hash);
     }
     for path in &mut paths {
@@ -166,11 +172,13 @@ fn prefetch_members(tables: &[&Table<Entry>], hints: &mut [Hint], members: u64) 
         }
     }
     for path in &paths {
+        let (tree, reach) = (path.zset.tree(), hints[path.index].reach);
+        if matches!(reach, Reach::NewScore | Reach::AddedScore) && !tree.root().is_leaf() {
+            tree.prefetch_for_search(tree.root());
+        }
         match path.handle {
-            Some(it) if hints[path.index].reach == Reach::Rank => {
-                path.zset.tree().prefetch_leaf(it)
-            }
-            Some(it) => path.zset.tree().prefetch_item(it),
+            Some(it) if reach == Reach::Rank => tree.prefetch_leaf(it),
+            Some(it) => tree.prefetch_item(it),
             None => {}
         }
     }

@@ -103,7 +103,9 @@ impl Store {
             Db::new(&mut self.keyspace, changes, &self.dice, &self.interpreter, hint, now, limits);
         let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
         let mut breaks_promise = false;
-        for command in std::iter::once(first).chain(others) {
+        // A chain of iterators would copy the command in a way that waits for all earlier stores.
+        let (mut command, mut others) = (first, others.into_iter());
+        loop {
             let work_before = db.work();
             let run = || crate::commands::run_in_its_database(&mut db, command, reply, end);
             if let Some(first_roll) = self.dice.lend(self.undone_draws.take(command, now), run) {
@@ -119,6 +121,8 @@ impl Store {
             if db.is_refused() || breaks_promise {
                 break;
             }
+            let Some(next) = others.next() else { break };
+            command = next;
         }
         let mut execution = db.finish(reply.len() - start);
         if breaks_promise {
@@ -175,7 +179,7 @@ impl Store {
     pub fn hint<'a>(&self, command: Command<'a>) -> Hint<'a> {
         let table = self.keyspace.table();
         let hint = Hint::of_command(table.seed(), command);
-        table.prefetch_segment(hint.hash());
+        table.prefetch_directory(hint.hash());
         hint
     }
 

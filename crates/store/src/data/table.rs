@@ -141,7 +141,18 @@ impl<T: Bucket> Table<T> {
 
     #[inline]
     fn segment_of(&self, hash: u64) -> usize {
-        self.directory[(hash >> 32 >> (32 - self.depth)) as usize] as usize
+        self.directory[self.prefix_of(hash)] as usize
+    }
+
+    #[inline(always)]
+    fn prefix_of(&self, hash: u64) -> usize {
+        (hash >> 32 >> (32 - self.depth)) as usize
+    }
+
+    /// Prefetches what [`prefetch_segment`](Self::prefetch_segment) must read.
+    #[inline(always)]
+    pub fn prefetch_directory(&self, hash: u64) {
+        prefetch(self.directory.as_ptr().wrapping_add(self.prefix_of(hash)), 1);
     }
 
     /// Prefetches what [`prefetch_bucket`](Self::prefetch_bucket) must read.
@@ -155,7 +166,7 @@ impl<T: Bucket> Table<T> {
         let segment = &self.segments[self.segment_of(hash)];
         let home = segment.buckets.as_ptr().wrapping_add(segment.home(hash as u16));
         prefetch(home, 1);
-        prefetch(home.wrapping_add(6), 1);
+        prefetch(home.wrapping_add(8), 1);
     }
 
     /// The first item that has this hash's tag and that `matches`.

@@ -250,6 +250,11 @@ impl Zset {
     }
 
     #[inline]
+    pub fn prefetch_segment(&self, hash: u64) {
+        self.members.prefetch_segment(hash);
+    }
+
+    #[inline(always)]
     pub fn prefetch_bucket(&self, hash: u64) {
         self.members.prefetch_bucket(hash);
     }
