@@ -23,6 +23,8 @@ use super::sharing::LinkSharing;
 
 /// The most that is read from one client in one turn.
 const READ_BYTES: usize = 32 << 10;
+/// The same, on a thread that has no worker to share its turns with.
+const OWN_THREAD_READ_BYTES: usize = 64 << 10;
 /// What a read counts as, in bytes, apart from those that it brings. One that may be a step of a TLS
 /// handshake counts as more.
 const READ_WORK: usize = 1 << 10;
@@ -133,6 +135,7 @@ impl Driver {
 
     pub fn run(mut self, sharing: LinkSharing, is_stopping: &AtomicBool) -> io::Result<()> {
         self.sharing = Some(sharing);
+        self.buffer = vec![0; OWN_THREAD_READ_BYTES].into();
         while !is_stopping.load(Relaxed) {
             self.turn()?;
         }
@@ -376,8 +379,9 @@ impl Driver {
             }
             Ok(count) => {
                 // A short read has drained the socket, which saves a call to be told so.
-                client.is_readable =
-                    count == READ_BYTES || client.is_closing || client.stream.was_cut_short();
+                client.is_readable = count == self.buffer.len()
+                    || client.is_closing
+                    || client.stream.was_cut_short();
                 if !is_lingering {
                     self.gateway.handle_input(id, &self.buffer[..count]);
                 }
