@@ -34,9 +34,10 @@ enum Kept {
 }
 
 #[derive(Clone, Copy)]
-enum ReceiptSlot {
-    Held(Key),
-    Free { next: Option<u16> },
+struct ReceiptSlot {
+    holder: Option<Key>,
+    /// If it has no holder. The last free slot names the first that has not been made.
+    next_free: u16,
 }
 
 #[derive(Default)]
@@ -53,7 +54,7 @@ pub struct Lane {
     /// By slot.
     kept: Vec<Kept>,
     /// Slots are reused newest first, so that few of them, and so few receipts, are ever in use.
-    first_free: Option<u16>,
+    first_free: u16,
     /// Requests that hold a slot and are to be sent again, by serial, which is to say oldest first.
     returned: BTreeMap<u64, Key>,
     /// Requests without a slot, oldest first.
@@ -82,7 +83,7 @@ impl Lane {
 
     #[inline(always)]
     fn has_room(&self) -> bool {
-        self.first_free.is_some() || self.slots.len() < MAX_SLOTS
+        usize::from(self.first_free) < MAX_SLOTS
     }
 
     #[inline(always)]
@@ -163,30 +164,27 @@ impl Lane {
 
     #[inline(always)]
     pub fn take_ticket(&mut self, key: Key) -> Ticket {
-        let slot = self.first_free.unwrap_or_else(|| {
-            self.slots.push(ReceiptSlot::Free { next: None });
+        let slot = self.first_free;
+        if usize::from(slot) == self.slots.len() {
+            self.slots.push(ReceiptSlot { holder: None, next_free: slot + 1 });
             self.kept.push(Kept::Never);
-            self.slots.len() as u16 - 1
-        });
-        match std::mem::replace(&mut self.slots[usize::from(slot)], ReceiptSlot::Held(key)) {
-            ReceiptSlot::Free { next } => self.first_free = next,
-            ReceiptSlot::Held(_) => unreachable!("a slot is given back once"),
         }
+        let ReceiptSlot { holder, next_free } = &mut self.slots[usize::from(slot)];
+        assert!(holder.replace(key).is_none(), "a slot is given back once");
+        self.first_free = *next_free;
         self.serial += 1;
         Ticket { slot, serial: self.serial }
     }
 
     #[inline(always)]
     pub fn give_back(&mut self, Ticket { slot, .. }: Ticket) {
-        self.slots[usize::from(slot)] = ReceiptSlot::Free { next: self.first_free.replace(slot) };
+        let next_free = std::mem::replace(&mut self.first_free, slot);
+        self.slots[usize::from(slot)] = ReceiptSlot { holder: None, next_free };
     }
 
     #[inline(always)]
     pub fn holder(&self, slot: u16) -> Option<Key> {
-        match self.slots.get(usize::from(slot))? {
-            ReceiptSlot::Held(key) => Some(*key),
-            ReceiptSlot::Free { .. } => None,
-        }
+        self.slots.get(usize::from(slot))?.holder
     }
 
     pub fn slots(&self) -> std::ops::Range<u16> {
@@ -210,7 +208,7 @@ impl Lane {
         for ((slot, kept), holder) in (0..).zip(&mut self.kept).zip(&self.slots) {
             match (*kept, holder, self.route) {
                 (Kept::Fresh, ..) => *kept = Kept::Idle,
-                (Kept::Idle, ReceiptSlot::Free { .. }, Some(route)) => {
+                (Kept::Idle, ReceiptSlot { holder: None, .. }, Some(route)) => {
                     *kept = Kept::Released;
                     release(route, Ticket { slot, serial: self.serial });
                 }

@@ -19,6 +19,19 @@ pub fn append_array<const N: usize>(out: &mut Vec<u8>, bytes: [u8; N]) {
     append_first(out, bytes, N);
 }
 
+/// For bytes that are already in memory. Passed by value they would go by the stack, and reading them
+/// back from there waits for all earlier stores.
+#[inline(always)]
+pub fn append_from<const N: usize>(out: &mut Vec<u8>, bytes: &[u8; N]) {
+    out.reserve(N);
+    let start = out.len();
+    // SAFETY: as in `append`.
+    unsafe {
+        out.as_mut_ptr().add(start).copy_from_nonoverlapping(bytes.as_ptr(), N);
+        out.set_len(start + N);
+    }
+}
+
 /// `out.extend_from_slice(bytes)`.
 #[inline(always)]
 pub fn append(out: &mut Vec<u8>, bytes: &[u8]) {

@@ -79,15 +79,16 @@ pub enum AckError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Span {
     version_and_shard: u64,
-    first_wrapping: u32,
-    replied_ms_wrapping: u32,
+    /// As one word, so that a span is passed in two registers.
+    first_and_replied_ms_wrapping: u64,
 }
 
 impl Span {
     #[inline]
     fn new(edge: Edge, first: u64, replied_ms_wrapping: u32) -> Span {
         let version_and_shard = edge.version.0 << 16 | u64::from(edge.shard.0);
-        Span { version_and_shard, first_wrapping: first as u32, replied_ms_wrapping }
+        let first_and_replied_ms_wrapping = first << 32 | u64::from(replied_ms_wrapping);
+        Span { version_and_shard, first_and_replied_ms_wrapping }
     }
 
     #[inline]
@@ -99,7 +100,8 @@ impl Span {
     #[inline]
     fn age(self, now: Time) -> Duration {
         // Another thread may have stamped the reply a moment after `now` was read.
-        let age_ms = wrapping_ms(now).wrapping_sub(self.replied_ms_wrapping).cast_signed();
+        let replied_ms = self.first_and_replied_ms_wrapping as u32;
+        let age_ms = wrapping_ms(now).wrapping_sub(replied_ms).cast_signed();
         Duration::from_millis(age_ms.max(0) as u64)
     }
 }
@@ -344,6 +346,7 @@ impl Session {
 
     #[inline]
     fn first_of(&self, span: Span) -> u64 {
-        self.issued - u64::from((self.issued as u32).wrapping_sub(span.first_wrapping))
+        let first = (span.first_and_replied_ms_wrapping >> 32) as u32;
+        self.issued - u64::from((self.issued as u32).wrapping_sub(first))
     }
 }

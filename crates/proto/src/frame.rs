@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_dpr::append::append_array;
+use tidemark_dpr::append::append_from;
 use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version, WorldLine};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -335,7 +335,7 @@ impl<'a> RequestFrame<'a> {
     #[inline(always)]
     pub fn reply(&self, out: &mut Vec<u8>, answer: impl FnOnce(&mut Vec<u8>) -> Outcome) {
         let start = out.len();
-        append_array::<{ size_of::<Head>() }>(out, zerocopy::transmute!(self.head.head));
+        append_from::<{ size_of::<Head>() }>(out, zerocopy::transmute_ref!(&self.head.head));
         let (code, version) = match answer(out) {
             Outcome::Ran(version) => (0, version.0),
             Outcome::Streamed(version) => (13, version.0),

@@ -102,7 +102,7 @@ impl Store {
         let mut db =
             Db::new(&mut self.keyspace, changes, &self.dice, &self.interpreter, hint, now, limits);
         let (end, mut draws) = (start.saturating_add(limits.reply_bytes), Vec::new());
-        let mut breaks_promise = false;
+        let mut breaks_promise;
         // A chain of iterators would copy the command in a way that waits for all earlier stores.
         let (mut command, mut others) = (first, others.into_iter());
         loop {

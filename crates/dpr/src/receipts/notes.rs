@@ -11,7 +11,7 @@
 
 use super::slots::Slot;
 use super::{Caller, Claim, CorruptReceipts, Entry, Journal, Receipts, Stamp};
-use crate::append::{append_array, append_first, read_fresh};
+use crate::append::{append_first, append_from, read_fresh};
 use crate::{SessionId, Version};
 
 const SLOT: u8 = 0;
@@ -27,7 +27,7 @@ impl Receipts {
             return self.note_pin(&{ *claim }, notes);
         };
         let start = notes.len();
-        append_array(notes, [SLOT; HEAD_BYTES + SLOT_FIELDS_BYTES]);
+        append_from(notes, &[SLOT; HEAD_BYTES + SLOT_FIELDS_BYTES]);
         let head = &mut notes[start..][..HEAD_BYTES + SLOT_FIELDS_BYTES];
         head[1..5].copy_from_slice(&((SLOT_FIELDS_BYTES + replies.len()) as u32).to_le_bytes());
         head[5..21].copy_from_slice(&client.0.to_le_bytes());
