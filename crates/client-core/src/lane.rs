@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{Epoch, MAX_SLOTS, Time};
 
 use super::lists::{List, Nodes};
@@ -172,6 +173,7 @@ impl Lane {
         let ReceiptSlot { holder, next_free } = &mut self.slots[usize::from(slot)];
         assert!(holder.replace(key).is_none(), "a slot is given back once");
         self.first_free = *next_free;
+        prefetch_bytes(self.slots.as_ptr().wrapping_add(self.first_free.into()), 1);
         self.serial += 1;
         Ticket { slot, serial: self.serial }
     }
