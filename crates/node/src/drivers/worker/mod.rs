@@ -136,12 +136,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let mut watchdog = WatchdogFeeder::default();
     tidemark_store::time_scripts_by(script_clock::processor_time);
     let mut spare_memory = SpareMemory::default();
-    // A trial: with `NAP_US`, a worker never polls, and begins a batch at most that often.
-    let nap = std::env::var("NAP_US").ok().map(|us| Duration::from_micros(us.parse().unwrap()));
-    let mut naps_until = clock.now().time;
-    if nap.is_some() {
-        rustix::thread::set_current_timer_slack(std::num::NonZero::new(1)).unwrap();
-    }
     loop {
         let now = clock.now();
         watchdog.tick(now.time, || condition(&worker));
@@ -191,10 +185,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         trunks.send(worker.links());
         hub.flush(worker.links());
         let polls = polling.should_poll(now.time, hub.has_coalescing_writers());
-        let polls = polls && nap.is_none();
-        if now.time < naps_until {
-            thread::sleep(naps_until - clock.now().time);
-        }
         let timeout = match polls || !disks.may_sleep() {
             true => Some(Duration::ZERO),
             false => {
@@ -220,9 +210,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             let ended = clock.now().time;
             polling.note_work(now.time, ended);
             worker.handle_turn_time(ended - now.time, gateway.has_unread_input());
-        }
-        if !events.is_empty() {
-            naps_until = now.time + nap.unwrap_or_default();
         }
         events.clear();
     }
