@@ -205,6 +205,10 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 281 | [A saturated worker looks quiet](281-a-saturated-worker-looks-quiet.md) |
 | 282 | [Huge pages on demand](282-huge-pages-on-demand.md) |
 | 283 | [`valkey-benchmark --cluster`, and large values](283-valkey-benchmark.md) |
+| 285 | [The gateway's peak](285-the-gateways-peak.md) |
+| 286 | [Timing small changes in noise](286-timing-small-changes-in-noise.md) |
+| 287 | [The cores again](287-the-cores-again.md) |
+| 288 | [Three figures that were missing](288-three-figures-that-were-missing.md) |
 | 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
 | 296 | [A standby for a client's feed](296-a-standby-for-the-feed.md) |

@@ -1,6 +1,7 @@
 //! Prefetching. A shard is far larger than any cache, so a command's time goes in waiting for two
 //! dependent loads: its key's bucket, then the entry. A batch asks for every bucket, then every entry,
-//! and only then executes, so that the waits overlap.
+//! and only then executes, so that the waits overlap. Even the directory and the segments that lead
+//! to a bucket leave the cache, so they have stages too.
 //!
 //! Each stage is a short loop of its own. A prefetch holds up the processor until its address has
 //! been translated, and only those that are a few hundred instructions apart are translated
