@@ -411,7 +411,9 @@ impl Conversation {
         basis: Basis,
     ) {
         let receipt = writes.map(|shard| (shard, session.issued()));
-        write_token(turn, session, receipt, basis, self.reply().array(2));
+        self.reply_with_token(turn, session, |session, mut reply| {
+            write_token(turn, session, receipt, basis, reply.array(2))
+        });
     }
 
     /// However the wait or the confirmation ended, the view now shows why.
@@ -563,7 +565,7 @@ fn write_token(
     receipt: Option<(ShardId, u64)>,
     mut basis: Basis,
     out: &mut Writer,
-) {
+) -> usize {
     let view = turn.view();
     basis.point = turn.core.furthest(Some(basis.point));
     if !turn.core.lacks(basis.point) {
@@ -573,6 +575,7 @@ fn write_token(
     let (stamp_and_date, key) =
         ((turn.core.stamp(), turn.core.token_date(turn.now)), &view.token_key);
     Token::encode_for(session, receipt, stamp_and_date, basis, key, turn.now, |text| {
-        _ = out.bulk(text)
-    });
+        out.bulk(text);
+        text.len()
+    })
 }
