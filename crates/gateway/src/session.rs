@@ -339,21 +339,22 @@ impl Conversation {
         if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
             return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
         }
-        let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
-        let token_call = TokenCall { is_retry, basis: token.basis, shard, writes, command_bytes };
-        self.submit_token_call(turn, token, shard, token_call);
+        self.submit_token_call(turn, token, shard, is_retry, is_write);
         Ok(Step::Taken)
     }
 
     /// The command is in the turn's scratch.
     #[inline(always)]
-    fn submit_token_call(
+    pub fn submit_token_call(
         &mut self,
         turn: &mut Turn,
         token: &mut Token,
         shard: ShardId,
-        token_call: TokenCall,
+        is_retry: bool,
+        is_write: bool,
     ) {
+        let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
+        let token_call = TokenCall { is_retry, basis: token.basis, shard, writes, command_bytes };
         let Token { ref mut session, stamp, receipt, .. } = *token;
         let made_in = session.worldline();
         release_receipt(turn, receipt, session, token_call.writes);

@@ -6,12 +6,16 @@
 //!
 //! A command leaves its input only once it has run. So whatever does not fit, or is refused, simply
 //! goes the usual way in its connection's turn, with all that is behind it. Only that way gives errors.
+//!
+//! But with mirrors, a third of all tokens may have to wait for word of their last command. Such a one goes
+//! the usual way alone. Other tokens' commands behind it still run at once, and only their replies queue.
 
 use std::sync::LazyLock;
 
 use tidemark_client_core::Core;
 use tidemark_command::{Command, Database, Route, SPECS, encode_command, shard_of};
-use tidemark_dpr::{Attempt, ClientId, RanAt, ShardId};
+use tidemark_dpr::probe::reached;
+use tidemark_dpr::{Attempt, ClientId, RanAt, SessionId, ShardId};
 use tidemark_proto::{Reply, ReplyLimit, Request, Token, TokenClaim};
 
 use super::slot_for_clients;
@@ -47,6 +51,10 @@ pub struct Round {
     pub calls: Vec<Call>,
     /// Of the calls that have one.
     pub tokens: Vec<Token>,
+    /// Of the calls that wait.
+    pub waiting_commands: Vec<u8>,
+    /// Those among the last connection's calls.
+    waiting_sessions: Vec<SessionId>,
 }
 
 #[derive(Clone, Copy)]
@@ -54,13 +62,24 @@ pub struct Call {
     pub input_bytes: u32,
     is_write: bool,
     pub has_token: bool,
+    /// If the worker is not given it: its shard, and the length of its command.
+    pub waits: Option<(ShardId, u32)>,
 }
 
 impl Round {
     pub fn new(core: &mut Core<Tag>) -> Round {
-        let (requests, calls, tokens) = Default::default();
+        let (requests, calls, tokens, waiting_commands, waiting_sessions) = Default::default();
         let client = ClientId(core.new_session().id().0);
-        Round { client, serial: 0, max_calls: ROUND_COMMANDS, requests, calls, tokens }
+        Round {
+            client,
+            serial: 0,
+            max_calls: ROUND_COMMANDS,
+            requests,
+            calls,
+            tokens,
+            waiting_commands,
+            waiting_sessions,
+        }
     }
 
     #[inline]
@@ -75,6 +94,7 @@ impl Round {
         self.requests.clear();
         self.calls.clear();
         self.tokens.clear();
+        self.waiting_commands.clear();
     }
 }
 
@@ -82,7 +102,8 @@ impl Conversation {
     /// Whether nothing that it has said so far bears on its next data command.
     #[inline]
     pub fn may_go_direct(&self, turn: &Turn) -> bool {
-        self.is_idle()
+        let has_mirrors = || turn.core.view().is_some_and(|it| !it.streams.is_empty());
+        (self.is_idle() || (self.plain.is_empty() && self.withheld.is_empty() && has_mirrors()))
             && self.takes_commands(turn)
             && !self.is_stranger()
             && self.refused_setups.is_empty()
@@ -96,6 +117,7 @@ impl Conversation {
     /// Adds commands from the front of `input` to the round, for as long as they fit.
     #[inline]
     pub fn gather_direct(&mut self, turn: &mut Turn, mut input: &[u8], round: &mut Round) {
+        round.waiting_sessions.clear();
         while !round.is_full()
             && let Some(bytes) = self.gather_one(turn, input, round)
         {
@@ -111,6 +133,7 @@ impl Conversation {
             [session, run, text, args @ ..] if is_word(session, b"session") => {
                 (Some(*text).filter(|_| is_word(run, b"do")).map(Some)?, args)
             }
+            _ if !(self.outbox.is_empty() && round.waiting_sessions.is_empty()) => return None,
             _ if self.port == Port::Fast => (None, args),
             _ => return None,
         };
@@ -145,26 +168,41 @@ impl Conversation {
             token: None,
             commands: &[],
         };
+        let mut call = Call {
+            input_bytes: input_bytes as u32,
+            is_write,
+            has_token: text.is_some(),
+            waits: None,
+        };
         if let Some(text) = text {
             round.tokens.push(Token::decode(text, &view.token_key, turn.now).ok()?);
             let token = round.tokens.last_mut().expect("it was just pushed");
-            let made_in = token.session.worldline();
-            if !(token.basis.database.is_sharded()
+            let (session, made_in) = (token.session.id(), token.session.worldline());
+            let fits = token.basis.database.is_sharded()
                 && is_ready(turn, token)
-                && turn.core.may_go_on(turn.now, &mut token.session, token.basis.point))
-            {
-                round.tokens.pop();
-                return None;
+                && !self.outbox.is_running(session)
+                && !round.waiting_sessions.contains(&session);
+            if !(fits && turn.core.may_go_on(turn.now, &mut token.session, token.basis.point)) {
+                let is_as_made = token.session.worldline() == made_in;
+                if !(fits && is_as_made && token.session.unmirrored().is_some()) {
+                    round.tokens.pop();
+                    return None;
+                }
+                reached("mirrors: a token waits alone");
+                call.waits = Some((shard, turn.scratch.len() as u32));
+                round.waiting_commands.extend_from_slice(turn.scratch);
+                round.waiting_sessions.push(session);
+                round.calls.push(call);
+                return Some(input_bytes);
             }
-            let (session, number) = (token.session.id(), token.session.issued() + 1);
+            let number = token.session.issued() + 1;
             request.token = Some(TokenClaim { session, number, made_in });
             (request.after, request.stamp) = (token.session.after(), token.stamp);
         } else if self.redirections.as_ref()?.has_named(shard) {
             return None;
         }
         Request { commands: turn.scratch, ..request }.encode(&mut round.requests);
-        let has_token = text.is_some();
-        round.calls.push(Call { input_bytes: input_bytes as u32, is_write, has_token });
+        round.calls.push(call);
         Some(input_bytes)
     }
 
@@ -193,7 +231,23 @@ impl Conversation {
             self.note_write_if(call.is_write);
         }
         self.relay(replies, 1);
+        self.file_reply(turn);
         true
+    }
+
+    /// Starts a call that waits, and takes its command from the front of `commands`.
+    pub fn start_waiting(
+        &mut self,
+        turn: &mut Turn,
+        call: Call,
+        token: &mut Token,
+        commands: &mut &[u8],
+    ) {
+        let (shard, bytes) = call.waits.expect("it waits");
+        turn.scratch.clear();
+        turn.scratch.extend_from_slice(commands.split_off(..bytes as usize).expect("it was kept"));
+        self.has_sent_data = true;
+        self.submit_token_call(turn, token, shard, false, call.is_write);
     }
 }
 

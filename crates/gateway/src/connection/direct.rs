@@ -6,6 +6,7 @@ use tidemark_proto::{Frames, Token, TokenKey};
 use super::Connection;
 use crate::cluster::{Call, Host, Round};
 use crate::conversation::Turn;
+use crate::deadlines::with_grace;
 use crate::resp::Parser;
 
 impl Connection {
@@ -52,13 +53,21 @@ impl Connection {
         turn: &mut Turn,
         calls: &[Call],
         tokens: &mut impl Iterator<Item = &'a mut Token>,
-        replies: &mut Frames,
+        (replies, waiting_commands): (&mut Frames, &mut &[u8]),
     ) -> bool {
         let mut bytes = 0;
         let have_all_run = calls.iter().all(|&call| {
             let token = if call.has_token { tokens.next() } else { None };
-            let has_run = (replies.next_reply())
-                .is_some_and(|reply| self.conversation.finish_direct(turn, call, token, reply));
+            let has_run = match token {
+                Some(token) if call.waits.is_some() => {
+                    let due = self.deadlines.next().expect("it was gathered");
+                    turn.deadline = with_grace(due, turn.now.time, turn.config.op_timeout);
+                    self.conversation.start_waiting(turn, call, token, waiting_commands);
+                    true
+                }
+                token => (replies.next_reply())
+                    .is_some_and(|reply| self.conversation.finish_direct(turn, call, token, reply)),
+            };
             bytes += if has_run { call.input_bytes as usize } else { 0 };
             has_run
         });

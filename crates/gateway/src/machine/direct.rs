@@ -77,11 +77,16 @@ impl Gateway {
     fn finish_round(&mut self, now: Now, core: &mut Core<Tag>, direct: &mut Direct) -> bool {
         let Direct { round, callers, replies } = direct;
         let (mut calls, mut tokens) = (&round.calls[..], round.tokens.iter_mut());
-        let mut frames = Frames(replies);
+        let (mut frames, mut waiting) = (Frames(replies), &round.waiting_commands[..]);
         let have_all_run = callers.drain(..).all(|(id, count)| {
             let own = calls.split_off(..count).expect("each caller has its calls");
             let (slot, mut turn) = self.lend(now, core, id);
-            let has_run = slot.connection.finish_direct(&mut turn, own, &mut tokens, &mut frames);
+            let has_run = slot.connection.finish_direct(
+                &mut turn,
+                own,
+                &mut tokens,
+                (&mut frames, &mut waiting),
+            );
             self.count(id);
             has_run
         });
