@@ -137,6 +137,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     tidemark_store::time_scripts_by(script_clock::processor_time);
     let mut spare_memory = SpareMemory::default();
     loop {
+        let t = tidemark_dpr::trace::us();
         let now = clock.now();
         watchdog.tick(now.time, || condition(&worker));
         for (shard, done) in disks.finished() {
@@ -151,6 +152,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             worker.stop(now);
         }
         worker.tick(now);
+        let t = tidemark_dpr::trace::since(2, t);
         spare_memory.tick(now.time, &worker);
         disks.submit(std::iter::from_fn(|| worker.poll_disk()).collect())?;
         while let Some(thing) = worker.take_garbage() {
@@ -182,8 +184,10 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
                 return Ok(());
             }
         }
+        let t = tidemark_dpr::trace::since(3, t);
         trunks.send(worker.links());
         hub.flush(worker.links());
+        let t = tidemark_dpr::trace::since(4, t);
         let polls = polling.should_poll(now.time, hub.has_coalescing_writers());
         let timeout = match polls || !disks.may_sleep() {
             true => Some(Duration::ZERO),
@@ -193,6 +197,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             }
         };
         hub.poll(worker.links(), timeout, &mut events)?;
+        let t = tidemark_dpr::trace::since(if timeout == Some(Duration::ZERO) { 5 } else { 6 }, t);
         trunks.receive(worker.links(), &mut events);
         let now = clock.now_afresh();
         let has_events = !events.is_empty();
@@ -203,15 +208,18 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             hub.flush_urgent(worker.links());
         }
         worker.handle_events(now, &events);
+        let t = tidemark_dpr::trace::since(7, t);
         // Replies leave before any checkpoint or snapshot step is made.
         trunks.send(worker.links());
         hub.flush(worker.links());
+        let t = tidemark_dpr::trace::since(8, t);
         if gateway.turn(now.time, &mut worker, &mut hub)? || has_events {
             let ended = clock.now().time;
             polling.note_work(now.time, ended);
             worker.handle_turn_time(ended - now.time, gateway.has_unread_input());
         }
         events.clear();
+        tidemark_dpr::trace::since(9, t);
     }
 }
 
@@ -220,7 +228,10 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
 #[inline]
 fn take_urgent(links: &Links, events: &mut Vec<Event>, urgent: &mut Vec<Event>) {
     let is_urgent = |it: &Event| matches!(*it, Event::Received(link, _) if links.is_urgent(link));
-    if events.iter().any(is_urgent) && events.iter().all(|it| matches!(it, Event::Received(..))) {
+    if !tidemark_dpr::trace::x(1)
+        && events.iter().any(is_urgent)
+        && events.iter().all(|it| matches!(it, Event::Received(..)))
+    {
         urgent.extend(events.extract_if(.., |it| is_urgent(it)));
     }
 }
