@@ -652,7 +652,6 @@ impl<T> Core<T> {
     }
 
     fn handle_news(&mut self, now: Time, news: News) {
-        self.release_withheld(news.has_worldline || news.has_era);
         let view = self.subscription.view.as_ref().expect("news is of it");
         self.meter.follow(now, &view.frontier, &self.mirrors.shards);
         let released = self.mirrors.follow(view, news.has_worldline || news.has_era);

@@ -21,7 +21,6 @@ pub(super) struct Mirrors {
     pub shards: Vec<ShardMirror>,
     /// How many sessions wait.
     pub waiting: usize,
-    since: Vec<u64>,
 }
 
 /// What is known of one shard's mirror, in the view's world-line.
@@ -32,7 +31,6 @@ pub(super) struct ShardMirror {
     asked: Option<(Link, Seq)>,
     /// The newest reply on that link since.
     replied: Seq,
-    withheld: VecDeque<(Seq, (Key, Result<super::Answer, super::Failure>))>,
     /// In the order of what they wait for.
     waiters: VecDeque<(Seq, Key)>,
     /// How many operations have been answered in each later part of the newest version or two.
@@ -101,7 +99,7 @@ impl<T> Core<T> {
             return false;
         };
         let worldline = session.worldline();
-        if seq <= known.through || tidemark_dpr::trace::x(4) || planted("a session does not wait") {
+        if seq <= known.through || planted("a session does not wait") {
             session.note_mirrored(worldline, shard, seq);
             return false;
         }
@@ -113,10 +111,6 @@ impl<T> Core<T> {
         }
         known.waiters.insert(known.waiters.partition_point(|&(it, _)| it <= seq), (seq, key));
         self.mirrors.waiting += 1;
-        if self.mirrors.since.len() <= key.index() {
-            self.mirrors.since.resize(key.index() + 1, 0);
-        }
-        self.mirrors.since[key.index()] = tidemark_dpr::trace::us();
         self.set_aside(key, Place::AwaitsMirror(shard));
         true
     }
@@ -174,9 +168,6 @@ impl<T> Core<T> {
             return;
         }
         known.through = through;
-        while known.withheld.front().is_some_and(|it| it.0 <= through) {
-            self.completions.extend(known.withheld.pop_front().map(|it| it.1));
-        }
         while known.answered.front().is_some_and(|&(seq, _)| seq <= through) {
             known.answered.pop_front();
         }
@@ -188,32 +179,9 @@ impl<T> Core<T> {
         }
     }
 
-    /// The rival in which the reply waits.
-    pub(super) fn withhold(&mut self, link: Link, worldline: WorldLine, at: RanAt) {
-        let (known, seq) = (&mut self.mirrors.shards[at.shard.index()], at.seq());
-        if seq > known.through {
-            if !known.expects(seq) {
-                (known.asked, known.replied) = (Some((link, seq)), seq);
-                self.links.send(link, &ClientToWorker::AwaitMirror(worldline, at.shard, seq));
-            }
-            known.withheld.extend(self.completions.pop_back().map(|it| (seq, it)));
-        }
-    }
-
-    pub(super) fn release_withheld(&mut self, all: bool) {
-        let cut = &self.subscription.view.as_ref().unwrap().frontier.cut;
-        for (shard, known) in ShardId::all(self.mirrors.shards.len()).zip(&mut self.mirrors.shards)
-        {
-            while known.withheld.front().is_some_and(|it| all || cut.reaches(shard, it.0)) {
-                self.completions.extend(known.withheld.pop_front().map(|it| it.1));
-            }
-        }
-    }
-
     #[inline(never)]
     fn end_wait(&mut self, now: Time, key: Key) {
         self.mirrors.waiting -= 1;
-        tidemark_dpr::trace::since(1, self.mirrors.since[key.index()]);
         self.advance(now, key);
     }
 }

@@ -293,9 +293,6 @@ impl<T> Core<T> {
                     }
                 }
                 self.answer(key, Some(at), body.len(), body_onward);
-                if part != Part::ANY && tidemark_dpr::trace::x(16) {
-                    self.withhold(link, worldline, at);
-                }
             }
             Outcome::Stale if run.kind.is_ours() => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),

@@ -20,7 +20,6 @@ mod receipts;
 mod session;
 mod time;
 mod timers;
-pub mod trace;
 mod versions;
 
 pub use cut::{Cut, Frontier, Recovery};

@@ -613,7 +613,6 @@ impl Conversation {
         let is_pipelined = in_output > self.output.start() || !self.is_first();
         if session.last_part() == Part::ANY
             || turn.home.is_none()
-            || tidemark_dpr::trace::x(8)
             || !self.held_tokens.wants(now, session, is_pipelined)
         {
             return;

@@ -414,9 +414,7 @@ impl Worker {
             self.cx.timers.set_by(Timer::Chores, now.time + CHORES_EVERY);
         }
         if self.cx.timers.take(Timer::Chores, now.time) {
-            let t = tidemark_dpr::trace::us();
             self.do_chores(now);
-            tidemark_dpr::trace::since(10, t);
         }
         if self.cx.timers.take(Timer::Chains, now.time) {
             self.chains.tick(&mut self.cx, now, &mut self.requests);
@@ -429,9 +427,7 @@ impl Worker {
             self.compactor.step(&mut self.cx, now.time, is_log_waiting);
         }
         if self.cx.timers.take(Timer::Tend, now.time) {
-            let t = tidemark_dpr::trace::us();
             self.tend(now);
-            tidemark_dpr::trace::since(11, t);
         }
         if self.cx.timers.take(Timer::Outflow, now.time) {
             self.replication.let_out(&mut self.cx, now.time);

@@ -102,9 +102,7 @@ impl Conversation {
     /// Whether nothing that it has said so far bears on its next data command.
     #[inline]
     pub fn may_go_direct(&self, turn: &Turn) -> bool {
-        let has_mirrors = || {
-            !tidemark_dpr::trace::x(64) && turn.core.view().is_some_and(|it| !it.streams.is_empty())
-        };
+        let has_mirrors = || turn.core.view().is_some_and(|it| !it.streams.is_empty());
         (self.is_idle() || (self.plain.is_empty() && self.withheld.is_empty() && has_mirrors()))
             && self.takes_commands(turn)
             && !self.is_stranger()
@@ -186,9 +184,7 @@ impl Conversation {
                 && !round.waiting_sessions.contains(&session);
             if !(fits && turn.core.may_go_on(turn.now, &mut token.session, token.basis.point)) {
                 let is_as_made = token.session.worldline() == made_in;
-                if tidemark_dpr::trace::x(64)
-                    || !(fits && is_as_made && token.session.unmirrored().is_some())
-                {
+                if !(fits && is_as_made && token.session.unmirrored().is_some()) {
                     round.tokens.pop();
                     return None;
                 }

@@ -112,7 +112,7 @@ impl HeldTokens {
                     let text = &mut output.bytes_mut()[at..][from as usize..to as usize];
                     Token::mark_mirrored(text, token.awaits.through.part, key);
                 }
-                Some((_, false)) if now < token.until && !tidemark_dpr::trace::x(32) => break,
+                Some((_, false)) if now < token.until => break,
                 _ => {}
             }
             self.held.pop_front();

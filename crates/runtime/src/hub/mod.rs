@@ -93,9 +93,6 @@ pub struct Hub {
     /// Whether a heavy client's buffers may have grown since they were last added up.
     has_heavy_grown: bool,
     inbox: BytesMut,
-    flushed_at: Instant,
-    /// What has come from another zone, which is half a millisecond away.
-    delayed: std::collections::VecDeque<(Instant, Event)>,
     foreign: Vec<Readiness>,
     last_failure: Option<String>,
     warned_at: Option<Instant>,
@@ -136,8 +133,6 @@ impl Hub {
             retired: Vec::new(),
             has_heavy_grown: false,
             inbox: BytesMut::new(),
-            flushed_at: Instant::now(),
-            delayed: Default::default(),
             foreign: Vec::new(),
             last_failure: None,
             warned_at: None,
@@ -220,18 +215,6 @@ impl Hub {
 
     /// Opens and closes links as the state machine has asked, and writes each link once.
     pub fn flush(&mut self, links: &mut Links) {
-        // A hosted gateway paces its questions.
-        if tidemark_dpr::trace::x(2048)
-            && self.listeners.is_empty()
-            && self.connections.len() > 12
-            && self.connect_as == Trust::Peer
-        {
-            if self.flushed_at.elapsed() < Duration::from_micros(1000) {
-                self.accept_at = Some(self.flushed_at + Duration::from_micros(1000));
-                return;
-            }
-            self.flushed_at = Instant::now();
-        }
         self.flush_while(links, || true);
     }
 
@@ -295,21 +278,6 @@ impl Hub {
         let _is_rewound = self.inbox.try_reclaim(INBOX_BYTES);
         let may_have_written = has_ring_news || !self.to_read.is_empty();
         self.read_queued(links, events);
-        if tidemark_dpr::trace::x(1024) {
-            let zone = |ip| if let Some(IpAddr::V4(ip)) = ip { ip.octets()[3] % 3 } else { 1 };
-            let is_far = |link| {
-                self.key_of(link).is_some_and(|key| {
-                    zone(Some(self.connections[key].address.ip())) != zone(self.source_ip)
-                })
-            };
-            let far: Vec<_> = events
-                .extract_if(.., |it| matches!(*it, Event::Received(link, _) if is_far(link)))
-                .collect();
-            let now = Instant::now();
-            self.delayed.extend(far.into_iter().map(|it| (now + Duration::from_micros(500), it)));
-            let due = self.delayed.partition_point(|it| it.0 <= now);
-            events.extend(self.delayed.drain(..due).map(|it| it.1));
-        }
         if may_have_written {
             self.local.wake_peers(&mut self.connections);
         }
@@ -350,10 +318,7 @@ impl Hub {
             return Some(Duration::ZERO);
         }
         let handshake = self.handshakes.first().map(|&(_, deadline)| deadline);
-        let soonest = [handshake, self.accept_at, self.delayed.front().map(|it| it.0)]
-            .into_iter()
-            .flatten()
-            .min()?;
+        let soonest = [handshake, self.accept_at].into_iter().flatten().min()?;
         Some(soonest.saturating_duration_since(Instant::now()))
     }
 

@@ -28,7 +28,6 @@ pub(super) struct Peer {
     pub member: Member,
     pub link: Link,
     unanswered: usize,
-    sent: std::collections::VecDeque<u64>,
     waited: Duration,
     timeout: Duration,
 }
@@ -37,14 +36,12 @@ impl Peer {
     /// Pieces count as requests, so those that wait for an answer leave together.
     #[inline]
     pub fn send(&mut self, records: &[u8], links: &mut Links) {
-        Pieces(records).encode(links.requests(self.link, usize::from(!tidemark_dpr::trace::x(2))));
-        self.sent.push_back(tidemark_dpr::trace::us());
+        Pieces(records).encode(links.request(self.link));
         self.unanswered += 1;
     }
 
     #[inline]
     pub fn note_answer(&mut self, links: &mut Links) {
-        self.sent.pop_front().map(|t| tidemark_dpr::trace::since(0, t));
         links.note_replies(self.link, 1);
         (self.unanswered, self.waited) = (self.unanswered.saturating_sub(1), Duration::ZERO);
     }
@@ -110,8 +107,7 @@ impl Search {
         cx.links.make_urgent(link);
         cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
         let (waited, timeout) = (Duration::ZERO, GREETING_TIMEOUT * (1 << self.rounds));
-        let peer =
-            Peer { worker, member, link, unanswered: 0, sent: Default::default(), waited, timeout };
+        let peer = Peer { worker, member, link, unanswered: 0, waited, timeout };
         self.greeted.insert(peer).send(&[], &mut cx.links);
         cx.tend_by(now + CHORES_EVERY);
     }

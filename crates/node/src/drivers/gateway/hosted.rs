@@ -123,11 +123,7 @@ impl HostedGateway {
         }
         driver.note_readiness(hub.foreign());
         driver.take_arrivals();
-        let senders = driver.read_clients(if tidemark_dpr::trace::x(128) {
-            24 << 10
-        } else {
-            READ_WORK_PER_TURN
-        });
+        let senders = driver.read_clients(READ_WORK_PER_TURN);
         let now = driver.reactor.now_afresh();
         driver.reactor.core().tick(now);
         driver.gateway.advance_in(now, driver.reactor.core(), &mut Hosting(worker));

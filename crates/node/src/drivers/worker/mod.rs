@@ -137,7 +137,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     tidemark_store::time_scripts_by(script_clock::processor_time);
     let mut spare_memory = SpareMemory::default();
     loop {
-        let t = tidemark_dpr::trace::us();
         let now = clock.now();
         watchdog.tick(now.time, || condition(&worker));
         for (shard, done) in disks.finished() {
@@ -152,7 +151,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             worker.stop(now);
         }
         worker.tick(now);
-        let t = tidemark_dpr::trace::since(2, t);
         spare_memory.tick(now.time, &worker);
         disks.submit(std::iter::from_fn(|| worker.poll_disk()).collect())?;
         while let Some(thing) = worker.take_garbage() {
@@ -184,10 +182,8 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
                 return Ok(());
             }
         }
-        let t = tidemark_dpr::trace::since(3, t);
         trunks.send(worker.links());
         hub.flush(worker.links());
-        let t = tidemark_dpr::trace::since(4, t);
         let polls = polling.should_poll(now.time, hub.has_coalescing_writers());
         let timeout = match polls || !disks.may_sleep() {
             true => Some(Duration::ZERO),
@@ -197,7 +193,6 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             }
         };
         hub.poll(worker.links(), timeout, &mut events)?;
-        let t = tidemark_dpr::trace::since(if timeout == Some(Duration::ZERO) { 5 } else { 6 }, t);
         trunks.receive(worker.links(), &mut events);
         let now = clock.now_afresh();
         let has_events = !events.is_empty();
@@ -208,18 +203,15 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             hub.flush_urgent(worker.links());
         }
         worker.handle_events(now, &events);
-        let t = tidemark_dpr::trace::since(7, t);
         // Replies leave before any checkpoint or snapshot step is made.
         trunks.send(worker.links());
         hub.flush(worker.links());
-        let t = tidemark_dpr::trace::since(8, t);
         if gateway.turn(now.time, &mut worker, &mut hub)? || has_events {
             let ended = clock.now().time;
             polling.note_work(now.time, ended);
             worker.handle_turn_time(ended - now.time, gateway.has_unread_input());
         }
         events.clear();
-        tidemark_dpr::trace::since(9, t);
     }
 }
 
@@ -228,10 +220,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
 #[inline]
 fn take_urgent(links: &Links, events: &mut Vec<Event>, urgent: &mut Vec<Event>) {
     let is_urgent = |it: &Event| matches!(*it, Event::Received(link, _) if links.is_urgent(link));
-    if !tidemark_dpr::trace::x(1)
-        && events.iter().any(is_urgent)
-        && events.iter().all(|it| matches!(it, Event::Received(..)))
-    {
+    if events.iter().any(is_urgent) && events.iter().all(|it| matches!(it, Event::Received(..))) {
         urgent.extend(events.extract_if(.., |it| is_urgent(it)));
     }
 }
