@@ -10,13 +10,13 @@ use std::time::Duration;
 use tidemark_client_core::{Answer, Call, Core, Failure, Lent, Mode, Returned};
 use tidemark_command::Database;
 use tidemark_command::reply::{Malformed, Reader};
-use tidemark_dpr::{Now, Part, Session, ShardId, Time};
+use tidemark_dpr::{Now, Session, ShardId, Time};
 use tidemark_proto::View;
 
 use super::blocking::Blocked;
 use super::buffer::Buffer;
 use super::catalog::Verb;
-use super::cluster::{HeldToken, HeldTokens, Home, Redirections};
+use super::cluster::{Home, Redirections};
 use super::data::{Run, SentRun, Transaction};
 use super::deadlines::with_grace;
 use super::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES, Room};
@@ -178,7 +178,6 @@ pub struct Conversation {
     /// Set on the ports for cluster clients.
     pub redirections: Option<Redirections>,
     pub output: Buffer,
-    pub held_tokens: HeldTokens,
     pub protocol: Protocol,
     pub database: Database,
     /// The connection's own session, unless the client has it.
@@ -255,7 +254,6 @@ impl Conversation {
             ports,
             redirections: None,
             output: Buffer::default(),
-            held_tokens: HeldTokens::default(),
             protocol: Protocol::Resp2,
             database: Database::SHARDED,
             session: Some(session),
@@ -521,7 +519,7 @@ impl Conversation {
         }
         self.file_reply(turn);
         (self.protocol, self.resumed) = (latest_protocol, None);
-        self.outbox.drain(&mut self.output, &mut self.held_tokens, turn.spare);
+        self.outbox.drain(self.output.tail(), turn.spare);
     }
 
     /// Whether no reply in the outbox is owed before the current command's.
@@ -587,42 +585,12 @@ impl Conversation {
     /// Writes the current command's reply.
     #[inline]
     pub fn reply(&mut self) -> Writer<'_> {
-        let out = if self.needs_draft() { &mut self.draft } else { self.output.tail() };
-        Writer::new(out, self.protocol).for_go_redis(self.is_go_redis)
-    }
-
-    #[inline]
-    fn needs_draft(&mut self) -> bool {
-        !(self.is_first()
+        let is_first = self.is_first()
             && self.plain.is_empty()
             && self.withheld.is_empty()
-            && self.held_replies().is_none())
-    }
-
-    /// Has `write` begin a reply with a session's token, and holds that if it pays. It returns the length of
-    /// the token's text.
-    #[inline]
-    pub fn reply_with_token(
-        &mut self,
-        turn: &Turn,
-        session: &mut Session,
-        write: impl FnOnce(&mut Session, Writer) -> usize,
-    ) {
-        let (now, (in_output, in_draft)) = (turn.now.time, (self.output.end(), self.draft.len()));
-        let text_bytes = write(session, self.reply());
-        let is_pipelined = in_output > self.output.start() || !self.is_first();
-        if session.last_part() == Part::ANY
-            || turn.home.is_none()
-            || !self.held_tokens.wants(now, session, is_pipelined)
-        {
-            return;
-        }
-        let token = |start, end| HeldToken::new(now, session, (start, end - start), text_bytes);
-        if self.draft.len() > in_draft {
-            self.held_tokens.drafted = token(in_draft, self.draft.len());
-        } else if let Some(token) = token(in_output, self.output.end()) {
-            self.held_tokens.hold(0, token);
-        }
+            && self.held_replies().is_none();
+        Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
+            .for_go_redis(self.is_go_redis)
     }
 
     /// Puts the current command's reply in line, if it could not be sent at once.
@@ -632,13 +600,12 @@ impl Conversation {
             return;
         }
         let reply = std::mem::replace(&mut self.draft, turn.spare.take());
-        let token = self.held_tokens.drafted.take();
         if let Some(held) = self.held_replies() {
             held.extend(reply);
         } else if !self.withheld.is_empty() {
             self.withheld.push(reply);
         } else if self.plain.is_empty() {
-            self.outbox.answer(self.place(), reply, token);
+            self.outbox.answer(self.place(), reply);
         } else {
             self.plain.push_answered(&reply);
             turn.spare.give(reply);
@@ -689,7 +656,7 @@ impl Conversation {
     pub fn abandon(&mut self) {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
-        (self.withheld, self.watched, self.subscriber, self.held_tokens) = Default::default();
+        (self.withheld, self.watched, self.subscriber) = Default::default();
         (self.unsent_run, self.is_over) = (None, true);
     }
 

@@ -66,18 +66,15 @@ struct Slot {
     alarm: Option<Time>,
     is_ready: bool,
     is_changed: bool,
-    is_holding: bool,
 }
 
 pub struct Gateway {
     config: GatewayConfig,
     slots: Vec<Option<Slot>>,
-    /// These four hold a connection at most once.
+    /// These three hold a connection at most once.
     ready: VecDeque<ConnectionId>,
     changed: VecDeque<ConnectionId>,
     alarms: BTreeSet<(Time, ConnectionId)>,
-    /// Those that hold tokens, each with when it gives the first up.
-    holding: Vec<(ConnectionId, Time)>,
     holdings: Holdings,
     neglect_review_at: Time,
     accepted: u64,
@@ -111,7 +108,6 @@ impl Gateway {
             ready: VecDeque::new(),
             changed: VecDeque::new(),
             alarms: BTreeSet::new(),
-            holding: Vec::new(),
             holdings: Holdings::default(),
             neglect_review_at: Time(0),
             accepted: 0,
@@ -158,14 +154,7 @@ impl Gateway {
         }
         let connection = Connection::new(conversation);
         let holdings = Holdings::default();
-        let slot = Slot {
-            connection,
-            holdings,
-            alarm: None,
-            is_ready: false,
-            is_changed: false,
-            is_holding: false,
-        };
+        let slot = Slot { connection, holdings, alarm: None, is_ready: false, is_changed: false };
         assert!(self.slots[id.0].replace(slot).is_none(), "{id:?} is in use");
         self.wake(id);
     }
@@ -251,8 +240,7 @@ impl Gateway {
         if !self.ready.is_empty() || self.topics.has_ended() || self.has_messages_left {
             return Some(Time(0));
         }
-        let alarm = self.alarms.first().map(|&(at, _)| at);
-        self.holding.iter().map(|&(_, until)| until).chain(alarm).chain(self.starting_until).min()
+        self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.starting_until).min()
     }
 
     /// What its connections hold beyond their allowances.
@@ -277,7 +265,7 @@ impl Gateway {
 
     #[inline]
     pub fn unsent(&self, id: ConnectionId) -> &[u8] {
-        self.connection(id).sendable()
+        self.connection(id).unsent()
     }
 
     /// False while the connection is too far ahead of its commands or behind with its replies.
@@ -413,11 +401,6 @@ impl Gateway {
         }
         if !std::mem::replace(&mut slot.is_changed, true) {
             self.changed.push_back(id);
-        }
-        if let Some(until) = slot.connection.holds_tokens_until()
-            && !std::mem::replace(&mut slot.is_holding, true)
-        {
-            self.holding.push((id, until));
         }
         let alarm = slot.connection.alarm();
         if alarm != slot.alarm {

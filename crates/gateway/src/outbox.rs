@@ -10,8 +10,6 @@ use tidemark_client_core::Returned;
 use tidemark_dpr::cache::{prefetch, prefetch_bytes};
 use tidemark_dpr::{Session, SessionId, Time};
 
-use super::buffer::Buffer;
-use super::cluster::{HeldToken, HeldTokens};
 use super::conversation::Pending;
 use super::limits::{Forecast, Holdings, KEPT_DEPTH, MAX_BACKLOG_BYTES, Room};
 use super::resp::Protocol;
@@ -56,7 +54,7 @@ pub struct Deferred {
 enum Place {
     Running(Running),
     Deferred(Box<(Running, Deferred)>),
-    Answered(Vec<u8>, Option<HeldToken>),
+    Answered(Vec<u8>),
 }
 
 /// Empty buffers that a gateway's connections share, so that a reply which must wait its turn
@@ -167,7 +165,7 @@ impl Outbox {
     pub fn first_deferred(&mut self) -> Option<&mut Deferred> {
         match self.places.front_mut()? {
             Place::Deferred(both) => Some(&mut both.1),
-            Place::Running(_) | Place::Answered(..) => None,
+            Place::Running(_) | Place::Answered(_) => None,
         }
     }
 
@@ -197,22 +195,16 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn answer(&mut self, place: PlaceId, reply: Vec<u8>, token: Option<HeldToken>) {
+    pub fn answer(&mut self, place: PlaceId, reply: Vec<u8>) {
         self.holdings.replies += reply.capacity();
-        self.put(place, Place::Answered(reply, token));
+        self.put(place, Place::Answered(reply));
     }
 
     /// Moves every reply whose turn has come to `output`.
     #[inline]
-    pub fn drain(
-        &mut self,
-        output: &mut Buffer,
-        tokens: &mut HeldTokens,
-        spare: &mut SpareBuffers,
-    ) {
-        while let Some(Place::Answered(reply, token)) = self.places.front_mut() {
-            token.iter().for_each(|&it| tokens.hold(output.end(), it));
-            output.tail().extend_from_slice(reply);
+    pub fn drain(&mut self, output: &mut Vec<u8>, spare: &mut SpareBuffers) {
+        while let Some(Place::Answered(reply)) = self.places.front_mut() {
+            output.extend_from_slice(reply);
             self.holdings.replies -= reply.capacity();
             spare.give(std::mem::take(reply));
             self.places.pop_front();
@@ -244,7 +236,7 @@ impl Outbox {
     #[inline]
     fn take(&mut self, place: PlaceId) -> Place {
         let index = self.index(place);
-        std::mem::replace(&mut self.places[index], Place::Answered(Vec::new(), None))
+        std::mem::replace(&mut self.places[index], Place::Answered(Vec::new()))
     }
 
     #[inline]

@@ -412,9 +412,7 @@ impl Conversation {
         basis: Basis,
     ) {
         let receipt = writes.map(|shard| (shard, session.issued()));
-        self.reply_with_token(turn, session, |session, mut reply| {
-            write_token(turn, session, receipt, basis, reply.array(2))
-        });
+        write_token(turn, session, receipt, basis, self.reply().array(2));
     }
 
     /// However the wait or the confirmation ended, the view now shows why.
@@ -566,7 +564,7 @@ fn write_token(
     receipt: Option<(ShardId, u64)>,
     mut basis: Basis,
     out: &mut Writer,
-) -> usize {
+) {
     let view = turn.view();
     basis.point = turn.core.furthest(Some(basis.point));
     if !turn.core.lacks(basis.point) {
@@ -576,7 +574,6 @@ fn write_token(
     let (stamp_and_date, key) =
         ((turn.core.stamp(), turn.core.token_date(turn.now)), &view.token_key);
     Token::encode_for(session, receipt, stamp_and_date, basis, key, turn.now, |text| {
-        out.bulk(text);
-        text.len()
-    })
+        _ = out.bulk(text)
+    });
 }

@@ -60,8 +60,8 @@ use tidemark_dpr::{ClientId, ClusterId, Now, ShardId, Time, long_turn};
 use tidemark_log::TailMemory;
 use tidemark_membership::UplinkEvent;
 use tidemark_proto::{
-    Event, Frame, Frames, FromMirror, Join, Link, Links, LogCheck, Mirrored, NodeToCoordinator,
-    RequestFrame, Verdict,
+    Event, Frame, Frames, FromMirror, Join, Link, Links, LogCheck, NodeToCoordinator, RequestFrame,
+    Verdict,
 };
 
 pub use self::backpressure::WindowLimits;
@@ -241,13 +241,6 @@ impl Worker {
     /// Those that it has in memory.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.cx.shards.iter().map(|shard| shard.id)
-    }
-
-    /// How far one of its shards is mirrored, if it has a mirror.
-    #[inline]
-    pub fn mirrored(&self, shard: ShardId) -> Option<Mirrored> {
-        let stream = self.cx.shards.get(shard)?.stream.as_ref().filter(|it| it.is_working())?;
-        Some(stream.news(shard))
     }
 
     /// How many requests its shards have been given.

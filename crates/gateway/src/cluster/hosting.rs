@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{ClientId, Now, ShardId, Time, long_turn};
-use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, Mirrored, View, WorkerId};
+use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, View, WorkerId};
 
 use crate::{Gateway, Tag};
 
@@ -23,8 +23,6 @@ pub trait Host {
     /// Runs requests in order, up to the first that is not simple or does not run, and gives their replies.
     fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>);
     fn shards(&self) -> impl Iterator<Item = ShardId>;
-    /// `None` unless it owns the shard, and that has a mirror.
-    fn mirrored(&self, shard: ShardId) -> Option<Mirrored>;
 }
 
 /// Which worker hosts a gateway, and which shards have been there.
@@ -131,7 +129,6 @@ impl Gateway {
             }
         }
         self.loopback = Some(loopback);
-        self.release_tokens(now.time, core, host);
     }
 
     /// Whether it and its worker have something for each other.

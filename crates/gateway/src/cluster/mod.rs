@@ -9,7 +9,6 @@
 //! `redirections` keeps a pipeline in order meanwhile.
 
 mod direct;
-mod held_tokens;
 mod hosting;
 mod redirections;
 mod topology;
@@ -17,7 +16,6 @@ mod topology;
 use std::net::SocketAddr;
 
 pub use direct::{Call, Round};
-pub use held_tokens::{HeldToken, HeldTokens};
 pub use hosting::{Home, Host};
 pub use redirections::Redirections;
 use tidemark_command::{Command, Database, Keys, Route, shard_of};

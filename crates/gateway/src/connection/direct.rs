@@ -1,34 +1,14 @@
 //! A connection's bytes, for the commands that go [the short way](crate::cluster).
 
-use tidemark_dpr::Time;
-use tidemark_proto::{Frames, Token, TokenKey};
+use tidemark_proto::{Frames, Token};
 
 use super::Connection;
-use crate::cluster::{Call, Host, Round};
+use crate::cluster::{Call, Round};
 use crate::conversation::Turn;
 use crate::deadlines::with_grace;
 use crate::resp::Parser;
 
 impl Connection {
-    /// What is unsent, up to the first token that is held.
-    #[inline]
-    pub fn sendable(&self) -> &[u8] {
-        let free = self.conversation.held_tokens.free_bytes(&self.conversation.output);
-        let unsent = self.unsent();
-        unsent.get(..free).filter(|_| !self.is_backlogged()).unwrap_or(unsent)
-    }
-
-    #[inline]
-    pub fn holds_tokens_until(&self) -> Option<Time> {
-        self.conversation.held_tokens.deadline()
-    }
-
-    /// Returns whether more may be sent.
-    #[inline]
-    pub fn release_tokens(&mut self, now: Time, key: &TokenKey, host: &impl Host) -> bool {
-        self.conversation.held_tokens.release(now, &mut self.conversation.output, key, host)
-    }
-
     #[inline]
     pub fn gather_direct(&mut self, turn: &mut Turn, round: &mut Round) {
         if self.input.bytes().is_empty() || !self.conversation.may_go_direct(turn) {

@@ -1,7 +1,7 @@
 //! Fills [rounds](Round) from the connections that have input, and hands their replies back.
 
 use tidemark_client_core::Core;
-use tidemark_dpr::{Now, Time};
+use tidemark_dpr::Now;
 use tidemark_proto::Frames;
 
 use super::{ConnectionId, Gateway};
@@ -53,24 +53,6 @@ impl Gateway {
         }
         direct.replies.shrink_to(KEPT_REPLY_BYTES);
         self.direct = Some(direct);
-    }
-
-    /// Lets out the tokens that are mirrored, or have been held for long enough.
-    #[inline]
-    pub(crate) fn release_tokens(&mut self, now: Time, core: &Core<Tag>, host: &impl Host) {
-        let Some(view) = core.view() else { return };
-        self.holding.retain_mut(|(id, until)| {
-            let Some(slot) = self.slots[id.0].as_mut().filter(|it| it.is_holding) else {
-                return false;
-            };
-            if slot.connection.release_tokens(now, &view.token_key, host)
-                && !std::mem::replace(&mut slot.is_changed, true)
-            {
-                self.changed.push_back(*id);
-            }
-            slot.is_holding = slot.connection.holds_tokens_until().map(|it| *until = it).is_some();
-            slot.is_holding
-        });
     }
 
     /// Returns whether every call ran.

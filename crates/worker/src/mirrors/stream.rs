@@ -42,12 +42,8 @@ impl ShardStream {
     /// Call it whenever more may be mirrored.
     #[inline]
     pub fn tell_askers(&mut self, shard: ShardId, links: &mut Links) {
-        self.owed.tell(self.news(shard), links);
-    }
-
-    #[inline]
-    pub fn news(&self, shard: ShardId) -> Mirrored {
-        Mirrored { worldline: self.source.stream().worldline, shard, through: self.mirrored() }
+        let (worldline, through) = (self.source.stream().worldline, self.mirrored());
+        self.owed.tell(Mirrored { worldline, shard, through }, links);
     }
 }
 

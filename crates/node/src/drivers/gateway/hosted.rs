@@ -17,7 +17,7 @@ use socket2::SockRef;
 use tidemark_client::{Options, Reactor};
 use tidemark_dpr::{ClientId, Now, ShardId, Time};
 use tidemark_gateway::{Gateway, GatewayConfig, Home, Host, Port, STOP_TIMEOUT};
-use tidemark_proto::{Event, Link, Links, Mirrored, Trust};
+use tidemark_proto::{Event, Link, Links, Trust};
 use tidemark_runtime::{Hub, Tls};
 use tidemark_worker::Worker;
 
@@ -75,11 +75,6 @@ impl Host for Hosting<'_> {
 
     fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.0.shards()
-    }
-
-    #[inline]
-    fn mirrored(&self, shard: ShardId) -> Option<Mirrored> {
-        self.0.mirrored(shard)
     }
 }
 
