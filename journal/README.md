@@ -210,6 +210,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 287 | [The cores again](287-the-cores-again.md) |
 | 288 | [Three figures that were missing](288-three-figures-that-were-missing.md) |
 | 300 | [Mirrors and zones on many machines](300-mirrors-on-many-machines.md) |
+| 290 | [Shortening the wait for a mirror](290-shortening-the-wait-for-a-mirror.md) |
+| 291 | [What mirrors cost Redis clients](291-mirrors-and-redis-clients.md) |
+| 292 | [Three places to wait for a mirror](292-three-places-to-wait.md) |
 | 295 | [Four seeds that failed, and what a seed costs](295-four-seeds-and-the-cost-of-one.md) |
 | 296 | [A standby for a client's feed](296-a-standby-for-the-feed.md) |
 | 315 | [A lone committed write](315-a-lone-write.md) |
