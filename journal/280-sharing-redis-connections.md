@@ -25,7 +25,20 @@ Rows with an H had [huge pages made on demand](282-huge-pages-on-demand.md).
 | Plain commands at 6M/s, H | 6.00 | 0.27, 1.8 | 293 |
 | Plain commands' peak, H | 7.86 | 0.70, 28 | 1,621 |
 
-Since then, an I/O thread lets commands gather while a server has two writes to answer, up to 8 KiB.
+Since then, an I/O thread lets commands gather while a server has two writes to answer, up to 8 KiB. These are single runs of 4 s at `28a9e304`, on another such machine, whose host was quiet.
+Neither table has mirrors. The last column gives, for each second, the median of its ten p99s.
+
+| Job | Connections | Reply p50 and p99, ms | By second |
+| --- | --- | --- | --- |
+| Plain commands at 6M/s | One for each thread | 0.82, 2.7 | 2.5, 3.2, 2.6, 2.6 |
+| | Shared | 0.27, 5.8 | 1.8, 15, 1.14, 1.15 |
+| | Shared, and gathering | 0.23, 2.9 | 1.6, 8.4, 0.98, 0.96 |
+| Tokens at 3M/s | One for each thread | 0.78, 2.6 | 2.8, 2.8, 2.2, 2.3 |
+| | Shared, and gathering | 0.32, 1.5 | 1.2, 1.2, 1.1, 1.1 |
+
+So sharing cuts the median to about a third, and a calm second's p99 to half or less. **No whole run was inside 1 ms.** Both shared runs of plain commands moved one shard and had one stall of 90 ms, and the other had neither.
+The peaks there were 7.57M/s for plain commands and 3.61M/s for tokens. That is the lowest quiet figure that tokens have had, and the old shape's peak was not run beside it.
+Valkey's run passed its limit of 65 s and gave no figure, so it has not been timed with shared connections.
 
 ## Why tokens miss 6M/s
 
