@@ -27,6 +27,10 @@ No draw changed, so every other seed runs as before. A cluster that does not hea
 
 The product could have answered the second with `InDoubt`. But that ends a native session, and the client knows for certain that the write has no effect.
 
+In all, 86,000 fresh seeds ran with mirrors, over seven builds, and 15 failed. Six of those repeated the `WATCH`.
+**Seed 20078076 is not mended** (just after e6ed8d62, `--mirrors --chains --cluster-clients --on-crash rollback`). A shard lacked its third copy 10 s after the last fault.
+A new leader waits 5 s before it replaces a lost node's copies, and the disks took up to 30 ms. We infer a slow refill, which the sum above misses because it counts on all 10 s.
+
 ## What a seed costs
 
 A seed with mirrors takes 0.16 s of processor time, and 0.22 to 0.36 s when every core is busy. We had hoped for a hot spot. There is none.
