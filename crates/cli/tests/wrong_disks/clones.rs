@@ -168,10 +168,13 @@ fn a_copy_whose_store_was_taken_before_its_disks_takes_the_record_from_those_dis
     copy(&original.dir(), &clone.dir());
     signal(coordinator, Signal::CONT);
     count_once(&original);
+    // A commit between two of these copies would leave the first disk behind the second's witness.
+    signal(coordinator, Signal::STOP);
     for node in 0..3 {
         fs::remove_dir_all(node_dir(&clone, node)).unwrap();
         copy(&node_dir(&original, node), &node_dir(&clone, node));
     }
+    signal(coordinator, Signal::CONT);
     clone.start(THREE_NODES);
     assert_eq!(clone.connect().counters(SHARDS), [2; SHARDS]);
     assert_eq!(original.connect().counters(SHARDS), [2; SHARDS]);
