@@ -178,15 +178,18 @@ fn a_tokens_write_that_got_oom_does_not_survive() {
 
 #[test]
 fn a_native_write_that_was_refused_may_have_been_seen_only_before_a_rollback_that_took_it() {
-    for is_kept in [false, true] {
+    for flaw in ["no rollback", "seen afterwards", "kept"] {
         guards(Rule::NotExecuted, &[Native, SessionKind::Fast], |s, broken| {
             let [push, last] = s.on_one_key([Push, Last]);
-            let is_same_worldline = broken && !is_kept;
+            let has = |it| broken && flaw == it;
             let outcome =
-                if is_same_worldline { Outcome::NotRun } else { Outcome::RefusedAfterRollback };
+                if has("no rollback") { Outcome::NotRun } else { Outcome::RefusedAfterRollback };
             s.say(0, Ask::Do(push), outcome);
+            if !has("seen afterwards") {
+                s.now = Time(0);
+            }
             s.run(1, last, Int(push.value()));
-            s.ends_with(push, &[push.value()][..usize::from(broken && is_kept)]);
+            s.ends_with(push, &[push.value()][..usize::from(has("kept"))]);
         });
     }
 }
