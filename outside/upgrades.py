@@ -46,8 +46,9 @@ def contents(fleet, skipped):
     keys = [key for key in c.call("KEYS", "*") if not any(tag in key for tag in skipped)]
     kinds = pipelined(c, [("TYPE", key) for key in keys])
     values = pipelined(c, [(READS[kind][0], key, *READS[kind][1:]) for key, kind in zip(keys, kinds)])
-    unordered = dict(hash=as_map, set=sorted)
-    values = [unordered.get(kind, lambda value: value)(value) for kind, value in zip(kinds, values)]
+    # Releases print the same score differently.
+    comparable = dict(hash=as_map, set=sorted, zset=lambda words: (words[::2], [float(score) for score in words[1::2]]))
+    values = [comparable.get(kind, lambda value: value)(value) for kind, value in zip(kinds, values)]
     return dict(zip(keys, zip(values, pipelined(c, [("PEXPIRETIME", key) for key in keys]))))
 
 
