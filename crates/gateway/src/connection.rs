@@ -112,14 +112,14 @@ impl Connection {
     #[inline]
     pub fn receive(&mut self, bytes: &[u8]) {
         if !self.conversation.is_over && self.shed.error.is_none() {
-            let is_all_read =
-                self.input.bytes().is_empty() && self.conversation.output.bytes().is_empty();
+            let had_all_started = self.input.bytes().is_empty();
+            let is_all_read = had_all_started && self.conversation.output.bytes().is_empty();
             let was_all_answered = is_all_read && !self.is_owed();
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
             self.conversation
                 .redirections
                 .iter_mut()
-                .for_each(|it| it.note_input(was_all_answered));
+                .for_each(|it| it.note_input(bytes.len(), had_all_started, was_all_answered));
             if let Some(stopping) = &mut self.conversation.stopping {
                 stopping.note_input(bytes.len());
             }

@@ -82,6 +82,26 @@ fn the_rest_of_a_redirected_pipeline_goes_the_same_way_though_its_shard_has_arri
 }
 
 #[test]
+fn a_busy_connection_is_served_at_once_when_a_shard_that_it_was_redirected_for_arrives() {
+    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4");
+    let address = |key: &str| address_of(&cluster, Port::Fast, key);
+    let old = address("a");
+    let busy = [0, 1, 2].map(|shard| {
+        let at = address(&key_on(shard, 4));
+        let mut worker = Raw::at(at);
+        assert_eq!(worker.call("RPUSH a 1"), format!("-MOVED 15495 {old}"));
+        (0..32).for_each(|_| drop(worker.call("PING")));
+        (at, worker)
+    });
+    std::thread::sleep(std::time::Duration::from_millis(600));
+    assert!(cluster.command("drain 3").output().unwrap().status.success());
+    eventually("the move", || address("a") != old);
+    let (new, mut worker) = busy.into_iter().find(|it| it.0 == address("a")).unwrap();
+    eventually("its new worker to know", || Raw::at(new).call("LLEN a") == ":0");
+    assert_eq!(worker.call("RPUSH a 1"), ":1");
+}
+
+#[test]
 fn a_token_is_good_at_every_worker_and_gateway_and_a_repeat_runs_once() {
     let cluster = Cluster::up(TWO_NODES);
     let [of_a, of_b] = ["a", "b"].map(|key| address_of(&cluster, Port::Fast, key));

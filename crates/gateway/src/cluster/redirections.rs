@@ -9,6 +9,9 @@
 //! together. They may come back here, and must then run. So after a stale answer, replies are held back
 //! until the pipeline [has ended](crate::pause), and the connection then forgets what it was told.
 //!
+//! A connection that many callers share may never pause, nor have all its replies. But it sends more
+//! pieces than a pipeline has, and that ends one too (journal/321-breaking-mirrors-and-held-replies.md).
+//!
 //! `ASK` would show the end without a pause, but it can crash ioredis (journal/310-order-without-ask.md).
 //! A token has one command at a time, and needs none of this.
 
@@ -22,13 +25,16 @@ use tidemark_proto::View;
 
 use crate::conversation::Turn;
 use crate::pause::{Input, Pause};
+use crate::silence::MIN_PIECE_BYTES;
 
 /// A connection that has had all its replies forgets older redirections than this. No client takes so
 /// long between two pieces of one pipeline.
 const REDIRECTION_LIFE: Duration = Duration::from_secs(10);
 /// After a stale answer, a pause this long ends the pipeline.
 const PAUSE: Duration = Duration::from_millis(500);
-/// A client that shares its connection among many callers may never pause.
+/// So many pieces of input in a row are not one pipeline, if they also took long.
+const MANY_PIECES: u64 = 32;
+/// A client may neither pause nor send many short pieces.
 const MAX_HOLD: Duration = Duration::from_secs(2);
 /// Only the last of the replies are held. Such a client would resend a command that it had the answer to,
 /// and use up its redirections.
@@ -38,14 +44,41 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub struct Redirections {
     /// Where each shard's commands were last sent, and when.
-    told: HashMap<ShardId, (SocketAddr, Time)>,
+    told: HashMap<ShardId, (SocketAddr, Mark)>,
     /// The latest input came after all earlier commands had been answered.
     is_between_pipelines: bool,
+    pieces: Pieces,
+    was_piece_short: bool,
     /// Set from a stale answer until the end of its pipeline.
     hold: Option<Box<Hold>>,
 }
 
+/// How many pieces of input have come when all earlier commands had started.
+#[derive(Clone, Copy, Default)]
+struct Pieces {
+    all: u64,
+    /// Those that were short, behind another such. No library cuts a pipeline there.
+    short: u64,
+}
+
+/// A moment in a connection's life.
+#[derive(Clone, Copy)]
+struct Mark {
+    time: Time,
+    pieces: Pieces,
+}
+
+impl Mark {
+    /// Whether so much has come since `earlier` that the pipeline of that moment has ended.
+    fn is_far_past(self, earlier: Mark) -> bool {
+        let age = self.time - earlier.time;
+        (age >= PAUSE && self.pieces.short - earlier.pieces.short >= MANY_PIECES)
+            || (age >= REDIRECTION_LIFE && self.pieces.all - earlier.pieces.all >= MANY_PIECES)
+    }
+}
+
 struct Hold {
+    began: Mark,
     latest: Time,
     pause: Pause,
     /// When the replies leave unless more comes. `None` once they have, though input is left.
@@ -54,7 +87,11 @@ struct Hold {
 
 impl Redirections {
     #[inline]
-    pub fn note_input(&mut self, was_all_answered: bool) {
+    pub fn note_input(&mut self, bytes: usize, had_all_started: bool, was_all_answered: bool) {
+        let is_short = bytes < MIN_PIECE_BYTES;
+        self.pieces.all += u64::from(had_all_started);
+        self.pieces.short += u64::from(had_all_started && is_short && self.was_piece_short);
+        self.was_piece_short = is_short;
         self.is_between_pipelines = was_all_answered;
     }
 
@@ -78,16 +115,20 @@ impl Redirections {
         server: Option<SocketAddr>,
         due: Time,
     ) -> Option<SocketAddr> {
-        let now = turn.now.time;
+        let now = self.mark(turn.now.time);
         if std::mem::take(&mut self.is_between_pipelines) {
-            self.told.retain(|_, &mut (_, at)| now < at + REDIRECTION_LIFE);
+            self.told.retain(|_, (_, at)| now.time < at.time + REDIRECTION_LIFE);
         }
-        let worker = match self.told.get(&shard) {
-            Some(&(told, _)) if server != Some(told) => self.answer_stale(turn, told, server, due),
+        let worker = match self.told.remove(&shard).filter(|&(_, at)| !now.is_far_past(at)) {
+            Some((told, _)) if server != Some(told) => self.answer_stale(turn, told, server, due),
             _ => server,
         };
         self.told.extend(worker.map(|worker| (shard, (worker, now))));
         worker
+    }
+
+    fn mark(&self, time: Time) -> Mark {
+        Mark { time, pieces: self.pieces }
     }
 
     /// No client is sent to a lost worker, where it might wait for ever. The commands that were will fail
@@ -105,8 +146,8 @@ impl Redirections {
         }
         reached("gateway: a shard arrives behind its redirection");
         let now = turn.now.time;
-        let latest = due.min(now + MAX_HOLD);
-        let hold = || Hold { latest, pause: Pause::since(now), until: Some(latest) };
+        let (began, latest) = (self.mark(now), due.min(now + MAX_HOLD));
+        let hold = || Hold { began, latest, pause: Pause::since(now), until: Some(latest) };
         self.hold.get_or_insert_with(|| Box::new(hold()));
         told.or(turn.home.map(|home| home.address))
     }
@@ -130,13 +171,14 @@ impl Redirections {
     /// Call it after each turn while it [is stale](Self::is_stale). `had_input` is how that turn began.
     #[cold]
     pub fn end_turn(&mut self, now: Time, had_input: bool, left: Input) {
+        let mark = self.mark(now);
         let Some(hold) = &mut self.hold else { return };
         hold.pause.begin_turn(now, had_input);
         let latest = hold.latest;
         let is_whole = left == Input::AllStarted;
         let until = if is_whole { hold.pause.end(now, PAUSE).min(latest) } else { latest };
         hold.until = (now < until).then_some(until);
-        if is_whole && hold.until.is_none() {
+        if is_whole && (hold.until.is_none() || mark.is_far_past(hold.began)) {
             *self = Redirections::default();
         }
     }
