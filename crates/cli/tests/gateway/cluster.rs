@@ -53,11 +53,14 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others() {
     assert_eq!(fast.call("TIDEMARK SLOTS"), seed(&cluster, Port::Fast).call("CLUSTER SLOTS"));
 }
 
-#[test]
-fn the_rest_of_a_redirected_pipeline_goes_the_same_way_though_its_shard_has_arrived() {
-    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4");
-    let address = |key: &str| address_of(&cluster, Port::Fast, key);
-    let moved_to = |worker| format!("-MOVED 15495 {worker}");
+fn moved_to(worker: SocketAddr) -> String {
+    format!("-MOVED 15495 {worker}")
+}
+
+/// Drains the shard of `a` in the middle of a redirected pipeline, whose rest must go the same way.
+/// Returns the old worker, the new one, and the connection to that.
+fn drain_within_a_pipeline(cluster: &Cluster, is_undone: bool) -> (SocketAddr, SocketAddr, Raw) {
+    let address = |key: &str| address_of(cluster, Port::Fast, key);
     let old = address("a");
     let begin = |shard| {
         let key = key_on(shard, 4);
@@ -74,9 +77,26 @@ fn the_rest_of_a_redirected_pipeline_goes_the_same_way_though_its_shard_has_arri
     let back = moved_to(new);
     let ask = |worker| Raw::at(worker).call("LLEN a");
     eventually("both workers to know", || ask(old) == back && ask(new) == ":0");
+    if is_undone {
+        assert!(cluster.command("drain 3 --undo").output().unwrap().status.success());
+    }
 
     Raw::at(new).call(&format!("RPUSH {key} go"));
     assert_eq!([worker.read(), worker.read()], [format!("[{key} go]"), moved_to(old)]);
+    (old, new, worker)
+}
+
+#[test]
+fn a_redirected_pipeline_is_not_split_when_the_drain_is_undone() {
+    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4 --lease-ms 5000");
+    drain_within_a_pipeline(&cluster, true);
+}
+
+#[test]
+fn the_rest_of_a_redirected_pipeline_goes_the_same_way_though_its_shard_has_arrived() {
+    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4");
+    let (old, new, mut worker) = drain_within_a_pipeline(&cluster, false);
+    let back = moved_to(new);
     assert_eq!(Raw::at(old).call("RPUSH a 1; RPUSH a 2"), format!("{back}; {back}"));
     assert_eq!(worker.call("RPUSH a 1; RPUSH a 2; LRANGE a 0 -1"), ":1; :2; [1 2]");
 }
@@ -89,7 +109,7 @@ fn a_busy_connection_is_served_at_once_when_a_shard_that_it_was_redirected_for_a
     let busy = [0, 1, 2].map(|shard| {
         let at = address(&key_on(shard, 4));
         let mut worker = Raw::at(at);
-        assert_eq!(worker.call("RPUSH a 1"), format!("-MOVED 15495 {old}"));
+        assert_eq!(worker.call("RPUSH a 1"), moved_to(old));
         (0..32).for_each(|_| drop(worker.call("PING")));
         (at, worker)
     });

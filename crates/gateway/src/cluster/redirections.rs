@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ShardId, Time};
+use tidemark_dpr::{ShardId, Time, WorldLine};
 use tidemark_proto::View;
 
 use crate::conversation::Turn;
@@ -43,14 +43,22 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 /// What a connection to a cluster port has been told of other workers.
 #[derive(Default)]
 pub struct Redirections {
-    /// Where each shard's commands were last sent, and when.
-    told: HashMap<ShardId, (SocketAddr, Mark)>,
+    /// Where each shard's commands were last sent.
+    told: HashMap<ShardId, Told>,
     /// The latest input came after all earlier commands had been answered.
     is_between_pipelines: bool,
     pieces: Pieces,
     was_piece_short: bool,
     /// Set from a stale answer until the end of its pipeline.
     hold: Option<Box<Hold>>,
+}
+
+#[derive(Clone, Copy)]
+struct Told {
+    worker: SocketAddr,
+    at: Mark,
+    /// That of the last answer which was not stale.
+    worldline: WorldLine,
 }
 
 /// How many pieces of input have come when all earlier commands had started.
@@ -117,14 +125,15 @@ impl Redirections {
     ) -> Option<SocketAddr> {
         let now = self.mark(turn.now.time);
         if std::mem::take(&mut self.is_between_pipelines) {
-            self.told.retain(|_, (_, at)| now.time < at.time + REDIRECTION_LIFE);
+            self.told.retain(|_, told| now.time < told.at.time + REDIRECTION_LIFE);
         }
-        let worker = match self.told.remove(&shard).filter(|&(_, at)| !now.is_far_past(at)) {
-            Some((told, _)) if server != Some(told) => self.answer_stale(turn, told, server, due),
-            _ => server,
+        let told = self.told.remove(&shard).filter(|told| !now.is_far_past(told.at));
+        let (worker, worldline) = match told.filter(|told| server != Some(told.worker)) {
+            Some(told) => (self.answer_stale(turn, told, server, due)?, told.worldline),
+            None => (server?, turn.view().frontier.worldline),
         };
-        self.told.extend(worker.map(|worker| (shard, (worker, now))));
-        worker
+        self.told.insert(shard, Told { worker, at: now, worldline });
+        Some(worker)
     }
 
     fn mark(&self, time: Time) -> Mark {
@@ -136,16 +145,20 @@ impl Redirections {
     fn answer_stale(
         &mut self,
         turn: &Turn,
-        told: SocketAddr,
+        told: Told,
         server: Option<SocketAddr>,
         due: Time,
     ) -> Option<SocketAddr> {
-        let told = Some(told).filter(|&told| !is_lost(turn.view(), told));
+        let (now, view) = (turn.now.time, turn.view());
+        // A node also has no shards when its drain has just been undone. That takes no rollback, and
+        // must not split a pipeline that is under way.
+        let is_midway = now < told.at.time + PAUSE || self.pieces.all == told.at.pieces.all;
+        let is_spared = is_midway && told.worldline == view.frontier.worldline;
+        let told = Some(told.worker).filter(|&told| is_spared || !is_lost(view, told));
         if (told.is_none() && server.is_some()) || planted("serve a slot behind its redirection") {
             return server;
         }
         reached("gateway: a shard arrives behind its redirection");
-        let now = turn.now.time;
         let (began, latest) = (self.mark(now), due.min(now + MAX_HOLD));
         let hold = || Hold { began, latest, pause: Pause::since(now), until: Some(latest) };
         self.hold.get_or_insert_with(|| Box::new(hold()));
