@@ -497,6 +497,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D83 | [Lua is slow with many similar strings](bug-D83-similar-strings-in-lua.md) |
 | D87 | [A copy that waits for a refill is blamed for a failure that has passed](bug-D87-old-failure-outlives-its-cause.md) |
 | D96 | [The newest disks are refused after a start from a snapshot](bug-D96-newest-disks-after-a-snapshot.md) |
+| D106 | [A machine whose network is full is taken for a sick one](bug-D106-full-links-look-sick.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

@@ -107,6 +107,8 @@ def erase(o: Options) -> None:
                 os.kill(int(process), signal.SIGKILL)
         note.unlink()
     time.sleep(1)
+    for note in o.out.glob("*.mount"):
+        note.unlink()
     for directory in (o.data / "cluster", o.out / "state"):
         with suppress(FileNotFoundError):
             shutil.rmtree(directory)

@@ -177,3 +177,22 @@ fn a_machine_that_is_merely_full_is_not_blamed() {
     assert_eq!(status(world).worldline, WorldLine(1));
     heal_and_finish(world, 0).unwrap();
 }
+
+/// One shard's traffic fills the link of whichever machine owns it, so moving it cures nothing.
+#[test]
+#[should_panic(expected = "open bug D106:")]
+fn machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links() {
+    let world = &mut six_nodes(0);
+    allow_rollbacks(world);
+    let owner = |world: &World, shard: usize| status(world).shards[shard].placement.owner.0.into();
+    let hot = (0..).find(|&shard| SICK == owner(world, shard)).unwrap();
+    for _ in 0..100 {
+        let full = owner(world, hot);
+        world.env.network.lags.clear();
+        delay(world, full, 140);
+        play(world, 250);
+        let blamed = (0..NODES).filter(|&host| is_named(world, host)).count();
+        assert!(blamed < 2, "open bug D106: {blamed} sound machines were put out");
+    }
+    heal_and_finish(world, 0).unwrap();
+}

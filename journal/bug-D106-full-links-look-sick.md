@@ -1,0 +1,27 @@
+# D106. A machine whose network is full is taken for a sick one
+
+**Open.** Nothing committed is lost, and no answer was wrong.
+
+**How it showed.** All of these were [on many machines](300-mirrors-on-many-machines.md), with no fault injected.
+
+- On 16 servers that were offered more than they could serve, the leader emptied up to five machines, which is all that it may. It did so with mirrors and without. That cost no rollback, but left the rest fuller.
+  Most often it named the three coordinators' machines. It also named one during the generator's set-up, and once at half load beside the history checker.
+- 1,024 nodes shared 128 machines of two cores, with mirrors, a minute after a blackout. While the generator loaded its players, the leader named about 100 nodes in 53 s.
+  Nine times it rolled back because some were `too slow to hand its shards over`. Four of those came within half a second of another, and in seven some shard's mirror was missing or lost. The set-up had not ended after 80 s.
+  The cluster was healthy when we next looked, half a minute after the load had been stopped.
+- A fresh cluster of that size without mirrors took the same load with no alarm. Each is one run, so we do not know whether mirrors or the blackout made the difference.
+- The first of those had named eight just before, under only the checker's load. 512 nodes had nine alarms and no rollback. 128 had neither, even flat out.
+
+**Cause, inferred.** [Sickness](240-sick-machines.md) is judged by how late a heartbeat's answers are, and by its retransmissions. The heartbeat has its own thread, so a full event loop does not delay it. A full network does.
+Load is uneven, so the fullest machines can be four times as late as the median. Their shards then move, and take the load with them.
+
+**Fixes, argued and not built.** They would need another run on many machines to judge.
+
+| Fix | Against it |
+| --- | --- |
+| Excuse a machine that carries more traffic than the median | It excuses half of the sick ones, and a full link may carry less |
+| Let a machine back, and blame nobody for a while, if emptying it cured it | The first alarm still comes |
+| Roll back for no sick machine while many are sick | A slow zone would keep its shards |
+| Evict all the sick machines in one rollback | It would only have made nine rollbacks five at most |
+
+**Test.** `machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links` is expected to fail. It shows the alarms in the simulator, with a delay that follows one shard. It does not show the rollbacks.
