@@ -9,6 +9,9 @@
 //!
 //! A command that waits for data has its connection closed. If its pipeline has written, it is
 //! first answered as if its time were up, or with an error if it has no limit.
+//!
+//! A client with no token may still run writes twice: if it leaves its replies unread until the gateway
+//! exits, pauses for 250 ms within a pipeline, or writes one in pieces of under 1 KiB.
 
 use std::time::Duration;
 

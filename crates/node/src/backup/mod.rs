@@ -9,6 +9,9 @@
 //! closed to everyone else from before the first write until after the last is committed.
 //!
 //! A backup may leave out shards that do not serve, and [`restore_shards`] replaces only some.
+//!
+//! A backup that falls 256 MiB behind a worker, or stalls while 48 MiB behind, reads that worker's
+//! shards again. The fifth time, it fails.
 
 mod chains;
 mod files;

@@ -8,6 +8,9 @@
 //! Its shards then move to their other copies, with no rollback unless that takes too long. It *stays
 //! out* until it has been well for a time that doubles with each relapse. It keeps any shard or copy that
 //! no other node can take. Only the leader knows any of this, and a new one finds it out again.
+//!
+//! With the default lease, the limit is 1.2 s of lateness in ten seconds, a lost packet counts as 150 ms,
+//! and the two silences must fall within ten minutes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
