@@ -6,13 +6,13 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
 };
 
 /// A shorter wait will probably run its course.
@@ -23,8 +23,8 @@ const SLACK: Duration = Duration::from_micros(50);
 
 pub(super) struct Alarm {
     timer: OwnedFd,
-    /// Set until the poll has reported it.
-    rings_at: Option<Instant>,
+    /// By the monotonic clock. Set until the poll has reported it.
+    rings_at: Option<Duration>,
 }
 
 impl Alarm {
@@ -39,19 +39,27 @@ impl Alarm {
         if !(MIN_TIMEOUT..MAX_TIMEOUT).contains(&timeout) {
             return Ok(Some(timeout));
         }
-        let due = Instant::now() + timeout;
+        self.ring_by(now() + timeout).map(|()| None)
+    }
+
+    /// The kernel is given a time, since a span would start late if the thread were paused on the way.
+    fn ring_by(&mut self, due: Duration) -> io::Result<()> {
         if self.rings_at.is_none_or(|at| at > due + SLACK) {
-            let it_value = Timespec::try_from(timeout).expect("it is short");
+            let it_value = Timespec::try_from(due).expect("it is soon");
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
-            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+            timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
             self.rings_at = Some(due);
         }
-        Ok(None)
+        Ok(())
     }
 
     pub fn note_rung(&mut self) {
         self.rings_at = None;
     }
+}
+
+fn now() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().expect("it is never negative")
 }
 
 #[cfg(test)]
@@ -86,5 +94,18 @@ mod tests {
         };
         let [_, second, third] = [900, 100, 800].map(&mut left_after);
         assert!(third <= second && second <= Duration::from_millis(100));
+    }
+
+    #[test]
+    fn a_pause_just_before_it_is_set_delays_no_later_wait() {
+        let poll = mio::Poll::new().unwrap();
+        let mut alarm = Alarm::new(poll.registry(), Token(0)).unwrap();
+        let (pause, short) = (Duration::from_millis(100), Duration::from_millis(1));
+        let due = now() + pause;
+        std::thread::sleep(pause);
+        alarm.ring_by(due).unwrap();
+        assert_eq!(alarm.take_over(short).unwrap(), None);
+        let left = rustix::time::timerfd_gettime(&alarm.timer).unwrap().it_value;
+        assert!(Duration::try_from(left).unwrap() <= short);
     }
 }
