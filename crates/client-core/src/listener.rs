@@ -18,9 +18,10 @@ use tidemark_proto::{
     TrustedToWorker, View, WorkerToClient,
 };
 
+use super::Core;
+use super::incoming::{check_not_refused, decode};
 use super::peers::reconnect_delay;
 use super::subscription::Subscription;
-use super::{Core, check_not_refused, decode};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// The client also pings after receiving this much, since the worker expects to hear from it.

@@ -1,0 +1,89 @@
+//! Which worker each lane sends to, and when it may.
+//!
+//! Routes follow the view. A lane whose route changes or whose link is lost recalls what it has in
+//! flight. After a lost link or a refusal it pauses.
+
+use tidemark_dpr::{ShardId, Time};
+use tidemark_proto::Link;
+
+use super::Core;
+use super::lane::{Lane, Route};
+
+impl<T> Core<T> {
+    /// Points every lane at its shard's worker, and ends every pause.
+    pub(super) fn reroute(&mut self, now: Time, is_new_worldline: bool) {
+        let view = self.subscription.view.as_ref().expect("routes come from a view");
+        self.peers.join(view.cluster);
+        self.max_exposure = view.settings.max_loss * 9 / 10;
+        let mut route_of = |shard: ShardId| {
+            let peer = self.peers.meet(view.layout.route(shard)?);
+            Some(Route { epoch: view.layout.shards[shard.index()].epoch, peer })
+        };
+        let shards = ShardId::all(view.layout.shards.len());
+        let routes: Vec<_> = shards.map(|shard| (shard, route_of(shard))).collect();
+        let peers = routes.iter().filter_map(|(_, route)| route.map(|route| route.peer));
+        let unreachable = self.peers.keep_only(&peers.collect(), &mut self.links);
+        // After a rollback it is the leader that has given up on them, and it knows when they are back.
+        for member in unreachable.into_iter().filter(|_| !is_new_worldline) {
+            self.probes.begin(now, member);
+        }
+        self.probes.follow(&view.layout, |member| self.peers.knows(member), &mut self.links);
+        self.lanes.resize_with(routes.len(), Lane::default);
+        self.pauses.clear();
+        for (shard, route) in routes {
+            let lane = &mut self.lanes[shard.index()];
+            lane.reopen();
+            if std::mem::replace(&mut lane.route, route) != route || is_new_worldline {
+                self.recall(now, shard);
+            }
+            if is_new_worldline {
+                self.reconsider(now, shard);
+            }
+            self.pump(now, shard);
+        }
+    }
+
+    pub(super) fn lose(&mut self, now: Time, link: Link) {
+        if self.subscription.is_on(link) {
+            return self.subscription.abandon(now, &mut self.links);
+        }
+        if self.listener.is_on(link) {
+            return self.listener.lose(now, link, &mut self.links);
+        }
+        let Some(peer) = self.peers.at(link) else { return };
+        if let Some(process) = self.peers.note_failure(now, peer) {
+            self.subscription.report_unreachable(process, &mut self.links);
+        }
+        let until = now + self.peers.disconnect(peer, &mut self.links);
+        for shard in ShardId::all(self.lanes.len()) {
+            if self.lanes[shard.index()].route.is_some_and(|route| route.peer == peer) {
+                self.recall(now, shard);
+                self.pause(shard, until);
+            }
+        }
+    }
+
+    pub(super) fn pause(&mut self, shard: ShardId, until: Time) {
+        self.end_pause(shard);
+        self.lanes[shard.index()].pause(until);
+        self.pauses.insert((until, shard));
+    }
+
+    pub(super) fn end_pause(&mut self, shard: ShardId) {
+        if let Some(until) = self.lanes[shard.index()].paused_until.take() {
+            self.pauses.remove(&(until, shard));
+        }
+    }
+
+    /// A commit is what makes room in a shard. A lane that sat out its pause instead would find,
+    /// commit after commit, that other clients had already filled it.
+    pub(super) fn probe_refused_lanes(&mut self, now: Time) {
+        let paused = self.pauses.iter().map(|&(_, shard)| shard);
+        let refused: Vec<_> = paused.filter(|it| self.lanes[it.index()].was_refused()).collect();
+        for shard in refused {
+            self.lanes[shard.index()].note_commit();
+            self.end_pause(shard);
+            self.pump(now, shard);
+        }
+    }
+}
