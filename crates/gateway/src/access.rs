@@ -8,9 +8,10 @@ use std::borrow::Cow;
 
 use super::catalog::Verb;
 use super::chain::{is_whole_word, split_whole};
-use super::conversation::{Conversation, Step, Turn};
+use super::conversation::Conversation;
 use super::keyword::Keyword;
 use super::refusal::Refusal;
+use super::turn::{Step, Turn};
 use super::users::{CATEGORIES, Change, DEFAULT, Edit, Login};
 
 /// Bounds the work of one `ACL` command.

@@ -13,10 +13,11 @@ use tidemark_command::{Command, Database, MAX_WAIT_BYTES, Timeout};
 use tidemark_dpr::Time;
 use tidemark_proto::{BlockingHead, Intent};
 
-use super::conversation::{Conversation, Step, Turn};
+use super::conversation::Conversation;
 use super::data::encode;
 use super::intake::Shed;
 use super::refusal::Refusal;
+use super::turn::{Step, Turn};
 
 /// How often it looks without being woken. That finds a link which has silently broken.
 const LOOK_EVERY: Duration = Duration::from_secs(2);

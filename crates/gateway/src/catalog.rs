@@ -7,12 +7,12 @@ use tidemark_command::reply::Item;
 use tidemark_command::{CommandError, Database, SPECS, Spec, TopicKind};
 
 use super::chain::is_whole_word;
-use super::conversation::Turn;
 use super::data::encode;
 use super::keyword::{Keyword, integer};
 use super::refusal::Refusal;
 use super::resp::Writer;
 use super::settings::{EVENTS, FIXED, PUBLISHED_EVENTS, tuning};
+use super::turn::Turn;
 
 /// The release whose replies we give. Libraries choose their dialect by it.
 pub const REDIS_VERSION: &str = "7.0.0";

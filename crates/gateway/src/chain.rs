@@ -8,10 +8,11 @@ use tidemark_command::{Database, parse_int};
 use tidemark_dpr::{Session, Time};
 
 use super::catalog::Verb;
-use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
+use super::conversation::{Conversation, Dispatch, Pending};
 use super::data::Transaction;
 use super::port::Port;
 use super::refusal::Refusal;
+use super::turn::{Step, Turn};
 
 #[inline]
 pub fn is_chain_word(word: &[u8]) -> bool {

@@ -4,6 +4,8 @@
 //! holds up all behind it.
 
 mod direct;
+mod shedding;
+mod starting;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -13,38 +15,23 @@ use tidemark_command::Topic;
 use tidemark_dpr::{Frontier, Session, Time};
 use tidemark_proto::Delivery;
 
-use super::blocking::Presence;
 use super::buffer::Buffer;
 use super::cluster::Redirections;
-use super::conversation::{Conversation, Purpose, Step, Turn};
-use super::data::Run;
-use super::deadlines::{Deadlines, with_grace};
-use super::intake::{Hindrance, Intake, Shed, ShedCommands, USUAL_READ_AHEAD_BYTES};
-use super::limits::{Holdings, LARGE_INPUT_BYTES, ROOM_POLL, Room};
+use super::conversation::Conversation;
+use super::deadlines::Deadlines;
+use super::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
+use super::limits::{Holdings, ROOM_POLL, Room};
 use super::pause::Input;
 use super::port::Port;
-use super::resp::{Limits, Parser, ProtocolError};
-use super::setup::Setup;
+use super::resp::{Limits, Parser};
 use super::stopping::{HELD_BYTES, Stopping};
+use super::turn::{Purpose, Turn};
 
-/// How many commands a connection may start before the others have had a turn. It is about what one
-/// read brings, so that a pipeline leaves for its workers together.
-const COMMANDS_PER_TURN: usize = 1024;
-/// A command that the gateway answers by itself counts as this many, since some take long.
-const LOCAL_COMMAND_WEIGHT: usize = 16;
-/// The client keeps a request until it is answered, even if its connection has gone. While it keeps
-/// this much, large commands wait.
-const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 128 << 20;
 /// A client that takes a whole backlog this soon has not held up its own commands.
 const PROMPT_READ: Duration = Duration::from_millis(50);
 /// How long replies may wait for the rest of their pipeline, so as to share one write with it.
 const MAX_CORK: Duration = Duration::from_millis(2);
-/// How often a command that waits for the view to be confirmed is offered again.
-const CONFIRM_POLL: Duration = Duration::from_millis(5);
 const MAX_CORKED_BYTES: usize = 16 << 10;
-/// A command is shed before it is whole only once it holds this much, by when its kind is known. A
-/// shorter one could yet be `MULTI`, `EXEC` or a token's, and fits the connection's allowance.
-const MIN_PARTIAL_SHED_BYTES: usize = LARGE_INPUT_BYTES / 2;
 
 pub struct Connection {
     input: Buffer,
@@ -379,103 +366,6 @@ impl Connection {
         self.pause_silence(turn);
     }
 
-    fn review_intake(&mut self, turn: &Turn) {
-        let why = Hindrance {
-            is_backlogged: self.is_backlogged(),
-            is_blocked: self.conversation.blocked.is_some(),
-            is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
-            has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
-            may_resend: self.conversation.may_resend,
-        };
-        if let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) {
-            while self.input.bytes().len() > kept_bytes && self.shed_next(false) {}
-        }
-    }
-
-    /// Gives up all the input that it can, and any transaction or watches.
-    #[cold]
-    pub fn shed_all(&mut self) {
-        if self.has_always_been_stranger() {
-            return self.abandon();
-        }
-        while self.shed_next(true) {}
-        if self.conversation.watched.take().is_some() {
-            self.conversation.note_refused(Setup::Watch);
-        }
-        self.conversation.transaction.iter_mut().for_each(|transaction| transaction.shed());
-    }
-
-    /// Sheds the first command in the input, and returns whether there was one.
-    #[cold]
-    fn shed_next(&mut self, even_if_partial: bool) -> bool {
-        self.try_shed(even_if_partial).unwrap_or_else(|error| {
-            (self.input, self.parser, self.deadlines) = Default::default();
-            self.shed.error = Some(error);
-            false
-        })
-    }
-
-    fn try_shed(&mut self, even_if_partial: bool) -> Result<bool, ProtocolError> {
-        if !self.finish_skipping()? {
-            return Ok(false);
-        }
-        let (input, may_be_repeat) = (self.input.bytes(), self.conversation.may_resend);
-        let kind = |args: &[&[u8]], is_whole| Shed::of(args, is_whole, may_be_repeat);
-        let whole = self.parser.parse(input, Limits::TRUSTED);
-        let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| kind(&it, true))));
-        let is_long = input.len() + self.parser.held_bytes() >= MIN_PARTIAL_SHED_BYTES;
-        let shed = match whole {
-            Ok(Some(shed)) => shed,
-            Ok(None) if !(even_if_partial && is_long) => return Ok(false),
-            Ok(None) | Err(ProtocolError::TooLarge) => match self.parser.first_args(input) {
-                Some(args) => Some(kind(&args, false)),
-                None => return Ok(false),
-            },
-            Err(error) => return Err(error),
-        };
-        shed.into_iter().for_each(|shed| self.shed.push(shed));
-        let bytes = self.parser.finish();
-        self.take_input(bytes);
-        self.finish_skipping()?;
-        Ok(true)
-    }
-
-    /// Passes over what has come of a command that is being skipped. Returns whether none is left.
-    #[inline]
-    fn finish_skipping(&mut self) -> Result<bool, ProtocolError> {
-        if self.parser.is_skipping() {
-            let skipped = self.parser.skip(self.input.bytes())?;
-            self.take_input(skipped);
-        }
-        Ok(!self.parser.is_skipping())
-    }
-
-    #[inline]
-    fn start_commands(&mut self, turn: &mut Turn) -> bool {
-        while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
-        while turn.work < COMMANDS_PER_TURN {
-            if self.conversation.blocked.is_some()
-                && self.conversation.tend_blocked(turn, self.presence())
-            {
-                return true;
-            }
-            let takes = self.conversation.takes_commands(turn) && !self.is_backlogged();
-            if !takes || !self.run_next(turn) {
-                return false;
-            }
-            turn.work += if self.conversation.is_idle() { LOCAL_COMMAND_WEIGHT } else { 1 };
-        }
-        true
-    }
-
-    fn presence(&self) -> Presence {
-        match self.wants_input() {
-            true => Presence::There,
-            false if self.has_input_ended => Presence::Gone,
-            false => Presence::Unknown,
-        }
-    }
-
     #[inline]
     fn cork(&mut self, now: Time) {
         let Conversation { port, session, plain, transaction, .. } = &self.conversation;
@@ -496,132 +386,10 @@ impl Connection {
         self.corked_until = (is_mid_pipeline && is_worthwhile && now < until).then_some(until);
     }
 
-    /// Returns whether there was a command, and it was started or answered.
-    #[inline]
-    fn run_next(&mut self, turn: &mut Turn) -> bool {
-        let is_taken = self.try_next(turn).unwrap_or_else(|error| {
-            self.conversation.end_with(error);
-            false
-        });
-        self.conversation.file_reply(turn);
-        is_taken
-    }
-
-    /// Whether the next command is large, and may still wait for room. If its time is up, it is shed.
-    #[cold]
-    fn waits_for_room(&mut self, turn: &mut Turn) -> bool {
-        let input = self.input.bytes();
-        let Some(due) = self.deadlines.next().filter(|_| !self.is_stranger()) else { return false };
-        let is_whole = matches!(self.parser.parse(input, Limits::TRUSTED), Ok(Some(_)));
-        let bytes = if is_whole { self.parser.parsed_bytes() } else { input.len() };
-        if bytes + self.conversation.transaction_bytes() <= LARGE_INPUT_BYTES {
-            return false;
-        }
-        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
-        if now < with_grace(due, *self.crowded_since.get_or_insert(now), timeout) {
-            turn.lacks_room = true;
-            return true;
-        }
-        self.conversation.plain.timeouts.note(turn, None);
-        self.shed_next(true);
-        false
-    }
-
-    #[inline]
-    fn try_next(&mut self, turn: &mut Turn) -> Result<bool, ProtocolError> {
-        if self.conversation.continue_run(turn) {
-            return Ok(true);
-        }
-        let is_crowded = turn.core.request_bytes() >= MAX_REQUEST_BYTES_IN_FLIGHT
-            || !turn.holdings.admits_large_commands();
-        if is_crowded
-            && self.shed.is_empty()
-            && self.finish_skipping()?
-            && self.waits_for_room(turn)
-        {
-            return Ok(false);
-        }
-        self.crowded_since = None;
-        if !self.shed.is_empty() {
-            let shed = self.shed.pop().ok_or_else(|| self.shed.error.expect("it is not empty"))?;
-            self.conversation.refuse_shed(turn, shed);
-            return Ok(true);
-        }
-        let is_at_command = self.finish_skipping()?;
-        let Some(due) = self.deadlines.next().filter(|_| is_at_command) else {
-            self.starve();
-            return Ok(false);
-        };
-        turn.is_overdue = due <= turn.now.time;
-        turn.may_be_given_up = self.conversation.may_be_given_up(due);
-        turn.deadline = match turn.core.view() {
-            Some(_) => with_grace(due, turn.now.time, turn.config.op_timeout),
-            None => due,
-        };
-        let is_stranger = self.conversation.is_stranger();
-        let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
-        let execute = |args: &[&[u8]]| self.conversation.execute(turn, args);
-        let step = match self.parser.parse_for(self.input.bytes(), limits, execute) {
-            Ok(step) => step,
-            Err(ProtocolError::TooLarge) if !is_stranger => {
-                let args = self.parser.first_args(self.input.bytes()).unwrap_or_default();
-                Some(self.conversation.refuse_large(&args))
-            }
-            Err(error) => return Err(error),
-        };
-        match step {
-            None => self.starve(),
-            Some(Step::NeedsView) if turn.core.view().is_some() => {
-                self.parked_until = Some(turn.deadline.min(turn.now.time + CONFIRM_POLL));
-            }
-            Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
-            Some(Step::Soon) => self.parked_until = Some(turn.now.time + CONFIRM_POLL),
-            Some(Step::Later) => {}
-            Some(Step::Taken) => {
-                self.take_command();
-                return Ok(true);
-            }
-            Some(Step::Run(mut run)) => {
-                self.take_command();
-                while self.extend(turn, &mut run) {
-                    self.take_command();
-                }
-                match self.input.bytes().is_empty() {
-                    true => self.conversation.submit_last_run(turn, run),
-                    false => self.conversation.submit_run(turn, run),
-                }
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    #[inline]
-    fn starve(&mut self) {
-        self.is_starved = true;
-        self.deadlines.restart();
-        self.conversation.is_over = self.has_input_ended;
-    }
-
-    #[inline]
-    fn take_command(&mut self) {
-        let bytes = self.parser.finish();
-        self.take_input(bytes);
-        self.intake.note_started(bytes);
-    }
-
     #[inline]
     fn take_input(&mut self, bytes: usize) {
         self.input.take(bytes);
         self.deadlines.take(bytes);
-    }
-
-    /// Adds the next command to `run`, if it has arrived and belongs there.
-    #[inline]
-    fn extend(&mut self, turn: &mut Turn, run: &mut Run) -> bool {
-        let extend =
-            |args: &[&[u8]]| self.conversation.check_rights(args).is_ok() && run.extend(turn, args);
-        self.parser.parse_for(self.input.bytes(), Limits::TRUSTED, extend) == Ok(Some(true))
     }
 
     #[inline]

@@ -3,174 +3,41 @@
 //! The handlers are in `data`, `sweep`, `session`, `plain`, `local` and `catalog`. Each writes a
 //! reply, or returns a [`Refusal`], or hands a request to the client and notes what is [`Pending`].
 
+mod pending;
+
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_client_core::{Answer, Call, Core, Failure, Lent, Mode, Returned};
 use tidemark_command::Database;
 use tidemark_command::reply::{Malformed, Reader};
-use tidemark_dpr::{Now, Session, ShardId, Time};
-use tidemark_proto::View;
+use tidemark_dpr::{Session, Time};
 
+pub use self::pending::{Dispatch, Pending};
 use super::blocking::Blocked;
 use super::buffer::Buffer;
 use super::catalog::Verb;
-use super::cluster::{Home, Redirections};
-use super::data::{Run, SentRun, Transaction};
-use super::deadlines::with_grace;
-use super::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES, Room};
-use super::outbox::{Deferred, Outbox, PlaceId, Running, SpareBuffers};
-use super::plain::{BatchId, Pipeline};
+use super::cluster::Redirections;
+use super::data::{SentRun, Transaction};
+use super::limits::Holdings;
+use super::outbox::{Outbox, PlaceId};
+use super::plain::Pipeline;
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
-use super::scripts::{Sources, is_about_scripts};
-use super::session::{Confirming, Inquiry, TokenCall};
+use super::scripts::is_about_scripts;
+use super::session::Confirming;
 use super::setup::{RefusedSetups, Setup};
-use super::shared::Shared;
 use super::silence::Silence;
 use super::stopping::Stopping;
-use super::sweep::Sweep;
-use super::topics::{Subscriber, Topics};
+use super::topics::Subscriber;
+use super::turn::{Step, Turn};
 use super::users::{Edit, Login, Outcome};
 use super::watch::Watched;
 use super::withheld::Withheld;
-use super::{ConnectionId, GatewayConfig, Port, Ports};
+use super::{GatewayConfig, Port, Ports};
 
 /// How long a connection may hold its place without giving the password.
 const AUTH_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// What the gateway's client hands back with each result.
-#[derive(Clone, Copy, Debug)]
-pub struct Tag {
-    pub(super) connection: ConnectionId,
-    pub(super) purpose: Purpose,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Purpose {
-    /// A session's command.
-    Place(PlaceId),
-    /// Plain commands.
-    Batch(BatchId),
-    /// A commit that a plain command waits for.
-    Watch,
-}
-
-/// What a connection borrows from the gateway while it runs.
-pub struct Turn<'a> {
-    pub now: Now,
-    /// When the current command's time is up.
-    pub deadline: Time,
-    /// Whether that command has already waited for the whole timeout.
-    pub is_overdue: bool,
-    /// Whether its client may have stopped waiting for it, and sent it again elsewhere.
-    pub may_be_given_up: bool,
-    pub id: ConnectionId,
-    pub core: &'a mut Core<Tag>,
-    pub config: &'a GatewayConfig,
-    pub shared: &'a Shared,
-    /// Set if a worker hosts the gateway.
-    pub home: Option<&'a Home>,
-    pub topics: &'a mut Topics,
-    /// Where the next request's commands are encoded.
-    pub scratch: &'a mut Vec<u8>,
-    pub spare: &'a mut SpareBuffers,
-    pub sources: &'a mut Sources,
-    /// Those of the whole thread.
-    pub holdings: Holdings,
-    pub room: Room,
-    /// Set if the connection's next step waits for other connections to free memory.
-    pub lacks_room: bool,
-    /// How many commands it has started, with more for each that may have taken long.
-    pub work: usize,
-}
-
-impl Turn<'_> {
-    #[inline]
-    pub fn tag(&self, purpose: Purpose) -> Tag {
-        Tag { connection: self.id, purpose }
-    }
-
-    /// The time, if the current command is overdue.
-    #[inline]
-    pub fn overdue_at(&self) -> Option<Time> {
-        self.is_overdue.then_some(self.now.time)
-    }
-
-    #[inline]
-    pub fn view(&self) -> &View {
-        self.core.view().expect("a command that needs a view waits for one")
-    }
-
-    /// What becomes of a command that needs a view, if the gateway has never had one.
-    #[inline]
-    pub fn without_view(&self, too_late: Refusal) -> Option<Result<Step, Refusal>> {
-        let outcome =
-            || if self.now.time < self.deadline { Ok(Step::NeedsView) } else { Err(too_late) };
-        self.core.view().is_none().then(outcome)
-    }
-
-    /// The same for a command without a token, which must not write if it may have been sent again.
-    #[inline]
-    pub fn hold(&self, may_write: bool, too_late: Refusal) -> Option<Result<Step, Refusal>> {
-        let is_refused = may_write && self.may_be_given_up;
-        if is_refused { Some(Err(Refusal::TooLate)) } else { self.without_view(too_late) }
-    }
-}
-
-/// How far a command got.
-pub enum Step {
-    /// It is answered or pending.
-    Taken,
-    /// It begins a run, which the commands behind it may join.
-    Run(Run),
-    /// Nothing was done. Offer it again when there is a view, or a newer one, or its time is up.
-    NeedsView,
-    /// It waits for another thread. Offer it again in a few milliseconds.
-    Soon,
-    /// Nothing was done. Offer it again when an earlier command has been answered.
-    Later,
-}
-
-/// A [`Call`] without its commands.
-pub struct Dispatch {
-    pub shard: ShardId,
-    pub operations: u32,
-    pub mode: Mode,
-    pub deadline: Time,
-}
-
-/// What to do when a session's request completes.
-pub enum Pending {
-    Run(SentRun),
-    Sweep(Box<Sweep>),
-    TokenCall(TokenCall),
-    Inquiry(Inquiry),
-    /// A chain that has no token.
-    Chain {
-        bytes: usize,
-    },
-    /// The commit that withheld replies wait for.
-    Commit,
-    /// That of a script's or library's load on a plain port, with its reply.
-    PlainLoad(Vec<u8>),
-}
-
-impl Pending {
-    #[inline]
-    pub fn holdings(&self) -> Holdings {
-        let (running, replies) = match self {
-            Pending::Run(run) => (run.held_bytes(), 0),
-            Pending::Sweep(sweep) => (0, sweep.held_bytes()),
-            Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
-            Pending::PlainLoad(reply) => (0, reply.len()),
-            Pending::Chain { bytes } => (*bytes, 0),
-            Pending::Inquiry(_) | Pending::Commit => (0, 0),
-        };
-        Holdings { running, replies, ..Holdings::default() }
-    }
-}
 
 pub struct Conversation {
     pub port: Port,
@@ -399,129 +266,6 @@ impl Conversation {
         Step::Taken
     }
 
-    #[inline]
-    pub fn complete(
-        &mut self,
-        turn: &mut Turn,
-        purpose: Purpose,
-        session: Session,
-        result: Result<Answer, Failure>,
-    ) {
-        if let (Err(Failure::Blocked(command)), Some(blocked)) = (&result, &mut self.blocked) {
-            blocked.wait(turn.now.time, command);
-        }
-        match purpose {
-            Purpose::Place(place) => self.resume(turn, place, session, result),
-            Purpose::Batch(batch) => self.plain.complete(turn, batch, session.worldline(), result),
-            Purpose::Watch => self.plain.end_watch(),
-        }
-    }
-
-    #[inline]
-    fn resume(
-        &mut self,
-        turn: &mut Turn,
-        place: PlaceId,
-        session: Session,
-        result: Result<Answer, Failure>,
-    ) {
-        let reply_bytes = result.as_ref().map_or(0, |answer| answer.replies.len());
-        let running = self.outbox.resume(place, reply_bytes);
-        match result {
-            // A longer run is sent singly instead.
-            Err(Failure::TooLong(request))
-                if running.operations == 1 || request.reply_bytes() <= MAX_SHARED_REPLY_BYTES =>
-            {
-                self.outbox.forecast.note(request.reply_bytes(), running.operations);
-                let due = request.deadline().filter(|_| self.outbox.is_first(place));
-                let due = due.map(|due| with_grace(due, turn.now.time, turn.config.op_timeout));
-                self.outbox.defer(place, running, Deferred { session, request, due });
-            }
-            result => self.finish(turn, place, running, session, result),
-        }
-    }
-
-    /// Sends a request again whose replies were too long, if its turn has come and there is room for
-    /// them. Returns whether there was one, and it waits no longer. Time that it has spent behind
-    /// other commands, or behind replies that the client had not read, is not counted.
-    #[inline]
-    pub fn repeat_deferred(&mut self, turn: &mut Turn, is_backlogged: bool) -> bool {
-        let last_moment = self.last_moment(turn, true);
-        let Some(deferred) = self.outbox.first_deferred() else { return false };
-        if is_backlogged {
-            deferred.due = None;
-            return false;
-        }
-        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
-        let due = last_moment.min(*deferred.due.get_or_insert(now + timeout));
-        let known_bytes = deferred.request.reply_bytes();
-        let grant = turn.grant(Demand {
-            known_bytes,
-            expected_bytes: 0,
-            ahead_of_turn: None,
-            is_part: false,
-        });
-        if grant.is_none() && now < due {
-            return false;
-        }
-        let (place, running, Deferred { session, request, .. }) = self.outbox.take_deferred();
-        match grant.filter(|_| now < last_moment) {
-            Some(grant) => self.resubmit(turn, place, running, (session, request), grant, due),
-            None => {
-                self.plain.timeouts.note(turn, None);
-                self.finish(turn, place, running, session, Err(Failure::TooLong(request)));
-            }
-        }
-        true
-    }
-
-    #[cold]
-    fn resubmit(
-        &mut self,
-        turn: &mut Turn,
-        place: PlaceId,
-        running: Running,
-        (session, request): (Session, Box<Returned>),
-        grant: Grant,
-        due: Time,
-    ) {
-        turn.reserve(grant);
-        self.outbox.suspend(place, Running { reserved_bytes: grant.reserved_bytes, ..running });
-        let due = self.step_end(turn, due, true);
-        let tag = turn.tag(Purpose::Place(place));
-        turn.core.resubmit(turn.now, session, &request, grant.limit, Some(due), tag);
-    }
-
-    /// Takes a command that has a place one step further.
-    #[inline]
-    fn finish(
-        &mut self,
-        turn: &mut Turn,
-        place: PlaceId,
-        Running { pending, protocol, .. }: Running,
-        session: Session,
-        result: Result<Answer, Failure>,
-    ) {
-        let latest_protocol = std::mem::replace(&mut self.protocol, protocol);
-        self.resumed = Some(place);
-        match pending {
-            Pending::Run(run) => self.finish_run(turn, session, run, result),
-            Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
-            Pending::TokenCall(token_call) => {
-                self.finish_token_call(turn, session, token_call, result)
-            }
-            Pending::Inquiry(inquiry) => self.resume_inquiry(turn, session, inquiry, result),
-            Pending::PlainLoad(reply) => {
-                self.finish_plain_load(turn, session, result.is_ok().then_some(reply))
-            }
-            Pending::Chain { .. } => self.finish_chain(turn, session, result),
-            Pending::Commit => self.finish_commit(turn, session, result),
-        }
-        self.file_reply(turn);
-        (self.protocol, self.resumed) = (latest_protocol, None);
-        self.outbox.drain(self.output.tail(), turn.spare);
-    }
-
     /// Whether no reply in the outbox is owed before the current command's.
     #[inline]
     pub fn is_first(&self) -> bool {
@@ -531,55 +275,6 @@ impl Conversation {
     #[inline]
     fn place(&self) -> PlaceId {
         self.resumed.unwrap_or_else(|| self.outbox.back())
-    }
-
-    /// Notes that the current command waits for a request of `session`, and gives that its tag.
-    #[inline]
-    pub fn suspend(&mut self, turn: &Turn, session: &Session, pending: Pending) -> Tag {
-        self.suspend_for(turn, session, pending, 0, 0)
-    }
-
-    #[inline]
-    fn suspend_for(
-        &mut self,
-        turn: &Turn,
-        session: &Session,
-        pending: Pending,
-        operations: u32,
-        reserved_bytes: usize,
-    ) -> Tag {
-        let (place, protocol, session) = (self.place(), self.protocol, session.id());
-        self.outbox
-            .suspend(place, Running { pending, session, protocol, operations, reserved_bytes });
-        turn.tag(Purpose::Place(place))
-    }
-
-    /// Sends the commands in the turn's scratch, with a limit on their replies, and has the current
-    /// command wait for them.
-    #[inline]
-    pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
-        let Dispatch { shard, operations, mode, deadline } = to;
-        let is_first = self.is_first();
-        let deadline = self.step_end(turn, deadline, is_first);
-        let demand = Demand {
-            known_bytes: 0,
-            expected_bytes: self.outbox.forecast.bytes() * operations as usize,
-            ahead_of_turn: (!is_first).then_some(self.outbox.holdings().replies),
-            is_part: false,
-        };
-        let grant = turn.grant(demand).unwrap_or_else(|| turn.free_grant(is_first));
-        turn.reserve(grant);
-        let seen = match &pending {
-            Pending::TokenCall(token_call) => Some(token_call.basis.point),
-            _ => None,
-        };
-        let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
-        if let Some(blocked) = &self.blocked {
-            turn.scratch.splice(..0, blocked.head.to_bytes());
-        }
-        let call =
-            Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
-        turn.core.submit_within(turn.now, Lent { session, seen }, call, grant.limit, tag);
     }
 
     /// Writes the current command's reply.

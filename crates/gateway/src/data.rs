@@ -9,11 +9,12 @@ use tidemark_proto::{MAX_REQUEST_BYTES, View};
 
 use super::catalog::Verb;
 use super::cluster::slot_for_clients;
-use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
+use super::conversation::{Conversation, Dispatch, Pending};
 use super::intake::Shed;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::scripts::{is_about_scripts, with_source};
+use super::turn::{Step, Turn};
 use super::watch::Watched;
 
 const MAX_RUN_OPERATIONS: u32 = 64;

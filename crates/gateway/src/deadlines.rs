@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 
-use super::conversation::{Conversation, Turn};
+use super::conversation::Conversation;
+use super::turn::Turn;
 
 const GRAIN_NS: u64 = 1_000_000;
 /// What an empty queue of notes keeps allocated.

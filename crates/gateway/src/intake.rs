@@ -19,7 +19,7 @@ use tidemark_dpr::{ShardId, Time};
 
 use super::catalog::Verb;
 use super::chain::is_chain_word;
-use super::conversation::{Conversation, Turn};
+use super::conversation::Conversation;
 use super::deadlines::with_grace;
 use super::keyword::Keyword;
 use super::limits::KEPT_DEPTH;
@@ -27,6 +27,7 @@ use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::resp::ProtocolError;
 use super::setup::Setup;
+use super::turn::Turn;
 
 pub const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;

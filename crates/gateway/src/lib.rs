@@ -55,14 +55,15 @@ mod stopping;
 mod sweep;
 mod tally;
 mod topics;
+mod turn;
 mod users;
 mod watch;
 mod withheld;
 
 pub use cluster::{Home, Host};
-pub use conversation::Tag;
 pub use machine::{ConnectionId, Gateway, GatewayConfig};
 pub use port::{Port, Ports, WORKER_PORT_SHIFT};
 pub use shared::Shared;
 pub use stopping::STOP_TIMEOUT;
+pub use turn::Tag;
 pub use users::{Edit, UserFile, Users};

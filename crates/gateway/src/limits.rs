@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidemark_proto::ReplyLimit;
 
-use super::conversation::Turn;
+use super::turn::Turn;
 
 /// Commands stop running while this much of their replies waits to be sent.
 pub const MAX_BACKLOG_BYTES: usize = 16 << 20;

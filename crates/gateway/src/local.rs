@@ -7,7 +7,7 @@ use tidemark_proto::seeds_ticket;
 
 use super::catalog::{self, REDIS_VERSION, Verb};
 use super::chain::is_chain_word;
-use super::conversation::{Conversation, Step, Turn};
+use super::conversation::Conversation;
 use super::data::Transaction;
 use super::keyword::{Keyword, integer};
 use super::plain::Wait;
@@ -16,6 +16,7 @@ use super::refusal::{Halt, Refusal};
 use super::resp::Protocol;
 use super::settings;
 use super::setup::Setup;
+use super::turn::{Step, Turn};
 
 const MAX_NAME_BYTES: usize = 1024;
 

@@ -19,13 +19,14 @@ use tidemark_proto::Loopback;
 
 use super::cluster::Home;
 use super::connection::Connection;
-use super::conversation::{Conversation, Tag, Turn};
+use super::conversation::Conversation;
 use super::limits::Holdings;
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
 use super::scripts::Sources;
 use super::shared::{Share, Shared};
 use super::topics::Topics;
+use super::turn::{Tag, Turn};
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
 /// replies keep another's command waiting and it can ask for them again.

@@ -10,10 +10,11 @@ use tidemark_command::{SHOWN_BYTES, Topic, TopicKind, shown};
 use tidemark_proto::Delivery;
 
 use super::catalog::Verb;
-use super::conversation::{Conversation, Step, Turn};
+use super::conversation::Conversation;
 use super::limits::Holdings;
 use super::refusal::Refusal;
 use super::resp::{Protocol, Writer};
+use super::turn::{Step, Turn};
 
 /// Further changes wait while this much is held.
 const MAX_HELD_BYTES: usize = 64 << 10;

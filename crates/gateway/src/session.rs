@@ -18,7 +18,7 @@ use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 use super::catalog::Verb;
 use super::chain::{is_whole_word, read_whole};
 use super::cluster::slot_for_clients;
-use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
+use super::conversation::{Conversation, Dispatch, Pending};
 use super::data::{Transaction, encode, shard_for};
 use super::deadlines::with_grace;
 use super::keyword::{Keyword, integer};
@@ -26,6 +26,7 @@ use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
 use super::resp::Writer;
+use super::turn::{Step, Turn};
 
 /// How long past its limit a `WAIT` may spend on confirming its figure.
 const WAIT_GRACE: Duration = Duration::from_secs(1);

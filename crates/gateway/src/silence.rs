@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 
-use super::conversation::{Conversation, Turn};
+use super::conversation::Conversation;
+use super::turn::Turn;
 
 /// Neither a library nor the network cuts a pipeline between two pieces that are both shorter than this.
 pub const MIN_PIECE_BYTES: usize = 1024;

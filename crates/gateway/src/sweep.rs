@@ -15,13 +15,14 @@ use tidemark_command::encode_command;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_dpr::{Session, ShardId, Time};
 
-use super::conversation::{Conversation, Dispatch, Pending, Step, Turn};
+use super::conversation::{Conversation, Dispatch, Pending};
 use super::deadlines::with_grace;
 use super::keyword::{Keyword, integer};
 use super::port::Port;
 use super::refusal::Refusal;
 use super::scripts::{Sources, changes_code};
 use super::tally::Tally;
+use super::turn::{Step, Turn};
 
 /// How long a cluster client may take to flush every worker, or to scan them all.
 const FLUSH_SPAN: Duration = Duration::from_secs(5);

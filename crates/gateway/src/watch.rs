@@ -2,8 +2,9 @@
 
 use tidemark_command::{Database, WATCH_ID_MARK, encode_command};
 
-use super::conversation::{Conversation, Step, Turn};
+use super::conversation::Conversation;
 use super::refusal::Refusal;
+use super::turn::{Step, Turn};
 
 const MAX_WATCHED_BYTES: usize = 4 << 20;
 

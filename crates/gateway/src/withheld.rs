@@ -15,11 +15,12 @@ use tidemark_client_core::{Answer, Failure};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, Time};
 
-use super::conversation::{Conversation, Pending, Turn};
+use super::conversation::{Conversation, Pending};
 use super::deadlines::with_grace;
 use super::limits::KEPT_DEPTH;
 use super::refusal::{Halt, Refusal};
 use super::resp::Writer;
+use super::turn::Turn;
 
 #[derive(Default)]
 pub struct Withheld {

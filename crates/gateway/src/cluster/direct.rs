@@ -20,11 +20,12 @@ use tidemark_proto::{Reply, ReplyLimit, Request, Token, TokenClaim};
 
 use super::slot_for_clients;
 use crate::catalog::Verb;
-use crate::conversation::{Conversation, Tag, Turn};
+use crate::conversation::Conversation;
 use crate::port::Port;
 use crate::resp::parse_short;
 use crate::scripts::is_about_scripts;
 use crate::session::{is_ready, release_receipt};
+use crate::turn::{Tag, Turn};
 
 /// With their requests, tokens and replies, so many stay in the processor's cache.
 const ROUND_COMMANDS: usize = 128;

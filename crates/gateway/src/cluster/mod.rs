@@ -21,8 +21,9 @@ pub use redirections::Redirections;
 use tidemark_command::{Command, Database, Keys, Route, shard_of};
 use tidemark_dpr::ShardId;
 
-use super::conversation::{Conversation, Turn};
+use super::conversation::Conversation;
 use super::refusal::Refusal;
+use super::turn::Turn;
 
 /// The slot by which a cluster client routes a command. One that has none may be sent anywhere.
 #[inline]

@@ -23,9 +23,9 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time, WorldLine};
 use tidemark_proto::View;
 
-use crate::conversation::Turn;
 use crate::pause::{Input, Pause};
 use crate::silence::MIN_PIECE_BYTES;
+use crate::turn::Turn;
 
 /// A connection that has had all its replies forgets older redirections than this. No client takes so
 /// long between two pieces of one pipeline.

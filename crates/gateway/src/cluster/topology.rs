@@ -10,11 +10,12 @@ use tidemark_dpr::ShardId;
 use tidemark_proto::{View, WorkerId};
 
 use super::Address;
-use crate::conversation::{Conversation, Step, Turn};
+use crate::conversation::Conversation;
 use crate::keyword::Keyword;
 use crate::port::Port;
 use crate::refusal::Refusal;
 use crate::resp::Writer;
+use crate::turn::{Step, Turn};
 
 struct Master {
     id: String,

@@ -4,9 +4,9 @@ use tidemark_proto::{Frames, Token};
 
 use super::Connection;
 use crate::cluster::{Call, Round};
-use crate::conversation::Turn;
 use crate::deadlines::with_grace;
 use crate::resp::Parser;
+use crate::turn::Turn;
 
 impl Connection {
     #[inline]

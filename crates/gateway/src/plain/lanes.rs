@@ -18,10 +18,10 @@ use tidemark_dpr::{Frontier, RanAt, Seq, Session, SessionId, ShardId, Time, Worl
 use tidemark_proto::BlockingHead;
 
 use super::queue::{EntryId, Part, Queue, State};
-use crate::conversation::{Purpose, Turn};
 use crate::deadlines::with_grace;
 use crate::limits::{Demand, Forecast, Grant, KEPT_DEPTH, MAX_SHARED_REPLY_BYTES};
 use crate::refusal::Refusal;
+use crate::turn::{Purpose, Turn};
 
 /// Bounds a batch's commands. The size of its replies is not known beforehand, so batches start
 /// short, and lengthen only while their replies stay under this too.

@@ -25,10 +25,11 @@ use tidemark_command::{Command, CrossSlot};
 pub use wait::Wait;
 
 use super::cluster::slot_for_clients;
-use super::conversation::{Conversation, Step, Turn};
+use super::conversation::Conversation;
 use super::data::{encode, shard_for};
 use super::refusal::Refusal;
 use super::sweep::Sweep;
+use super::turn::{Step, Turn};
 
 impl Conversation {
     #[inline]

@@ -17,11 +17,11 @@ use super::queue::{EntryId, Kind, Part, Queue, State};
 use super::split::{Join, Split};
 use super::wait::{Wait, Writes};
 use crate::buffer::Buffer;
-use crate::conversation::{Purpose, Turn};
 use crate::intake::Timeouts;
 use crate::limits::{Forecast, Holdings, Room};
 use crate::refusal::Refusal;
 use crate::resp::{Protocol, Writer};
+use crate::turn::{Purpose, Turn};
 
 pub struct Pipeline {
     is_durable: bool,

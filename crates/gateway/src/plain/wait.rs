@@ -7,11 +7,11 @@ use hashbrown::HashMap;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Cut, Frontier, RanAt, Seq, ShardId, Time, WorldLine};
 
-use crate::conversation::Turn;
 use crate::keyword::integer;
 use crate::limits::KEPT_DEPTH;
 use crate::refusal::Refusal;
 use crate::resp::Writer;
+use crate::turn::Turn;
 
 /// The answered writes that are not known to be committed.
 #[derive(Default)]

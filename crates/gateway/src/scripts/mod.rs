@@ -11,10 +11,11 @@ pub use sources::Sources;
 use tidemark_client_core::Failure;
 use tidemark_dpr::Session;
 
-use super::conversation::{Conversation, Pending, Step, Turn};
+use super::conversation::{Conversation, Pending};
 use super::keyword::Keyword;
 use super::port::Port;
 use super::refusal::Refusal;
+use super::turn::{Step, Turn};
 
 /// Whether a data command is one that this module must see.
 #[inline]

@@ -1,0 +1,109 @@
+//! Dropping commands from the input, to free its memory.
+//!
+//! Only a shed command's kind is kept, so that it can be refused in its turn. One that has not all
+//! come is skipped as the rest arrives. The rules for reading ahead are in [`crate::intake`].
+
+use super::Connection;
+use crate::deadlines::with_grace;
+use crate::intake::{Hindrance, Shed};
+use crate::limits::LARGE_INPUT_BYTES;
+use crate::resp::{Limits, ProtocolError};
+use crate::setup::Setup;
+use crate::turn::Turn;
+
+/// A command is shed before it is whole only once it holds this much, by when its kind is known. A
+/// shorter one could yet be `MULTI`, `EXEC` or a token's, and fits the connection's allowance.
+const MIN_PARTIAL_SHED_BYTES: usize = LARGE_INPUT_BYTES / 2;
+
+impl Connection {
+    pub(super) fn review_intake(&mut self, turn: &Turn) {
+        let why = Hindrance {
+            is_backlogged: self.is_backlogged(),
+            is_blocked: self.conversation.blocked.is_some(),
+            is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
+            has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
+            may_resend: self.conversation.may_resend,
+        };
+        if let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) {
+            while self.input.bytes().len() > kept_bytes && self.shed_next(false) {}
+        }
+    }
+
+    /// Whether the next command is large, and may still wait for room. If its time is up, it is shed.
+    #[cold]
+    pub(super) fn waits_for_room(&mut self, turn: &mut Turn) -> bool {
+        let input = self.input.bytes();
+        let Some(due) = self.deadlines.next().filter(|_| !self.is_stranger()) else { return false };
+        let is_whole = matches!(self.parser.parse(input, Limits::TRUSTED), Ok(Some(_)));
+        let bytes = if is_whole { self.parser.parsed_bytes() } else { input.len() };
+        if bytes + self.conversation.transaction_bytes() <= LARGE_INPUT_BYTES {
+            return false;
+        }
+        let (now, timeout) = (turn.now.time, turn.config.op_timeout);
+        if now < with_grace(due, *self.crowded_since.get_or_insert(now), timeout) {
+            turn.lacks_room = true;
+            return true;
+        }
+        self.conversation.plain.timeouts.note(turn, None);
+        self.shed_next(true);
+        false
+    }
+
+    /// Gives up all the input that it can, and any transaction or watches.
+    #[cold]
+    pub fn shed_all(&mut self) {
+        if self.has_always_been_stranger() {
+            return self.abandon();
+        }
+        while self.shed_next(true) {}
+        if self.conversation.watched.take().is_some() {
+            self.conversation.note_refused(Setup::Watch);
+        }
+        self.conversation.transaction.iter_mut().for_each(|transaction| transaction.shed());
+    }
+
+    /// Sheds the first command in the input, and returns whether there was one.
+    #[cold]
+    fn shed_next(&mut self, even_if_partial: bool) -> bool {
+        self.try_shed(even_if_partial).unwrap_or_else(|error| {
+            (self.input, self.parser, self.deadlines) = Default::default();
+            self.shed.error = Some(error);
+            false
+        })
+    }
+
+    fn try_shed(&mut self, even_if_partial: bool) -> Result<bool, ProtocolError> {
+        if !self.finish_skipping()? {
+            return Ok(false);
+        }
+        let (input, may_be_repeat) = (self.input.bytes(), self.conversation.may_resend);
+        let kind = |args: &[&[u8]], is_whole| Shed::of(args, is_whole, may_be_repeat);
+        let whole = self.parser.parse(input, Limits::TRUSTED);
+        let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| kind(&it, true))));
+        let is_long = input.len() + self.parser.held_bytes() >= MIN_PARTIAL_SHED_BYTES;
+        let shed = match whole {
+            Ok(Some(shed)) => shed,
+            Ok(None) if !(even_if_partial && is_long) => return Ok(false),
+            Ok(None) | Err(ProtocolError::TooLarge) => match self.parser.first_args(input) {
+                Some(args) => Some(kind(&args, false)),
+                None => return Ok(false),
+            },
+            Err(error) => return Err(error),
+        };
+        shed.into_iter().for_each(|shed| self.shed.push(shed));
+        let bytes = self.parser.finish();
+        self.take_input(bytes);
+        self.finish_skipping()?;
+        Ok(true)
+    }
+
+    /// Passes over what has come of a command that is being skipped. Returns whether none is left.
+    #[inline]
+    pub(super) fn finish_skipping(&mut self) -> Result<bool, ProtocolError> {
+        if self.parser.is_skipping() {
+            let skipped = self.parser.skip(self.input.bytes())?;
+            self.take_input(skipped);
+        }
+        Ok(!self.parser.is_skipping())
+    }
+}

@@ -1,0 +1,151 @@
+//! Taking commands from the input and starting them, until one must wait or the turn is used up.
+
+use std::time::Duration;
+
+use super::Connection;
+use crate::blocking::Presence;
+use crate::data::Run;
+use crate::deadlines::with_grace;
+use crate::resp::{Limits, ProtocolError};
+use crate::turn::{Step, Turn};
+
+/// How many commands a connection may start before the others have had a turn. It is about what one
+/// read brings, so that a pipeline leaves for its workers together.
+const COMMANDS_PER_TURN: usize = 1024;
+/// A command that the gateway answers by itself counts as this many, since some take long.
+const LOCAL_COMMAND_WEIGHT: usize = 16;
+/// The client keeps a request until it is answered, even if its connection has gone. While it keeps
+/// this much, large commands wait.
+const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 128 << 20;
+/// How often a command that waits for the view to be confirmed is offered again.
+const CONFIRM_POLL: Duration = Duration::from_millis(5);
+
+impl Connection {
+    #[inline]
+    pub(super) fn start_commands(&mut self, turn: &mut Turn) -> bool {
+        while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
+        while turn.work < COMMANDS_PER_TURN {
+            if self.conversation.blocked.is_some()
+                && self.conversation.tend_blocked(turn, self.presence())
+            {
+                return true;
+            }
+            let takes = self.conversation.takes_commands(turn) && !self.is_backlogged();
+            if !takes || !self.run_next(turn) {
+                return false;
+            }
+            turn.work += if self.conversation.is_idle() { LOCAL_COMMAND_WEIGHT } else { 1 };
+        }
+        true
+    }
+
+    fn presence(&self) -> Presence {
+        match self.wants_input() {
+            true => Presence::There,
+            false if self.has_input_ended => Presence::Gone,
+            false => Presence::Unknown,
+        }
+    }
+
+    /// Returns whether there was a command, and it was started or answered.
+    #[inline]
+    fn run_next(&mut self, turn: &mut Turn) -> bool {
+        let is_taken = self.try_next(turn).unwrap_or_else(|error| {
+            self.conversation.end_with(error);
+            false
+        });
+        self.conversation.file_reply(turn);
+        is_taken
+    }
+
+    #[inline]
+    fn try_next(&mut self, turn: &mut Turn) -> Result<bool, ProtocolError> {
+        if self.conversation.continue_run(turn) {
+            return Ok(true);
+        }
+        let is_crowded = turn.core.request_bytes() >= MAX_REQUEST_BYTES_IN_FLIGHT
+            || !turn.holdings.admits_large_commands();
+        if is_crowded
+            && self.shed.is_empty()
+            && self.finish_skipping()?
+            && self.waits_for_room(turn)
+        {
+            return Ok(false);
+        }
+        self.crowded_since = None;
+        if !self.shed.is_empty() {
+            let shed = self.shed.pop().ok_or_else(|| self.shed.error.expect("it is not empty"))?;
+            self.conversation.refuse_shed(turn, shed);
+            return Ok(true);
+        }
+        let is_at_command = self.finish_skipping()?;
+        let Some(due) = self.deadlines.next().filter(|_| is_at_command) else {
+            self.starve();
+            return Ok(false);
+        };
+        turn.is_overdue = due <= turn.now.time;
+        turn.may_be_given_up = self.conversation.may_be_given_up(due);
+        turn.deadline = match turn.core.view() {
+            Some(_) => with_grace(due, turn.now.time, turn.config.op_timeout),
+            None => due,
+        };
+        let is_stranger = self.conversation.is_stranger();
+        let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
+        let execute = |args: &[&[u8]]| self.conversation.execute(turn, args);
+        let step = match self.parser.parse_for(self.input.bytes(), limits, execute) {
+            Ok(step) => step,
+            Err(ProtocolError::TooLarge) if !is_stranger => {
+                let args = self.parser.first_args(self.input.bytes()).unwrap_or_default();
+                Some(self.conversation.refuse_large(&args))
+            }
+            Err(error) => return Err(error),
+        };
+        match step {
+            None => self.starve(),
+            Some(Step::NeedsView) if turn.core.view().is_some() => {
+                self.parked_until = Some(turn.deadline.min(turn.now.time + CONFIRM_POLL));
+            }
+            Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
+            Some(Step::Soon) => self.parked_until = Some(turn.now.time + CONFIRM_POLL),
+            Some(Step::Later) => {}
+            Some(Step::Taken) => {
+                self.take_command();
+                return Ok(true);
+            }
+            Some(Step::Run(mut run)) => {
+                self.take_command();
+                while self.extend(turn, &mut run) {
+                    self.take_command();
+                }
+                match self.input.bytes().is_empty() {
+                    true => self.conversation.submit_last_run(turn, run),
+                    false => self.conversation.submit_run(turn, run),
+                }
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    #[inline]
+    fn starve(&mut self) {
+        self.is_starved = true;
+        self.deadlines.restart();
+        self.conversation.is_over = self.has_input_ended;
+    }
+
+    #[inline]
+    fn take_command(&mut self) {
+        let bytes = self.parser.finish();
+        self.take_input(bytes);
+        self.intake.note_started(bytes);
+    }
+
+    /// Adds the next command to `run`, if it has arrived and belongs there.
+    #[inline]
+    fn extend(&mut self, turn: &mut Turn, run: &mut Run) -> bool {
+        let extend =
+            |args: &[&[u8]]| self.conversation.check_rights(args).is_ok() && run.extend(turn, args);
+        self.parser.parse_for(self.input.bytes(), Limits::TRUSTED, extend) == Ok(Some(true))
+    }
+}
