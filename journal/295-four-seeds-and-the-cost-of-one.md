@@ -45,3 +45,6 @@ A seed with mirrors takes 0.16 s of processor time, and 0.22 to 0.36 s when ever
 
 The three hottest functions are `memcmp` at 5%, `memmove` at 4% and the allocator at 4%, and no other takes 2%. So the time is the product's own code, spread thin.
 A release build ran the same 40 seeds in 7.4 and 7.8 s against 8.8 s, and has fewer assertions. We changed nothing. 200,000 seeds cost about 12 processor-hours.
+
+A later trace of 20078076 confirmed that. Its new copy was still being refilled at 10 s, through a window of 16 KiB on disks of up to 30 ms. Given 30 s, the seed healed and kept every promise.
+The limit was left as it is, so the seed still fails.
