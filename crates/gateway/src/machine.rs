@@ -79,7 +79,6 @@ pub struct Gateway {
     holdings: Holdings,
     neglect_review_at: Time,
     accepted: u64,
-    completions: u64,
     /// The world-line of the last view seen.
     worldline: Option<WorldLine>,
     /// How many changes to the users its connections have taken up.
@@ -112,7 +111,6 @@ impl Gateway {
             holdings: Holdings::default(),
             neglect_review_at: Time(0),
             accepted: 0,
-            completions: 0,
             worldline: None,
             user_changes: 0,
             scratch: Vec::new(),
@@ -250,12 +248,6 @@ impl Gateway {
         self.holdings.input + self.holdings.running + self.holdings.replies
     }
 
-    /// How many requests have come back so far.
-    #[inline]
-    pub fn completions(&self) -> u64 {
-        self.completions
-    }
-
     /// The next connection that may have new output, room for more input, or be finished.
     #[inline]
     pub fn poll_changed(&mut self) -> Option<ConnectionId> {
@@ -349,7 +341,6 @@ impl Gateway {
                 completion.result.as_ref().is_ok_and(|it| it.replies.len() > SMALL_REPLY_BYTES);
             let (slot, mut turn) = self.lend(now, core, id);
             slot.connection.complete(&mut turn, purpose, completion.session, completion.result);
-            self.completions += 1;
             self.wake(id);
             if is_large {
                 self.recount(id);

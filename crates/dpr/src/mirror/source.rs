@@ -35,10 +35,6 @@ impl Source {
         self.published
     }
 
-    pub fn acknowledged(&self) -> Option<Seq> {
-        self.acknowledged
-    }
-
     /// For an operation that has just run in the `open` version. It is in the next part if the shard
     /// has changes that are not published, whoever made them, or if it is the version's first.
     #[inline]
