@@ -253,7 +253,7 @@ def every_process_is_listed_and_keeps_to_its_address(cluster):
     for line in sh("ss", "-Hanptu", capture_output=True, text=True).stdout.splitlines():
         pid, (address, port) = re.search(r"pid=(\d+)", line), line.split()[4].rsplit(":", 1)
         if pid and (process := processes.get(int(pid[1]))):
-            assert address == host(process["node"]) or (address, process["node"]) == ("127.0.0.1", 0) and port in ("7200", "7204", "7205"), line
+            assert address == host(process["node"]) or (address, process["node"]) == ("127.0.0.1", 0) and int(port) - 7200 in (0, 4, 5, 6, 7), line
         assert "LISTEN" not in line or 7200 <= int(port) <= 8199 and address.startswith("127."), line
     for pid, process in processes.items():
         same(process["address"].split(":")[0], host(process["node"]))

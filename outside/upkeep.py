@@ -67,7 +67,8 @@ def commits_go_on_when_no_relay_reaches_the_coordinator(cluster):
 
 @rule(shards=64, nodes=4, workers=64, copies=2, relay_above=4)
 def a_lost_machine_costs_one_rollback_however_many_workers_it_had(cluster):
-    for node in (1, 2, 1, 2):
+    # A machine that is lost twice is sick, and must be well for 40 s before it gets a shard.
+    for node, sick_s in ((1, 0), (2, 0), (1, 40), (2, 40)):
         cluster.wait_healthy()
         time.sleep(2)
         before = cluster.wait_healthy()
@@ -76,7 +77,7 @@ def a_lost_machine_costs_one_rollback_however_many_workers_it_had(cluster):
         until(lambda: commits(cluster), 30, "every shard to commit without the machine")
         same(cluster.status()["worldline"], before["worldline"] + 1)
         drop()
-        until(lambda: any(shard["node"] == node for shard in cluster.status()["shards"]), 30, "a shard to come back")
+        until(lambda: any(shard["node"] == node for shard in cluster.status()["shards"]), sick_s + 30, "a shard to come back")
 
 
 @rule()
