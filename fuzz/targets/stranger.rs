@@ -30,8 +30,8 @@ fuzz_target!(|input: &[u8]| {
     assert!(cluster.gateway.is_stranger(id) || cluster.gateway.is_finished(id));
 
     let known = cluster.connect();
-    let heard = cluster.say(known, format!("AUTH \"{PASSWORD}\"\r\nDBSIZE\r\n").as_bytes());
+    let heard = cluster.converse(known, format!("AUTH \"{PASSWORD}\"\r\nDBSIZE\r\n").as_bytes());
     assert_eq!(heard, b"+OK\r\n:0\r\n");
-    cluster.wait_ms(31_000);
+    cluster.wait_ms(30_500);
     assert!(cluster.gateway.is_finished(id));
 });
