@@ -217,6 +217,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 296 | [A standby for a client's feed](296-a-standby-for-the-feed.md) |
 | 315 | [A lone committed write](315-a-lone-write.md) |
 | 316 | [Chains and waits under load](316-chains-and-waits-under-load.md) |
+| 320 | [Trying to break the leader's and the commit's changes](320-trying-to-break-the-leaders-changes.md) |
 | 321 | [Trying to break mirrors and held replies](321-breaking-mirrors-and-held-replies.md), with E119 and E120 |
 | 322 | [A long run, and the seconds that missed](322-a-long-run.md) |
 | 323 | [Trying to break the speed work](323-trying-to-break-the-speed-work.md) |
