@@ -131,6 +131,8 @@ struct Peer {
     /// The round in which it was last asked for a promise or a report, and when to ask again.
     asked: Option<u64>,
     ask_at: Time,
+    /// When it was asked. Each record puts `ask_at` off, but a check may need a newer report.
+    asked_at: Time,
     asked_to_confirm: u64,
     /// The last record that it was sent.
     sent: Option<Arc<Offer>>,
@@ -288,8 +290,9 @@ impl Witnesses {
                 } else {
                     continue;
                 };
-                if peer.asked < Some(due_in) || now >= peer.ask_at {
-                    (peer.asked, peer.ask_at) = (Some(round), now + SHOW_EVERY);
+                let is_stale = is_checking && now - peer.asked_at > OVERDUE_AFTER;
+                if peer.asked < Some(due_in) || now >= peer.ask_at || is_stale {
+                    (peer.asked, peer.asked_at, peer.ask_at) = (Some(round), now, now + SHOW_EVERY);
                     send(link, ask);
                 }
             }
@@ -624,38 +627,4 @@ impl Witness {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::record::Record;
-    use crate::standby::tests::config;
-
-    #[test]
-    fn a_witness_that_failed_and_has_since_gone_is_named_as_one_that_has_not_answered() {
-        let (now, node, term) = (Time::default(), NodeId(0), Term::default());
-        let mut links = Links::default();
-        let link = links.accept();
-        let (marking, mut witnesses) = (Record::found(&config()).marking, Witnesses::new(term, 1));
-        let mut ask = |witnesses: &mut Witnesses, open: &[Link]| {
-            witnesses.ask(now, None, marking.audience(), |_| open.to_vec(), &mut links);
-        };
-        ask(&mut witnesses, &[link]);
-        let run = Run { incarnation: tidemark_dpr::Incarnation(1), losses: 0 };
-        let answer = Answer::Failed("the sync failed".into());
-        let verdict = Verdict {
-            term,
-            round: 0,
-            writes: false,
-            run,
-            is_suspect: true,
-            promised: term,
-            disk: Default::default(),
-            unasked_for: Duration::ZERO,
-            answer,
-        };
-        witnesses.handle_verdict(now, (node, link), &verdict);
-        ask(&mut witnesses, &[link]);
-        assert_eq!(witnesses.excuse(node, &marking), "node 0 failed: the sync failed");
-        ask(&mut witnesses, &[]);
-        assert_eq!(witnesses.excuse(node, &marking), "node 0 has not answered");
-    }
-}
+mod tests;
