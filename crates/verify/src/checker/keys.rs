@@ -85,7 +85,7 @@ impl Checker<'_> {
     }
 
     /// A plain command may get `TRYAGAIN` after a rollback took an attempt that others had seen.
-    /// So may a native one get `OOM`, if the reader was sent before that answer came.
+    /// So may a session's get `OOM`, if the reader was sent before that answer came.
     fn is_never_visible(&self, op: Op, reader: Op) -> bool {
         let refusal = self.event(op.at);
         let was_undone = || self.may_roll_back(op.sent, refusal.replied);

@@ -122,7 +122,11 @@ impl Checker<'_> {
         let event = self.event(at);
         let is_connection =
             self.history.sessions[at.session as usize].kind == SessionKind::Connection;
-        match (dialogue.halted_by, event.ask, &event.outcome) {
+        let outcome = match &event.outcome {
+            Outcome::RefusedAfterRollback => &Outcome::NotRun,
+            other => other,
+        };
+        match (dialogue.halted_by, event.ask, outcome) {
             (None, Ask::Do(_), Outcome::NotRun | Outcome::Unknown) if is_connection => {
                 dialogue.halted_by = Some(at);
             }

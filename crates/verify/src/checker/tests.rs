@@ -220,7 +220,7 @@ fn nothing_pipelined_behind_an_unexecuted_command_runs() {
 
 #[test]
 fn a_halted_session_is_served_nothing_but_info() {
-    for failure in [Outcome::NotRun, Outcome::Unknown] {
+    for failure in [Outcome::NotRun, Outcome::RefusedAfterRollback, Outcome::Unknown] {
         guards(Rule::ExactPrefix, &[Connection], |s, broken| {
             let [debit] = s.on_one_key([ANY_DEBIT]);
             s.say(0, Ask::Do(debit), failure.clone());

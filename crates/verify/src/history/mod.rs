@@ -220,7 +220,7 @@ pub enum Outcome {
     Expired,
     /// Anything else. It is a violation.
     Error(Box<str>),
-    /// The native client's `OutOfMemory`, in a later world-line than the request was made in. It has no
+    /// `OOM` without a token, in a later world-line than the request was made in. It has no
     /// effect, but what the rollback took may have seen an attempt that the rollback took too.
     RefusedAfterRollback,
 }
