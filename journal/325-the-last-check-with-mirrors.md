@@ -34,7 +34,7 @@ The check is unchanged, and can fail so again. It should record its sends, and e
 ## The outside check's other failures
 
 - In `crashes-shifts`, a transaction past the bound on work got `INDOUBT` after 3 s, and not its refusal. That run's history was not judged. The likely cause is the load of 200. The transaction takes about 0.5 s of processor time, as on 496776a, and took up to 2.6 s on a cluster with no other client.
-- One rule did not know that node 0's cluster ports also listen on 127.0.0.1. Another gave a machine 30 s to get a shard back after its second loss, though it is then sick for 40 s. Both were changed in 7f725654, and then passed. Nobody else had checked that change when this was written.
+- One rule did not know that node 0's cluster ports also listen on 127.0.0.1. Another gave a machine 30 s to get a shard back after its second loss, though it is then sick for 40 s. Both were changed in 7f725654, and then passed. A second reader found that each allows only what the manual now says.
 
 ## The seven scripts
 
