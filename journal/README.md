@@ -221,6 +221,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 321 | [Trying to break mirrors and held replies](321-breaking-mirrors-and-held-replies.md), with E119 and E120 |
 | 322 | [A long run, and the seconds that missed](322-a-long-run.md) |
 | 323 | [Trying to break the speed work](323-trying-to-break-the-speed-work.md) |
+| 324 | [The final figures of 0.2.0](324-the-final-figures.md) |
 | 325 | [The last check, with mirrors as the default](325-the-last-check-with-mirrors.md) |
 | 326 | [The last sweep's failures](326-the-last-sweeps-failures.md), with D117 |
 | 327 | [Trying to break the parallel load, the permit and the fence](327-breaking-the-parallel-load.md) |
