@@ -86,3 +86,26 @@ Only the first two have been measured again, and most are single runs. `python3 
 | A wait for commit, on an idle cluster | p99 8 ms | | `quiet-wait` | `577d340` |
 | A worker is killed at 6M/s | Nothing is lost. Its shards are back in 0.54 to 0.84 s | | `kill ordinary` | `577d340` |
 | The whole cluster restarts | 2.6 to 3.0 s | | `footprint` | `10bbbb0` |
+
+## A third machine: the plain port's stalls, and other workloads
+
+This is `45eabb9c`. Plain commands ran at 6M/s for 8 s, on a fresh cluster with two copies each time (`cluster-port 2 10 6`). The host was busy in the first round.
+
+| Reply p99, ms | Round 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| The defaults | 373 | 143 | 61 |
+| Without mirrors | 254 | 112 | 3.0 |
+| And with `--balance-above 0` | 19 | 33 | 1.7 |
+
+So the peak that went before was not the cause. The balancer's migrations seem to be much of it, and the rest is unexplained. A migration reloads its shard, and handing one over in memory is the thing to try next.
+
+These ran once each for 10 s, with one copy on disk and the low-level client. No answer was wrong.
+
+| Workload | M/s | Reply p99, ms | Commit p99, ms |
+| --- | --- | --- | --- |
+| `hot-keys` | 3.0 | 0.44 | 60 |
+| `login-waves` | 2.8 | 0.52 | 39 |
+| `wide-inventories` | 1.5 | 0.45 | 17 |
+| `launch-day` | 2.9 | 0.46 | 69 |
+| `short-visits` | 3.0 | 0.63 | **178** |
+| `saved-games` | 1.3 | **10.5** | **590** |

@@ -33,3 +33,4 @@ The contract allows that, but only the native player said so to the checker.
 A Redis client cannot see the world-line. So the simulator notes when each connection's gateway enters a later one, and the player records `RefusedAfterRollback` only for an `OOM` whose command was sent before that.
 No survivor may have seen the write, and the session must still halt. No draw changed.
 The recorders for real processes lack this exception, so they would report such a run as a violation.
+A second reader found the change looser only by that case.

@@ -597,3 +597,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E97 | [A burst of messages got a worker killed](bug-E97-burst-of-messages-kills-a-worker.md) |
 | E101 | [ioredis ends its program behind an `ASK`](bug-E101-ioredis-and-ask.md) |
 | E116 | [A new leader blames the first machines that reach it](bug-E116-new-leader-blames-the-first.md) |
+| D118 | [A shard that cannot move is loaded again and again](bug-D118-shard-reloads-while-it-cannot-move.md) |

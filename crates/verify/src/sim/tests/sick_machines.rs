@@ -9,6 +9,7 @@ use super::bad_links::leader;
 use super::long_jobs::guards_against;
 use super::zones::within;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
+use crate::sim::Campaign;
 use crate::sim::nemesis::pause_node;
 use crate::sim::network::Host;
 use crate::sim::run::finish;
@@ -176,6 +177,18 @@ fn a_machine_that_is_merely_full_is_not_blamed() {
     }
     assert_eq!(status(world).worldline, WorldLine(1));
     heal_and_finish(world, 0).unwrap();
+}
+
+/// A shard must leave a node whose disk has failed, while the only other place for it is a sick machine.
+#[test]
+#[should_panic(expected = "open bug D118:")]
+fn a_shard_that_cannot_move_is_not_loaded_again_and_again() {
+    let campaign =
+        Campaign { has_mirrors: true, on_crash: OnCrash::Rollback, ..Campaign::default() };
+    if let (Err(why), _) = campaign.run_one(21_085_239) {
+        assert!(!why.contains("shard 1: loading on node 0"), "open bug D118: {why}");
+        panic!("{why}");
+    }
 }
 
 /// One shard's traffic fills the link of whichever machine owns it, so moving it cures nothing.
