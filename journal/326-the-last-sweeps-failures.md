@@ -34,3 +34,8 @@ A Redis client cannot see the world-line. So the simulator notes when each conne
 No survivor may have seen the write, and the session must still halt. No draw changed.
 The recorders for real processes lack this exception, so they would report such a run as a violation.
 A second reader found the change looser only by that case.
+
+## The tally
+
+With mirrors on, 45eabb9c ran 200,000 fresh seeds, half in each mode. One failed: 21085239 healed late, and is listed as [D118](bug-D118-shard-reloads-while-it-cannot-move.md). None lost data or gave a wrong answer.
+We had meant to run 200,000 in each mode. These seeds were not asked for chains, scripts, queues or cluster clients.
