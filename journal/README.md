@@ -225,6 +225,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 325 | [The last check, with mirrors as the default](325-the-last-check-with-mirrors.md) |
 | 326 | [The last sweep's failures](326-the-last-sweeps-failures.md), with D117 |
 | 327 | [Trying to break the parallel load, the permit and the fence](327-breaking-the-parallel-load.md) |
+| 328 | [Changed and removed tests](328-changed-and-removed-tests.md) |
 | 297 | [Mirrors by default](297-mirrors-by-default.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
