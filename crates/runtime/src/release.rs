@@ -11,8 +11,8 @@
 use std::sync::LazyLock;
 
 /// Raised by any change that an older process would misread.
-const PROTOCOL: u16 = 10;
-/// Protocol 9 is that of 0.1.0, which demands its own number.
+const PROTOCOL: u16 = 11;
+/// Protocol 10 is that of 0.2.0, whose nodes break rules that this release relies on.
 const SPEAKS_PREVIOUS: bool = false;
 
 #[derive(Clone, Debug)]
@@ -35,7 +35,7 @@ impl Release {
         &THIS
     }
 
-    /// Lets a test have a release that does not exist yet, with `TIDEMARK_STAND_IN="0.3.0 11 true"`.
+    /// Lets a test have a release that does not exist yet, with `TIDEMARK_STAND_IN="0.4.0 12 true"`.
     /// A release build ignores it.
     fn stand_in() -> Option<Release> {
         let text = std::env::var("TIDEMARK_STAND_IN").ok().filter(|_| cfg!(debug_assertions))?;
