@@ -1,0 +1,46 @@
+# Expected to fail: open bug D138.
+"""With one copy, one damaged shard takes all of a node's sound shards out of service, if that node is not a witness.
+
+Promise: recovery.md, "A damaged shard, with one copy": "The disk's sound shards go on serving."
+
+Trigger: ten machines, so that one is not among the nine witnesses. It is stopped cleanly, one shard's directory is lost, and it is
+started on its own, newest disk. With --control the same is done to a witness.
+"""
+
+import glob
+import shutil
+import time
+
+from rig.case import CONTROL, finish, need, say, until
+from rig.client import DURABLE, Client, address
+from rig.machines import Machines
+from rig.slots import keys_by_shard
+
+NODES, SHARDS = 10, 30
+machines = Machines(NODES, members=(), shards=SHARDS, copies=1).start()
+need(machines.healthy(60), "the cluster did not start")
+keys = keys_by_shard(SHARDS)
+need(Client(DURABLE, address(0)).many([("SET", key, 1) for key in keys]) == ["OK"] * SHARDS, "the cluster took no writes")
+time.sleep(1)
+
+
+def disk(node):
+    return f"{machines.dir}/{node}/node-{node}"
+
+
+others = [node for node in range(1, NODES) if not glob.glob(disk(node) + "/record.*")] or [NODES - 1]
+node = next(node for node in range(1, NODES) if (node in others) != CONTROL)
+damaged, *sound = [shard["id"] for shard in machines.status()["shards"] if shard["node"] == node]
+machines.stop(node)
+shutil.rmtree(f"{disk(node)}/shard-{damaged}")
+machines.start(node)
+
+
+def serving():
+    return Client(DURABLE, address(0)).many([("GET", keys[shard]) for shard in sound]).count(b"1")
+
+
+if not until(lambda: serving() == len(sound), 25):
+    say("status of a sound shard:", machines.status()["shards"][sound[0]]["problem"])
+count = serving()
+finish(count < len(sound), f"node {node} lost only shard {damaged}, and {count} of its {len(sound)} sound shards serve")
