@@ -167,7 +167,7 @@ No history of the load check in this table had a lost commit or a wrong answer. 
 
 ### Notes
 
-- A bug that is called *known* is in the README's [known issues](../docs/known-issues.md), and has a test of its own. These checks meet only E3 of them.
+- A bug that is called *known* is in the README's [known issues](../README.md#known-issues), and has a test of its own. These checks meet only E3 of them.
 - Four cases were adapted. That of A4 started two of three nodes, which the fix for A1 forbids. That of C3 sent a stamp from the future, which the fix for C7 refuses. That of B8b follows a recipe that its
   fix changed, and still fails with it. That of B7 needs two clocks that do not tick together, and holds as it is in some runs. That of D9 can be unclear on a busy machine. D14 has no case, since only the simulator showed it.
 - The six stricter shapes held through 168 faults and 1,036,697 kept operations. They have libraries that name themselves. Four may lose the disk that holds the

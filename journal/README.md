@@ -239,7 +239,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 ## Bugs
 
 One entry for each bug that was found at 253b789 or since. Class A loses data that was confirmed as saved, B gives a wrong answer, C is a security hole, D crashes, hangs or stays
-out of service, and E breaks another promise. Those that are still open are also among [the known issues](../docs/known-issues.md).
+out of service, and E breaks another promise. Those that are still open are also among [the known issues](../README.md#known-issues).
 
 | | |
 | --- | --- |
@@ -311,6 +311,35 @@ out of service, and E breaks another promise. Those that are still open are also
 | A60 | [With one copy, a shard confirms writes on a disk that `status` asks to have replaced](bug-A60-idle-shard-serves-from-a-wrong-disk.md) |
 | A61 | [A disk that is mounted over a running node shares the old one's stamp](bug-A61-disk-mounted-over-a-running-node.md) |
 | A77 | [A chain that is refused for memory tells its gateway that everything is mirrored](bug-A77-refused-chain-claims-to-be-mirrored.md) |
+| A78 | [Killing one machine can keep a trade's credit and lose its debit](bug-A78-one-lost-machine-keeps-credit-without-debit.md) |
+| A79 | [If one machine returns from a snapshot after a blackout, a replaced disk can vouch for it, and the whole cluster silently goes back](bug-A79-replaced-disk-vouches-for-old-store.md) |
+| A80 | [A new machine with a removed node's id can vouch for an old store, and the cluster goes back](bug-A80-new-machine-with-removed-nodes-id-vouches.md) |
+| A81 | [A machine that was once the only witness takes the cluster back when it returns from a snapshot](bug-A81-only-witness-goes-back-with-etcd.md) |
+| A82 | [One of two witnesses goes back with etcd, and the other's confirmed write is dropped](bug-A82-one-of-two-witnesses-goes-back.md) |
+| A83 | [A cluster that grew from one machine goes back to it, though the others join with newer disks](bug-A83-grown-cluster-silently-goes-back-to-first.md) |
+| A84 | [The only disk with the newest commits is refilled from an older history](bug-A84-only-disk-with-newest-commits-overwritten.md) |
+| A85 | [Disks that etcd shows to be old confirm writes](bug-A85-disks-etcd-shows-to-be-old-confirm.md) |
+| A86 | [`accept no-etcd` overwrites etcd's newer record](bug-A86-accept-no-etcd-overwrites-etcds-newer-record.md) |
+| A87 | [`rewind` with a clone's config rewinds the running original](bug-A87-clones-rewind-loses-busy-originals-commits.md) |
+| A88 | [A node whose volume is not mounted founds an empty cluster, and confirms writes that then vanish](bug-A88-node-without-disk-founds-empty-cluster.md) |
+| A89 | [Under the shipped service, a node can forget that its disk must be mounted, and start empty](bug-A89-services-mount-note-goes-to-private-tmp.md) |
+| A90 | [With three zones, a confirmed write can lie in one alone](bug-A90-write-confirmed-by-one-zone-alone.md) |
+| A91 | [With one copy, one failed sync makes a shard unloadable, though all that was synced is there](bug-A91-one-failed-sync-on-bad-sector-loses.md) |
+| A92 | [The scrub skips a log's first sector, so a clean restart loses the shard](bug-A92-bad-first-sector-never-found-and-clean.md) |
+| A93 | [One rotten bit, and a worker killed during its repair, lose a whole shard](bug-A93-one-rotten-bit-and-killed-worker-lose.md) |
+| A94 | [`WAITAOF` confirms a write that was redirected, and then lost](bug-A94-waitaof-confirms-write-was-redirected.md) |
+| A95 | [A machine wakes from a pause or a cut, and runs an abandoned `SET` over a later confirmed one](bug-A95-paused-worker-wakes-and-overwrites-confirmed-write.md) |
+| A96 | [A `BLPOP` whose client has left a paused gateway takes a job](bug-A96-client-left-paused-gateway-takes-job.md) |
+| A97 | [Default ioredis resends a wait, which confirms a lost write](bug-A97-resent-wait-confirms-lost-write.md) |
+| A98 | [A wait that is cut short with `TRYAGAIN` is confirmed by another worker](bug-A98-wait-cut-short-answered-by-another-worker.md) |
+| A99 | [A stall of 4 s makes each durable `BLPOP` drop a confirmed job](bug-A99-stalled-commit-drops-popped-job.md) |
+| A100 | [A chain destroys gold if its credit overflows or meets another type, or if its pay-back fails](bug-A100-chain-destroys-gold-when-credit-or-pay.md) |
+| A101 | [Near the memory limit, a chain can keep its debit and give nothing](bug-A101-chain-keeps-debit-at-memory-limit.md) |
+| A102 | [A second call during `run` makes gold, or confirms a lost write, in Python, TypeScript and C++](bug-A102-second-call-during-run-makes-gold-or.md) |
+| A103 | [`import` ignores the database in a URL, and with `--overwrite` empties database 0](bug-A103-import-ignores-database-in-urls.md) |
+| A104 | [`import` replaces a library of functions without `--overwrite`](bug-A104-import-replaces-library-without-overwrite.md) |
+| A105 | [Giving up shard 0 can wipe the functions of every shard](bug-A105-giving-up-shard-0-wipes-functions.md) |
+| A106 | [Restoring a shard leaves out its scripts](bug-A106-restoring-shard-leaves-out-scripts.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -388,6 +417,50 @@ out of service, and E breaks another promise. Those that are still open are also
 | B61 | [A clean restart made stock clients run writes twice](bug-B61-clean-restart-runs-writes-twice.md) |
 | B62 | [A pipelined read or deletion got its neighbour's `OOM`](bug-B62-neighbours-oom.md) |
 | B72 | [On a worker's port, a token escaped its user's rights](bug-B72-token-escapes-its-users-rights.md) |
+| B73 | [A machine that wakes from a suspension gives stale values on the durable port](bug-B73-suspended-machine-gives-stale-durable-reads.md) |
+| B74 | [A redirected chain runs as loose commands, so its credit can commit without its debit](bug-B74-redirected-chain-runs-credit-without-debit.md) |
+| B75 | [A move between `WATCH` and `EXEC` lets the transaction run unguarded](bug-B75-move-lets-watched-transaction-run-unguarded.md) |
+| B76 | [`EXEC` runs unguarded behind a redirected `WATCH`](bug-B76-exec-runs-behind-redirected-watch.md) |
+| B77 | [A pipeline that pauses is reordered by a move](bug-B77-pause-in-pipeline-reorders-it-when-shard.md) |
+| B78 | [A chain or a message overtakes a redirected write](bug-B78-chain-or-message-overtakes-redirected-write.md) |
+| B79 | [After a move, a token's write overtakes a plain one in the same pipeline](bug-B79-tokens-write-overtakes-plain-one-after-move.md) |
+| B80 | [After a rollback, a blocked `XREAD $` skips committed entries](bug-B80-blocked-xread-misses-entries-after-rollback.md) |
+| B81 | [A clean stop tells `BLPOP key 60` after 1 s that its time is up](bug-B81-clean-stop-tells-blocked-pop-time-up.md) |
+| B82 | [`BLPOP` gives nil for a list that has a job, while another gateway is paused](bug-B82-blocking-pop-finds-nothing-in-list.md) |
+| B83 | [A later waiter takes an earlier one's element](bug-B83-later-waiter-takes-earlier-waiters-element.md) |
+| B84 | [A chain in redis-py's default pipeline leaves a pooled connection answering `QUEUED` to everything](bug-B84-nested-chain-leaves-pool-answering-queued.md) |
+| B85 | [`SESSION NEW` behind a refused `SELECT` gives a token for database 0](bug-B85-token-made-for-wrong-database-behind-refused.md) |
+| B86 | [`EXEC` runs unguarded behind a huge `WATCH`](bug-B86-exec-runs-unguarded-behind-huge-watch.md) |
+| B87 | [A clean stop cuts a pipeline that pauses, and it runs twice](bug-B87-clean-stop-cuts-pipeline-then-runs-twice.md) |
+| B88 | [With no fault, the head of a 190 MB pipeline runs several times](bug-B88-long-pipeline-runs-many-times.md) |
+| B89 | [A TLS 1.2 connection is cut at its 2^24th record, and a write runs twice](bug-B89-long-lived-tls-1-2-connection-cut.md) |
+| B90 | [After a cut of 8 s, BullMQ repeats every job that was in progress](bug-B90-bullmq-repeats-jobs-after-outage.md) |
+| B91 | [A cluster client hears each expiry once for every worker](bug-B91-cluster-client-hears-each-expiry.md) |
+| B92 | [After a move, ioredis hears sharded messages twice](bug-B92-sharded-subscriber-hears-twice-after-move.md) |
+| B93 | [GLIDE's scan skips shards that move](bug-B93-glides-scan-skips-shards-move-meanwhile.md) |
+| B94 | [`KEYS` and `DBSIZE` miss shards that move](bug-B94-move-hides-keys-from-keys-and-dbsize.md) |
+| B95 | [Cluster clients count each subscriber once for every worker](bug-B95-cluster-clients-count-each-subscriber-once.md) |
+| B96 | [`PUBLISH` counts the wrong subscribers in a chain, or in a function on the direct path](bug-B96-chains-publish-counts-another-gateways-subscribers.md) |
+| B97 | [`CLIENT LIST` shows only its own connection, so BullMQ finds no workers](bug-B97-client-list-hides-queue-workers.md) |
+| B98 | [Giving up a lost shard pays back a debit whose credit stays](bug-B98-giving-up-shard-refunds-debits-whose-credits.md) |
+| B99 | [Python's `run` replays a set in another order, and leaves the action half done](bug-B99-python-run-replays-set-in-another-order.md) |
+| B100 | [After an aborted `Run`, C# answers later calls from its log](bug-B100-csharp-aborted-run-answers-later-calls.md) |
+| B101 | [The C library lists as lost what an action has done again](bug-B101-c-lists-as-lost-what-action.md) |
+| B102 | [`run` says "not sent" of a debit that is committed](bug-B102-run-says-not-sent-of-debit.md) |
+| B103 | [C, C++ and C# give a failed command's error as its value, inside a transaction](bug-B103-c-transaction-gives-commands-error-as-value.md) |
+| B104 | [A native transaction's `FLUSHALL` empties one shard of every database, and says OK](bug-B104-native-transaction-flushes-one-shard-and-says.md) |
+| B105 | [A long transaction forgets a script, and commits debits without their credits](bug-B105-long-transaction-forgets-script-and-runs.md) |
+| B106 | [A function with a large reply runs twice on its library's variables](bug-B106-function-runs-twice-on-librarys-variables.md) |
+| B107 | [Four kinds of Lua script give other replies than in Redis](bug-B107-lua-differs-from-redis.md) |
+| B108 | [`RANDOMKEY` swallows expiry events](bug-B108-randomkey-swallows-expiry-events.md) |
+| B109 | [A hash that expires with its fields gives no event](bug-B109-hashes-with-field-deadlines-expire-without-events.md) |
+| B110 | [`INCRBYFLOAT` with an exponent is not exact](bug-B110-incrbyfloat-with-exponent-not-exact.md) |
+| B111 | [A repeated script that ran is called "not executed" if its user has gained a right](bug-B111-repeated-script-called-not-executed-after-grant.md) |
+| B112 | [`import` copies only one master's functions](bug-B112-import-misses-functions-of-all-but-one.md) |
+| B113 | [`import` keeps deleted keys if the source refuses `EXISTS`](bug-B113-import-calls-deleted-keys-verified-if-exists.md) |
+| B114 | [`import` does not compare streams' idle times](bug-B114-import-does-not-compare-streams-idle-times.md) |
+| B115 | [After a second restore, a loaded function misses a node whose clock is ahead](bug-B115-functions-loaded-after-second-restore-miss-node.md) |
+| B116 | [GLIDE loses its `WATCH` if it lists the slots again after a move](bug-B116-client-lists-slots-again-loses-watch.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -404,6 +477,20 @@ out of service, and E breaks another promise. Those that are still open are also
 | C11 | [A stranger that held a dead worker's port for a moment is admitted by its successor](bug-C11-handshake-passed-to-a-successor.md) |
 | C12 | [A scan's cursors give away the hash seed](bug-C12-cursors-give-away-the-seed.md) |
 | C13 | [A stranger that calls from the dialler's own address is still admitted](bug-C13-stranger-shares-the-diallers-address.md) |
+| C14 | [A script's argument can be taken for a user's permit, and cut the script short](bug-C14-value-looks-like-permit-cuts-script-short.md) |
+| C15 | [One read-only script crashes its worker, and then each successor](bug-C15-one-script-crashes-worker-in-unpack.md) |
+| C16 | [A script of 88 bytes hangs its worker](bug-C16-short-read-only-script-hangs-worker.md) |
+| C17 | [Refused `FUNCTION LOAD`s take memory without bound](bug-C17-refused-libraries-take-workers-memory-without-bound.md) |
+| C18 | [A user who may not write can replace any function](bug-C18-user-who-may-not-write-replaces-functions.md) |
+| C19 | [With only the password, a native client plants a function that nobody can remove](bug-C19-native-client-plants-functions-nobody-can-remove.md) |
+| C20 | [A misspelt command passes the rule that forbids it](bug-C20-misspelt-command-passes-rule-forbids.md) |
+| C21 | [Some ACL rules are accepted, and forbid nothing](bug-C21-some-rules-accepted-and-forbid-nothing.md) |
+| C22 | [A restarted gateway accepts a revoked password](bug-C22-restarting-gateway-takes-revoked-password-for-moment.md) |
+| C23 | [A deleted user's connections stay if its name is used again](bug-C23-deleted-users-connections-stay-if-name-used.md) |
+| C24 | [A deleted user can log in while others are being edited](bug-C24-deleted-user-can-log-in-while-other.md) |
+| C25 | [A deleted user reads and writes with commands that it had parked](bug-C25-deleted-user-reads-and-writes-with-commands.md) |
+| C26 | [A slip in the users' file logs a password](bug-C26-slip-in-users-file-logs-password.md) |
+| C27 | [`ACL SETUSER` destroys a neighbouring file, and can leave the passwords readable](bug-C27-editing-user-destroys-operators-file-beside.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |
@@ -505,6 +592,54 @@ out of service, and E breaks another promise. Those that are still open are also
 | D87 | [A copy that waits for a refill is blamed for a failure that has passed](bug-D87-old-failure-outlives-its-cause.md) |
 | D96 | [The newest disks are refused after a start from a snapshot](bug-D96-newest-disks-after-a-snapshot.md) |
 | D106 | [A machine whose network is full is taken for a sick one](bug-D106-full-links-look-sick.md) |
+| D118 | [A shard that cannot move is loaded again and again](bug-D118-shard-reloads-while-it-cannot-move.md) |
+| D119 | [Stock cluster clients stay on a cut-off worker for as long as the cut lasts](bug-D119-cut-off-worker-keeps-cluster-clients.md) |
+| D120 | [The Python and TypeScript libraries stay on a cut-off worker, at 3 s a command](bug-D120-routes-stay-on-machine-cut-off.md) |
+| D121 | [A last `UNSUBSCRIBE` is never answered during a cut](bug-D121-unsubscribe-never-answered-while-worker-out.md) |
+| D122 | [An outage ends an idle `BLPOP jobs 0`, and rq's worker exits](bug-D122-idle-consumer-dies-in-outage.md) |
+| D123 | [A network cut of 8 s ends a socket.io server's process](bug-D123-socket-io-server-exits-in-outage.md) |
+| D124 | [In a stop, one stalled subscriber locks cluster clients out for 10 s](bug-D124-one-stalled-subscriber-locks-cluster-clients-out.md) |
+| D125 | [A script's error can leave a Python session in doubt for ever](bug-D125-python-session-stuck-for-ever-after-scripts.md) |
+| D126 | [C++'s `code()` aborts on an error of one word](bug-D126-cpp-command-errors-code-aborts-on-one.md) |
+| D127 | [Python's batches crash on redis-py 7 with hiredis](bug-D127-python-batch-crashes-with-hiredis-and-decoding.md) |
+| D128 | [A Python batch waits for each silent worker in turn, 15 s in all](bug-D128-python-batch-waits-for-each-silent-worker.md) |
+| D129 | [Brief pauses use up a threaded Python program's descriptors](bug-D129-python-threads-use-up-file-descriptors.md) |
+| D130 | [One refused transaction takes a worker to 2 GiB](bug-D130-users-refused-transaction-takes-gigabytes.md) |
+| D131 | [Checking a long key against a user's patterns hangs a worker](bug-D131-checking-users-keys-hangs-worker.md) |
+| D132 | [A users' file that is briefly missing locks everybody out](bug-D132-missing-users-file-locks-everyone-out.md) |
+| D133 | [A renewed certificate is never read](bug-D133-renewed-certificate-not-read-so-killed-worker.md) |
+| D134 | [A long-dead node and a drain leave two witnesses, so one more loss stops everything](bug-D134-drain-beside-long-dead-node-leaves.md) |
+| D135 | [`drain` never returns once a dead node was replaced under a new id](bug-D135-drain-never-returns-once-dead-node-was.md) |
+| D136 | [Losing two of the first three machines stops a cluster of any size](bug-D136-last-coordinator-never-does-without-etcd.md) |
+| D137 | [A stop in turn leaves every witness in one zone](bug-D137-stop-in-turn-leaves-every-witness.md) |
+| D138 | [One damaged shard stops a whole node that is no witness](bug-D138-one-damaged-shard-stops-whole-node.md) |
+| D139 | [Adding a third node stops the cluster at its next restart](bug-D139-adding-third-node-stops-cluster-at-next.md) |
+| D140 | [A rewound cluster of several machines never starts](bug-D140-rewound-cluster-of-several-machines-never-starts.md) |
+| D141 | [A rewind by root leaves a store that the service cannot open](bug-D141-rewind-by-root-leaves-store-service-cannot.md) |
+| D142 | [A cluster that boots before its name server never comes back](bug-D142-cluster-boots-before-name-server-never-comes.md) |
+| D143 | [One dead name server keeps the cluster from etcd](bug-D143-one-dead-name-server-keeps-cluster.md) |
+| D144 | [One dead name server delays a restart by 5 s for each node](bug-D144-one-dead-name-server-delays-restart.md) |
+| D145 | [A node gives Debian's `127.0.1.1` to the cluster as its address](bug-D145-node-gives-debians-loopback-alias-to-cluster.md) |
+| D146 | [One slow machine that leads etcd stops every shard](bug-D146-one-slow-machine-leads-etcd-stops.md) |
+| D147 | [A leader that loses large packets stops every shard](bug-D147-leader-loses-large-packets-stops-every-shard.md) |
+| D148 | [A machine that loses large packets is never failed over](bug-D148-machine-loses-large-packets-never-failed-over.md) |
+| D149 | [Shards keep moving back to a machine that cannot reach their copies](bug-D149-shards-keep-moving-back-to-machine-cannot.md) |
+| D150 | [With two copies, one slow disk fills the sound ones and stops all writes](bug-D150-one-slow-disk-fills-sound-ones.md) |
+| D151 | [Shards that are whole in memory cannot be drained off a hung disk](bug-D151-shards-in-memory-cannot-be-drained-off.md) |
+| D152 | [A program that keeps the disk full drains the store's reserve](bug-D152-log-keeps-disk-full-drains-stores-reserve.md) |
+| D153 | [A full btrfs disk serves no reads](bug-D153-full-btrfs-disk-serves-no-reads.md) |
+| D154 | [With one machine down, a pause of 0.3 s floods the cluster and takes gigabytes](bug-D154-with-one-machine-down-short-pause-makes.md) |
+| D155 | [Mirrors fill the memory of a node whose disk hangs](bug-D155-mirrors-fill-memory-of-node-whose-disk.md) |
+| D156 | [While one node is stopped, the others outgrow `max_memory` tenfold](bug-D156-while-node-stopped-others-outgrow-max-memory.md) |
+| D157 | [A full BullMQ queue can never be worked off](bug-D157-full-queue-can-never-be-worked-off.md) |
+| D158 | [Abandoned watches take a gigabyte](bug-D158-abandoned-watches-take-gigabyte.md) |
+| D159 | [Renewed field deadlines make a 16 MiB shard take over 30 s to load](bug-D159-renewed-field-deadlines-make-shard-slow.md) |
+| D160 | [After many large writes, changes of a large value's deadline make its shard slow to load](bug-D160-earlier-writes-hide-log-slow-to-load.md) |
+| D161 | [`BITFIELD_RO`, `PFADD`, `GEOADD`, `XDEL` or `SORT_RO` on a long key name hangs a worker](bug-D161-newer-commands-on-long-key-name-hang.md) |
+| D162 | [One `ZADD` of awkward scores hangs a worker](bug-D162-one-zadd-of-awkward-scores-hangs-worker.md) |
+| D163 | [`FLUSHDB`s beside many watches hang a worker](bug-D163-flushdb-beside-many-watches-hangs-worker.md) |
+| D164 | [One client's pattern stops every `PUBLISH`](bug-D164-one-pattern-stops-every-publish.md) |
+| D165 | [BullMQ fails every job once it must trim 100,000](bug-D165-bullmq-fails-every-job-once-it-must.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
@@ -598,4 +733,42 @@ out of service, and E breaks another promise. Those that are still open are also
 | E97 | [A burst of messages got a worker killed](bug-E97-burst-of-messages-kills-a-worker.md) |
 | E101 | [ioredis ends its program behind an `ASK`](bug-E101-ioredis-and-ask.md) |
 | E116 | [A new leader blames the first machines that reach it](bug-E116-new-leader-blames-the-first.md) |
-| D118 | [A shard that cannot move is loaded again and again](bug-D118-shard-reloads-while-it-cannot-move.md) |
+| E121 | [After one zone was away twice, losing another rolls back everybody](bug-E121-lost-zone-rolls-back-others-after-another.md) |
+| E122 | [`RedisCluster` cannot send a token's chain, transaction or script](bug-E122-redis-pys-cluster-client-cannot-send-tokens.md) |
+| E123 | [A lone wait with no limit gives up after a write of 1 KiB](bug-E123-lone-wait-with-no-limit-gives-up.md) |
+| E124 | [Past 170,000 awaited keys, new waiters are not woken](bug-E124-others-waits-make-pop-two-seconds-late.md) |
+| E125 | [StackExchange.Redis cannot run a script or `DEBIT` in a transaction](bug-E125-csharp-transaction-with-script-aborts.md) |
+| E126 | [`EXEC` runs behind a `WATCH` that failed after a rollback](bug-E126-exec-runs-behind-watch-failed-after-rollback.md) |
+| E127 | [A rollback elsewhere makes a guarded `EXEC` give nil](bug-E127-exec-gives-nil-for-nothing-after-rollback.md) |
+| E128 | [`RedisCluster.publish()` always raises](bug-E128-redis-pys-cluster-client-cannot-publish.md) |
+| E129 | [`redis-cli --cluster check` crashes on the documented port](bug-E129-cluster-tools-misled-by-seed-port.md) |
+| E130 | [A failed chain of over 16 KiB leaves no usable record for its repair](bug-E130-failed-chains-values-break-logs-lines.md) |
+| E131 | [The libraries' `xread(block=…)` stalls other sessions, and ends in doubt](bug-E131-xread-with-block-stalls-other-sessions.md) |
+| E132 | [`time()` is always refused in Python and TypeScript](bug-E132-python-and-typescript-time-always-refused.md) |
+| E133 | [A script's weak table makes a malformed reply](bug-E133-scripts-weak-table-makes-malformed-reply.md) |
+| E134 | [With short patience or a large write, a library's call waits 10 s for a silent machine](bug-E134-short-patience-waits-ten-seconds-for-silent.md) |
+| E135 | [Users are refused what their rules allow](bug-E135-user-refused-what-rules-allow.md) |
+| E136 | [`ACL DELUSER` fails under the shipped service](bug-E136-acl-deluser-fails-under-shipped-service.md) |
+| E137 | [`import` seldom verifies while the source's keys expire](bug-E137-import-keeps-failing-while-sources-keys-expire.md) |
+| E138 | [`import` of a cluster never finishes if Redis closes idle connections](bug-E138-import-of-cluster-never-finishes-if-redis.md) |
+| E139 | [A second restore keeps the first backup's scripts](bug-E139-second-restore-keeps-first-backups-scripts.md) |
+| E140 | [The rollback alert misses a long outage](bug-E140-rollback-alert-misses-outage-of-ten-minutes.md) |
+| E141 | [The tutorial's first command fails after the README's](bug-E141-tutorial-fails-after-readme.md) |
+| E142 | [`status` says healthy while a hung store stops every shard](bug-E142-status-says-healthy-while-hung-store-stops.md) |
+| E143 | [`status` hides why a dead node's copies are never replaced](bug-E143-dead-node-hides-why-copies-never-replaced.md) |
+| E144 | [A sound machine is emptied in place of the sick one](bug-E144-sound-machine-emptied-in-place-of-sick.md) |
+| E145 | [Relays hide a sick machine](bug-E145-relays-hide-sick-machine.md) |
+| E146 | [One hung disk makes every durable write take 50 ms](bug-E146-one-hung-disk-makes-every-durable-write.md) |
+| E147 | [One large value gets every sound disk condemned](bug-E147-one-large-value-gets-every-sound-disk.md) |
+| E148 | [A failed disk is sent the same blocks for ever](bug-E148-failed-disk-sent-same-blocks-for-ever.md) |
+| E149 | [A burst of large writes times out on a slow, sound disk](bug-E149-burst-of-large-writes-times-out.md) |
+| E150 | [Losing a node that is being filled rolls back everybody](bug-E150-losing-node-being-filled-rolls-back.md) |
+| E151 | [Losing a node just after a large write rolls back other machines' work](bug-E151-machine-lost-after-large-write-takes-other.md) |
+| E152 | [A node that restarts at once costs up to four rollbacks](bug-E152-node-restarts-at-once-costs-several-rollbacks.md) |
+| E153 | [`XREADGROUP` takes a worker past its memory limit](bug-E153-consumer-groups-grow-past-memory-limit.md) |
+| E154 | [Short streams take 2.5 times the memory that is counted](bug-E154-small-streams-take-far-more-memory-than.md) |
+| E155 | [Subscriptions take every worker far past its memory limit](bug-E155-subscriptions-take-every-worker-far-past-memory.md) |
+| E156 | [With many shards, one library of functions takes a worker far past its memory limit](bug-E156-one-library-takes-worker-far-past-memory.md) |
+| E157 | [Four appends of one byte can pass the memory limit by 31 MiB](bug-E157-small-appends-take-worker-far-past-max.md) |
+| E158 | [Checking one large chain holds a worker for seconds](bug-E158-checking-one-chain-holds-worker-for-seconds.md) |
+| E159 | [`LREM` and `SPOP` within the stated bounds are refused as too much work](bug-E159-commands-within-stated-bounds-too-much-work.md) |

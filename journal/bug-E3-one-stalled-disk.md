@@ -1,6 +1,6 @@
 # E3. With one copy, a stalled disk holds back every shard's commits
 
-**This bug is open.** With one copy, a write on a sound disk waited 2.5 s for another node's frozen disk, although its session had never touched that node.
+**Open.** With one copy, a write on a sound disk waited 2.5 s for another node's frozen disk, although its session had never touched that node.
 
 **Cause.** Call the stalled shard S. A session runs on S, in a version that will not be persisted, and then on shard A. A's version now depends on S's, and every later version of A depends on that one,
 since it may have read what that one wrote. Sessions that move between shards do this to every shard within a few milliseconds of the stall.

@@ -1,0 +1,11 @@
+# A97. Default ioredis resends a wait, which confirms a lost write
+
+**Open.** The independent check of the documented limits found it on 3dcb6e1e.
+
+**How it shows.** Promise: `WAITAOF` gives 1 only if the client's earlier writes survive (P39), and confirmed data is never lost (P18). The contract calls this a limit (A32).
+
+Trigger: two copies, mirrors. Default ioredis on the fast port calls `Promise.all([set(a), set(b), waitaof(1, 0, 0)])`, just as its machine is cut off from the others. That machine has `a`'s shard, and answers the first SET. It is then restarted. ioredis reconnects unseen, and resends the other two. The application gets OK, OK and [1, 1], and `a` is lost.
+
+**Cause.** A wait covers only its own connection, and is refused only if that has sent no data command at all.
+
+**Test.** `A97_a_resent_wait_confirms_a_lost_write.py` in `tests/bugs/cases`.

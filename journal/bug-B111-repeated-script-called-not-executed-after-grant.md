@@ -1,0 +1,13 @@
+# B111. A repeated script that ran is called "not executed" if its user has gained a right
+
+**Open.** The independent check of users, Lua and other guards found it on 3dcb6e1e.
+
+**How it shows.** A repeated SESSION DO of a script that has run gets BADTOKEN, "not executed", if its user was given one more right meanwhile.
+
+Promise: P26, a DO that a client repeats gives its original reply. P29, a command that got BADTOKEN has no effect. The guide makes an exception only for RETRY.
+
+Trigger: a stock client resends a DO whose reply it lost, and an operator has just granted the user an unrelated channel.
+
+**Cause.** The receipt's fingerprint (`claim_of`, worker/src/shard/execute.rs) covers the permit that the gateway adds to a script.
+
+**Test.** `B111_a_repeated_script_is_called_not_executed_after_a_grant.py` in `tests/bugs/cases`.

@@ -1,0 +1,13 @@
+# C19. With only the password, a native client plants a function that nobody can remove
+
+**Open.** The independent check of users, Lua and other guards found it on 3dcb6e1e.
+
+**How it shows.** With only the password, the C library plants a function on a shard that no FUNCTION LOAD, FLUSH or restart removes, and no LIST shows.
+
+Promise: P77, a library whose load is answered is on every shard. P65, the password cannot pose as a peer: FUNCTION ADOPT is the gateways' own command, which they refuse to clients.
+
+Trigger: `tidemark_transaction` in a numbered database, with FUNCTION ADOPT of a catalog whose version is the highest.
+
+**Cause.** Only gateways keep ADOPT from clients. `function` (store/src/commands/scripts/functions.rs) runs it for any link, and `route_in` (command/src/command.rs) does not look inside a numbered database's transaction. Every later ADOPT is then older, and says OK.
+
+**Test.** `C19_a_native_client_plants_functions_that_nobody_can_remove.py` in `tests/bugs/cases`.

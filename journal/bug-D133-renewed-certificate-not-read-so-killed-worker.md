@@ -1,0 +1,13 @@
+# D133. A renewed certificate is never read
+
+**Open.** The independent check of the operating system, names and TLS found it on 3dcb6e1e.
+
+**How it shows.** A certificate that was renewed in time is never read. Once the old one expires, a killed worker costs a rollback and never rejoins.
+
+Promise: P50, P20; P64 as well, since `status`, /health and /metrics say that the serving cluster has no leader.
+
+Trigger: the guide's certificate, which lasts 365 days. It is renewed in place by the same command and authority, as certbot or cert-manager would. No document, warning or metric says that it runs out, or that a restart is needed.
+
+**Cause.** Each process reads `cert` and `key` once (crates/runtime/src/hub/mod.rs), but a new process checks the dates. `ca` is the other way round: each new process, and each probe, reads it afresh (hub/mod.rs).
+
+**Test.** `D133_a_renewed_certificate_is_not_read_so_a_killed_worker_never_rejoins.py` in `tests/bugs/cases`.

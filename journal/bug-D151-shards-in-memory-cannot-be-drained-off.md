@@ -1,0 +1,11 @@
+# D151. Shards that are whole in memory cannot be drained off a hung disk
+
+**Open.** The independent check of disks and memory found it on 3dcb6e1e.
+
+**How it shows.** Promise: the action that the guide gives for `TidemarkDiskStalled`, "drain its node", mends it. P53: `drain` returns once the node holds nothing.
+
+Trigger: with one copy, one node's disk hangs under writes. Its shards are evicted after four seconds, and stay whole in the worker's memory. But `drain` never moves them, and they cannot be read or backed up. If the disk never answers again, there is no way to save them. A disk that fails every call with an error is drained in under a second.
+
+**Cause.** A shard that is out of service is given a copy elsewhere only if its own is `Failed` (coordinator/src/leader/placement/copies.rs, `is_stranded`). After the eviction, a hung disk's copy is `Opening` for ever (log/src/writer/copy.rs, `status`), and only a shard that serves can be moved.
+
+**Test.** `D151_shards_in_memory_cannot_be_drained_off_a_hung_disk.py` in `tests/bugs/cases`.

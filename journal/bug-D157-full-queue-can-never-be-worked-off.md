@@ -1,0 +1,15 @@
+# D157. A full BullMQ queue can never be worked off
+
+**Open.** The independent check of real applications found it on 3dcb6e1e.
+
+**How it shows.** Once a BullMQ backlog reaches max_memory, its workers can finish no job, so the memory is never freed.
+
+Promise: BullMQ works unmodified, P45 (at the memory limit, deleting works).
+
+Trigger: producers outrun workers until one gets OOM. There is no fault.
+
+The script here is a stand-in for BullMQ's.
+
+**Cause.** Finishing a job is one script, which deletes the job and then appends a small event. Redis lets a script that has written run on. Here any growing command undoes the script, even if it has freed far more (crates/store/src/commands/scripts/host.rs, `call`, and crates/store/src/db/budget.rs).
+
+**Test.** `D157_full_queue_can_never_be_worked_off.py` in `tests/bugs/cases`.

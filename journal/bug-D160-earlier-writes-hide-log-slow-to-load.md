@@ -1,0 +1,13 @@
+# D160. After many large writes, changes of a large value's deadline make its shard slow to load
+
+**Open.** The independent check of data types found it on 3dcb6e1e.
+
+**How it shows.** On a shard that has logged much before, a log that is slow to load is not compacted, so one killed worker is a long outage.
+
+Promise: P20. "Within 30 s of the last fault, with no operator, the cluster is healthy and every surviving operation commits."
+
+Trigger: a shard has taken 5 GB of ordinary overwrites since it was loaded, all long compacted. Then a string of 60 MiB has its deadline set and removed for a while, and the worker is killed once.
+
+**Cause.** Such an effect is weighed, so that `is_slow_to_load` (crates/worker/src/copies/compaction.rs) will cut the log. But `effects_in_log` (crates/worker/src/shard/mod.rs) does not count the log's effects. It multiplies the log's bytes by the average density of the whole epoch, which the earlier writes have thinned a thousandfold. Zero padding is weighed the same way.
+
+**Test.** `D160_earlier_writes_hide_a_log_that_is_slow_to_load.py` in `tests/bugs/cases`.
