@@ -5,9 +5,11 @@
 //! command `EXEC`, whose arguments are encoded commands.
 //!
 //! A command for a [`Database`] other than 0 has a prefix that names it. Those inside it have none.
+//! One that runs scripts may have an [annex](crate::annex) too.
 
 use thiserror::Error;
 
+use crate::annex::{self, Annex};
 use crate::lookup::find;
 use crate::word::Word;
 use crate::{Database, slot_of, varint};
@@ -212,8 +214,12 @@ impl<'a> Command<'a> {
     /// Reads one command from the front of `bytes`, and returns it with what follows it.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), CommandError> {
-        let (database, bare) = Database::split_prefix(bytes);
-        let (mut command, rest) = Self::parse_flat(bare)?;
+        let annexed = bytes.strip_prefix(&annex::MARK);
+        let (database, bare) = Database::split_prefix(annexed.unwrap_or(bytes));
+        let (mut command, mut rest) = Self::parse_flat(bare)?;
+        if annexed.is_some() {
+            varint::take_bytes(&mut rest).ok_or(CommandError::Malformed)?;
+        }
         command.database = database;
         command.encoded = &bytes[..bytes.len() - rest.len()];
         command.args_at += (bytes.len() - bare.len()) as u8;
@@ -277,6 +283,11 @@ impl<'a> Command<'a> {
         self.encoded
     }
 
+    #[inline(always)]
+    pub fn annex(self) -> Annex<'a> {
+        split_annex(self.encoded).1
+    }
+
     /// The arguments after the name.
     #[inline]
     pub fn args(self) -> Args<'a> {
@@ -335,25 +346,27 @@ impl<'a> Command<'a> {
         }
     }
 
-    /// Whether its options may name keys that [`keys`](Self::keys) leaves out.
-    pub fn may_name_other_keys(self) -> bool {
-        let names_key =
-            |arg| matches!(Word::new(arg).get(), b"by" | b"get" | b"store" | b"storedist");
-        self.spec.keys == Keys::FirstAndOthers && self.args().skip(1).any(names_key)
+    /// Whether it has a pattern, as `SORT` may, by which it reads keys that it does not name.
+    pub fn reads_by_pattern(self) -> bool {
+        self.key_options()
+            .any(|(it, name)| matches!(it.get(), b"by" | b"get") && name.contains(&b'*'))
     }
 
     /// The key that an option names for its result, which [`keys`](Self::keys) leaves out.
     pub fn destination(self) -> Option<&'a [u8]> {
-        let (mut args, mut destination) = (self.args(), None);
-        (self.spec.keys == Keys::FirstAndOthers).then(|| args.next())?;
-        while let Some(word) = args.word() {
-            match word.get() {
-                b"store" | b"storedist" => destination = args.next().or(destination),
-                b"by" | b"get" => _ = args.next(),
-                _ => {}
-            }
+        self.key_options().filter(|(it, _)| it.get().starts_with(b"store")).last().map(|it| it.1)
+    }
+
+    /// The options that are followed by a key or a pattern for keys, each with what follows it.
+    fn key_options(self) -> impl Iterator<Item = (Word, &'a [u8])> {
+        let mut args = self.args();
+        match (self.spec.keys, self.spec.arity.unsigned_abs() as usize) {
+            // Options follow the arguments that it cannot do without.
+            (Keys::FirstAndOthers, required) => _ = args.nth(required - 2),
+            _ => args.left = 0,
         }
-        destination
+        let names_key = |it: &Word| matches!(it.get(), b"by" | b"get" | b"store" | b"storedist");
+        std::iter::from_fn(move || args.by_ref().map(Word::new).find(names_key).zip(args.next()))
     }
 
     /// The keys that it names, not counting those of nested commands. Where its arguments are too
@@ -414,6 +427,17 @@ fn split(mut bytes: &[u8]) -> Option<(&[u8], Args<'_>, &[u8])> {
     Some((name, args, bytes))
 }
 
+/// Parts the bytes of one command into the command as its client sent it, and its annex.
+#[inline(always)]
+pub fn split_annex(bytes: &[u8]) -> (&[u8], Annex<'_>) {
+    #[cold]
+    fn after_mark(bytes: &[u8]) -> Option<(&[u8], Annex<'_>)> {
+        let (_, _, mut rest) = split(Database::split_prefix(bytes).1)?;
+        Some((&bytes[..bytes.len() - rest.len()], Annex(varint::take_bytes(&mut rest)?)))
+    }
+    bytes.strip_prefix(&annex::MARK).and_then(after_mark).unwrap_or((bytes, Annex::default()))
+}
+
 /// Why these bytes do not start with a command.
 #[cold]
 fn diagnose(bytes: &[u8]) -> CommandError {
@@ -449,10 +473,6 @@ pub struct Args<'a> {
 }
 
 impl<'a> Args<'a> {
-    pub(crate) fn drop_last(&mut self) {
-        self.left = self.left.saturating_sub(1);
-    }
-
     /// The arguments of an `EXEC`.
     pub fn commands(self) -> impl Iterator<Item = Command<'a>> {
         self.map(|arg| Command::parse_flat(arg).expect("checked by parse").0)

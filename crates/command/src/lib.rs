@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod annex;
 pub mod args;
 mod blocking;
 pub mod chain;

@@ -1,40 +1,34 @@
 //! What a named user's script may do.
 //!
-//! Only gateways know users, and only a shard sees what a script calls. So a gateway adds the user's
-//! rights to such a command as its last argument, and the shard takes them off again. A client that
-//! adds a permit of its own gains nothing: only the last one counts, and it can only forbid.
+//! Only gateways know users, and only a shard sees what a script calls. So a gateway sends the user's
+//! rights along with such a command, in its [annex](crate::annex).
 
-use crate::{Args, CommandWriter, words_of};
-
-const MARK: &[u8] = b"\0tidemark permit\0";
+use crate::{Command, CommandWriter, words_of};
 
 /// One of a permit's rules. Keys and channels are given as patterns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     ForbidsCommand,
+    /// A `command|subcommand` that is allowed though its command is forbidden, or the reverse.
+    Excepts,
     AllowsReading,
     AllowsWriting,
     AllowsChannel,
 }
 
+/// What [`Permit::encode`] gave.
 #[derive(Clone, Copy)]
-pub struct Permit<'a>(&'a [u8]);
+pub struct Permit<'a>(pub &'a [u8]);
 
 impl<'a> Permit<'a> {
-    /// The argument to add.
-    pub fn encode<'r>(rules: impl Iterator<Item = (Rule, &'r str)>) -> Vec<u8> {
-        let mut argument = MARK.to_vec();
-        let mut writer = CommandWriter::new(&mut argument);
-        rules.for_each(|(rule, text)| writer.push(&[&[rule as u8], text.as_bytes()].concat()));
+    pub fn encode(rules: impl IntoIterator<Item = (Rule, impl AsRef<str>)>) -> Vec<u8> {
+        let mut encoded = Vec::new();
+        let mut writer = CommandWriter::new(&mut encoded);
+        for (rule, text) in rules {
+            writer.push(&[&[rule as u8], text.as_ref().as_bytes()].concat());
+        }
         writer.finish();
-        argument
-    }
-
-    /// Removes the last argument if it is a permit.
-    pub fn take_from(args: &mut Args<'a>) -> Option<Permit<'a>> {
-        let permit = args.clone().last()?.strip_prefix(MARK).map(Permit)?;
-        args.drop_last();
-        Some(permit)
+        encoded
     }
 
     /// Its size, which is also a measure of the work of searching it.
@@ -44,5 +38,14 @@ impl<'a> Permit<'a> {
 
     pub fn rules(self, kind: Rule) -> impl Iterator<Item = &'a [u8]> {
         words_of(self.0).filter_map(move |word| word.strip_prefix(&[kind as u8]))
+    }
+
+    /// Whether the command may run at all, whatever its keys.
+    pub fn allows_running(self, command: Command) -> bool {
+        let (name, subcommand) = (command.spec().name.as_bytes(), command.args().bytes());
+        let mut exceptions =
+            self.rules(Rule::Excepts).filter_map(|it| it.strip_prefix(name)?.strip_prefix(b"|"));
+        let is_exception = exceptions.any(|it| it.eq_ignore_ascii_case(subcommand));
+        self.rules(Rule::ForbidsCommand).any(|it| it == name) == is_exception
     }
 }

@@ -4,15 +4,11 @@
 //! queued transaction is spoiled, a blocked command is checked before its next look, and a subscriber
 //! that has lost a channel is closed. So is every connection of a user that has been deleted.
 
-use std::borrow::Cow;
-
-use super::catalog::Verb;
-use super::chain::{is_whole_word, split_whole};
 use super::conversation::Conversation;
 use super::keyword::Keyword;
 use super::refusal::Refusal;
 use super::turn::{Step, Turn};
-use super::users::{CATEGORIES, Change, DEFAULT, Edit, Login};
+use super::users::{CATEGORIES, Change, DEFAULT, Edit};
 
 /// Bounds the work of one `ACL` command.
 const MAX_ACL_ARGS: usize = 2048;
@@ -60,10 +56,8 @@ impl Conversation {
     /// Runs a command of a connection that has logged in by name.
     #[inline(never)]
     pub fn dispatch_named(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
-        match admit(self.login.as_mut().expect("the caller checked"), args)? {
-            None => self.dispatch(turn, args),
-            Some(words) => self.dispatch(turn, &words.iter().map(|it| &**it).collect::<Vec<_>>()),
-        }
+        self.login.as_mut().expect("the caller checked").rights.check_whole(args)?;
+        self.dispatch(turn, args)
     }
 
     /// For a data command that does not pass through [`execute`](Self::execute), and is no script.
@@ -86,8 +80,7 @@ impl Conversation {
         if change == Change::None {
             return false;
         }
-        if change == Change::Deleted || !turn.topics.of(turn.id).all(|it| login.rights.may_hear(it))
-        {
+        if change == Change::Deleted || !login.rights.may_hear(turn.topics.of(turn.id)) {
             turn.topics.remove_all(turn.id);
             (self.subscriber, self.stopping, self.is_over) = (None, None, true);
         }
@@ -146,33 +139,4 @@ impl Conversation {
         }
         Ok(Step::Taken)
     }
-}
-
-/// Checks a command, and all that it carries. If that includes a script, it gives the words to run
-/// instead, in which the user's [permit](tidemark_command::permit) follows each script's arguments.
-fn admit<'a>(login: &mut Login, args: &[&'a [u8]]) -> Result<Option<Vec<Cow<'a, [u8]>>>, Refusal> {
-    let carries = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
-    let (head, command) = match (args.first().and_then(|name| Verb::named(name)), args) {
-        (Some(Verb::Session), [_, word, _token, _, ..]) if carries(word) => args.split_at(3),
-        (Some(Verb::Session | Verb::Auth | Verb::Hello | Verb::Quit | Verb::Reset), _)
-        | (_, []) => {
-            return Ok(None);
-        }
-        _ => args.split_at(0),
-    };
-    let borrow = |words: &[&'a [u8]]| words.iter().map(|&it| Cow::from(it)).collect::<Vec<_>>();
-    let rights = &mut login.rights;
-    if head.is_empty() || !is_whole_word(command[0]) {
-        let is_script = rights.check(command)?;
-        return Ok(is_script.then(|| [borrow(args), vec![rights.permit().into()]].concat()));
-    }
-    let (mut words, mut has_script) = (borrow(&args[..4]), false);
-    for inner in split_whole(command) {
-        let (inner, is_script) = inner.and_then(|it| Ok((it, rights.check(it)?)))?;
-        words.push((inner.len() + usize::from(is_script)).to_string().into_bytes().into());
-        words.extend(borrow(inner));
-        words.extend(is_script.then(|| rights.permit().into()));
-        has_script |= is_script;
-    }
-    Ok(has_script.then_some(words))
 }

@@ -168,6 +168,11 @@ pub fn name_of(given: &[u8]) -> &'static str {
     Entry::named(given).map_or("unknown", |entry| entry.name)
 }
 
+/// Those of all commands.
+pub fn names() -> impl Iterator<Item = &'static str> {
+    Entry::all().map(|entry| entry.name)
+}
+
 #[derive(Clone, Copy)]
 struct Entry {
     name: &'static str,

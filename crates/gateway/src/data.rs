@@ -2,7 +2,7 @@
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::chain::{self, Chain, Rules};
-use tidemark_command::{Command, Database, Keys, Route, encode_command, shard_of, words_of};
+use tidemark_command::{Command, Database, Keys, Route, encode_command, shard_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
@@ -13,7 +13,7 @@ use super::conversation::{Conversation, Dispatch, Pending};
 use super::intake::Shed;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
-use super::scripts::{is_about_scripts, with_source};
+use super::scripts::{is_about_scripts, runs_scripts};
 use super::turn::{Step, Turn};
 use super::watch::Watched;
 
@@ -24,8 +24,6 @@ const MAX_RUN_BYTES: usize = 64 << 10;
 const MAX_TRANSACTION_COMMANDS: usize = 1 << 20;
 /// Leaves room for each command's length.
 const MAX_TRANSACTION_BYTES: usize = MAX_REQUEST_BYTES - 8 * MAX_TRANSACTION_COMMANDS;
-/// What the sources of scripts may add to a transaction.
-const MAX_SOURCES_BYTES: usize = 4 << 20;
 
 /// Appends a command to `out`, and checks its name and its number of arguments.
 #[inline]
@@ -113,7 +111,6 @@ impl SentRun {
 pub struct Transaction {
     pub opened_at: Time,
     pub has_write: bool,
-    has_script: bool,
     /// The first by which a cluster client would route one of its commands.
     pub first_slot: Option<u16>,
     encoded: Vec<u8>,
@@ -161,7 +158,6 @@ impl Transaction {
     pub fn queue(&mut self, database: Database, args: &[&[u8]]) -> Result<(), Refusal> {
         let command = encode(&mut self.encoded, Database::SHARDED, args)?;
         self.has_write |= command.is_write();
-        self.has_script |= is_about_scripts(args[0]);
         self.first_slot = self.first_slot.or_else(|| {
             let route = command.route().ok().filter(|_| command.spec().keys != Keys::Channel)?;
             slot_for_clients(command, database, route)
@@ -222,33 +218,16 @@ impl Transaction {
         let starts = [&0].into_iter().chain(&self.ends);
         starts.zip(&self.ends).map(|(&start, &end)| &self.encoded[start..end])
     }
-
-    /// As [`with_source`] for each of its commands, as far as there is room.
-    pub fn with_sources(mut self: Box<Self>, turn: &mut Turn) -> Box<Self> {
-        if self.has_script {
-            let (mut encoded, mut ends) = (Vec::new(), Vec::new());
-            let mut room_bytes = MAX_SOURCES_BYTES.min(MAX_TRANSACTION_BYTES - self.encoded.len());
-            for command in self.commands() {
-                let args: Vec<_> = words_of(command).collect();
-                with_source(turn, &args, |_, spelled| {
-                    let added_bytes = if spelled[0] == args[0] { 0 } else { spelled[1].len() };
-                    let left = room_bytes.checked_sub(added_bytes);
-                    encode_command(&mut encoded, if left.is_some() { spelled } else { &args });
-                    room_bytes = left.unwrap_or(room_bytes);
-                });
-                ends.push(encoded.len());
-            }
-            (self.encoded, self.ends) = (encoded, ends);
-        }
-        self
-    }
 }
 
 impl Conversation {
     #[inline]
     pub fn start_data(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         turn.scratch.clear();
-        let command = encode(turn.scratch, self.database, args)?;
+        let mut command = encode(turn.scratch, self.database, args)?;
+        if runs_scripts(command) {
+            command = self.annex(turn.sources, turn.scratch)?;
+        }
         let (route, may_grow, has_write) =
             (command.route()?, command.may_grow(), command.is_write());
         if let Some(outcome) = self.hold_data(turn, has_write) {
@@ -468,8 +447,11 @@ impl Conversation {
             return outcome;
         }
         turn.scratch.clear();
-        let transaction = self.transaction.take().expect("the caller checked").with_sources(turn);
-        let command = transaction.encode(turn.scratch, self.database)?;
+        let transaction = self.transaction.take().expect("the caller checked");
+        let mut command = transaction.encode(turn.scratch, self.database)?;
+        if runs_scripts(command) {
+            command = self.annex(turn.sources, turn.scratch)?;
+        }
         let (route, may_grow, has_write) =
             (command.route()?, command.may_grow(), command.is_write());
         let shard = shard_for(route, turn.view()).expect("checked as each was queued");

@@ -26,6 +26,7 @@ use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
 use super::resp::Writer;
+use super::scripts::runs_scripts;
 use super::turn::{Step, Turn};
 
 /// How long past its limit a `WAIT` may spend on confirming its figure.
@@ -334,7 +335,7 @@ impl Conversation {
             Some(chain) if chain.is_chain() => {
                 (chain.encode_chain(turn, database)?, chain.first_slot, true)
             }
-            _ => encode_token_call(turn, database, transaction.as_deref(), (verb, args))?,
+            _ => encode_token_call(self, turn, database, transaction.as_deref(), (verb, args))?,
         };
         self.admit_token_slot(turn, slot.filter(|_| database.is_sharded()))?;
         if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
@@ -498,13 +499,14 @@ impl Conversation {
 /// Makes the turn's scratch the request. Gives its shard, its slot for cluster clients, and whether it is a write.
 #[inline]
 fn encode_token_call(
+    conversation: &mut Conversation,
     turn: &mut Turn,
     database: Database,
     transaction: Option<&Transaction>,
     (verb, args): (Option<Verb>, &[&[u8]]),
 ) -> Result<(ShardId, Option<u16>, bool), Refusal> {
     turn.scratch.clear();
-    let command = match (transaction, verb) {
+    let mut command = match (transaction, verb) {
         (Some(transaction), _) if transaction.watched.is_some() => {
             return Err(Refusal::WatchedWithToken);
         }
@@ -516,6 +518,9 @@ fn encode_token_call(
         (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),
         (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),
     };
+    if runs_scripts(command) {
+        command = conversation.annex(turn.sources, turn.scratch)?;
+    }
     let (route, is_write) = (command.route()?, command.is_write());
     let slot = slot_for_clients(command, database, route);
     let cluster_wide = || Refusal::other("a cluster-wide command cannot be run with a token");

@@ -5,6 +5,7 @@ mod field_expiry;
 
 use std::cell::Cell;
 
+use tidemark_command::annex::Annex;
 use tidemark_command::args::Fail;
 use tidemark_command::{CrossSlot, Database, slot_of};
 use tidemark_dpr::WallTime;
@@ -36,6 +37,8 @@ pub struct Db<'s> {
     changes: &'s mut Changes,
     pub dice: &'s Dice,
     pub interpreter: &'s Interpreter,
+    /// That of the request's current command.
+    pub annex: Annex<'s>,
     hint: &'s Hint<'s>,
     pub now_ms: i64,
     /// Whether a command has begun that is held to the limit on memory.
@@ -73,6 +76,7 @@ impl<'s> Db<'s> {
             changes,
             dice,
             interpreter,
+            annex: Annex::default(),
             now_ms: now.0.try_into().unwrap_or(i64::MAX),
             may_grow: false,
             limits,

@@ -15,6 +15,7 @@ mod messages;
 mod ports;
 mod raw;
 mod receipts;
+mod rights;
 mod scripts;
 mod sessions;
 mod stock;

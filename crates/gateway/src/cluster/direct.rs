@@ -138,7 +138,8 @@ impl Conversation {
             _ if self.port == Port::Fast => (None, args),
             _ => return None,
         };
-        if self.login.is_some() {
+        if let Some(login) = &self.login {
+            text.map_or(Ok(()), |_| login.rights.check_implied("session", b"do")).ok()?;
             self.check_rights(args).ok()?;
         }
         let scratch = &mut *turn.scratch;

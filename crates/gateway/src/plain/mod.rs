@@ -28,6 +28,7 @@ use super::cluster::slot_for_clients;
 use super::conversation::Conversation;
 use super::data::{encode, shard_for};
 use super::refusal::Refusal;
+use super::scripts::runs_scripts;
 use super::sweep::Sweep;
 use super::turn::{Step, Turn};
 
@@ -57,7 +58,10 @@ impl Conversation {
         }
         let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
         let (overdue_at, must_write_wait) = (turn.overdue_at(), self.must_first_write_wait(turn));
-        let command = encode(scratch, self.database, args)?;
+        let mut command = encode(scratch, self.database, args)?;
+        if runs_scripts(command) {
+            command = self.annex(turn.sources, scratch)?;
+        }
         self.has_sent_data = true;
         let (is_write, route) = (command.is_write(), command.route());
         if self.redirections.is_some() {
@@ -107,9 +111,12 @@ impl Conversation {
             return Ok(Step::Later);
         }
         turn.scratch.clear();
-        let transaction = self.transaction.take().expect("the caller checked").with_sources(turn);
+        let transaction = self.transaction.take().expect("the caller checked");
         self.admit_slot(turn, transaction.first_slot.filter(|_| transaction.check().is_ok()))?;
-        let command: Command = transaction.encode(turn.scratch, self.database)?;
+        let mut command = transaction.encode(turn.scratch, self.database)?;
+        if runs_scripts(command) {
+            command = self.annex(turn.sources, turn.scratch)?;
+        }
         let view = turn.core.view().expect("it was not held");
         let shard = shard_for(command.route()?, view).expect("checked as each was queued");
         self.note_write_if(command.is_write());

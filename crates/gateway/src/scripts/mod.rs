@@ -1,7 +1,8 @@
 //! The gateway's part in Lua scripts and functions. Shards run them like any other data command.
 //!
-//! It remembers the [`Sources`] of `EVAL`. And it takes whatever loads or removes code to each shard
-//! in turn, as a [sweep](super::sweep) in a session, on every port. On the plain ports that is
+//! It remembers the [`Sources`] of `EVAL`, and gives each request that runs scripts an [`Annex`].
+//! And it takes whatever loads or removes code to each shard in turn,
+//! as a [sweep](super::sweep) in a session, on every port. On the plain ports that is
 //! answered only once it is committed, or a rollback could leave some shards with old functions, and
 //! nobody would know.
 
@@ -9,7 +10,10 @@ mod sources;
 
 pub use sources::Sources;
 use tidemark_client_core::Failure;
+use tidemark_command::annex::Annex;
+use tidemark_command::{Command, Keys};
 use tidemark_dpr::Session;
+use tidemark_proto::MAX_REQUEST_BYTES;
 
 use super::conversation::{Conversation, Pending};
 use super::keyword::Keyword;
@@ -31,30 +35,34 @@ pub fn changes_code(subcommand: &[u8]) -> bool {
     matches!(Keyword::of(subcommand).bytes(), b"LOAD" | b"DELETE" | b"FLUSH")
 }
 
-/// Gives `send` the command as a shard should get it. Not for a token's command, whose every attempt
-/// must have the same bytes, whichever gateway it passes.
-pub fn with_source<T>(
-    turn: &mut Turn,
-    args: &[&[u8]],
-    send: impl FnOnce(&mut Turn, &[&[u8]]) -> T,
-) -> T {
-    let [name, script, _, ..] = args else { return send(turn, args) };
-    let name: &[u8] = match Keyword::of(name).bytes() {
-        b"EVALSHA" => b"EVAL",
-        b"EVALSHA_RO" => b"EVAL_RO",
-        b"EVAL" | b"EVAL_RO" => {
-            turn.sources.remember(script);
-            return send(turn, args);
-        }
-        _ => return send(turn, args),
-    };
-    match turn.sources.get(script) {
-        Some(source) => send(turn, &[&[name, &source], &args[2..]].concat()),
-        None => send(turn, args),
-    }
+/// Whether it is a script, or a transaction with one. It must then be [annexed](Conversation::annex).
+#[inline]
+pub fn runs_scripts(command: Command) -> bool {
+    let is_script = |it: Command| it.spec().keys == Keys::Script;
+    is_script(command) || (command.spec().keys == Keys::Nested && command.nested().any(is_script))
 }
 
 impl Conversation {
+    /// Adds what its scripts need to the one command in `request`, and gives that command.
+    #[inline(never)]
+    pub fn annex<'a>(
+        &mut self,
+        sources: &mut Sources,
+        request: &'a mut Vec<u8>,
+    ) -> Result<Command<'a>, Refusal> {
+        let needed = sources.exchange(Command::parse(request)?.0);
+        let permit = self.login.as_mut().map(|login| login.rights.permit());
+        if permit.is_some() || !needed.is_empty() {
+            Annex::attach(request, permit, needed.iter().map(|(&sha, source)| (sha, &**source)));
+        }
+        if request.len() > MAX_REQUEST_BYTES {
+            return Err(Refusal::other(
+                "it is too large with the sources of its scripts; split it",
+            ));
+        }
+        Ok(Command::parse(request)?.0)
+    }
+
     pub fn start_script_command(
         &mut self,
         turn: &mut Turn,
@@ -63,13 +71,11 @@ impl Conversation {
         let subcommand = args.get(1).copied().unwrap_or_default();
         match (Keyword::of(args[0]).bytes(), Keyword::of(subcommand).bytes()) {
             (b"FUNCTION", b"EXPORT" | b"ADOPT") => Err(Refusal::subcommand("FUNCTION", subcommand)),
-            _ if self.port == Port::Session => {
-                with_source(turn, args, |turn, args| self.start_data(turn, args))
-            }
+            _ if self.port == Port::Session => self.start_data(turn, args),
             (b"FUNCTION" | b"SCRIPT", _) if changes_code(subcommand) => {
                 self.start_plain_load(turn, args)
             }
-            _ => with_source(turn, args, |turn, args| self.start_plain(turn, args)),
+            _ => self.start_plain(turn, args),
         }
     }
 

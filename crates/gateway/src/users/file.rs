@@ -39,11 +39,7 @@ impl UserFile {
     }
 
     /// Applies all of the rules, or none.
-    fn set<'a>(
-        &mut self,
-        name: &str,
-        mut rules: impl Iterator<Item = &'a str>,
-    ) -> Result<(), String> {
+    fn set<'a>(&mut self, name: &str, rules: impl Iterator<Item = &'a str>) -> Result<(), String> {
         if name == DEFAULT {
             return Err(about_default());
         }
@@ -54,7 +50,9 @@ impl UserFile {
             return Err(format!("there may be at most {MAX_USERS} users"));
         }
         let mut user = self.0.get(name).map(|it| User::clone(it)).unwrap_or_default();
-        rules.try_for_each(|rule| user.apply(rule))?;
+        for (rule, number) in rules.zip(1..) {
+            user.apply(rule).map_err(|why| format!("{why} (rule {number} after the name)"))?;
+        }
         self.0.insert(name.to_owned(), Arc::new(user));
         Ok(())
     }

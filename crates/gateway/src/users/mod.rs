@@ -6,6 +6,8 @@
 //! Several processes of a node speak the Redis protocol, so none of them owns the users. A [`file`]
 //! does. A driver reads it into [`Users`] whenever it changes, and carries out each [`Edit`] on it.
 
+mod calls;
+mod checker;
 mod file;
 mod rules;
 
@@ -13,9 +15,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, OnceLock, RwLock};
 
+pub use self::calls::CATEGORIES;
+use self::checker::Checker;
 pub use self::file::{Edit, UserFile};
-pub use self::rules::CATEGORIES;
-use self::rules::{Checker, User};
+use self::rules::User;
 
 pub const DEFAULT: &str = "default";
 

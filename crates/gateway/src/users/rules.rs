@@ -1,33 +1,16 @@
 //! What one user may do.
 
 use std::fmt;
-use std::sync::Arc;
 
 use ring::digest::{SHA256, digest};
+use tidemark_command::SPECS;
 use tidemark_command::permit::{Permit, Rule};
-use tidemark_command::{Access, Command, CommandError, Keys, SPECS, Spec, Topic, TopicKind};
-use tidemark_command::{SHOWN_BYTES, encode_command, glob, shown};
 
-use crate::catalog::{self, Verb};
-use crate::refusal::Refusal;
+use super::calls::{CATEGORIES, Call, needs_no_login, subcommands};
+use crate::catalog;
 
-pub const CATEGORIES: [&str; 10] = [
-    "all",
-    "read",
-    "write",
-    "admin",
-    "dangerous",
-    "connection",
-    "transaction",
-    "blocking",
-    "pubsub",
-    "scripting",
-];
-const LACKS_KEY: &str = "this user has no permissions to access one of the keys used as arguments";
 const MAX_RULES: usize = 1024;
 const MAX_WORD_BYTES: usize = 1024;
-/// What a [`Checker`] keeps allocated after a large command.
-const KEPT_BYTES: usize = 1024;
 
 #[derive(Clone, Default, PartialEq)]
 pub struct User {
@@ -47,22 +30,6 @@ struct KeyPattern {
     allows_writes: bool,
 }
 
-/// A command, as the rules see it.
-struct Call<'a> {
-    name: &'a str,
-    subcommand: &'a str,
-    spec: Option<&'static Spec>,
-}
-
-/// One connection's way to check commands against its user's rules.
-pub struct Checker {
-    user: Arc<User>,
-    /// The data commands that the rules have been found to allow, by number.
-    is_allowed: Vec<bool>,
-    encoded: Vec<u8>,
-    permit: Option<Vec<u8>>,
-}
-
 /// Whether it stays one word in the file of users.
 pub fn is_one_word(text: &str) -> bool {
     (1..=MAX_WORD_BYTES).contains(&text.len()) && !text.contains(char::is_whitespace)
@@ -78,79 +45,8 @@ fn add<T: PartialEq>(list: &mut Vec<T>, item: T) {
     }
 }
 
-impl Checker {
-    pub fn new(user: Arc<User>) -> Checker {
-        Checker { user, is_allowed: vec![false; SPECS.len()], encoded: Vec::new(), permit: None }
-    }
-
-    /// A password is no right, so changing one disturbs no connection.
-    pub fn are_those_of(&self, user: &User) -> bool {
-        let User { keys, channels, commands, .. } = &*self.user;
-        (keys, channels, commands) == (&user.keys, &user.channels, &user.commands)
-    }
-
-    /// Refuses a command that the user may not run, and otherwise says whether it is a script.
-    pub fn check(&mut self, args: &[&[u8]]) -> Result<bool, Refusal> {
-        let mut encoded = std::mem::take(&mut self.encoded);
-        encode_command(&mut encoded, args);
-        let outcome = self.check_parsed(args, Command::parse(&encoded).map(|(command, _)| command));
-        encoded.clear();
-        encoded.shrink_to(KEPT_BYTES);
-        self.encoded = encoded;
-        outcome.map_err(Refusal::NoPermission)
-    }
-
-    fn check_parsed(
-        &mut self,
-        args: &[&[u8]],
-        parsed: Result<Command, CommandError>,
-    ) -> Result<bool, String> {
-        let (user, verb) = (&*self.user, args.first().and_then(|name| Verb::named(name)));
-        let command = parsed.ok();
-        if command.is_none() && verb.is_none() {
-            // It gets the error that anyone would.
-            return Ok(false);
-        }
-        if !command.is_some_and(|it| self.is_allowed[usize::from(it.number())]) {
-            let word = |at| args.get(at).map_or(String::new(), |it: &&[u8]| shown(it, SHOWN_BYTES));
-            let [name, subcommand] = [0, 1].map(|at| word(at).to_ascii_lowercase());
-            let spec = command.map(Command::spec);
-            if !user.may_run(&Call { name: &name, subcommand: &subcommand, spec }) {
-                return Err(format!("this user has no permissions to run the '{name}' command"));
-            }
-            let has_parts = |it: &Command| it.spec().keys == Keys::Everything || user.splits(&name);
-            if let Some(command) = command.filter(|it| !has_parts(it)) {
-                self.is_allowed[usize::from(command.number())] = true;
-            }
-        }
-        match (verb, command) {
-            (Some(Verb::Publish), _) => user.check_channels(&args[1..args.len().min(2)], false),
-            (Some(Verb::Subscribe(kind)), _) => {
-                user.check_channels(&args[1..], kind == TopicKind::Pattern)
-            }
-            (Some(Verb::Watch), _) => user.check_keys(args[1..].iter().copied(), false),
-            // To a shard, its arguments would be commands.
-            (Some(Verb::Exec), _) if args.len() > 1 => Err("EXEC takes no arguments".to_owned()),
-            (_, Some(command)) if command.may_name_other_keys() && !user.has_all_keys() => {
-                Err(LACKS_KEY.to_owned())
-            }
-            (_, Some(command)) => user.check_keys(command.keys(), command.is_write()),
-            (_, None) => Ok(()),
-        }?;
-        Ok(command.is_some_and(|it| it.spec().keys == Keys::Script))
-    }
-
-    pub fn may_hear(&self, topic: &Topic) -> bool {
-        self.user.check_channels(&[&topic.name], topic.kind == TopicKind::Pattern).is_ok()
-    }
-
-    /// The [permit](tidemark_command::permit) that must go with each of the user's scripts.
-    pub fn permit(&mut self) -> Vec<u8> {
-        self.permit.get_or_insert_with(|| self.user.permit()).clone()
-    }
-}
-
 impl User {
+    /// An error does not quote the rule, which may be a password that has lost its `>`.
     pub fn apply(&mut self, rule: &str) -> Result<(), String> {
         let (first, rest) = rule.split_at(rule.chars().next().map_or(0, char::len_utf8));
         if !matches!(first, ">" | "<") && !is_one_word(rule) {
@@ -192,7 +88,7 @@ impl User {
             }
             (_, "&") => add(&mut self.channels, rest.to_owned()),
             (lower, "+" | "-") => self.add_command_rule(first == "+", &lower[1..])?,
-            _ => return Err(format!("`{rule}` is not a rule that Tidemark knows")),
+            _ => return Err("it is not a rule that Tidemark knows".to_owned()),
         }
         let lists = [self.keys.len(), self.channels.len(), self.commands.len()];
         let is_bounded = lists.iter().sum::<usize>() + self.password_hashes.len() <= MAX_RULES;
@@ -200,16 +96,11 @@ impl User {
     }
 
     fn add_command_rule(&mut self, allows: bool, target: &str) -> Result<(), String> {
-        let name = target.split('|').next().unwrap_or_default();
         match target.strip_prefix('@') {
             Some("all") => self.commands.clear(),
             Some(category) if CATEGORIES.contains(&category) => {}
             Some(_) => return Err(format!("the categories are {}", CATEGORIES.join(", "))),
-            // Forbidding a command that does not exist is harmless, unless it is a misspelling.
-            None if catalog::name_of(name.as_bytes()) != name => {
-                return Err(format!("there is no command `{name}`"));
-            }
-            None => {}
+            None => check_target(allows, target)?,
         }
         self.commands.retain(|(_, earlier)| earlier != target);
         self.commands.push((allows, target.to_owned()));
@@ -221,100 +112,85 @@ impl User {
         self.is_on && (self.needs_no_password || self.password_hashes.contains(&hash(password)))
     }
 
-    /// Whether some rule is about only one of this command's subcommands.
-    fn splits(&self, command: &str) -> bool {
-        let mut parts = self.commands.iter().filter_map(|(_, target)| target.split_once('|'));
-        parts.any(|(name, _)| name == command)
+    /// A password is no right, so changing one disturbs no connection.
+    pub fn has_rights_of(&self, other: &User) -> bool {
+        let User { keys, channels, commands, .. } = self;
+        (keys, channels, commands) == (&other.keys, &other.channels, &other.commands)
     }
 
-    fn may_run(&self, call: &Call) -> bool {
-        let fits = |target: &str| match (target.strip_prefix('@'), target.split_once('|')) {
-            (Some(category), _) => call.is_in(category),
-            (None, Some(both)) => both == (call.name, call.subcommand),
-            (None, None) => target == call.name,
-        };
-        let rule = self.commands.iter().rfind(|(_, target)| fits(target));
-        // A cluster client cannot find its way without these, and they tell nothing about the data.
-        matches!(call.name, "cluster" | "asking") || rule.is_some_and(|&(allows, _)| allows)
+    /// The subcommands of this command that have rules of their own.
+    pub fn parts_of<'a>(&'a self, command: &'a str) -> impl Iterator<Item = &'a str> {
+        let targets = self.commands.iter().map(|(_, target)| target);
+        targets.filter_map(move |target| target.strip_prefix(command)?.strip_prefix('|'))
     }
 
-    fn check_keys<'a>(
-        &self,
-        mut keys: impl Iterator<Item = &'a [u8]>,
-        is_write: bool,
-    ) -> Result<(), String> {
-        let may_use = |key: &[u8]| {
-            let mut patterns = self.keys.iter().filter(|it| it.allows_writes || !is_write);
-            patterns.any(|it| glob::matches(it.glob.as_bytes(), key))
-        };
-        keys.all(may_use).then_some(()).ok_or_else(|| LACKS_KEY.to_owned())
+    fn last_rule_about(&self, call: Call) -> Option<&(bool, String)> {
+        self.commands.iter().rfind(|(_, target)| call.fits(target))
     }
 
-    fn has_all_keys(&self) -> bool {
-        self.keys.iter().any(|it| it.glob == "*" && it.allows_writes)
+    pub fn may_run(&self, call: Call) -> bool {
+        self.last_rule_about(call).is_some_and(|&(allows, _)| allows)
     }
 
-    /// Its rights, for a shard that runs its script. If any subcommand is forbidden, all are.
-    fn permit(&self) -> Vec<u8> {
-        let is_forbidden = |spec: &&'static Spec| {
-            let forbids_part = |(allows, target): &(bool, String)| {
-                !allows && target.split_once('|').is_some_and(|(name, _)| name == spec.name)
+    /// Whether it is forbidden by some other rule than `-@all`.
+    pub fn is_kept_from(&self, call: Call) -> bool {
+        self.last_rule_about(call).is_some_and(|(allows, target)| !allows && target != "@all")
+    }
+
+    pub fn key_patterns(&self, is_write: bool) -> impl Iterator<Item = &str> + Clone {
+        self.keys.iter().filter(move |it| it.allows_writes || !is_write).map(|it| &*it.glob)
+    }
+
+    pub fn channel_patterns(&self) -> impl Iterator<Item = &str> + Clone {
+        self.channels.iter().map(String::as_str)
+    }
+
+    pub fn may_read_all_keys(&self) -> bool {
+        self.key_patterns(false).any(|pattern| pattern == "*")
+    }
+
+    /// Its rights, for a shard that runs its script.
+    pub fn permit(&self) -> Vec<u8> {
+        let mut rules = Vec::new();
+        for spec in SPECS {
+            let name = spec.name;
+            let may_run = |part: &str| {
+                self.may_run(Call { name, subcommand: part.as_bytes(), spec: Some(spec) })
             };
-            !self.may_run(&Call { name: spec.name, subcommand: "", spec: Some(spec) })
-                || self.commands.iter().any(forbids_part)
-        };
-        let commands = SPECS.iter().filter(is_forbidden).map(|it| (Rule::ForbidsCommand, it.name));
-        let reads = self.keys.iter().map(|it| (Rule::AllowsReading, &*it.glob));
-        let writes = self.keys.iter().filter(|it| it.allows_writes);
-        let writes = writes.map(|it| (Rule::AllowsWriting, &*it.glob));
-        let channels = self.channels.iter().map(|glob| (Rule::AllowsChannel, &**glob));
-        Permit::encode(commands.chain(reads).chain(writes).chain(channels))
-    }
-
-    /// As in Redis, a pattern must be one of the user's own, letter for letter.
-    fn check_channels(&self, names: &[&[u8]], are_patterns: bool) -> Result<(), String> {
-        let fits = |own: &String, name: &[u8]| match are_patterns {
-            true => own == "*" || own.as_bytes() == name,
-            false => glob::matches(own.as_bytes(), name),
-        };
-        let is_allowed = names.iter().all(|name| self.channels.iter().any(|own| fits(own, name)));
-        let lack = "this user has no permissions to access one of the channels used as arguments";
-        is_allowed.then_some(()).ok_or_else(|| lack.to_owned())
+            let is_allowed = may_run("");
+            rules.extend((!is_allowed).then(|| (Rule::ForbidsCommand, name.to_owned())));
+            let mut parts: Vec<&str> = subcommands(name).collect();
+            self.parts_of(name).for_each(|part| add(&mut parts, part));
+            parts.retain(|part| may_run(part) != is_allowed);
+            rules.extend(parts.iter().map(|part| (Rule::Excepts, format!("{name}|{part}"))));
+        }
+        rules.extend(self.key_patterns(false).map(|it| (Rule::AllowsReading, it.to_owned())));
+        rules.extend(self.key_patterns(true).map(|it| (Rule::AllowsWriting, it.to_owned())));
+        rules.extend(self.channel_patterns().map(|it| (Rule::AllowsChannel, it.to_owned())));
+        Permit::encode(rules)
     }
 }
 
-impl Call<'_> {
-    fn is_in(&self, category: &str) -> bool {
-        let is_any_of = |names: &str| names.split(' ').any(|name| name == self.name);
-        let is_about_data = || {
-            let is_else = ["pubsub", "scripting", "transaction", "connection", "admin"]
-                .map(|it| self.is_in(it));
-            self.spec.filter(|spec| spec.keys != Keys::None && !is_else.contains(&true))
-        };
-        match category {
-            "all" => true,
-            "read" => is_about_data().is_some_and(|spec| spec.access == Access::Read),
-            "write" => is_about_data().is_some_and(|spec| spec.access != Access::Read),
-            "admin" => match self.name {
-                "acl" => !matches!(self.subcommand, "whoami" | "cat"),
-                "client" => matches!(self.subcommand, "list" | "kill" | "unblock"),
-                _ => is_any_of("config slowlog hotkeys commandstats"),
-            },
-            "dangerous" => {
-                let is_flush = is_any_of("script function") && self.subcommand == "flush";
-                is_flush || is_any_of("flushall flushdb keys sort info") || self.is_in("admin")
-            }
-            "connection" => {
-                is_any_of("ping echo select client command wait waitaof readonly readwrite")
-            }
-            "transaction" => is_any_of("multi exec discard watch unwatch"),
-            "blocking" => matches!(Verb::named(self.name.as_bytes()), Some(Verb::Blocking)),
-            "pubsub" => self.name.ends_with("subscribe") || is_any_of("publish spublish pubsub"),
-            "scripting" => {
-                is_any_of("script function") || self.spec.is_some_and(|it| it.keys == Keys::Script)
-            }
-            _ => false,
+/// Refuses a rule about a command or a `command|subcommand` that would not do what it seems to.
+fn check_target(allows: bool, target: &str) -> Result<(), String> {
+    let (name, part) = target.split_once('|').map_or((target, None), |(a, b)| (a, Some(b)));
+    // Forbidding a command that does not exist is harmless, unless it is a misspelling.
+    if !catalog::names().any(|it| it == name) {
+        return Err("there is no command of that name".to_owned());
+    }
+    if !allows && needs_no_login(name) {
+        return Err(format!("`{name}` needs no login, so it cannot be forbidden"));
+    }
+    let known: Vec<_> = subcommands(name).collect();
+    match part {
+        Some(part) if !known.is_empty() && !known.contains(&part) => {
+            Err(format!("the subcommands of `{name}` are {}", known.join(", ")))
         }
+        // An argument has other spellings, such as `02` for `2`.
+        Some(part) if known.is_empty() && (!allows || part.is_empty()) => Err(format!(
+            "`{name}` has no subcommands; forbid all of it, and then allow each first argument"
+        )),
+        _ => Ok(()),
     }
 }
 

@@ -143,7 +143,13 @@ fn wrong_arity(name: &'static str) -> Fail {
 
 /// Like [`run`], for a command of a request, which names its own database.
 #[inline(always)]
-pub fn run_in_its_database(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
+pub fn run_in_its_database<'s>(
+    db: &mut Db<'s>,
+    command: Command<'s>,
+    reply: &mut Vec<u8>,
+    limit: usize,
+) {
+    db.annex = command.annex();
     match command.database() {
         Database::SHARDED => run(db, command, reply, limit),
         database => db.in_database(database, move |db| run(db, command, reply, limit)),

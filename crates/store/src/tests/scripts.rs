@@ -382,3 +382,13 @@ fn a_shard_ends_with_the_newest_functions_in_whatever_order_they_come() {
         assert_eq!(other.say("fcall price 0"), Reply::Int(2));
     }
 }
+
+#[test]
+fn no_catalog_has_a_version_that_later_ones_cannot_pass() {
+    let (mut first, mut other) = (Shard::new(0), Shard::new(1));
+    other.execute(&encode(&[b"FUNCTION", b"ADOPT" as &[u8], &encode(&[[0xff; 8]])]));
+    first.execute(&load_price(1));
+    let Reply::Bulk(catalog) = first.say("FUNCTION EXPORT") else { panic!() };
+    other.execute(&encode(&[b"FUNCTION", b"ADOPT" as &[u8], &catalog]));
+    assert_eq!(other.say("fcall price 0"), Reply::Int(1));
+}

@@ -1,6 +1,6 @@
 //! Checking the requests that have arrived, and gathering them into a batch.
 
-use tidemark_command::{Command, chain};
+use tidemark_command::{Command, Keys, chain};
 use tidemark_dpr::Now;
 use tidemark_proto::{BlockingHead, Link, Outcome, RequestFrame, Trust};
 
@@ -86,6 +86,7 @@ impl Requests {
             && (frame.decode().token.is_none() || trust == Trust::Peer)
             && let Some(shard) = cx.shards.get(frame.decode().shard)
             && let Some(command) = Command::parse_lone(frame.commands)
+            && (trust == Trust::Peer || !is_for_peers(command))
             && !is_misrouted(command, shard.id, view.settings.shards)
         {
             let run = Run::of(command).with_slot_limit(limits_slots);
@@ -137,6 +138,9 @@ impl Requests {
             Ok(run) if run.is_misrouted(request.shard, shards) => {
                 reject(cx, link, frame, "ERR the key belongs to another shard");
             }
+            Ok(run) if trust != Trust::Peer && run.commands().any(holds_one_for_peers) => {
+                reject(cx, link, frame, "ERR only a gateway may manage scripts and functions");
+            }
             Ok(run) => {
                 let run = run.with_slot_limit(self.limits_slots(trust));
                 batch.push(Pending { link, client, frame, run }, &shard.store);
@@ -149,6 +153,16 @@ impl Requests {
     fn limits_slots(&self, trust: Trust) -> bool {
         trust == Trust::Client && self.budget.limits_slots()
     }
+}
+
+/// Whether it manages code. Every shard must have the same, and only a gateway sees to that.
+#[inline(always)]
+fn is_for_peers(command: Command) -> bool {
+    command.spec().keys == Keys::Everything && matches!(command.spec().name, "function" | "script")
+}
+
+fn holds_one_for_peers(command: Command) -> bool {
+    is_for_peers(command) || command.nested().any(is_for_peers)
 }
 
 #[cold]

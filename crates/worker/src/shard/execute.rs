@@ -1,7 +1,6 @@
 //! Running one request on a shard: its dependency, its receipt, and its commands.
 
-use tidemark_command::Keys;
-use tidemark_command::Reply;
+use tidemark_command::{Keys, Reply, split_annex};
 use tidemark_dpr::cache::prefetch_end;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, Caller, Claim, Edge, Now, SlotCost, Stamp, Time, Verdict, Version};
@@ -319,7 +318,8 @@ pub(super) fn claim_of(&Pending { client, frame, .. }: &Pending) -> Claim {
     let (caller, number, fingerprint) = match request.token {
         None => (Caller::Slot(client, request.slot), request.serial, 0),
         Some(token) => {
-            (Caller::Session(token.session), token.number, xxh3_64(request.commands) as u32)
+            let (command, _) = split_annex(request.commands);
+            (Caller::Session(token.session), token.number, xxh3_64(command) as u32)
         }
     };
     Claim { caller, number, fingerprint, stamp, attempt }

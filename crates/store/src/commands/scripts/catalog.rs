@@ -9,6 +9,9 @@
 
 use tidemark_command::{CommandWriter, Sha, words_of};
 
+/// No clock gives a higher one. It was forged, and counts as the oldest, so that any change removes it.
+const MAX_VERSION: u64 = 1 << 46;
+
 #[derive(Clone, Copy)]
 pub struct Catalog<'a>(pub &'a [u8]);
 
@@ -30,7 +33,7 @@ impl Library<'_> {
 impl<'a> Catalog<'a> {
     pub fn version(self) -> u64 {
         let word = words_of(self.0).next().and_then(|word| word.try_into().ok());
-        word.map_or(0, u64::from_le_bytes)
+        word.map(u64::from_le_bytes).filter(|&version| version <= MAX_VERSION).unwrap_or(0)
     }
 
     /// In the order of their names.

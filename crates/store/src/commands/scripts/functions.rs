@@ -75,7 +75,7 @@ pub fn function(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
         Subcommand("flush", -2, "[ASYNC|SYNC]", flush),
         Subcommand("kill", 2, "", |_, _, _| Err(NOT_BUSY)),
     ];
-    // A gateway sends these two, and lets no client do so.
+    // A gateway sends these two, and lets no client do so. Nor does a worker.
     match (args.clone().bytes(), args.clone().nth(1)) {
         (b"EXPORT", None) => Ok(out.bulk(catalog(db).0)),
         (b"ADOPT", Some(other)) if other.len() <= MAX_ROOM_BYTES => {

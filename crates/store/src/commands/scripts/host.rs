@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tidemark_command::permit::{Permit, Rule};
+use tidemark_command::permit::Rule;
 use tidemark_command::reply::Item;
 use tidemark_command::{Command, CommandError, Keys, Route, slot_of, words_of};
 use tidemark_script::{Engine, Failure, Host, Refused};
@@ -78,41 +78,38 @@ pub struct Caller<'d, 's> {
     /// That of the keys that it declares, if any.
     slot: Option<u16>,
     may_write: bool,
-    permit: Option<Permit<'d>>,
     /// The thread's processor time and the request's work when it began.
     began: (Duration, usize),
 }
 
 impl<'d, 's> Caller<'d, 's> {
-    pub(super) fn new(db: &'d mut Db<'s>, args: &Arguments<'d>, may_write: bool) -> Self {
+    pub(super) fn new(db: &'d mut Db<'s>, args: &Arguments, may_write: bool) -> Self {
         let slot = args.rest.clone().take(args.keys).next().map(slot_of);
-        Caller { slot, may_write, permit: args.permit, ..Caller::idle(db) }
+        Caller { slot, may_write, ..Caller::idle(db) }
     }
 
     /// For code that calls no commands.
     pub fn idle(db: &'d mut Db<'s>) -> Self {
         let began = (processor_time(), db.work());
-        Caller { db, slot: None, may_write: false, permit: None, began }
+        Caller { db, slot: None, may_write: false, began }
     }
 
     /// Whether the script's user may run this.
     fn check_rights(&self, command: Command) -> Result<(), Fail> {
-        let (Some(permit), spec) = (self.permit, command.spec()) else { return Ok(()) };
+        let (Some(permit), spec) = (self.db.annex.permit(), command.spec()) else { return Ok(()) };
         let allows = |rule, name: &[u8]| {
             self.db.charge(permit.bytes()).is_ok()
                 && permit.rules(rule).any(|it| scan::matches(self.db, it, name).unwrap_or(false))
         };
         self.db.charge(permit.bytes())?;
         let rule = if command.is_write() { Rule::AllowsWriting } else { Rule::AllowsReading };
-        let has_all_keys = || permit.rules(Rule::AllowsWriting).any(|pattern| pattern == b"*");
+        let reads_all = || permit.rules(Rule::AllowsReading).any(|pattern| pattern == b"*");
         let lack = match spec.keys {
-            _ if permit.rules(Rule::ForbidsCommand).any(|name| name == spec.name.as_bytes()) => {
-                "run this command or subcommand"
-            }
+            _ if !permit.allows_running(command) => "run this command or subcommand",
             Keys::Channel if allows(Rule::AllowsChannel, command.args().bytes()) => return Ok(()),
             Keys::Channel => "publish to the channel mentioned in the command",
-            _ if command.keys().all(|key| allows(rule, key))
-                && (!command.may_name_other_keys() || has_all_keys()) =>
+            _ if command.keys().chain(command.destination()).all(|key| allows(rule, key))
+                && (!command.reads_by_pattern() || reads_all()) =>
             {
                 return Ok(());
             }

@@ -8,7 +8,6 @@ mod catalog;
 mod functions;
 mod host;
 
-use tidemark_command::permit::Permit;
 use tidemark_command::{Args, Database, Keys, Sha};
 use tidemark_script::{Engine, Failure, Flags};
 
@@ -114,13 +113,11 @@ struct Arguments<'a> {
     /// How many of the rest are keys.
     keys: usize,
     rest: Args<'a>,
-    permit: Option<Permit<'a>>,
 }
 
 fn arguments(mut rest: Args) -> Result<Arguments, Fail> {
-    let (keys, permit) = (rest.int()?, Permit::take_from(&mut rest));
-    match usize::try_from(keys) {
-        Ok(keys) if keys <= rest.len() => Ok(Arguments { keys, rest, permit }),
+    match usize::try_from(rest.int()?) {
+        Ok(keys) if keys <= rest.len() => Ok(Arguments { keys, rest }),
         Ok(_) => Err(fail("ERR Number of keys can't be greater than number of args")),
         Err(_) => Err(fail("ERR Number of keys can't be negative")),
     }
@@ -150,12 +147,23 @@ fn evalsha(db: &mut Db, mut args: Args, out: &mut Out, is_write: bool) -> Outcom
     let (sha, args) = (Sha::parse(args.bytes()).ok_or(NO_SCRIPT)?, arguments(args)?);
     with_engine(db, |engine, db| {
         if !engine.has_script(sha) {
-            let entry = kept(db, &sha.0).ok_or_else(|| Failure::Error(NO_SCRIPT.into()))?;
-            engine.add_script(sha, &db.copy(text_of(entry))?, &mut Caller::idle(db))?;
+            let source = source_of(db, sha)?.ok_or_else(|| Failure::Error(NO_SCRIPT.into()))?;
+            engine.add_script(sha, &source, &mut Caller::idle(db))?;
         }
         run(engine, db, sha, args, out, is_write)
     })
     .map(|()| out.written())
+}
+
+/// The source of a script that has come with the request, or has been loaded.
+fn source_of(db: &Db, sha: Sha) -> Result<Option<Vec<u8>>, Refusal> {
+    for (name, source) in db.annex.sources() {
+        db.charge(cost::VISIT)?;
+        if name == sha.0 && sha_of(db, source)? == sha {
+            return db.copy(source).map(Some);
+        }
+    }
+    kept(db, &sha.0).map(|entry| db.copy(text_of(entry))).transpose()
 }
 
 fn run(

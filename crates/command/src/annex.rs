@@ -1,0 +1,52 @@
+//! The *annex*: what a gateway sends along with a script, or with a transaction that has scripts.
+//!
+//! ```text
+//! MARK | the command, with its database's prefix | the annex, after its length
+//! ```
+//!
+//! An annex is encoded as a command's words are. The first is the user's [`Permit`], or empty. Then
+//! come the hash and the source of each script that the command names by its hash, once each.
+//!
+//! It lies outside the arguments, so no client's value is taken for it. Nor is it part of what makes
+//! two attempts the same command, since gateways differ in what they know. A native client that
+//! writes its own gains nothing: a permit only forbids, and a shard checks each source's hash.
+
+use crate::permit::Permit;
+use crate::{CommandWriter, Sha, varint, words_of};
+
+/// No command has 0 arguments, and no database has this number.
+pub(crate) const MARK: [u8; 2] = [0, 0xA0];
+
+/// The default is that of a command which has none.
+#[derive(Clone, Copy, Default)]
+pub struct Annex<'a>(pub(crate) &'a [u8]);
+
+impl<'a> Annex<'a> {
+    /// Gives an annex to the one encoded command in `request`.
+    pub fn attach<'s>(
+        request: &mut Vec<u8>,
+        permit: Option<Permit>,
+        sources: impl IntoIterator<Item = (Sha, &'s [u8])>,
+    ) {
+        let mut annex = Vec::new();
+        let mut writer = CommandWriter::new(&mut annex);
+        writer.push(permit.map_or(&[], |permit| permit.0));
+        for (sha, source) in sources {
+            writer.push(&sha.0);
+            writer.push(source);
+        }
+        writer.finish();
+        request.splice(..0, MARK);
+        varint::put_bytes(request, &annex);
+    }
+
+    pub fn permit(self) -> Option<Permit<'a>> {
+        words_of(self.0).next().filter(|rules| !rules.is_empty()).map(Permit)
+    }
+
+    /// Each source, after what is claimed to be its hash.
+    pub fn sources(self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        let mut words = words_of(self.0).skip(1);
+        std::iter::from_fn(move || words.next().zip(words.next()))
+    }
+}

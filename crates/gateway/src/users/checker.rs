@@ -1,0 +1,210 @@
+//! Checks a connection's commands against its user's rules.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use tidemark_command::permit::Permit;
+use tidemark_command::{Command, Keys, SPECS, Topic, TopicKind, encode_command, glob};
+
+use super::calls::{Call, needs_no_login, subcommands};
+use super::rules::User;
+use crate::catalog::Verb;
+use crate::chain::{is_chain_word, is_whole_word, split_whole};
+use crate::keyword::Keyword;
+use crate::refusal::Refusal;
+
+const LACKS_KEY: &str = "this user has no permissions to access one of the keys used as arguments";
+const LACKS_CHANNEL: &str =
+    "this user has no permissions to access one of the channels used as arguments";
+const TOO_LONG: &str = "it would take too long to check these keys or channels against this user's \
+    patterns; send fewer or shorter ones";
+/// What a [`Checker`] keeps allocated after a large command.
+const KEPT_BYTES: usize = 1024;
+/// Bounds the matching for one command, with all that it carries, to about a tenth of a second.
+const MAX_MATCH_STEPS: usize = 40_000_000;
+
+pub struct Checker {
+    user: Arc<User>,
+    /// The data commands that the rules have been found to allow, by number.
+    is_allowed: Vec<bool>,
+    encoded: Vec<u8>,
+    permit: Option<Vec<u8>>,
+}
+
+/// The steps of matching that are left.
+struct Budget(Cell<usize>);
+
+impl Checker {
+    pub fn new(user: Arc<User>) -> Checker {
+        Checker { user, is_allowed: vec![false; SPECS.len()], encoded: Vec::new(), permit: None }
+    }
+
+    pub fn are_those_of(&self, user: &User) -> bool {
+        self.user.has_rights_of(user)
+    }
+
+    /// Refuses a command if the user may not run it, or anything that it carries.
+    pub fn check_whole(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
+        let budget = Budget::new();
+        let carries = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
+        let command = match args {
+            [name, word, rest @ ..] if Verb::named(name) == Some(Verb::Session) => {
+                self.check_implied("session", word)?;
+                rest.get(1..).filter(|_| carries(word)).unwrap_or_default()
+            }
+            _ => return self.check_within(args, &budget).map(drop),
+        };
+        let Some(kind) = command.first().filter(|word| is_whole_word(word)) else {
+            return self.check_within(command, &budget).map(drop);
+        };
+        self.check_implied("multi", if is_chain_word(kind) { kind } else { b"" })?;
+        self.check_implied("exec", b"")?;
+        split_whole(command).try_for_each(|inner| self.check_within(inner?, &budget).map(drop))
+    }
+
+    /// For a command that only carries others, and so needs no rule to allow it.
+    pub fn check_implied(&self, name: &str, subcommand: &[u8]) -> Result<(), Refusal> {
+        match self.user.is_kept_from(Call { name, subcommand, spec: None }) {
+            true => Err(Refusal::NoPermission(lacks_command(name))),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses one command that the user may not run, and otherwise says whether it is a script.
+    pub fn check(&mut self, args: &[&[u8]]) -> Result<bool, Refusal> {
+        self.check_within(args, &Budget::new())
+    }
+
+    fn check_within(&mut self, args: &[&[u8]], budget: &Budget) -> Result<bool, Refusal> {
+        let mut encoded = std::mem::take(&mut self.encoded);
+        encode_command(&mut encoded, args);
+        let command = Command::parse(&encoded).ok().map(|(command, _)| command);
+        let outcome = self.check_parsed(args, command, budget);
+        encoded.clear();
+        encoded.shrink_to(KEPT_BYTES);
+        self.encoded = encoded;
+        outcome.map_err(Refusal::NoPermission)
+    }
+
+    fn check_parsed(
+        &mut self,
+        args: &[&[u8]],
+        command: Option<Command>,
+        budget: &Budget,
+    ) -> Result<bool, String> {
+        let verb = args.first().and_then(|name| Verb::named(name));
+        if command.is_none() && verb.is_none() {
+            // It gets the error that anyone would.
+            return Ok(false);
+        }
+        if !command.is_some_and(|it| self.is_allowed[usize::from(it.number())]) {
+            self.check_name(args, command)?;
+        }
+        let rest = args[1..].iter().copied();
+        match (verb, command) {
+            (Some(Verb::Publish), _) => self.check_topics(rest.take(1), TopicKind::Channel, budget),
+            (Some(Verb::Subscribe(kind)), _) => self.check_topics(rest, kind, budget),
+            (Some(Verb::Watch), _) => self.check_keys(rest, false, budget),
+            // To a shard, its arguments would be commands.
+            (Some(Verb::Exec), _) if args.len() > 1 => Err("EXEC takes no arguments".to_owned()),
+            (_, Some(it)) if it.reads_by_pattern() && !self.user.may_read_all_keys() => {
+                Err(LACKS_KEY.to_owned())
+            }
+            (_, Some(it)) => {
+                self.check_keys(it.keys().chain(it.destination()), it.is_write(), budget)
+            }
+            (_, None) => Ok(()),
+        }?;
+        Ok(command.is_some_and(|it| it.spec().keys == Keys::Script))
+    }
+
+    fn check_name(&mut self, args: &[&[u8]], command: Option<Command>) -> Result<(), String> {
+        // A verb is found only by its exact letters.
+        let verb = String::from_utf8_lossy(args[0]).to_ascii_lowercase();
+        let spec = command.map(Command::spec);
+        let name = spec.map_or(&*verb, |spec| spec.name);
+        let call = Call { name, subcommand: args.get(1).copied().unwrap_or_default(), spec };
+        let may_run = match name {
+            // A client cannot find its way without these, and they tell nothing about the data.
+            "cluster" | "asking" | "session" => !self.user.is_kept_from(call),
+            _ => needs_no_login(name) || self.user.may_run(call),
+        };
+        let has_parts = || subcommands(name).next().or(self.user.parts_of(name).next()).is_some();
+        if let Some(command) = command.filter(|_| may_run && !has_parts()) {
+            self.is_allowed[usize::from(command.number())] = true;
+        }
+        may_run.then_some(()).ok_or_else(|| lacks_command(name))
+    }
+
+    fn check_keys<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        is_write: bool,
+        budget: &Budget,
+    ) -> Result<(), String> {
+        let patterns = self.user.key_patterns(is_write);
+        check_names(keys, patterns, LACKS_KEY, |own, key| budget.matches(own, key))
+    }
+
+    /// As in Redis, a pattern must be one of the user's own, letter for letter.
+    fn check_topics<'a>(
+        &self,
+        names: impl Iterator<Item = &'a [u8]>,
+        kind: TopicKind,
+        budget: &Budget,
+    ) -> Result<(), String> {
+        check_names(names, self.user.channel_patterns(), LACKS_CHANNEL, |own, name| match kind {
+            TopicKind::Pattern => budget.spend(own.len()).map(|()| own == b"*" || own == name),
+            _ => budget.matches(own, name),
+        })
+    }
+
+    pub fn may_hear<'a>(&self, mut topics: impl Iterator<Item = &'a Topic>) -> bool {
+        let budget = Budget::new();
+        topics.all(|it| self.check_topics([&*it.name].into_iter(), it.kind, &budget).is_ok())
+    }
+
+    /// What must go with each of the user's scripts.
+    pub fn permit(&mut self) -> Permit<'_> {
+        Permit(self.permit.get_or_insert_with(|| self.user.permit()))
+    }
+}
+
+fn lacks_command(name: &str) -> String {
+    format!("this user has no permissions to run the '{name}' command")
+}
+
+/// Fails with `lack` unless each name fits some pattern.
+fn check_names<'a, 'p>(
+    names: impl Iterator<Item = &'a [u8]>,
+    patterns: impl Iterator<Item = &'p str> + Clone,
+    lack: &str,
+    fits: impl Fn(&[u8], &[u8]) -> Result<bool, &'static str>,
+) -> Result<(), String> {
+    // A command's names are mostly alike, so this keeps a long one within its budget.
+    let mut last_fit = None;
+    'names: for name in names {
+        for pattern in last_fit.into_iter().chain(patterns.clone()) {
+            if fits(pattern.as_bytes(), name)? {
+                last_fit = Some(pattern);
+                continue 'names;
+            }
+        }
+        return Err(lack.to_owned());
+    }
+    Ok(())
+}
+
+impl Budget {
+    fn new() -> Budget {
+        Budget(Cell::new(MAX_MATCH_STEPS))
+    }
+
+    fn spend(&self, steps: usize) -> Result<(), &'static str> {
+        self.0.get().checked_sub(steps + 1).map(|left| self.0.set(left)).ok_or(TOO_LONG)
+    }
+
+    fn matches(&self, pattern: &[u8], name: &[u8]) -> Result<bool, &'static str> {
+        glob::matches_within(pattern, name, |steps| self.spend(steps))
+    }
+}
