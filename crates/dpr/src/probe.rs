@@ -1,13 +1,24 @@
-//! Two hooks for the simulator: it counts the rare paths that a run reaches, and it plants bugs to
-//! show that it would notice them. Both act on one thread only, so that runs can go side by side.
+//! Hooks for the simulator. It counts the rare paths that a run reaches, hears what each operation
+//! depends on, and plants bugs to show that it would notice them. All act on one thread only, so that
+//! runs can go side by side.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
+use crate::{Edge, RanAt};
+
 /// How often each rare path has been reached.
 pub type Paths = BTreeMap<&'static str, u64>;
 
+/// An operation, and the one that its request named.
+#[derive(Clone, Copy, Debug)]
+pub struct Dependency {
+    pub of: RanAt,
+    pub on: Edge,
+}
+
 thread_local! {
+    static DEPENDENCIES: RefCell<Option<Vec<Dependency>>> = const { RefCell::new(None) };
     static REACHED: RefCell<Option<Paths>> = const { RefCell::new(None) };
     // A planted bug shows that the simulator can fail: the rarest of the first 22 showed in one
     // seed of 470 (journal/30-the-simulator.md). None is on by default, since each breaks a
@@ -27,6 +38,21 @@ pub fn times_reached(path: &str) -> u64 {
     REACHED
         .with_borrow(|paths| paths.as_ref().and_then(|paths| paths.get(path).copied()))
         .unwrap_or(0)
+}
+
+/// Tells the simulator of an operation that has run. In a release build it does nothing.
+#[inline(always)]
+pub fn note_dependency(dependency: impl FnOnce() -> Option<Dependency>) {
+    if cfg!(debug_assertions) {
+        DEPENDENCIES.with_borrow_mut(|all| all.as_mut().map(|all| all.extend(dependency())));
+    }
+}
+
+/// Calls `run`, and returns with its result the dependencies of the operations that it ran.
+pub fn with_dependencies<T>(run: impl FnOnce() -> T) -> (T, Vec<Dependency>) {
+    DEPENDENCIES.set(Some(Vec::new()));
+    let result = run();
+    (result, DEPENDENCIES.take().unwrap_or_default())
 }
 
 /// Whether the named bug has been planted. In a release build this is the constant `false`.

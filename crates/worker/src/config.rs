@@ -41,6 +41,8 @@ pub struct Tuning {
     // It is off here, and a node turns it on if there are two copies (journal/297-mirrors-by-default.md).
     /// Whether it streams its tail to a mirror, if there are two copies. Any worker serves as one.
     pub mirrors: bool,
+    /// A stream ends sooner than carry more than this at once, which would hold up the other shards'.
+    pub max_mirrored_piece_bytes: usize,
 }
 
 impl Default for Tuning {
@@ -63,6 +65,7 @@ impl Default for Tuning {
             log: Limits::default(),
             shared_log: SharedLogLimits::default(),
             mirrors: false,
+            max_mirrored_piece_bytes: 4 << 20,
         }
     }
 }

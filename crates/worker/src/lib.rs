@@ -181,6 +181,10 @@ impl Worker {
         }
     }
 
+    pub fn frontier(&self) -> Option<&tidemark_dpr::Frontier> {
+        self.cx.view.as_ref().map(|view| &view.frontier)
+    }
+
     pub fn links(&mut self) -> &mut Links {
         if !planted("reply before publishing") {
             self.publish_tail();

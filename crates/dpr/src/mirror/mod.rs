@@ -49,7 +49,7 @@ impl Seq {
 }
 
 /// Where an operation ran, as exactly as its fate depends on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RanAt {
     pub shard: ShardId,
     pub version: Version,

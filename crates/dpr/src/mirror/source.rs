@@ -2,14 +2,16 @@
 //! be told that it is mirrored.
 
 use super::{MirrorStream, Part, Seq};
-use crate::Version;
 use crate::probe::planted;
+use crate::{Edge, ShardId, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Source {
     stream: MirrorStream,
     begins_after: Version,
     published: Seq,
+    /// Whether an operation that depends on another shard has run since then.
+    has_dependency: bool,
     /// `None` until the mirror has answered at all.
     acknowledged: Option<Seq>,
 }
@@ -18,7 +20,8 @@ impl Source {
     /// A stream begins between two versions: `begins_after` is sealed, and no later one holds an
     /// operation. The stream before it must be sent nothing more.
     pub fn new(stream: MirrorStream, begins_after: Version) -> Source {
-        Source { stream, begins_after, published: Seq::default(), acknowledged: None }
+        let published = Seq::default();
+        Source { stream, begins_after, published, has_dependency: false, acknowledged: None }
     }
 
     pub fn stream(&self) -> MirrorStream {
@@ -35,22 +38,38 @@ impl Source {
         self.published
     }
 
+    /// Call it for each operation that `shard` runs, with the one that its request names.
+    ///
+    /// One that depends on another shard takes a new part, even if it only reads. An offer may have
+    /// committed the published parts already, and no cut would then wait for what it depends on.
+    #[inline]
+    pub fn note_operation(&mut self, shard: ShardId, after: Option<Edge>) {
+        self.has_dependency |=
+            after.is_some_and(|it| it.shard != shard) && !planted("a read takes no new part");
+    }
+
     /// For an operation that has just run in the `open` version. It is in the next part if the shard
-    /// has changes that are not published, whoever made them, or if it is the version's first.
+    /// has changes or dependencies that are not published, whoever brought them, or if it is the
+    /// version's first.
     #[inline]
     pub fn seq_of_reply(&self, open: Version, has_changes: bool) -> Seq {
         let Seq { version, part } = self.published;
-        let part = if version < open { 1 } else { part.0 + u32::from(has_changes) };
+        let is_new = has_changes | self.has_dependency;
+        let part = if version < open { 1 } else { part.0 + u32::from(is_new) };
         Seq { version: open, part: Part(part) }
     }
 
-    /// Counts one more part of the `open` version, which has all that ran since the last.
-    pub fn publish_part(&mut self, open: Version) {
-        self.published = self.seq_of_reply(open, true);
+    /// Counts the part of the `open` version that replies have named since the last, if there is one.
+    /// The mirror counts records, so it must then be sent one, even an empty one.
+    #[must_use]
+    pub fn publish_part(&mut self, open: Version, has_changes: bool) -> bool {
+        let named = self.seq_of_reply(open, has_changes);
+        self.has_dependency = false;
+        std::mem::replace(&mut self.published, named) != named
     }
 
     pub fn publish_seal(&mut self, sealed: Version) {
-        self.published = Seq::whole(sealed);
+        (self.published, self.has_dependency) = (Seq::whole(sealed), false);
     }
 
     /// What an earlier stream's mirror says is ignored.

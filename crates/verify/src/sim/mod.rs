@@ -9,6 +9,7 @@ mod dice;
 mod env;
 mod nemesis;
 mod network;
+mod orphans;
 mod players;
 mod process;
 mod run;

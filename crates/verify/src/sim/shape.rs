@@ -183,6 +183,7 @@ impl Shape {
 
     /// Makes a worker of such a run forgetful, and gives it no reserve for refusals half the time.
     /// In a storm, a third of the workers take most writes for large, and have a tiny window.
+    /// A third end a stream to their mirror at a piece of a few writes.
     pub fn tighten(&self, mut tuning: Tuning, dice: &mut Dice) -> Tuning {
         tuning.mirrors = self.has_mirrors;
         if self.forgets_tombstones() {
@@ -191,6 +192,9 @@ impl Shape {
         }
         if matches!(self.weather, Weather::Storm) && tuning.snapshot_chunk_bytes == 512 {
             tuning.window = WindowLimits { large_write_bytes: 16, extra_bytes: 200 };
+        }
+        if matches!(self.weather, Weather::Storm) && tuning.snapshot_step_bytes == 256 {
+            tuning.max_mirrored_piece_bytes = 300;
         }
         tuning
     }

@@ -33,7 +33,8 @@ impl Feeder {
     /// Call it just before the tail is published.
     #[inline]
     pub fn publish(&mut self, cx: &mut Context) {
-        cx.shards.for_each_touched(|shard| shard.write_piece(&mut self.records));
+        let max_bytes = cx.config.tuning.max_mirrored_piece_bytes;
+        cx.shards.for_each_touched(|shard| shard.write_piece(max_bytes, &mut self.records));
         if !self.records.is_empty() {
             self.peer.iter_mut().for_each(|peer| peer.send(&self.records, &mut cx.links));
             self.records.clear();

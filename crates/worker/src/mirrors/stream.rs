@@ -9,9 +9,6 @@ use crate::context::Context;
 use crate::shard::Shard;
 use crate::tail::put_work;
 
-/// A stream ends sooner than carry more than this at once, which would hold up the other shards'.
-const MAX_PIECE_BYTES: usize = 4 << 20;
-
 pub(crate) struct ShardStream {
     pub source: Source,
     /// Where its mirror is.
@@ -107,26 +104,24 @@ impl Shard {
 
     /// Appends the records that the tail is about to publish, and counts them.
     #[inline]
-    pub fn write_piece(&mut self, out: &mut Vec<u8>) {
+    pub fn write_piece(&mut self, max_bytes: usize, out: &mut Vec<u8>) {
         let named = self.newest_seq().filter(|_| self.versions.is_used());
         let Some(mut stream) = self.stream.take() else { return };
         let (id, (tail, open)) = (self.id, self.tail_and_open_version().expect("it has a stream"));
         let effects = open.map_or(&[][..], |(_, effects)| &effects[tail.effects_bytes..]);
         let lengths = [effects.len(), tail.receipts.len()];
-        stream.is_fed &= tail.seals.len() + lengths[0] + lengths[1] <= MAX_PIECE_BYTES;
+        stream.is_fed &= tail.seals.len() + lengths[0] + lengths[1] <= max_bytes;
         if !tail.seals.is_empty() {
             stream.source.publish_seal(tail.sealed);
             out.extend_from_slice(if stream.is_fed { &tail.seals } else { &[] });
         }
         if let Some((version, _)) = open
-            && (lengths != [0; 2] || stream.source.published().version < version)
+            && stream.source.publish_part(version, lengths != [0; 2])
+            && stream.is_fed
         {
-            stream.source.publish_part(version);
-            if stream.is_fed {
-                put_work(out, id, version, lengths);
-                out.extend_from_slice(effects);
-                out.extend_from_slice(&tail.receipts);
-            }
+            put_work(out, id, version, lengths);
+            out.extend_from_slice(effects);
+            out.extend_from_slice(&tail.receipts);
         }
         debug_assert!(
             named.is_none_or(|it| it == stream.source.published()),

@@ -2,8 +2,10 @@
 
 use tidemark_command::{Keys, Reply, split_annex};
 use tidemark_dpr::cache::prefetch_end;
-use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Attempt, Caller, Claim, Edge, Now, SlotCost, Stamp, Time, Verdict, Version};
+use tidemark_dpr::probe::{Dependency, note_dependency, planted, reached};
+use tidemark_dpr::{
+    Attempt, Caller, Claim, Edge, Now, RanAt, Seq, SlotCost, Stamp, Time, Verdict, Version,
+};
 use tidemark_proto::{Outcome, Request, TokenClaim};
 use tidemark_store::{Changes, Execution, Hint, Limits, Trial};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,7 +51,7 @@ impl Shard {
         } else if let Some(refusal) = self.run_commands(now, (pending, hint), cost, budget, out) {
             return refusal;
         }
-        self.versions.record(frame.decode().after, now.time);
+        self.record_operation(frame.decode().after, now.time);
         self.counts.operations += u64::from(run.count);
         self.load_meter.add_unprefetched(run.count - 1);
         let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
@@ -58,6 +60,19 @@ impl Shard {
             self.hash.follow(self.changes.redo());
         }
         self.ran()
+    }
+
+    /// Puts an operation that has just run in the open version. `after` is the one before it.
+    #[inline(always)]
+    pub(super) fn record_operation(&mut self, after: Option<Edge>, now: Time) {
+        self.versions.record(after, now);
+        if let Some(stream) = &mut self.stream {
+            stream.source.note_operation(self.id, after);
+        }
+        note_dependency(|| {
+            let seq = self.newest_seq().unwrap_or(Seq::whole(self.versions.open()));
+            Some(Dependency { of: RanAt::new(self.id, seq), on: after? })
+        });
     }
 
     /// The outcome of a write that must not run: it has run before, or may have, or finds no room.

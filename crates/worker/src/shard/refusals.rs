@@ -116,7 +116,7 @@ impl Shard {
         let start = out.len();
         fail_each(run, OUT_OF_MEMORY, out);
         budget.spend(REFUSAL_RECEIPT_BYTES);
-        self.versions.record(request.after, now);
+        self.record_operation(request.after, now);
         self.counts.operations += u64::from(run.count);
         if !planted("keep no receipt of a token's OOM") {
             self.keep_receipt(&claim, &out[start..]);
@@ -139,7 +139,7 @@ impl Shard {
         self.receipts.close(claim.stamp, run.may_grow);
         self.tail.iter_mut().for_each(|tail| self.receipts.note_closed(&mut tail.receipts));
         fail_each(run, OUT_OF_MEMORY, out);
-        self.versions.record(request.after, now);
+        self.record_operation(request.after, now);
         self.counts.operations += u64::from(run.count);
         self.ran()
     }

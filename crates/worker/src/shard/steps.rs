@@ -180,7 +180,7 @@ impl Shard {
                 }
             }
         }
-        self.versions.record(after, now);
+        self.record_operation(after, now);
         Ok(self.versions.open())
     }
 
@@ -269,7 +269,7 @@ impl Shard {
         let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
         self.receipts.close_chain(number, (reply, failure.as_deref()), open, notes);
         self.receipt_bytes += reply.len();
-        self.versions.record(after, now);
+        self.record_operation(after, now);
         open
     }
 

@@ -7,13 +7,59 @@
 mod search;
 mod state;
 
+use std::collections::BTreeSet;
+
 use self::search::*;
 use crate::prove;
 
-fn prove_all(scenarios: &[(&str, &'static str)]) {
+fn prove_all(scenarios: &[(&str, &str)]) {
     for &(scripts, options) in scenarios {
         print!("{scripts} with {options}: ");
         prove(Scenario::new(scripts, options));
+    }
+}
+
+/// Every way to share `count` reads and writes of up to two shards among sessions, but for the shards'
+/// names and the sessions' order.
+fn all_scripts(count: usize) -> BTreeSet<String> {
+    let mut scripts = vec![String::new()];
+    for _ in 0..count {
+        let next = ["A", "a", "B", "b", " A", " a", " B", " b"];
+        scripts = scripts.iter().flat_map(|it| next.map(|op| format!("{it}{op}"))).collect();
+    }
+    let sorted = |script: &str| {
+        let mut sessions: Vec<&str> = script.split_whitespace().collect();
+        sessions.sort();
+        sessions.join(" ")
+    };
+    let rename = |op| "AaBb".find(op).map_or(op, |at| ['B', 'b', 'A', 'a'][at]);
+    let least = |it: &String| sorted(it).min(sorted(&it.chars().map(rename).collect::<String>()));
+    scripts.iter().map(least).collect()
+}
+
+/// Only such scripts have a dependency for a cut to miss.
+fn changes_shard(scripts: &str) -> bool {
+    ["ab", "ba"].iter().any(|it| scripts.to_lowercase().contains(it))
+}
+
+/// A list of scenarios has only those that somebody thought of, so these two take them all.
+#[test]
+fn any_three_operations_are_safe_through_two_stopped_mirrors_and_a_new_stream() {
+    for scripts in all_scripts(3).iter().filter(|it| changes_shard(it)) {
+        prove_all(&[(scripts, "QQN")]);
+    }
+}
+
+#[test]
+fn any_two_operations_are_safe_through_a_stopped_mirror_and_any_two_other_faults() {
+    const FAULTS: &str = "QULMRNGK";
+    let pairs = FAULTS.char_indices().flat_map(|(at, first)| {
+        FAULTS[at..].chars().map(move |second| format!("Q{first}{second}"))
+    });
+    for options in pairs {
+        for scripts in all_scripts(2).iter().filter(|it| changes_shard(it)) {
+            prove_all(&[(scripts, &options)]);
+        }
     }
 }
 
@@ -61,6 +107,7 @@ fn a_rollback_may_meet_any_other_fault() {
 fn every_rule_of_mirrors_is_needed() {
     for (flaw, scripts, options, properties) in [
         ("a repeat names the newest part", "A A", "UT", SAFETY),
+        ("a read takes no new part", "B Ab", "QQN", SAFETY),
         ("a session does not wait", "AB", "Q", SAFETY),
         ("a session does not wait for a read", "A aB", "Q", SAFETY),
         ("a session waits only for the mirror", "AB", "Q", &[PROGRESS]),

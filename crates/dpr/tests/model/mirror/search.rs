@@ -11,7 +11,8 @@ const LOST: &str = "what a session is told is lost does not survive";
 const CLOSED: &str = "what a committed write's session saw before it is committed";
 const COMMITTED: &str = "what a session hears is committed is in a committed log";
 const FOR_EVER: &str = "neither a committed log nor a session's commit point goes back";
-pub const SAFETY: &[&str] = &[ONCE, LOST, CLOSED, COMMITTED, FOR_EVER];
+const PREFIX: &str = "the cut reaches no operation without its session's earlier ones";
+pub const SAFETY: &[&str] = &[ONCE, LOST, CLOSED, PREFIX, COMMITTED, FOR_EVER];
 pub const PROGRESS: &str = "every session finishes with no help from a mirror";
 pub const BENEFIT: &str = "the cut passes silent shards, and leaves out only last requests";
 
@@ -19,7 +20,7 @@ pub const BENEFIT: &str = "the cut passes silent shards, and leaves out only las
 pub struct Scenario {
     /// Each session's operations: the shard, and whether it writes.
     pub scripts: Vec<Vec<(ShardId, bool)>>,
-    pub options: &'static str,
+    pub options: String,
     pub flaw: Option<&'static str>,
 }
 
@@ -69,11 +70,11 @@ impl Scenario {
     /// In `scripts`, `A` writes shard 0 and `b` reads shard 1. Each letter of `options` allows one
     /// [fault](fault_of), but for these. With `D` an owner may be slow to hear of a cut. With `F`
     /// owners start with no stream. With `E` nothing runs after a rollback, to keep the search small.
-    pub fn new(scripts: &str, options: &'static str) -> Scenario {
+    pub fn new(scripts: &str, options: &str) -> Scenario {
         let op =
             |it: u8| (ShardId((it.to_ascii_lowercase() - b'a').into()), it.is_ascii_uppercase());
         let scripts = scripts.split(' ').map(|script| script.bytes().map(op).collect()).collect();
-        Scenario { scripts, options, flaw: None }
+        Scenario { scripts, options: options.into(), flaw: None }
     }
 
     fn has(&self, option: char) -> bool {
@@ -244,7 +245,7 @@ fn extends(log: Position, start: Position) -> bool {
 }
 
 fn survive(state: &State, answers: &[Answer]) -> bool {
-    answers.iter().all(|it| extends(state.finder.positions()[it.shard.index()], it.seen))
+    answers.iter().all(|it| extends(state.finder.positions()[it.at.shard.index()], it.seen))
 }
 
 fn committed_writes(state: &State) -> impl Iterator<Item = (&Player, usize, usize)> {
@@ -326,6 +327,14 @@ impl Model for Scenario {
                     let seen = index + usize::from(losses == kept.len());
                     survive(state, &answers[..seen.min(answers.len())])
                 })
+            }),
+            Property::always(PREFIX, |_, Run { state, .. }: &Run| {
+                let is_outside = |it: &Answer| !it.at.is_in(&state.frontier.cut);
+                let mut current = state
+                    .players
+                    .iter()
+                    .filter(|it| it.session.worldline() == state.frontier.worldline);
+                current.all(|player| player.answers.iter().map(is_outside).is_sorted())
             }),
             Property::always(COMMITTED, |model: &Self, Run { state, .. }: &Run| {
                 let is_true = |it: &Player| survive(state, &it.answers[..state.committed(it)]);

@@ -76,13 +76,13 @@ pub struct Shard {
 }
 
 impl Shard {
-    fn publish(&mut self, write: Option<Op>, count: impl FnOnce(&mut Source)) {
+    fn publish<T>(&mut self, write: Option<Op>, count: impl FnOnce(&mut Source) -> T) {
         let Some(source) = &mut self.owner.source else { return };
         let (stream, after) = (source.stream(), source.published());
         count(source);
         let piece =
             Piece { stream, after, through: source.published(), base: self.owner.log, write };
-        self.in_flight.push(piece);
+        self.in_flight.extend((piece.through != after).then_some(piece));
     }
 
     fn advance_to(&mut self, floor: Version) {
@@ -118,16 +118,17 @@ impl Shard {
     }
 
     /// Runs a first attempt or a repeat. Gives what the reply names, and the log as it saw it.
-    fn run(&mut self, write: Option<Op>, after: Option<Edge>) -> (Seq, Position) {
+    fn run(&mut self, id: ShardId, write: Option<Op>, after: Option<Edge>) -> (Seq, Position) {
         self.advance_to(after.map_or(Version(0), |edge| edge.version));
-        let (open, is_first) = (self.owner.versions.open(), !self.owner.versions.is_used());
+        let open = self.owner.versions.open();
         self.owner.versions.record(after, NOW);
         let new = write.filter(|&op| !has_receipt(self.owner.log, op));
+        if new == write {
+            self.owner.source.iter_mut().for_each(|it| it.note_operation(id, after));
+        }
         let streamed = self.owner.source.as_ref().map(|it| it.seq_of_reply(open, new.is_some()));
         let seq = streamed.unwrap_or(Seq { version: open, part: Part::ANY });
-        if is_first || new.is_some() {
-            self.publish(new, |source| source.publish_part(open));
-        }
+        self.publish(new, |source| source.publish_part(open, new.is_some()));
         if let Some(op) = new {
             self.ran_at.truncate(self.owner.log.offset as usize);
             self.ran_at.push(seq);
@@ -159,7 +160,7 @@ impl Shard {
 /// The truth about a reply, which no rule reads.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Answer {
-    pub shard: ShardId,
+    pub at: RanAt,
     pub seen: Position,
 }
 
@@ -281,10 +282,11 @@ impl State {
         let Owner { worldline, is_flushing, is_adopted, .. } = shard.owner;
         (worldline == session.worldline() && !is_flushing && !is_adopted).then_some(())?;
         let write = is_write.then(|| Op::new(player, answers.len(), kept.len()));
-        let (Seq { version, part }, seen) = shard.run(write, session.after());
+        let (seq, seen) = shard.run(id, write, session.after());
         if is_answered {
-            session.record_in(Edge { shard: id, version }, part, 1, NOW);
-            answers.push(Answer { shard: id, seen });
+            let at = RanAt::new(id, seq);
+            session.record_in(at.edge(), at.part, 1, NOW);
+            answers.push(Answer { at, seen });
         }
         Some(())
     }

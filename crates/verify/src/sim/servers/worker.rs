@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{reached, with_dependencies};
 use tidemark_dpr::{Incarnation, ShardId, Time};
 use tidemark_log::Volume;
 use tidemark_membership::Heartbeats;
@@ -14,6 +14,7 @@ use tidemark_worker::{DiskJob, Disks, Exit, Finished, MarkFile, Question, Worker
 use super::GatewayProcess;
 use crate::sim::env::{Env, worker_address};
 use crate::sim::network::{Arrival, Me, Socket};
+use crate::sim::orphans::OpenDependencies;
 use crate::sim::process::{Inbox, Program, Wires};
 use crate::sim::shape::{Weather, draw_tuning, tune_for_chains};
 use crate::sim::tail::{Countdown, MappedTail, TailBytes};
@@ -44,6 +45,7 @@ pub struct WorkerProcess {
     marks: MarkFile,
     /// Each with the time of its next step.
     threads: Vec<(Time, DiskThread)>,
+    dependencies: OpenDependencies,
 }
 
 /// A disk job takes effect at one instant, and its results come back at a later one.
@@ -108,6 +110,7 @@ impl WorkerProcess {
             countdown: Countdown::default(),
             dies_by: None,
             threads: Vec::new(),
+            dependencies: OpenDependencies::default(),
         };
         if env.shape.on_crash == OnCrash::Recover {
             let is_small = env.shape.weather == Weather::Storm && env.dice.chance(0.15);
@@ -246,10 +249,8 @@ impl WorkerProcess {
             self.threads.push((due, DiskThread::Starting(disk_job)));
         }
     }
-}
 
-impl Program for WorkerProcess {
-    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+    fn take_turn(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
         self.unread.extend(inbox);
         if self.dies_by.is_some_and(|by| env.now >= by) {
             self.countdown.start(0);
@@ -294,6 +295,21 @@ impl Program for WorkerProcess {
             .chain(self.dies_by)
             .chain(env.true_time(me, self.worker.next_deadline()))
             .min()
+    }
+}
+
+impl Program for WorkerProcess {
+    fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
+        let began_in = self.worker.frontier().map(|it| it.worldline);
+        let (next, dependencies) = with_dependencies(|| self.take_turn(env, me, inbox));
+        // What a worker ran in the turn of its death may have reached nobody, not even its tail.
+        if let Some(frontier) = self.worker.frontier().filter(|_| !self.countdown.is_over()) {
+            if began_in == Some(frontier.worldline) {
+                self.dependencies.add(frontier.worldline, dependencies);
+            }
+            self.dependencies.check(frontier);
+        }
+        next
     }
 
     fn is_done(&self) -> bool {
