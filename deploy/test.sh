@@ -75,7 +75,7 @@ for node in 0 1 2; do
             --listen-peer-urls http://$ip:2380 --initial-advertise-peer-urls http://$ip:2380 \
             --listen-client-urls http://$ip:2379 --advertise-client-urls http://$ip:2379
         useradd --system tidemark
-        chown -R tidemark /etc/tidemark; chmod -R go= /etc/tidemark
+        install -d -g tidemark -m 1770 /etc/tidemark; chown tidemark /etc/tidemark/*; chmod go= /etc/tidemark/*
         echo TIDEMARK_NODE=$node >/etc/tidemark/node.env
         systemd-analyze verify tidemark.service
         systemctl enable --quiet --now tidemark"

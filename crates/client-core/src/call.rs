@@ -145,6 +145,10 @@ impl Returned {
         self.reply_bytes
     }
 
+    pub fn commands(&self) -> &[u8] {
+        &self.commands
+    }
+
     pub fn command_bytes(&self) -> usize {
         self.commands.len()
     }

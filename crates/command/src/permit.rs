@@ -3,14 +3,18 @@
 //! Only gateways know users, and only a shard sees what a script calls. So a gateway sends the user's
 //! rights along with such a command, in its [annex](crate::annex).
 
+use std::collections::BTreeSet;
+
 use crate::{Command, CommandWriter, words_of};
 
 /// One of a permit's rules. Keys and channels are given as patterns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     ForbidsCommand,
-    /// A `command|subcommand` that is allowed though its command is forbidden, or the reverse.
-    Excepts,
+    /// A `command|subcommand` that is allowed though its command is forbidden.
+    AllowsPart,
+    /// The reverse.
+    ForbidsPart,
     AllowsReading,
     AllowsWriting,
     AllowsChannel,
@@ -40,12 +44,29 @@ impl<'a> Permit<'a> {
         words_of(self.0).filter_map(move |word| word.strip_prefix(&[kind as u8]))
     }
 
+    /// Whether it is plain from their rules that this allows all that the other does.
+    pub fn includes(self, other: Permit<'a>) -> bool {
+        let set = |permit: Permit<'a>, kind| permit.rules(kind).collect::<BTreeSet<_>>();
+        let has_all = |kind| {
+            self.rules(kind).any(|it| it == b"*") || set(self, kind).is_superset(&set(other, kind))
+        };
+        [Rule::AllowsReading, Rule::AllowsWriting, Rule::AllowsChannel].into_iter().all(has_all)
+            && set(self, Rule::ForbidsCommand).is_subset(&set(other, Rule::ForbidsCommand))
+            && set(self, Rule::ForbidsPart).is_subset(&set(other, Rule::ForbidsPart))
+            && set(self, Rule::AllowsPart).is_superset(&set(other, Rule::AllowsPart))
+    }
+
     /// Whether the command may run at all, whatever its keys.
     pub fn allows_running(self, command: Command) -> bool {
         let (name, subcommand) = (command.spec().name.as_bytes(), command.args().bytes());
-        let mut exceptions =
-            self.rules(Rule::Excepts).filter_map(|it| it.strip_prefix(name)?.strip_prefix(b"|"));
-        let is_exception = exceptions.any(|it| it.eq_ignore_ascii_case(subcommand));
-        self.rules(Rule::ForbidsCommand).any(|it| it == name) == is_exception
+        let has_part = |kind| {
+            let mut parts =
+                self.rules(kind).filter_map(|it| it.strip_prefix(name)?.strip_prefix(b"|"));
+            parts.any(|it| it.eq_ignore_ascii_case(subcommand))
+        };
+        match self.rules(Rule::ForbidsCommand).any(|it| it == name) {
+            true => has_part(Rule::AllowsPart),
+            false => !has_part(Rule::ForbidsPart),
+        }
     }
 }

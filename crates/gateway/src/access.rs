@@ -1,9 +1,11 @@
 //! Who a connection is, and what it may do: `AUTH`, `ACL`, and the check of each command's rights.
 //!
 //! A command is checked as it starts. What outlasts that is checked again when its user changes: a
-//! queued transaction is spoiled, a blocked command is checked before its next look, and a subscriber
-//! that has lost a channel is closed. So is every connection of a user that has been deleted.
+//! queued transaction is spoiled, a command that is blocked or waits in a pipeline is checked before it
+//! is sent, and a subscriber that has lost a channel is closed. Every connection of a user that has
+//! been deleted is dropped at once, with all that it holds.
 
+use super::catalog::Verb;
 use super::conversation::Conversation;
 use super::keyword::Keyword;
 use super::refusal::Refusal;
@@ -12,6 +14,12 @@ use super::users::{CATEGORIES, Change, DEFAULT, Edit};
 
 /// Bounds the work of one `ACL` command.
 const MAX_ACL_ARGS: usize = 2048;
+
+/// What a command is told that was allowed when it came, and no longer is.
+#[cold]
+pub fn revoked() -> Refusal {
+    Refusal::NoPermission("this user's rights were changed while the command waited".to_owned())
+}
 
 impl Conversation {
     pub fn auth(
@@ -57,6 +65,13 @@ impl Conversation {
     #[inline(never)]
     pub fn dispatch_named(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         self.login.as_mut().expect("the caller checked").rights.check_whole(args)?;
+        let verb = args.first().and_then(|name| Verb::named(name));
+        // What waits in the pipeline must stay subject to the user who sent it.
+        if matches!(verb, Some(Verb::Auth | Verb::Hello | Verb::Reset))
+            && !(self.plain.is_empty() && self.outbox.is_empty())
+        {
+            return Ok(Step::Later);
+        }
         self.dispatch(turn, args)
     }
 
@@ -84,6 +99,8 @@ impl Conversation {
             turn.topics.remove_all(turn.id);
             (self.subscriber, self.stopping, self.is_over) = (None, None, true);
         }
+        self.is_broken |= change == Change::Deleted;
+        self.plain.forbid_unless(|command| login.still_allows(command));
         self.transaction.iter_mut().for_each(|transaction| transaction.spoil());
         self.blocked.iter_mut().for_each(|blocked| blocked.wake());
         true

@@ -7,6 +7,7 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
 
+use super::access::revoked;
 use super::catalog::Verb;
 use super::cluster::slot_for_clients;
 use super::conversation::{Conversation, Dispatch, Pending};
@@ -352,6 +353,12 @@ impl Conversation {
         let length = Command::parse(&run.commands).expect("it was checked").0.as_bytes().len();
         turn.scratch.clear();
         turn.scratch.extend(run.commands.drain(..length));
+        if self.login.as_mut().is_some_and(|it| !it.still_allows(turn.scratch)) {
+            run.unsent -= 1;
+            self.unsent_run = (run.unsent > 0).then(|| Box::new(run));
+            self.reply().error(revoked());
+            return;
+        }
         let deadline = run.deadline;
         let to = Dispatch { shard: run.shard, operations: 1, mode: Mode::Native, deadline };
         let rest = SentRun { sent: 1, unsent: run.unsent - 1, ..run };

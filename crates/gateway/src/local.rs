@@ -31,11 +31,6 @@ impl Conversation {
         match (verb, &args[1..]) {
             (Verb::Ping, []) => _ = self.reply().status("PONG"),
             (Verb::Ping | Verb::Echo, [text]) => _ = self.reply().bulk(text),
-            (Verb::Hello | Verb::Auth | Verb::Acl, _)
-                if turn.shared.users.is_loading() && !turn.is_overdue =>
-            {
-                return Ok(Step::Soon);
-            }
             (Verb::Acl, [subcommand, args @ ..]) => return self.acl(turn, subcommand, args),
             (Verb::Hello, options) => self.hello(turn, options)?,
             (Verb::Auth, [password]) => self.auth(turn, None, password)?,

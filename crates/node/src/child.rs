@@ -7,6 +7,7 @@ use std::error::Error;
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::os::fd::{AsRawFd, FromRawFd, RawFd};
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, parent_id};
 use std::panic::{set_hook, take_hook};
 use std::path::Path;
@@ -26,6 +27,7 @@ use tidemark_proto::WorkerId;
 use tidemark_worker::Tuning;
 
 use super::{Cluster, Machine, Role};
+use crate::access::{Credentials, Subscription, subscribe};
 use crate::drivers::coordinator::{self, CoordinatorOptions};
 use crate::drivers::gateway::hosted::HostedOptions;
 use crate::drivers::gateway::{self, GatewayOptions};
@@ -55,13 +57,16 @@ pub(super) fn spawn(
     cluster: &Cluster,
     orders: &Orders,
     tail: Option<&File>,
+    access: Option<Subscription>,
     stdout: Stdio,
     stderr: impl Into<Stdio>,
 ) -> io::Result<Child> {
     let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
-    stdin.write_all(&serde_json::to_vec(&(cluster, orders, tail.map(File::as_raw_fd)))?)?;
+    let named = access.as_ref().map(|it| (&it.first, it.socket.as_raw_fd()));
+    stdin.write_all(&serde_json::to_vec(&(cluster, orders, tail.map(File::as_raw_fd), named))?)?;
     stdin.rewind()?;
-    // Only this thread starts processes, so no other child inherits the tail meanwhile.
+    // Only this thread starts processes, so no other child inherits these meanwhile.
+    access.as_ref().map(|it| fcntl_setfd(&it.socket, FdFlags::empty())).transpose()?;
     tail.map(|tail| fcntl_setfd(tail, FdFlags::empty())).transpose()?;
     // This names the running binary even after an upgrade has replaced its file.
     let child = Command::new("/proc/self/exe")
@@ -87,7 +92,7 @@ pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
         dead: Vec::new(),
         was_turned_away: false,
     };
-    spawn(cluster, &orders, None, Stdio::null(), Stdio::inherit())
+    spawn(cluster, &orders, None, None, Stdio::null(), Stdio::inherit())
 }
 
 /// The whole life of a process that a supervisor started. Call it on the main thread.
@@ -96,16 +101,21 @@ pub fn serve() -> Result<(), Failure> {
     rustix::thread::set_name(c"tidemark")?;
     // Whatever it writes is the cluster's data, or says something about it.
     umask(Mode::RWXG | Mode::RWXO);
-    let (cluster, orders, tail): (Cluster, Orders, Option<RawFd>) =
-        serde_json::from_reader(io::stdin().lock())
-            .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
+    let (cluster, orders, tail, access): (
+        Cluster,
+        Orders,
+        Option<RawFd>,
+        Option<(Credentials, RawFd)>,
+    ) = serde_json::from_reader(io::stdin().lock())
+        .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
     if parent_id() != orders.supervisor {
         return Err("its supervisor has died".into());
     }
     // SAFETY: the supervisor left this descriptor open for this process, and nothing else here owns it.
     let tail = tail.map(|fd| unsafe { File::from_raw_fd(fd) });
-    if orders.role != Role::Coordinator {
-        crate::access::follow_files(&cluster)?;
+    if let Some((credentials, fd)) = access {
+        // SAFETY: as for the tail.
+        subscribe(&cluster, &credentials, unsafe { UnixStream::from_raw_fd(fd) })?;
     }
     match orders.role {
         Role::Worker(index) => serve_shards(&cluster, orders, index, tail),

@@ -3,18 +3,17 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::{Request, StatusCode, Uri, header};
 use hyper_util::rt::TokioIo;
+use tidemark_runtime::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::pki_types::ServerName;
 
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
@@ -29,12 +28,12 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
 pub(crate) struct Endpoint {
     pub url: Uri,
     source_ip: Option<IpAddr>,
-    tls: Option<Arc<ClientConfig>>,
+    tls: Option<Tls>,
     idle: Option<SendRequest<Full<Bytes>>>,
 }
 
 impl Endpoint {
-    pub fn new(url: Uri, source_ip: Option<IpAddr>, tls: Option<Arc<ClientConfig>>) -> Endpoint {
+    pub fn new(url: Uri, source_ip: Option<IpAddr>, tls: Option<Tls>) -> Endpoint {
         Endpoint { url, source_ip, tls, idle: None }
     }
 
@@ -72,7 +71,7 @@ impl Endpoint {
         let stream = outcome?;
         let Some(tls) = &self.tls else { return speak(stream).await };
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        speak(TlsConnector::from(tls.clone()).connect(name, stream).await?).await
+        speak(TlsConnector::from(tls.client_config()?).connect(name, stream).await?).await
     }
 
     async fn dial(&self, to: SocketAddr) -> io::Result<TcpStream> {

@@ -36,6 +36,7 @@ use super::{
     Cluster, LogForwarder, NodeError, OnCrash, Process, ProcessList, Role, State, announce, child,
     monitor,
 };
+use crate::access::{self, Publisher};
 use crate::membership::spawn_heartbeats;
 use crate::watchdog::{Watchdog, is_held_after_its_end};
 
@@ -115,6 +116,7 @@ struct Post {
 struct Supervisor {
     cluster: Arc<Cluster>,
     addresses: Addresses,
+    access: Publisher,
     me: Process,
     posts: Vec<Post>,
     list: ProcessList,
@@ -136,6 +138,7 @@ pub fn supervise(
     log_forwarder: LogForwarder,
 ) -> Result<(), NodeError> {
     let (cluster, signals) = (Arc::new(cluster), listen_for_signals()?);
+    let access = access::follow_files(&cluster)?;
     let address = cluster.machines[&nodes[0]].address(Role::Supervisor);
     let mut me = Process::new(Role::Supervisor, (!cluster.is_local).then_some(nodes[0]), address);
     me.runs_as(std::process::id());
@@ -152,6 +155,7 @@ pub fn supervise(
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor = Supervisor {
         addresses: Addresses::follow(cluster.clone(), nodes)?,
+        access,
         cluster,
         me,
         posts,
@@ -228,7 +232,7 @@ impl Supervisor {
             post.reap();
             post.stop_last_successor();
             if post.due().is_some_and(|due| due <= Instant::now()) {
-                post.start(&self.addresses.cluster(), &self.log_forwarder);
+                post.start(&self.addresses.cluster(), &self.access, &self.log_forwarder);
             }
         }
         for (&node, workers) in &self.being_freed {
@@ -395,7 +399,7 @@ impl Post {
         }
     }
 
-    fn start(&mut self, cluster: &Cluster, log_forwarder: &LogForwarder) {
+    fn start(&mut self, cluster: &Cluster, access: &Publisher, log_forwarder: &LogForwarder) {
         self.process.incarnation = Incarnation(rand::random());
         let last_exit = self.process.last_exit.as_deref().unwrap_or_default();
         let orders = child::Orders {
@@ -424,6 +428,7 @@ impl Post {
                 cluster,
                 &orders,
                 self.tail.as_ref(),
+                Some(access.subscribe(orders.role != Role::Coordinator)?),
                 stdout.unwrap_or(Stdio::null()),
                 stderr,
             )?;
@@ -593,6 +598,7 @@ mod tests {
             let cluster = Arc::new(Cluster::new(config).unwrap());
             let mut supervisor = Supervisor {
                 addresses: Addresses::follow(cluster.clone(), &[NodeId(0)]).unwrap(),
+                access: Publisher::default(),
                 cluster,
                 me: post.process.clone(),
                 posts: vec![post],

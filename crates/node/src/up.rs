@@ -270,10 +270,12 @@ pub(super) fn save(path: &Path, text: &str, mode: u32) -> Result<(), NodeError> 
     if fs::read_to_string(path).is_ok_and(|old| old == text) {
         return Ok(());
     }
-    let fresh = path.with_extension("new");
+    let mut fresh = path.as_os_str().to_owned();
+    fresh.push(".tidemark-new");
     let write = || {
-        let mut file =
-            File::options().write(true).create(true).truncate(true).mode(mode).open(&fresh)?;
+        // What a crash has left under that name would keep its own mode.
+        let _ = fs::remove_file(&fresh);
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(&fresh)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(&fresh, path)?;

@@ -18,6 +18,7 @@ mod rings;
 mod security;
 pub mod signals;
 mod stream;
+mod tls;
 mod transport;
 
 pub use clock::Clock;
@@ -27,4 +28,5 @@ pub use os::{Readiness, connect, listen, os_rng, resend_early, unacknowledged_by
 pub use polling::PollingPolicy;
 pub use release::Release;
 pub use security::{Security, TlsFiles};
-pub use stream::{Stream, Tls};
+pub use stream::Stream;
+pub use tls::{Pems, Tls};

@@ -1,22 +1,15 @@
 //! A non-blocking socket that reads and writes alike with TLS or without.
 
-use std::io::ErrorKind::{InvalidData, InvalidInput, UnexpectedEof, WouldBlock};
+use std::io::ErrorKind::{InvalidData, UnexpectedEof, WouldBlock};
 use std::io::{self, Read, Write};
-use std::path::Path;
-use std::sync::Arc;
 
 use bytes::BytesMut;
 use mio::net::TcpStream;
-use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use socket2::SockRef;
 use tidemark_dpr::long_turn;
 
-use super::TlsFiles;
+use super::Tls;
 
-const SERVICE_NAME: &str = "tidemark";
 /// How much room is zeroed at a time for plaintext: one TLS record's worth.
 const RECORD_BYTES: usize = 16 << 10;
 /// One read takes twice its room from the socket and this much more, at most. Records need carry no
@@ -24,68 +17,6 @@ const RECORD_BYTES: usize = 16 << 10;
 const SPARE_READ_BYTES: usize = 4 << 10;
 /// The work of opening each byte of records. Data takes far less, and changes of key some ten times more.
 const RECORD_BYTE_WORK: usize = 16;
-
-/// One side's TLS configuration, loaded once and shared by its streams.
-#[derive(Clone, Debug)]
-pub struct Tls(Side);
-
-#[derive(Clone, Debug)]
-enum Side {
-    Client(Arc<ClientConfig>),
-    Server(Arc<ServerConfig>),
-}
-
-impl Tls {
-    /// For connections that this process makes. Reads `ca`.
-    pub fn client(files: &TlsFiles) -> io::Result<Tls> {
-        let mut roots = RootCertStore::empty();
-        for certificate in certificates(&files.ca)? {
-            roots.add(certificate).map_err(|error| bad_file(&files.ca, error))?;
-        }
-        let config = ClientConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .map_err(io::Error::other)?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Ok(Tls(Side::Client(config.into())))
-    }
-
-    /// For connections that this process accepts. Reads `cert` and `key`.
-    pub fn server(files: &TlsFiles) -> io::Result<Tls> {
-        let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|e| bad_file(&files.key, e))?;
-        let config = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .map_err(io::Error::other)?
-            .with_no_client_auth()
-            .with_single_cert(certificates(&files.cert)?, key)
-            .map_err(|error| bad_file(&files.cert, error))?;
-        Ok(Tls(Side::Server(config.into())))
-    }
-
-    fn start(&self) -> Result<rustls::Connection, rustls::Error> {
-        let name = ServerName::try_from(SERVICE_NAME).expect("it is a DNS name");
-        Ok(match &self.0 {
-            Side::Client(config) => ClientConnection::new(config.clone(), name)?.into(),
-            Side::Server(config) => ServerConnection::new(config.clone())?.into(),
-        })
-    }
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is the simplest to build")]
-fn provider() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
-}
-
-fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
-        Ok(all) if all.is_empty() => Err(bad_file(path, "it holds no PEM certificate")),
-        result => result.map_err(|error| bad_file(path, error)),
-    }
-}
-
-fn bad_file(path: &Path, why: impl std::fmt::Display) -> io::Error {
-    io::Error::new(InvalidInput, format!("cannot use '{}' for TLS: {why}", path.display()))
-}
 
 /// A short read, or one that would block, means that the socket is drained, unless it was
 /// [cut short](Self::was_cut_short). A short write means that it is full. TLS may hold bytes back, so
@@ -99,7 +30,7 @@ pub struct Stream {
 
 impl Stream {
     pub fn new(socket: TcpStream, tls: Option<&Tls>) -> io::Result<Stream> {
-        let tls = tls.map(Tls::start).transpose().map_err(io::Error::other)?;
+        let tls = tls.map(Tls::start).transpose()?;
         Ok(Stream { socket, tls: tls.map(Box::new), was_cut_short: false, record_bytes: 0 })
     }
 
@@ -249,7 +180,10 @@ fn send_records(tls: &mut rustls::Connection, socket: &mut TcpStream) -> io::Res
 
 #[cfg(test)]
 mod tests {
+    use rustls::{ClientConfig, ClientConnection, RootCertStore};
+
     use super::*;
+    use crate::tls::{provider, service_name};
 
     #[test]
     fn writing_records_to_a_closed_connection_raises_no_signal() {
@@ -261,7 +195,7 @@ mod tests {
             .with_safe_default_protocol_versions()
             .unwrap()
             .with_root_certificates(RootCertStore::empty());
-        let name = SERVICE_NAME.try_into().unwrap();
+        let name = service_name();
         let tls = ClientConnection::new(config.with_no_client_auth().into(), name).unwrap();
         // SAFETY: the set is ours, and only this test's thread has its mask changed.
         unsafe {

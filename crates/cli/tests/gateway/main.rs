@@ -8,6 +8,7 @@ mod chains;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod credentials;
 mod databases;
 mod faults;
 mod limits;

@@ -163,7 +163,7 @@ fn a_note_that_cannot_be_written_again_still_counts() {
     // An earlier release wrote it, and its replacement cannot be made.
     let text = fs::read_to_string(&note).unwrap();
     fs::write(&note, text.split("\nIts cluster").next().unwrap()).unwrap();
-    fs::create_dir(note.with_extension("new")).unwrap();
+    fs::create_dir(format!("{}.tidemark-new", note.display())).unwrap();
     let mut node = spawn_homeless(&fleet, r#"mount -o remount,bind,ro "$0""#);
     node.wait_until_ready();
     node.stop();

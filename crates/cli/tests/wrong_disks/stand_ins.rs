@@ -60,7 +60,9 @@ fn a_directory_that_stood_in_for_a_disk_is_not_served_though_the_note_could_not_
 
     // As on a full disk, files can be deleted and none can be made.
     disks[2] = Some(mount_own(&fleet, &aside, 2));
-    notes(&fleet).iter().for_each(|note| fs::create_dir(note.with_extension("new")).unwrap());
+    notes(&fleet)
+        .iter()
+        .for_each(|note| fs::create_dir(format!("{}.tidemark-new", note.display())).unwrap());
     let script = r#"mount -o remount,bind,ro "$0""#;
     run_until_healthy(&fleet, spawn_homeless_node(&fleet, 2, script));
     disks[2] = None;

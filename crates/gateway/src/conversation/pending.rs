@@ -170,7 +170,8 @@ impl Conversation {
             return false;
         }
         let (place, running, Deferred { session, request, .. }) = self.outbox.take_deferred();
-        match grant.filter(|_| now < last_moment) {
+        let is_allowed = self.login.as_mut().is_none_or(|it| it.still_allows(request.commands()));
+        match grant.filter(|_| now < last_moment && is_allowed) {
             Some(grant) => self.resubmit(turn, place, running, (session, request), grant, due),
             None => {
                 self.plain.timeouts.note(turn, None);

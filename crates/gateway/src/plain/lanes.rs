@@ -18,6 +18,7 @@ use tidemark_dpr::{Frontier, RanAt, Seq, Session, SessionId, ShardId, Time, Worl
 use tidemark_proto::BlockingHead;
 
 use super::queue::{EntryId, Part, Queue, State};
+use crate::access::revoked;
 use crate::deadlines::with_grace;
 use crate::limits::{Demand, Forecast, Grant, KEPT_DEPTH, MAX_SHARED_REPLY_BYTES};
 use crate::refusal::Refusal;
@@ -212,11 +213,14 @@ impl Lanes {
                 return false;
             }
             let earliest = lane.earliest_due(id, queue.part(id), bounds, turn.config.op_timeout);
-            if turn.now.time < queue.part(id).due.max(earliest).min(bounds.cutoff) {
+            let is_forbidden = queue.part(id).is_forbidden;
+            if !is_forbidden && turn.now.time < queue.part(id).due.max(earliest).min(bounds.cutoff)
+            {
                 break (id, earliest);
             }
             lane.pop(queue);
-            queue.part(id).state = State::Failed(Box::new(Refusal::NotRun));
+            let why = if is_forbidden { revoked() } else { Refusal::NotRun };
+            queue.part(id).state = State::Failed(Box::new(why));
         };
         let expected_bytes = self.forecast.bytes();
         let size_of_reply = |part: &Part| expected_bytes.max(part.reply_bytes as usize);

@@ -131,6 +131,17 @@ impl Pipeline {
         }
     }
 
+    /// Judges again every command that may yet be sent, for the first time or after a rollback.
+    #[cold]
+    pub fn forbid_unless(&mut self, mut is_allowed: impl FnMut(&[u8]) -> bool) {
+        for id in self.queue.ids() {
+            if self.queue.part_at(id).is_some() && !is_allowed(self.queue.bytes_of(id)) {
+                let part = self.queue.part(id);
+                (part.is_forbidden, part.travels_alone) = (true, true);
+            }
+        }
+    }
+
     pub fn set_blocking(&mut self, head: Option<BlockingHead>) {
         self.lanes.blocking = head;
     }
@@ -154,8 +165,16 @@ impl Pipeline {
     #[inline]
     fn push_part(&mut self, shard: ShardId, bytes: &[u8], is_write: bool, due: Time, p: Protocol) {
         let state = State::Queued;
-        let part =
-            Part { shard, is_write, travels_alone: false, reply_bytes: 0, due, next: 0, state };
+        let part = Part {
+            shard,
+            is_write,
+            travels_alone: false,
+            is_forbidden: false,
+            reply_bytes: 0,
+            due,
+            next: 0,
+            state,
+        };
         let id = self.queue.push(Kind::Part(part), p, bytes);
         self.lanes.push(&mut self.queue, id);
     }

@@ -39,6 +39,8 @@ pub struct Part {
     pub is_write: bool,
     /// A request that held it was refused whole, or gave too much, so it needs one to itself.
     pub travels_alone: bool,
+    /// Its user has lost the right to it, so it is not sent any more.
+    pub is_forbidden: bool,
     /// The size that a shard has reported for its reply, or for those of a request that held it.
     pub reply_bytes: u32,
     pub due: Time,

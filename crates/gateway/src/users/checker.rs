@@ -75,6 +75,22 @@ impl Checker {
         self.check_within(args, &Budget::new())
     }
 
+    /// Judges a command in the form in which a shard is to get it.
+    pub fn still_allows(&mut self, command: Command) -> bool {
+        let budget = Budget::new();
+        command.annex().permit().is_none_or(|earlier| self.permit().includes(earlier))
+            && std::iter::once(command).chain(command.nested()).all(|it| match it.spec().name {
+                // These have the gateway's own arguments, and neither read nor change a value.
+                "exec" | "watch" | "unwatch" => true,
+                // These spread a change that has been made.
+                "function" if matches!(it.args().bytes(), b"EXPORT" | b"ADOPT") => true,
+                name => {
+                    let args: Vec<_> = std::iter::once(name.as_bytes()).chain(it.args()).collect();
+                    self.check_parsed(&args, Some(it), &budget).is_ok()
+                }
+            })
+    }
+
     fn check_within(&mut self, args: &[&[u8]], budget: &Budget) -> Result<bool, Refusal> {
         let mut encoded = std::mem::take(&mut self.encoded);
         encode_command(&mut encoded, args);

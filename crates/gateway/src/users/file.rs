@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use super::DEFAULT;
 use super::rules::{User, is_one_word};
 
@@ -13,7 +15,7 @@ const MAX_USERS: usize = 1024;
 pub struct UserFile(pub(super) BTreeMap<String, Arc<User>>);
 
 /// What `ACL SETUSER` or `ACL DELUSER` asks for.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
     Set { name: String, rules: Vec<String> },
     Delete { names: Vec<String> },
@@ -55,6 +57,10 @@ impl UserFile {
         }
         self.0.insert(name.to_owned(), Arc::new(user));
         Ok(())
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
     }
 
     pub(super) fn line(&self, name: &str) -> Option<String> {

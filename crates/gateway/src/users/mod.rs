@@ -4,16 +4,20 @@
 //! too. A connection that is not logged in by name therefore needs no check at all.
 //!
 //! Several processes of a node speak the Redis protocol, so none of them owns the users. A [`file`]
-//! does. A driver reads it into [`Users`] whenever it changes, and carries out each [`Edit`] on it.
+//! does. A driver loads it into [`Users`] whenever it changes, and has each [`Edit`] carried out on it.
 
 mod calls;
 mod checker;
 mod file;
 mod rules;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, OnceLock, RwLock};
+
+use tidemark_command::Command;
+use tidemark_proto::BlockingHead;
 
 pub use self::calls::CATEGORIES;
 use self::checker::Checker;
@@ -27,11 +31,11 @@ pub type Outcome = Arc<OnceLock<Result<usize, String>>>;
 /// Returns false if too many edits are waiting.
 type Editor = Box<dyn Fn(Edit, Outcome) -> bool + Send + Sync>;
 
-/// Who may log in, as one process last read it.
+/// Who may log in, as one process was last told.
 #[derive(Default)]
 pub struct Users {
-    /// Unset until the driver has read the file.
-    file: RwLock<Option<UserFile>>,
+    /// With when each user was made.
+    file: RwLock<(UserFile, BTreeMap<String, u64>)>,
     /// Those of `default`, if they are no longer the one that the process was started with.
     passwords: RwLock<Option<Vec<String>>>,
     /// Counts changes, so that a thread can tell without the lock whether its logins are current.
@@ -44,6 +48,9 @@ pub struct Users {
 pub struct Login {
     pub name: String,
     pub rights: Checker,
+    /// Tells its user from a later one of that name.
+    since: u64,
+    have_rights_changed: bool,
 }
 
 /// What has become of a login's user.
@@ -55,22 +62,19 @@ pub enum Change {
 }
 
 impl Users {
-    /// Says that there is a file. Logins by name wait until it has been [loaded](Self::load).
+    /// Says that there is a file.
     pub fn set_editor(&self, editor: impl Fn(Edit, Outcome) -> bool + Send + Sync + 'static) {
         assert!(self.editor.set(Box::new(editor)).is_ok(), "a process has one file of users");
     }
 
-    pub fn load(&self, file: UserFile) {
-        *self.file.write().unwrap() = Some(file);
+    /// `since` has a number for each user, which changes if that user is deleted and made again.
+    pub fn load(&self, file: UserFile, since: BTreeMap<String, u64>) {
+        *self.file.write().unwrap() = (file, since);
         self.changes.fetch_add(1, Release);
     }
 
     pub fn set_passwords(&self, passwords: Vec<String>) {
         *self.passwords.write().unwrap() = Some(passwords);
-    }
-
-    pub(crate) fn is_loading(&self) -> bool {
-        self.editor.get().is_some() && self.changes() == 0
     }
 
     #[inline]
@@ -90,32 +94,51 @@ impl Users {
         editor(edit, outcome.clone()).then_some(outcome).ok_or("the file of users is busy")
     }
 
-    fn find(&self, name: &str) -> Option<Arc<User>> {
-        self.file.read().unwrap().as_ref()?.0.get(name).cloned()
+    fn find(&self, name: &str) -> Option<(Arc<User>, u64)> {
+        let (file, since) = &*self.file.read().unwrap();
+        file.0.get(name).cloned().zip(since.get(name).copied())
     }
 
     pub(crate) fn names(&self) -> Vec<String> {
-        self.file.read().unwrap().iter().flat_map(|file| file.0.keys().cloned()).collect()
+        self.file.read().unwrap().0.names().map(str::to_owned).collect()
     }
 
     pub(crate) fn line(&self, name: &str) -> Option<String> {
-        self.file.read().unwrap().as_ref()?.line(name)
+        self.file.read().unwrap().0.line(name)
     }
 
     pub(crate) fn log_in(&self, name: &[u8], password: &[u8]) -> Option<Login> {
         let name = str::from_utf8(name).ok()?;
-        let user = self.find(name).filter(|user| user.accepts(password))?;
-        Some(Login { name: name.to_owned(), rights: Checker::new(user) })
+        let (user, since) = self.find(name).filter(|(user, _)| user.accepts(password))?;
+        Some(Login {
+            name: name.to_owned(),
+            rights: Checker::new(user),
+            since,
+            have_rights_changed: false,
+        })
     }
 }
 
 impl Login {
+    /// Whether a request that passed its check when it came may still be sent.
+    pub fn still_allows(&mut self, request: &[u8]) -> bool {
+        let mut unread = BlockingHead::split(request).map_or(request, |(_, command)| command);
+        // A chain is no command. It is sent again only for its reply.
+        let mut commands = std::iter::from_fn(|| {
+            Command::parse(unread).ok().map(|(command, rest)| {
+                unread = rest;
+                command
+            })
+        });
+        !self.have_rights_changed || commands.all(|command| self.rights.still_allows(command))
+    }
+
     pub fn refresh(&mut self, users: &Users) -> Change {
-        match users.find(&self.name) {
+        match users.find(&self.name).filter(|&(_, since)| since == self.since) {
             None => Change::Deleted,
-            Some(user) if self.rights.are_those_of(&user) => Change::None,
-            Some(user) => {
-                self.rights = Checker::new(user);
+            Some((user, _)) if self.rights.are_those_of(&user) => Change::None,
+            Some((user, _)) => {
+                (self.rights, self.have_rights_changed) = (Checker::new(user), true);
                 Change::Rights
             }
         }

@@ -162,7 +162,8 @@ impl User {
             let mut parts: Vec<&str> = subcommands(name).collect();
             self.parts_of(name).for_each(|part| add(&mut parts, part));
             parts.retain(|part| may_run(part) != is_allowed);
-            rules.extend(parts.iter().map(|part| (Rule::Excepts, format!("{name}|{part}"))));
+            let exception = if is_allowed { Rule::ForbidsPart } else { Rule::AllowsPart };
+            rules.extend(parts.iter().map(|part| (exception, format!("{name}|{part}"))));
         }
         rules.extend(self.key_patterns(false).map(|it| (Rule::AllowsReading, it.to_owned())));
         rules.extend(self.key_patterns(true).map(|it| (Rule::AllowsWriting, it.to_owned())));

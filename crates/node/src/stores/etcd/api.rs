@@ -1,7 +1,6 @@
 //! As much of etcd's v3 API as the store needs, over its JSON gateway, on whichever member answers.
 
 use std::io;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use base64::Engine;
@@ -9,11 +8,8 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use hyper::{Request, Uri};
 use serde_json::{Value, json};
-use tidemark_runtime::TlsFiles;
+use tidemark_runtime::Tls;
 use tokio::runtime::Runtime;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use super::{EtcdError, EtcdOptions};
 use crate::http::{Endpoint, runtime};
@@ -49,7 +45,8 @@ pub struct Answer {
 
 impl Members {
     pub fn new(options: &EtcdOptions) -> Result<Members, EtcdError> {
-        let tls = options.tls.as_ref().map(tls_config).transpose().map_err(EtcdError::Tls)?;
+        let tls = options.tls.as_ref().map(Tls::client_with_certificate).transpose();
+        let tls = tls.map_err(|error| EtcdError::Tls(error.into()))?;
         let endpoint = |text: &String| {
             let url = parse_url(text)?;
             let tls = match url.scheme_str() {
@@ -170,24 +167,6 @@ pub fn parse_url(text: &str) -> Result<Uri, EtcdError> {
     let is_usable =
         |url: &Uri| matches!(url.scheme_str(), Some("http" | "https")) && url.host().is_some();
     full.parse().ok().filter(is_usable).ok_or_else(|| EtcdError::Url(text.into()))
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is the simplest to build")]
-fn tls_config(
-    files: &TlsFiles,
-) -> Result<Arc<ClientConfig>, Box<dyn std::error::Error + Send + Sync>> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(&files.ca)? {
-        roots.add(certificate?)?;
-    }
-    let config = ClientConfig::builder_with_provider(crypto::ring::default_provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots);
-    if *files == TlsFiles::trusting(&files.ca) {
-        return Ok(config.with_no_client_auth().into());
-    }
-    let chain = CertificateDer::pem_file_iter(&files.cert)?.collect::<Result<_, _>>()?;
-    Ok(config.with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(&files.key)?)?.into())
 }
 
 pub fn key(key: &str) -> Value {

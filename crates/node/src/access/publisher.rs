@@ -1,0 +1,133 @@
+//! The supervisor's side: it gives every child the newest credentials, and knows who has them.
+//!
+//! Each child has a thread that writes to it and one that reads from it, so one that is paused holds up
+//! only the answers to edits. When it goes on it gets the newest revision, and none in between.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tidemark_gateway::Edit;
+
+use super::{Credentials, Edited, ToChild, ToSupervisor, receive, send, spawn};
+
+#[derive(Clone, Default)]
+pub(crate) struct Publisher(Arc<(Mutex<State>, Condvar)>);
+
+/// What a child is started with.
+pub(crate) struct Subscription {
+    pub first: Arc<Credentials>,
+    pub socket: UnixStream,
+}
+
+/// Which child asked for an edit, and its number for it.
+#[derive(Clone, Copy)]
+pub(super) struct Asker {
+    child: u64,
+    number: u64,
+}
+
+#[derive(Default)]
+struct State {
+    credentials: Arc<Credentials>,
+    children: BTreeMap<u64, Child>,
+    started: u64,
+    /// Each child bounds how many of its own are unanswered.
+    edits: VecDeque<(Asker, Edit)>,
+}
+
+struct Child {
+    admits_clients: bool,
+    /// Revisions.
+    sent: u64,
+    taken: u64,
+    /// Each is due once all have taken its revision.
+    answers: VecDeque<(u64, ToChild)>,
+}
+
+impl Publisher {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.0.lock().expect("nobody panics with it")
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.lock());
+        self.0.1.notify_all();
+    }
+
+    pub(super) fn credentials(&self) -> Arc<Credentials> {
+        self.lock().credentials.clone()
+    }
+
+    /// Makes the next revision.
+    pub(super) fn publish(&self, change: impl FnOnce(&mut Credentials)) {
+        self.update(|state| {
+            let credentials = Arc::make_mut(&mut state.credentials);
+            credentials.revision += 1;
+            change(credentials);
+        });
+    }
+
+    /// For a child that is about to start. It ends when every copy of its socket has been closed.
+    pub fn subscribe(&self, admits_clients: bool) -> io::Result<Subscription> {
+        let (reader, socket) = UnixStream::pair()?;
+        let (writer, mut state) = (reader.try_clone()?, self.lock());
+        state.started += 1;
+        let (id, first) = (state.started, state.credentials.clone());
+        let [listener, teller] = [self.clone(), self.clone()];
+        spawn("access-in", move || listener.listen(id, reader))?;
+        let (sent, answers) = (first.revision, VecDeque::new());
+        state.children.insert(id, Child { admits_clients, sent, taken: sent, answers });
+        spawn("access-out", move || {
+            _ = std::iter::from_fn(|| teller.next_for(id)).try_for_each(|it| send(&writer, &it));
+        })?;
+        Ok(Subscription { first, socket })
+    }
+
+    fn listen(&self, child: u64, socket: UnixStream) {
+        for message in receive(socket) {
+            self.update(|state| match message {
+                ToSupervisor::Taken(revision) => {
+                    state.children.entry(child).and_modify(|it| it.taken = revision);
+                }
+                ToSupervisor::Edit(number, edit) => {
+                    state.edits.push_back((Asker { child, number }, edit));
+                }
+            });
+        }
+        self.update(|state| _ = state.children.remove(&child));
+    }
+
+    /// Waits until there is something to tell a child, or it has ended.
+    fn next_for(&self, id: u64) -> Option<ToChild> {
+        let mut state = self.lock();
+        loop {
+            let State { credentials, children, .. } = &mut *state;
+            let with_all =
+                children.values().filter(|it| it.admits_clients).map(|it| it.taken).min();
+            let child = children.get_mut(&id)?;
+            if std::mem::replace(&mut child.sent, credentials.revision) < credentials.revision {
+                return Some(ToChild::Credentials(credentials.clone()));
+            }
+            if child.answers.front().is_some_and(|&(revision, _)| Some(revision) <= with_all) {
+                return child.answers.pop_front().map(|(_, answer)| answer);
+            }
+            state = self.0.1.wait(state).expect("nobody panics with it");
+        }
+    }
+
+    pub(super) fn next_edit(&self, timeout: Duration) -> Option<(Asker, Edit)> {
+        let waited = self.0.1.wait_timeout_while(self.lock(), timeout, |it| it.edits.is_empty());
+        waited.expect("nobody panics with it").0.edits.pop_front()
+    }
+
+    /// The answer leaves once all have what has been published so far.
+    pub(super) fn answer(&self, Asker { child, number }: Asker, edited: Edited) {
+        self.update(|state| {
+            let answer = (state.credentials.revision, ToChild::Edited(number, edited));
+            state.children.entry(child).and_modify(|it| it.answers.push_back(answer));
+        });
+    }
+}
