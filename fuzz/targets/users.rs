@@ -40,7 +40,7 @@ fn edit(text: &str, name: &str, rules: &str) {
 
 fn trespass(commands: &[(Wrapping, u16, &[u8])]) {
     let mut cluster = Cluster::serving();
-    cluster.shared.users.load(UserFile::parse(USERS).unwrap());
+    cluster.shared.users.load(UserFile::parse(USERS).unwrap(), [("game".into(), 1)].into());
     // In a numbered database, no slot keeps a command from a key.
     let (owner, id) = (cluster.connect(), cluster.connect_to(Port::Fast));
     cluster.say(owner, format!("SELECT 1\r\nSET b '{VALUE}'\r\nRPUSH c '{VALUE}'\r\n").as_bytes());

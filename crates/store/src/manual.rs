@@ -84,7 +84,7 @@ operation: it commits or rolls back whole.
 - Loaded scripts may take 8 MiB in all, and so may functions. A worker with less than 2 GiB free allows
   a 256th of what is free, and at least 128 KiB.
 - `EVAL` stores nothing. Each thread of a gateway remembers the last 500 scripts that it was sent, up to 4 MiB, so
-  `EVALSHA` finds them on the same connection. With a token or a native client, load the script or use `EVAL`.
+  `EVALSHA` finds them on the same connection. With a pool of connections or a native client, load the script or use `EVAL`.
   Only the thread that gets `SCRIPT FLUSH` forgets them.
 - `pairs` finds nothing in `_G` or a library's table, and the settings of `cjson` last for one script.
   `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, and there is no debugger.

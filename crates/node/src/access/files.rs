@@ -33,12 +33,11 @@ pub(crate) fn check(cluster: &Cluster) -> Result<(), NodeError> {
 
 /// Call it once in a supervisor. What it gives has the first reading of every file.
 pub(crate) fn follow_files(cluster: &Cluster) -> Result<Publisher, NodeError> {
-    let (publisher, security) = (Publisher::default(), cluster.security());
+    let (publisher, security) = (Publisher::new(cluster.is_local), cluster.security());
     if let Some(path) = cluster.config.password_file.clone() {
         publisher.publish(|it| it.passwords.extend(security.password));
         let read = move || read_passwords(&path, security.peer_secret.as_ref());
-        let publisher = publisher.clone();
-        follow("passwords", read, move |passwords| {
+        follow("passwords", publisher.clone(), read, |publisher, passwords| {
             publisher.publish(|it| it.passwords.clone_from(passwords));
             Ok(())
         })?;
@@ -46,15 +45,17 @@ pub(crate) fn follow_files(cluster: &Cluster) -> Result<Publisher, NodeError> {
     let checks = [TlsFiles::check_for_node, TlsFiles::check_for_client];
     for (set, (files, check)) in tls_sets(cluster).into_iter().zip(checks).enumerate() {
         let Some(files) = files else { continue };
-        let (publisher, source) = (publisher.clone(), files.clone());
-        let take = move |files: &TlsFiles, pems: &Pems| {
+        let source = files.clone();
+        let take = move |publisher: &Publisher, files: &TlsFiles, pems: &Pems| {
             files.stand_in(pems.clone());
             publisher.publish(|it| it.certificates[set] = Some(pems.clone()));
         };
-        take(&files, &files.read()?);
+        take(&publisher, &files, &files.read()?);
         let read = move || source.read().map_err(|error| error.to_string());
-        follow("certificates", read, move |pems| {
-            check(&files, pems).map(|()| take(&files, pems)).map_err(|error| error.to_string())
+        follow("certificates", publisher.clone(), read, move |publisher, pems| {
+            check(&files, pems)
+                .map(|()| take(publisher, &files, pems))
+                .map_err(|error| error.to_string())
         })?;
     }
     if let Some(users) = UsersFile::of(cluster, &publisher) {
@@ -66,16 +67,17 @@ pub(crate) fn follow_files(cluster: &Cluster) -> Result<Publisher, NodeError> {
 
 fn follow<T: Clone + PartialEq + Send + 'static>(
     name: &str,
+    publisher: Publisher,
     read: impl Fn() -> Result<T, String> + Send + 'static,
-    take: impl Fn(&T) -> Result<(), String> + Send + 'static,
+    take: impl Fn(&Publisher, &T) -> Result<(), String> + Send + 'static,
 ) -> std::io::Result<()> {
     let mut readings = Readings::new(read());
-    readings.offer(&take);
+    readings.offer(&publisher, |it| take(&publisher, it));
     spawn(name, move || {
         loop {
             thread::sleep(readings.gap());
             readings.add(read());
-            readings.offer(&take);
+            readings.offer(&publisher, |it| take(&publisher, it));
         }
     })
 }
@@ -111,7 +113,7 @@ impl<T: Clone + PartialEq> Readings<T> {
 
     /// Offers the latest, if it is steady and new. One that is refused is offered again each time,
     /// since a certificate may only have come before its date.
-    fn offer(&mut self, take: impl Fn(&T) -> Result<(), String>) {
+    fn offer(&mut self, publisher: &Publisher, take: impl Fn(&T) -> Result<(), String>) {
         let reading = self.latest.as_ref().map_err(String::clone);
         if self.changes > 0 || reading.as_ref().is_ok_and(|&it| Some(it) == self.taken.as_ref()) {
             return;
@@ -119,7 +121,7 @@ impl<T: Clone + PartialEq> Readings<T> {
         match reading.and_then(|it| take(it).map(|()| it)) {
             Ok(taken) => self.taken = Some(taken.clone()),
             Err(_) if std::mem::replace(&mut self.is_reported, true) => {}
-            Err(why) => tracing::error!("{why}; until then nothing changes"),
+            Err(why) => publisher.report_mistake(why),
         }
     }
 }
@@ -165,7 +167,7 @@ impl UsersFile {
             }
             if time_left.is_zero() {
                 readings.add(self.read());
-                readings.offer(|text| self.publish(text));
+                readings.offer(&self.publisher, |text| self.publish(text));
                 due = Instant::now() + readings.gap();
             }
         }
@@ -225,7 +227,7 @@ mod tests {
         let mut readings = Readings::after("a");
         let mut taken_after = |reading| {
             readings.add(reading);
-            readings.offer(|_| Ok(()));
+            readings.offer(&Publisher::default(), |_| Ok(()));
             readings.taken
         };
         let mistake = || Err("mistake".to_owned());
@@ -243,7 +245,7 @@ mod tests {
                 now += readings.gap();
                 assert!(now < Duration::from_secs(1), "{change_every_ms} ms");
                 readings.add(Ok(now.as_millis() / change_every_ms));
-                readings.offer(|_| Ok(()));
+                readings.offer(&Publisher::default(), |_| Ok(()));
             }
         }
     }

@@ -47,6 +47,8 @@ enum ToChild {
     Credentials(std::sync::Arc<Credentials>),
     /// Answers the edit with this number.
     Edited(u64, Edited),
+    /// For it to log.
+    Mistake(String),
 }
 
 #[derive(Serialize, Deserialize)]

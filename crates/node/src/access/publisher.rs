@@ -34,6 +34,8 @@ struct State {
     credentials: Arc<Credentials>,
     children: BTreeMap<u64, Child>,
     started: u64,
+    /// The log file of `up` has only what children write.
+    logs_through_child: bool,
     /// Each child bounds how many of its own are unanswered.
     edits: VecDeque<(Asker, Edit)>,
 }
@@ -48,6 +50,21 @@ struct Child {
 }
 
 impl Publisher {
+    pub(super) fn new(logs_through_child: bool) -> Publisher {
+        let state = State { logs_through_child, ..State::default() };
+        Publisher(Arc::new((Mutex::new(state), Condvar::new())))
+    }
+
+    pub(super) fn report_mistake(&self, why: String) {
+        let text = format!("{why}; until then nothing changes");
+        tracing::error!("{text}");
+        self.update(|state| {
+            if let Some(child) = state.children.values_mut().find(|_| state.logs_through_child) {
+                child.answers.push_front((0, ToChild::Mistake(text)));
+            }
+        });
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.0.lock().expect("nobody panics with it")
     }

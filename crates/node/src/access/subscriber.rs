@@ -46,6 +46,7 @@ pub(crate) fn subscribe(
                     take(&credentials, &tls);
                     _ = outbox.send(ToSupervisor::Taken(credentials.revision));
                 }
+                ToChild::Mistake(text) => tracing::error!("{text}"),
                 ToChild::Edited(number, edited) => {
                     waiting.lock().unwrap().remove(&number).map(|outcome| outcome.set(edited));
                 }
