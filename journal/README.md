@@ -228,6 +228,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 328 | [Changed and removed tests](328-changed-and-removed-tests.md) |
 | 297 | [Mirrors by default](297-mirrors-by-default.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
+| 350 | [Forward, and redirect only a client that asks](350-forwarding.md) |
+| 351 | [One master answers for the whole cluster](351-the-senior-master.md) |
+| 352 | [A gateway that was paused or cut off](352-gaps.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
 | 306 | [Loading a shard in parts](306-loading-in-parts.md) |
 | 307 | [One rule for giving up on a worker](307-one-rule-for-giving-up.md) |

@@ -1,6 +1,6 @@
 # B93. GLIDE's scan skips shards that move
 
-**Open.** The independent check of ports found it on 3dcb6e1e.
+The independent check of ports found it on 3dcb6e1e.
 
 **How it shows.** GLIDE's cluster scan ends normally, and has left out every key of some shards, if they moved while it ran.
 
@@ -10,4 +10,6 @@ Trigger: a cluster of four is shrunk to two with `tidemark drain`, and a scan of
 
 **Cause.** When GLIDE has finished a master, it counts all that master's slots as scanned, unless `cluster_my_epoch` has changed, as it does in Redis whenever a master gains a slot. `info` (gateway/src/cluster/topology.rs) gives the world-line there, and a move leaves that alone. `Sweep::plan` (gateway/src/sweep.rs) visits only later shards, and counts on the old owner being scanned too. But that has no slots left, and is no longer listed.
 
-**Test.** `B93_glides_scan_skips_shards_that_move_meanwhile.py` in `tests/bugs/cases`.
+**Fix.** The [senior master](351-the-senior-master.md) scans the whole cluster, wherever its shards go.
+
+**Test.** `B93_glides_scan_skips_shards_that_move_meanwhile.py` in `tests/bugs/cases`. Also `test_glides_scan_finds_every_key_though_the_master_that_it_scans_is_drained`.

@@ -1,6 +1,6 @@
 # D119. Stock cluster clients stay on a cut-off worker for as long as the cut lasts
 
-**Open.** The independent check of ports found it on 3dcb6e1e.
+The independent check of ports found it on 3dcb6e1e.
 
 **How it shows.** Cluster clients cannot use a cut-off machine's slots for as long as the cut lasts, though those serve elsewhere within a second.
 
@@ -10,4 +10,6 @@ Trigger: one of three machines is cut off from the other two, and clients still 
 
 **Cause.** Its workers' gateways keep their last view for ever. By it they still own their slots, so they give TRYAGAIN or INDOUBT after 3 s, and never MOVED or CLUSTERDOWN, nor close the connection (`other_server`, gateway/src/cluster/mod.rs). Only those three make a stock client ask for the slots again. `cluster_command` (cluster/topology.rs) also gives the dead map, and `cluster_state:ok`. A Redis master in a minority says CLUSTERDOWN. A client of a gateway can choose another, but a cluster client cannot.
 
-**Test.** `D119_a_cut_off_worker_keeps_its_cluster_clients_for_ever.py` in `tests/bugs/cases`.
+**Fix.** After five leases without word, a gateway is [out of touch](352-gaps.md). Its cluster ports answer plain commands and `CLUSTER SLOTS` with `CLUSTERDOWN`. redis-py then reached the new owner 4.3 s after the cut.
+
+**Test.** `D119_a_cut_off_worker_keeps_its_cluster_clients_for_ever.py` in `tests/bugs/cases`. Also `a_gateway_that_is_out_of_touch_sends_only_cluster_clients_plain_commands_away`.

@@ -134,19 +134,59 @@ class ClusterClients(unittest.TestCase):
             self.assertGreaterEqual(self.finals[key], answered[-1], key)
 
     def expect_ioredis_to_push_after(self, move: Callable[[int], None]) -> None:
-        command = ["node", str(HERE / "redirected.mjs"), HOST, str(self.cluster.port + CLUSTER_DURABLE), "{a}"]
+        command = ["node", str(HERE / "forwarded.mjs"), HOST, str(self.cluster.port + CLUSTER_DURABLE), "{a}"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
-            self.assertEqual(node.stdout and node.stdout.readline(), "redirected\n")
+            self.assertEqual(node.stdout and node.stdout.readline(), "forwarded\n")
             move(2)
             client: Any = self.enterContext(redis.Redis(HOST, self.cluster.port + FAST, socket_timeout=PATIENCE_S))
             eventually("the shard to be served", lambda: client.pipeline(False).llen("{a}").execute(False) == [0])
             self.assertEqual(node.communicate(timeout=PATIENCE_S)[0], "[1,2,3]\n")
 
-    def test_ioredis_reaches_a_shard_that_was_drained_to_a_worker_that_had_redirected_it(self) -> None:
+    def test_ioredis_reaches_a_shard_that_was_drained_to_a_worker_that_had_forwarded_for_it(self) -> None:
         self.expect_ioredis_to_push_after(self.cluster.drain)
 
-    def test_ioredis_reaches_a_shard_that_failed_over_to_a_worker_that_had_redirected_it(self) -> None:
+    def test_ioredis_reaches_a_shard_that_failed_over_to_a_worker_that_had_forwarded_for_it(self) -> None:
         self.expect_ioredis_to_push_after(self.cluster.lose_machine)
+
+    def test_redis_py_refuses_to_scatter_a_chain_or_a_tokens_transaction(self) -> None:
+        client: Any = self.enterContext(redis.RedisCluster(HOST, self.cluster.port + CLUSTER_DURABLE))
+        token = client.execute_command("SESSION", "NEW", target_nodes=client.RANDOM)
+        chain = [("MULTI", "CHAIN"), ("DEBIT", "{b}", 500), ("INCRBY", "{a}", 500), ("EXEC",)]
+        transaction = [("MULTI",), ("INCR", "{a}"), ("INCR", "{b}"), ("SESSION", "DO", token, "EXEC")]
+
+        def send(commands: list[Any], **options: Any) -> Any:
+            pipeline = client.pipeline()
+            for command in commands:
+                pipeline.execute_command(*command, **options)
+            return pipeline.execute(raise_on_error=False)
+
+        self.assertIn("INSUFFICIENT", str(send(chain, target_nodes=client.get_node_from_key("{c}"))[-1]))
+        for commands in (chain, transaction):
+            self.assertRaises(redis.exceptions.RedisClusterException, send, commands)
+        self.assertEqual(client.mget_nonatomic("{a}", "{b}"), [None, None])
+        self.assertEqual(client.execute_command("SESSION", "DO", token, "CHAIN", 2, "INCR", "{a}", 2, "INCR", "{b}")[1], [1, 1])
+
+    def test_redis_py_publishes(self) -> None:
+        client: Any = self.enterContext(redis.RedisCluster(HOST, self.cluster.port + CLUSTER_FAST))
+        self.assertEqual(client.publish("news", "nobody listens"), 0)
+
+    def test_glides_scan_finds_every_key_though_the_master_that_it_scans_is_drained(self) -> None:
+        port, keys = self.cluster.port + CLUSTER_FAST, {b"key:%d" % n for n in range(500)}
+        client: Any = self.enterContext(redis.RedisCluster(HOST, port))
+        client.mset_nonatomic(dict.fromkeys(keys, 1))
+
+        async def scan(drained: int) -> set[bytes]:
+            other = await connect_glide(port, request_timeout=1000 * PATIENCE_S)
+            cursor, seen = await other.scan(glide.ClusterScanCursor())
+            self.cluster.drain(drained)
+            while not cursor.is_finished():
+                cursor, found = await other.scan(cursor)
+                seen += found
+            await other.close()
+            return set(seen)
+
+        for node in (0, 1):
+            self.assertEqual(asyncio.run(scan(node)), keys)
 
     def test_commands_for_several_workers_are_split_and_joined(self) -> None:
         port, values = self.cluster.port + CLUSTER_FAST, {f"key:{n}": b"%d" % n for n in range(100)}

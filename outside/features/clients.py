@@ -18,13 +18,13 @@ Words = tuple[str | int | float, ...]
 Address = tuple[str, int]
 
 PORTS = {"session": 0, "fast": 4, "durable": 5, "cluster-fast": 6, "cluster-durable": 7}
-NOT_RUN = {"TRYAGAIN", "HALTED", "OOM", "EXECABORT", "MOVED", "INSUFFICIENT", "NOPERM"}
+NOT_RUN = {"TRYAGAIN", "HALTED", "OOM", "EXECABORT", "MOVED", "CLUSTERDOWN", "INSUFFICIENT", "NOPERM"}
 TIMEOUT_S = 8
 SETTLE_S = 60
 
 
 class Router:
-    """Connections to one kind of port. On the cluster ports it learns the slots' addresses, and follows `MOVED`."""
+    """Connections to one kind of port. On the cluster ports it learns the slots' addresses, and may ask for `MOVED`."""
 
     def __init__(self, fleet: Fleet, port: str, dice: random.Random, database: int = 0, login: Words = ()) -> None:
         self.fleet, self.port, self.dice, self.database, self.login = fleet, port, dice, database, login
@@ -32,6 +32,7 @@ class Router:
         self.ranges: list[Any] = []
         self.moved: dict[int, Address] = {}
         self.redirections: Counter[str] = Counter()
+        self.may_redirect = port.startswith("cluster")
 
     def any_node(self) -> Address:
         host, port = self.dice.choice(self.fleet.addresses)
@@ -40,7 +41,8 @@ class Router:
     def open(self, address: Address) -> Connection:
         if address not in self.connections:
             connection = Connection(address, 2, TIMEOUT_S, None if self.login else self.fleet.password)
-            for words in (self.login, ("SELECT", self.database)):
+            redirect = ("TIDEMARK", "REDIRECT") if self.may_redirect and self.dice.random() < 0.5 else ()
+            for words in (self.login, ("SELECT", self.database), redirect):
                 if words and (reply := connection.call(*words)) != "OK":
                     raise ValueError(f"{words[0]} got {reply}")
             self.connections[address] = connection
@@ -58,6 +60,11 @@ class Router:
             host, port, *_ = self.dice.choice(self.ranges)[2]
             return host, port
         return self.moved.get(number) or (owners[0] if owners else self.any_node())
+
+    def listed_owner(self, key: str) -> Address | None:
+        ranges = self.open(self.any_node()).call("CLUSTER", "SLOTS")
+        listed = ranges if isinstance(ranges, list) else []
+        return next(((owner[0], owner[1]) for first, last, owner, *_ in listed if first <= slot(key) <= last), None)
 
     def follow(self, redirection: Error) -> Address:
         verb, number, target = redirection.text.split()

@@ -272,7 +272,7 @@ def features_keep_their_promises_when_crashes_recover(cluster: Cluster) -> None:
 
 @rule()
 def features_keep_their_promises_while_shards_move(cluster: Cluster) -> None:
-    with machines(cluster, 4, LONG_LEASE, workers=2) as fleet, checked(fleet.start(), "moves", ("sent back",)) as faults:
+    with machines(cluster, 4, LONG_LEASE, workers=2) as fleet, checked(fleet.start(), "moves", ("moved within a pipeline",)) as faults:
         faults.play(*[faults.drain_machine] * 20, *faults.losses("machine"))
 
 

@@ -68,25 +68,24 @@ def push(client: Client) -> None:
 
 
 def pipeline(client: Client) -> None:
-    """Pushes onto one list. Once it has every reply, it resends all the redirected ones together, each to where it was told."""
+    """Pushes onto one list. It has not asked for redirections, so they must run in order however it pauses."""
     key, router = f"{client.dice.choice(TAGS)}pushed", client.router
     calls = [client.new_call("pipelined", key) for _ in range(8)]
     for earlier, call in itertools.pairwise(calls):
         call.detail = earlier
     try:
-        first = router.address(key)
-        unsent = [(call, first) for call in calls]
-        while unsent:
-            for call, address in unsent:
-                # In pieces, so that a shard can move between two of them.
-                time.sleep(client.dice.choice([0, 0.005]))
-                router.open(address).send(("RPUSH", key, call.name))
-            replies = [(call, router.open(address).read()) for call, address in unsent]
-            unsent = [(call, router.follow(reply)) for call, reply in replies if code(reply) == "MOVED"]
-            router.redirections["sent back"] += any(address == first for _, address in unsent)
-            for call, reply in replies:
-                if code(reply) not in ("INDOUBT", "MOVED"):
-                    client.answer(call, reply, is_final=router.port.endswith("durable"))
+        router.may_redirect = False
+        owner, connection = router.listed_owner(key), router.open(router.address(key))
+        for call in calls:
+            # In pieces, so that a shard can move between two of them.
+            time.sleep(0.7 if client.dice.random() < 0.002 else client.dice.choice([0, 0.005]))
+            connection.send(("RPUSH", key, call.name))
+        for call, reply in [(call, connection.read()) for call in calls]:
+            if code(reply) == "MOVED":
+                call.surprise = reply.text
+            elif code(reply) != "INDOUBT":
+                client.answer(call, reply, is_final=router.port.endswith("durable"))
+        router.redirections["moved within a pipeline"] += len({owner, router.listed_owner(key)} - {None}) == 2
     except OSError:
         router.forget()
 

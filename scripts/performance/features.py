@@ -30,6 +30,8 @@ Step = Callable[[], object]
 def connect(seed: int, key: str) -> socket.socket:
     """To the server that has the key."""
     link = socket.create_connection(("127.0.0.1", seed))
+    link.sendall(rig.encode("TIDEMARK", "REDIRECT"))
+    link.recv(4096)
     link.sendall(rig.encode("EXISTS", key))
     if (reply := link.recv(4096)).startswith(b"-MOVED"):
         host, _, port = reply.decode().split()[2].rpartition(":")

@@ -1,8 +1,12 @@
 """What the blocking and asyncio connections share: settings, requests, and how a request fails."""
 
+import contextlib
 import email.parser  # noqa: F401
 import encodings.idna  # noqa: F401
+import functools
+import inspect
 import math
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from redis import ConnectionPool, Redis, exceptions
@@ -11,7 +15,7 @@ from ._commands import Conversion
 from ._errors import Command
 from ._routes import Routes, Worker
 
-# The first connection would import the two modules above, to read redis-py's version and to encode a
+# The first connection would import `email.parser` and `encodings.idna`, to read redis-py's version and to encode a
 # host's name. A child that another thread forked meanwhile would wait for ever for their locks.
 
 # A gateway's limits on one request.
@@ -82,6 +86,22 @@ def text_of(error: Exception) -> str:
     return text if code == first else f"{code} {text}"
 
 
+def _greet_worker(set_up: Callable[[Any], Any], connection: Any) -> None:
+    """Otherwise a worker would forward what has moved, and the routes would never be put right."""
+    set_up(connection)
+    connection.send_command("TIDEMARK", "REDIRECT")
+    with contextlib.suppress(exceptions.ResponseError):
+        connection.read_response()
+
+
+async def _greet_worker_async(set_up: Callable[[Any], Any], connection: Any) -> None:
+    if inspect.isawaitable(setting_up := set_up(connection)):
+        await setting_up
+    await connection.send_command("TIDEMARK", "REDIRECT")
+    with contextlib.suppress(exceptions.ResponseError):
+        await connection.read_response()
+
+
 class Gateways:
     """How to reach each gateway and worker, which to try first, and how values are encoded."""
 
@@ -122,7 +142,10 @@ class Gateways:
         plain = {"retry": None, "retry_on_timeout": False, "retry_on_error": []}
         options = {**pool.connection_kwargs, **plain, "health_check_interval": 0, **overrides}
         if isinstance(server, Worker):
-            options.update(host=server.host, port=server.port)
+            is_async = inspect.iscoroutinefunction(pool.connection_class.connect)
+            greet = _greet_worker_async if is_async else _greet_worker
+            own = options.get("redis_connect_func") or pool.connection_class.on_connect
+            options.update(host=server.host, port=server.port, redis_connect_func=functools.partial(greet, own))
         return pool.connection_class(**options)
 
     def shorter_timeouts(self, server: Server, timeout_s: float) -> dict[str, float]:

@@ -50,13 +50,16 @@ class Pipeline {
 
   constructor(
     options: RedisOptions,
+    isWorker = false,
     private readonly ping?: () => Promise<Result>,
   ) {
     const redis = (this.#redis = new Redis(options));
     redis.on("close", () => (this.isOpen = false));
     // The event has the reason, such as a wrong password; `connect` says only that it failed.
     const failure = new Promise<never>((_, reject) => redis.on("error", (this.#abort = reject)));
-    this.#setUp = Promise.race([failure, redis.connect()]).then(
+    // Otherwise a worker would forward what has moved, and the routes would never be put right.
+    const greet = () => isWorker && void redis.call("TIDEMARK", "REDIRECT").catch(() => {});
+    this.#setUp = Promise.race([failure, redis.connect().then(greet)]).then(
       () => void (this.#isSetUp = true),
       (error: Error) => (this.close(), error),
     );
@@ -129,11 +132,11 @@ export class Server {
 
   constructor(
     private readonly options: RedisOptions,
-    private readonly maxConnections = MAX_CONNECTIONS,
+    private readonly isWorker = false,
   ) {}
 
   workerAt(host: string, port: number): Server {
-    return new Server({ ...this.options, host, port }, MAX_WORKER_CONNECTIONS);
+    return new Server({ ...this.options, host, port }, true);
   }
 
   /**
@@ -149,8 +152,9 @@ export class Server {
     const group = (this.#groups[kind] = this.#groups[kind].filter((pipeline) => pipeline.isOpen));
     let best: Pipeline | undefined = group[0];
     for (const pipeline of group) if (pipeline.waitedMs < best.waitedMs) best = pipeline;
-    if (!best || (best.waitedMs > STALLED_AFTER_MS && group.length < this.maxConnections)) {
-      group.push((best = new Pipeline(this.options, hasFallback ? () => this.ping() : undefined)));
+    const maxConnections = this.isWorker ? MAX_WORKER_CONNECTIONS : MAX_CONNECTIONS;
+    if (!best || (best.waitedMs > STALLED_AFTER_MS && group.length < maxConnections)) {
+      group.push((best = new Pipeline(this.options, this.isWorker, hasFallback ? () => this.ping() : undefined)));
     }
     return best.send("SESSION", args);
   }

@@ -28,6 +28,7 @@ impl<T> Core<T> {
     pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
         self.latest = now.time;
         self.suspensions.watch(now, self.max_exposure);
+        self.attendance.watch(now);
         let handled = if self.subscription.hears(now.time, link, &mut self.links) {
             self.handle_feed(now, bytes)
         } else if self.listener.is_on(link) {

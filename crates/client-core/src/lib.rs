@@ -16,6 +16,7 @@ mod admission;
 mod call;
 mod chains;
 mod direct;
+mod gaps;
 mod incoming;
 mod lane;
 mod late_answers;
@@ -39,6 +40,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
+use gaps::Attendance;
 use lane::Lane;
 use late_answers::LateAnswers;
 pub use listener::{Heard, Listener};
@@ -90,6 +92,7 @@ pub struct Core<T> {
     /// How old a session's oldest uncommitted reply may be when it sends again.
     max_exposure: Duration,
     suspensions: Suspensions,
+    attendance: Attendance,
     latest: Time,
     refusal: Option<String>,
     meter: Meter,
@@ -123,6 +126,7 @@ impl<T> Core<T> {
             late_answers: LateAnswers::default(),
             max_exposure: Duration::ZERO,
             suspensions: Suspensions::default(),
+            attendance: Attendance::default(),
             latest: Time(0),
             refusal: None,
             meter: Meter::default(),
@@ -338,6 +342,7 @@ impl<T> Core<T> {
 
     pub fn tick(&mut self, now: Now) {
         self.suspensions.watch(now, self.max_exposure);
+        self.attendance.watch(now);
         let now = now.time;
         self.latest = now;
         // Lanes move only once all that is overdue has gone, so none of that is sent.

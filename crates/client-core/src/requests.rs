@@ -108,7 +108,7 @@ impl<T> Core<T> {
         {
             return self.park(key, Until::Decided);
         }
-        if lane.admits(has_ticket) {
+        if lane.admits(has_ticket) && self.attendance.absence.is_none() {
             return self.send(now, key);
         }
         run.waits_since.get_or_insert(self.subscription.cut_bits(run.shard));
@@ -421,7 +421,9 @@ impl<T> Core<T> {
 
     #[inline(never)]
     fn send_queued(&mut self, now: Time, shard: ShardId) {
-        while let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_nodes) {
+        while self.attendance.absence.is_none()
+            && let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_nodes)
+        {
             self.advance(now, key);
         }
     }

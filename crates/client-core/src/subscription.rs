@@ -15,6 +15,7 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, Incarnation, NodeId, Now, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_proto::{ClientToWorker, Eras, Feed, Link, Links, Point, TokenKey, View};
 
+use super::gaps::elapsed;
 use super::peers::reconnect_delay;
 
 /// A feed that has not been confirmed for this long is given up.
@@ -285,11 +286,10 @@ impl Subscription {
         }
     }
 
-    /// How far the view may be behind. Only the wall clock shows a suspension, so the greater gain counts.
+    /// How far the view may be behind.
     #[inline]
     pub fn lag(&self, now: Now) -> Duration {
-        let by_wall = Duration::from_millis(now.wall.0.saturating_sub(self.current_at.wall.0));
-        by_wall.max(now.time - self.current_at.time)
+        elapsed(self.current_at, now)
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.

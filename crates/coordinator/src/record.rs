@@ -73,6 +73,8 @@ const LEADER_ADDRESS: &str = "leader-address";
 const AHEAD: &str = "witnesses-ahead";
 /// A store from before there were zones lacks this.
 const ZONES: &str = "zones";
+/// A store from before 0.3.0 lacks this.
+const MASTERS: &str = "masters";
 /// Only 496776a wrote these, and a claim deletes them.
 const RETIRED: [&str; 2] = ["store-node", "passed-over"];
 const RECOVERY_PREFIX: &str = "recovery/";
@@ -202,6 +204,7 @@ impl Record {
             frontier: Frontier::new(shards),
             restore: None,
             restored: None,
+            masters: Default::default(),
             streams: Default::default(),
             zones: config.site.zones.clone(),
             eras: Default::default(),
@@ -275,6 +278,7 @@ impl Record {
             uptime,
             streams,
             zones,
+            masters: read(contents, MASTERS).unwrap_or_default(),
         };
         let has_mark = contents.entries.contains_key(MARK);
         let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
@@ -407,6 +411,7 @@ impl Record {
             entry(ERAS, &view.eras),
             entry(UPTIME, &view.uptime),
             entry(ZONES, &view.zones),
+            entry(MASTERS, &view.masters),
             entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
             entry(TERM, &marking.term),
             entry(DISKS, &marking.disks),
@@ -473,6 +478,7 @@ pub(super) fn write(
             Change::RolledBack(ended, recovery) => {
                 swap.puts.push(entry(&recovery_name(ended), recovery))
             }
+            Change::Masters => swap.puts.push(entry(MASTERS, &view.masters)),
             Change::Era(..) => swap.puts.push(entry(ERAS, &view.eras)),
             Change::Uptime(uptime) => swap.puts.push(entry(UPTIME, uptime)),
             Change::Forget(ended) => swap.deletes.push(recovery_name(ended)),

@@ -199,13 +199,15 @@ impl Entry {
 
     fn write_info(self, reply: &mut Writer) {
         let flags = match self.name {
-            "ssubscribe" | "sunsubscribe" | "spublish" => &["pubsub", "fast"],
+            "ssubscribe" | "sunsubscribe" | "spublish" | "publish" => &["pubsub", "fast"],
+            "subscribe" | "unsubscribe" | "psubscribe" | "punsubscribe" => &["pubsub", "fast"],
+            "multi" | "session" => &["fast", "movablekeys"],
             _ => self.spec.map_or(&["fast"][..], Spec::flags),
         };
         let (first, last, step) = match self.name {
             "watch" | "ssubscribe" | "sunsubscribe" => (1, -1, 1),
             "spublish" => (1, 1, 1),
-            // Nearly every command's first argument is a key. Any other is redirected.
+            // Nearly every command's first argument is a key. Any other is forwarded.
             "session|do" | "session|retry" => (4, 4, 1),
             _ => self.spec.map_or((0, 0, 0), Spec::key_positions),
         };
@@ -214,8 +216,23 @@ impl Entry {
             reply.status(flag);
         }
         reply.int(first).int(last).int(step);
-        // No access categories, tips or key specifications.
-        reply.item(Item::Set(0)).item(Item::Set(0)).array(0);
+        // No access categories or tips. The one key specification saves asking for a token's keys.
+        reply.item(Item::Set(0)).item(Item::Set(0)).array(usize::from(self.name == "session"));
+        if self.name == "session" {
+            reply.map(3).bulk("flags").item(Item::Set(1)).status("RW");
+            reply.bulk("begin_search").map(2).bulk("type").bulk("index");
+            reply.bulk("spec").map(1).bulk("index").int(4);
+            reply.bulk("find_keys").map(2).bulk("type").bulk("range");
+            reply
+                .bulk("spec")
+                .map(3)
+                .bulk("lastkey")
+                .int(0)
+                .bulk("keystep")
+                .int(1)
+                .bulk("limit")
+                .int(0);
+        }
         let subcommands = if self.name == "session" { SESSION_SUBCOMMANDS } else { &[] };
         reply.array(subcommands.len());
         for &(name, arity) in subcommands {
@@ -267,6 +284,10 @@ pub fn command(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
 
 /// `COMMAND GETKEYS`. A token's command has the keys that it would have without one.
 fn write_keys(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
+    if is_bracket(args) {
+        reply.array(2).bulk("{any slot}").bulk("{any other slot}");
+        return Ok(());
+    }
     let args = match args {
         [name, _, _, inner @ ..] if Verb::named(name) == Some(Verb::Session) => inner,
         _ => args,
@@ -288,6 +309,18 @@ fn write_keys(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
     reply.array(keys.len());
     keys.iter().for_each(|key| _ = reply.bulk(key));
     Ok(())
+}
+
+/// `MULTI CHAIN`, or a token's `EXEC`. A cluster client does not know that these enclose other commands, and
+/// would send each of those to its own worker, to run alone. Keys in two slots make it refuse to route them.
+fn is_bracket(args: &[&[u8]]) -> bool {
+    match args {
+        [name, _] => Verb::named(name) == Some(Verb::Multi),
+        [name, _, _, inner] => {
+            [name, inner].map(|it| Verb::named(it)) == [Verb::Session, Verb::Exec].map(Some)
+        }
+        _ => false,
+    }
 }
 
 /// The first command of a whole chain or transaction.

@@ -71,7 +71,6 @@ impl Conversation {
         }
         let chain = self.transaction.take().expect("the caller checked");
         let shard = chain.encode_chain(turn, self.database)?;
-        self.admit_slot(turn, chain.first_slot)?;
         self.note_write_if(true);
         let (session, bytes) = (self.take_session(), turn.scratch.len());
         let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline: turn.deadline };

@@ -3,7 +3,9 @@
 //! Commands start in the order that they came. One that cannot start yet stays in the input, and
 //! holds up all behind it.
 
+mod closing;
 mod direct;
+mod leaving;
 mod shedding;
 mod starting;
 
@@ -15,16 +17,15 @@ use tidemark_command::Topic;
 use tidemark_dpr::{Frontier, Session, Time};
 use tidemark_proto::Delivery;
 
+use self::leaving::Sightings;
 use super::buffer::Buffer;
-use super::cluster::Redirections;
 use super::conversation::Conversation;
 use super::deadlines::Deadlines;
 use super::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
 use super::limits::{Holdings, ROOM_POLL, Room};
-use super::pause::Input;
 use super::port::Port;
 use super::resp::{Limits, Parser};
-use super::stopping::{HELD_BYTES, Stopping};
+use super::stopping::HELD_BYTES;
 use super::turn::{Purpose, Turn};
 
 /// A client that takes a whole backlog this soon has not held up its own commands.
@@ -50,7 +51,9 @@ pub struct Connection {
     crowded_since: Option<Time>,
     /// The input holds no whole command.
     is_starved: bool,
+    has_spoken: bool,
     has_input_ended: bool,
+    sightings: Sightings,
     /// Set once the peer is gone, or has been dropped: how many requests have yet to come back.
     abandoned_requests: Option<usize>,
     /// When the next command gives up waiting for the gateway's first view, or looks for room.
@@ -73,7 +76,7 @@ impl Connection {
         }
     }
 
-    pub fn new(conversation: Conversation) -> Connection {
+    pub fn new(conversation: Conversation, now: Time) -> Connection {
         Connection {
             input: Buffer::default(),
             parser: Parser::default(),
@@ -86,7 +89,9 @@ impl Connection {
             quiet_since: None,
             crowded_since: None,
             is_starved: true,
+            has_spoken: false,
             has_input_ended: false,
+            sightings: Sightings::since(now),
             abandoned_requests: None,
             parked_until: None,
             corked_until: None,
@@ -103,10 +108,10 @@ impl Connection {
             let is_all_read = had_all_started && self.conversation.output.bytes().is_empty();
             let was_all_answered = is_all_read && !self.is_owed();
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
-            self.conversation
-                .redirections
-                .iter_mut()
-                .for_each(|it| it.note_input(bytes.len(), had_all_started, was_all_answered));
+            if let Some(client) = &mut self.conversation.cluster_client {
+                client.is_turned_away &= !was_all_answered;
+            }
+            (self.has_spoken, self.sightings.has_new_input) = (true, true);
             if let Some(stopping) = &mut self.conversation.stopping {
                 stopping.note_input(bytes.len());
             }
@@ -118,49 +123,12 @@ impl Connection {
     }
 
     pub fn speak_cluster(&mut self) {
-        self.conversation.redirections.get_or_insert_default();
+        self.conversation.cluster_client.get_or_insert_default();
     }
 
     pub fn end_input(&mut self) {
         self.has_input_ended = true;
         self.conversation.silence.note_hang_up();
-    }
-
-    pub fn stop(&mut self, now: Time) {
-        let conversation = &mut self.conversation;
-        if conversation.has_written_without_token || conversation.transaction.is_some() {
-            conversation.stopping = Some(Box::new(Stopping::new(now)));
-        } else {
-            conversation.is_over = true;
-        }
-    }
-
-    #[cold]
-    fn begin_stopping_turn(&mut self, now: Time) {
-        let input = self.input_state();
-        let Some(stopping) = &mut self.conversation.stopping else { return };
-        stopping.begin_turn(now, input);
-        if stopping.refuses_commands(now) {
-            self.shed_all();
-        }
-    }
-
-    #[cold]
-    fn end_stopping_turn(&mut self, now: Time) {
-        let input = self.input_state();
-        let Conversation { stopping, is_over, .. } = &mut self.conversation;
-        *is_over = stopping.take_if(|it| *is_over || it.end_turn(now, input)).is_some();
-    }
-
-    fn input_state(&self) -> Input {
-        let is_in_command = !self.input.bytes().is_empty() || self.parser.is_skipping();
-        if !self.is_starved {
-            Input::Waiting
-        } else if is_in_command || self.conversation.transaction.is_some() {
-            Input::Midway
-        } else {
-            Input::AllStarted
-        }
     }
 
     pub fn abandon(&mut self) {
@@ -233,7 +201,6 @@ impl Connection {
         if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
             self.expire_stranger(turn);
         }
-        let had_input = !self.is_starved;
         self.begin_turn(turn);
         self.conversation.release_confirmed(turn);
         if self.conversation.stopping.is_some() {
@@ -262,20 +229,14 @@ impl Connection {
         if self.conversation.is_broken {
             self.abandon();
         }
+        if turn.is_drained {
+            self.retire(turn.now.time);
+        }
         if self.conversation.stopping.is_some() {
             self.end_stopping_turn(turn.now.time);
         }
-        if self.conversation.redirections.as_ref().is_some_and(Redirections::is_stale) {
-            self.end_stale_turn(turn.now.time, had_input);
-        }
         self.end_turn(turn);
         has_more
-    }
-
-    #[cold]
-    fn end_stale_turn(&mut self, now: Time, had_input: bool) {
-        let input = self.input_state();
-        self.conversation.redirections.iter_mut().for_each(|it| it.end_turn(now, had_input, input));
     }
 
     /// After `RESET`, it may still be owed the replies to commands that it was entitled to.
@@ -304,6 +265,7 @@ impl Connection {
 
     #[inline]
     fn resume_silence(&mut self, turn: &Turn) {
+        self.conversation.silence.is_forsaken |= self.is_forsaken(turn.gaps, turn.now.time);
         let had_replies = self.has_read_backlog || !self.conversation.output.bytes().is_empty();
         self.conversation.silence.resume(turn, had_replies && !self.conversation.is_go_redis);
     }
@@ -403,11 +365,10 @@ impl Connection {
     /// How much of the end of the output waits for the client to pause.
     #[inline]
     fn withheld_bytes(&self) -> usize {
-        let Conversation { stopping, transaction, redirections, .. } = &self.conversation;
+        let Conversation { stopping, transaction, .. } = &self.conversation;
         let is_stopping =
             stopping.is_some() && transaction.is_none() && self.conversation.is_idle();
-        let stale = redirections.as_ref().map_or(0, Redirections::withheld_bytes);
-        stale.max(if is_stopping { HELD_BYTES } else { 0 })
+        if is_stopping { HELD_BYTES } else { 0 }
     }
 
     /// A conversation that is over discards its input, so that a peer which is still writing can
@@ -444,7 +405,6 @@ impl Connection {
             *stranger_until,
             self.conversation.blocked_alarm(),
             self.conversation.stopping.as_ref().and_then(|stopping| stopping.alarm()),
-            self.conversation.redirections.as_ref().and_then(Redirections::alarm),
         ];
         alarms.into_iter().flatten().min()
     }

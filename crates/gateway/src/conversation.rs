@@ -17,7 +17,7 @@ pub use self::pending::{Dispatch, Pending};
 use super::blocking::Blocked;
 use super::buffer::Buffer;
 use super::catalog::Verb;
-use super::cluster::Redirections;
+use super::cluster::ClusterClient;
 use super::data::{SentRun, Transaction};
 use super::limits::Holdings;
 use super::outbox::{Outbox, PlaceId};
@@ -43,7 +43,7 @@ pub struct Conversation {
     pub port: Port,
     pub ports: Ports,
     /// Set on the ports for cluster clients.
-    pub redirections: Option<Redirections>,
+    pub cluster_client: Option<ClusterClient>,
     pub output: Buffer,
     pub protocol: Protocol,
     pub database: Database,
@@ -119,7 +119,7 @@ impl Conversation {
         Conversation {
             port,
             ports,
-            redirections: None,
+            cluster_client: None,
             output: Buffer::default(),
             protocol: Protocol::Resp2,
             database: Database::SHARDED,
@@ -250,9 +250,7 @@ impl Conversation {
 
     #[cold]
     fn refuse_command(&mut self, args: &[&[u8]], refusal: Refusal) -> Step {
-        // What rests on a redirected `WATCH` has the same slot, and is redirected too.
-        let is_redirected = matches!(refusal, Refusal::Moved(..));
-        if let Some(setup) = Setup::of(args).filter(|_| !is_redirected) {
+        if let Some(setup) = Setup::of(args) {
             self.note_refused(setup);
         }
         self.refuse(refusal)
@@ -262,6 +260,7 @@ impl Conversation {
         if let Some(transaction) = &mut self.transaction {
             transaction.spoil();
         }
+        self.note_sent_away(&refusal);
         self.reply().error(refusal);
         Step::Taken
     }
@@ -366,7 +365,6 @@ impl Conversation {
             early_input: 0,
             input: self.transaction_bytes() + self.watched.as_ref().map_or(0, |it| it.held_bytes()),
             running: self.outbox.table_bytes()
-                + self.redirections.as_ref().map_or(0, Redirections::held_bytes)
                 + self.blocked.as_ref().map_or(0, |it| it.held_bytes()),
             replies: self.output.bytes().len()
                 + self.withheld.held_bytes()

@@ -2,14 +2,13 @@
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::chain::{self, Chain, Rules};
-use tidemark_command::{Command, Database, Keys, Route, encode_command, shard_of};
+use tidemark_command::{Command, Database, Route, encode_command, shard_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
 
 use super::access::revoked;
 use super::catalog::Verb;
-use super::cluster::slot_for_clients;
 use super::conversation::{Conversation, Dispatch, Pending};
 use super::intake::Shed;
 use super::port::Port;
@@ -112,8 +111,6 @@ impl SentRun {
 pub struct Transaction {
     pub opened_at: Time,
     pub has_write: bool,
-    /// The first by which a cluster client would route one of its commands.
-    pub first_slot: Option<u16>,
     encoded: Vec<u8>,
     ends: Vec<usize>,
     is_spoiled: bool,
@@ -159,10 +156,6 @@ impl Transaction {
     pub fn queue(&mut self, database: Database, args: &[&[u8]]) -> Result<(), Refusal> {
         let command = encode(&mut self.encoded, Database::SHARDED, args)?;
         self.has_write |= command.is_write();
-        self.first_slot = self.first_slot.or_else(|| {
-            let route = command.route().ok().filter(|_| command.spec().keys != Keys::Channel)?;
-            slot_for_clients(command, database, route)
-        });
         if let Some(rules) = &mut self.chain {
             rules.admit(command, database)?;
         } else if command.route_in(database)? == Route::EveryShard {
@@ -412,6 +405,11 @@ impl Conversation {
             }
         }
         let is_chain = self.transaction.as_ref().is_some_and(|it| it.is_chain());
+        if (verb, args.len()) == (Some(Verb::Exec), 1)
+            && let Some(outcome) = self.admit_transaction(turn)
+        {
+            return outcome;
+        }
         match (verb, args) {
             (Some(Verb::Exec), [_]) if is_chain => return self.exec_chain(turn),
             (Some(Verb::Exec), [_]) if self.port == Port::Session => return self.exec(turn),
@@ -439,8 +437,6 @@ impl Conversation {
             {
                 let transaction = self.transaction.as_mut().expect("the caller checked");
                 transaction.queue(self.database, args)?;
-                let slot = transaction.first_slot.filter(|_| turn.core.view().is_some());
-                self.admit_slot(turn, slot)?;
                 self.reply().status("QUEUED");
             }
             _ => return Err(Refusal::other("Command not allowed inside a transaction")),

@@ -19,6 +19,7 @@
 //! A connection that has logged in by name runs only what its user may (`access`, `users`).
 //! A command that waits for data holds up all behind it (`blocking`).
 //! No command runs behind a refused one that was to change its meaning (`setup`).
+//! No write runs for a client that left while the gateway was paused or cut off (`gaps`).
 //! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
 //! A client that has not sent `SESSION BEGIN` may send commands again by itself. So it is not kept
 //! waiting until it does (`deadlines`), nor told that a fault kept its write from running (`refusal`).
@@ -33,6 +34,7 @@ mod connection;
 mod conversation;
 mod data;
 mod deadlines;
+mod gaps;
 mod intake;
 mod keyword;
 mod limits;
@@ -60,7 +62,7 @@ mod users;
 mod watch;
 mod withheld;
 
-pub use cluster::{Home, Host};
+pub use cluster::{HANDOVER_SPAN, Home, Host};
 pub use machine::{ConnectionId, Gateway, GatewayConfig};
 pub use port::{Port, Ports, WORKER_PORT_SHIFT};
 pub use shared::Shared;

@@ -78,7 +78,7 @@ impl Conversation {
                 return self.data_command(turn, &[b"commandstats", b"reset"]);
             }
             (Verb::Info, sections) => {
-                let is_cluster = self.redirections.is_some();
+                let is_cluster = self.cluster_client.is_some();
                 catalog::info(&mut self.reply(), turn, is_cluster, sections);
             }
             (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
@@ -92,7 +92,7 @@ impl Conversation {
             (Verb::Cluster, [slot, key]) if is(slot, "KEYSLOT") => {
                 self.reply().int(slot_of(key));
             }
-            (Verb::Cluster | Verb::Asking, rest) if self.redirections.is_some() => {
+            (Verb::Cluster | Verb::Asking, rest) if self.cluster_client.is_some() => {
                 match (verb, rest) {
                     (Verb::Cluster, [_, ..]) => return self.cluster_command(turn, rest),
                     (Verb::Asking, []) => {}
@@ -101,7 +101,7 @@ impl Conversation {
                 self.reply().ok();
             }
             (Verb::Cluster, [_, ..]) | (Verb::Asking, []) => {
-                return Err(Refusal::other("This instance has cluster support disabled"));
+                return Err(not_a_cluster());
             }
             (Verb::Tidemark, [seeds, ticket]) if is(seeds, "SEEDS") => {
                 let first = turn.config.password.as_deref();
@@ -116,6 +116,10 @@ impl Conversation {
             (Verb::Tidemark, [seeds]) if is(seeds, "SEEDS") => return self.seeds(turn),
             (Verb::Tidemark, slots @ [word]) if is(word, "SLOTS") => {
                 return self.cluster_command(turn, slots);
+            }
+            (Verb::Tidemark, [word]) if is(word, "REDIRECT") => {
+                self.cluster_client.as_mut().ok_or_else(not_a_cluster)?.wants_redirections = true;
+                self.reply().ok();
             }
             (Verb::Tidemark, [other, ..]) => return Err(Refusal::subcommand("TIDEMARK", other)),
             (Verb::Wait | Verb::WaitAof, _) if verb == Verb::Wait || self.port == Port::Session => {
@@ -138,7 +142,7 @@ impl Conversation {
             Refusal::other("value is out of range, value must between -2147483648 and 2147483647")
         })?;
         let database = u8::try_from(index).ok().and_then(Database::new);
-        if self.redirections.is_some() && index != 0 {
+        if self.cluster_client.is_some() && index != 0 {
             return Err(Refusal::other("SELECT is not allowed in cluster mode"));
         }
         self.database = database.ok_or_else(|| Refusal::other("DB index is out of range"))?;
@@ -192,7 +196,7 @@ impl Conversation {
         }
         self.client_name = name.unwrap_or(self.client_name.take());
         self.protocol = protocol;
-        let (client_id, mode) = (self.client_id, catalog::mode(self.redirections.is_some()));
+        let (client_id, mode) = (self.client_id, catalog::mode(self.cluster_client.is_some()));
         let mut reply = self.reply();
         reply.map(7).bulk("server").bulk("tidemark").bulk("version").bulk(REDIS_VERSION);
         reply.bulk("proto").int(protocol as u8).bulk("id").int(client_id);
@@ -207,6 +211,7 @@ impl Conversation {
         (self.transaction, self.refused_setups, self.client_name, self.protocol) =
             Default::default();
         (self.watched, self.database, self.subscriber, self.login) = Default::default();
+        self.cluster_client.iter_mut().for_each(|client| client.wants_redirections = false);
         if !self.is_stranger() {
             self.require_password(turn.config, turn.now.time);
         }
@@ -260,6 +265,10 @@ impl Conversation {
         }
         Ok(Step::Taken)
     }
+}
+
+fn not_a_cluster() -> Refusal {
+    Refusal::other("This instance has cluster support disabled")
 }
 
 /// An empty name is no name.

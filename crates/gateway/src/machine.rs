@@ -6,6 +6,7 @@
 //! [`is_finished`](Gateway::is_finished).
 
 mod direct;
+mod endings;
 mod messages;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -17,9 +18,11 @@ use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time, WorldLine};
 use tidemark_proto::Loopback;
 
+use self::endings::Service;
 use super::cluster::Home;
 use super::connection::Connection;
 use super::conversation::Conversation;
+use super::gaps::Gaps;
 use super::limits::Holdings;
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
@@ -95,6 +98,10 @@ pub struct Gateway {
     has_messages_left: bool,
     fan_out: Option<messages::FanOut>,
     sources: Sources,
+    service: Service,
+    gaps: Gaps,
+    /// Since the last poll.
+    has_hang_ups: bool,
     pub(super) home: Option<Home>,
     pub(super) loopback: Option<Loopback>,
     direct: Option<Box<direct::Direct>>,
@@ -123,6 +130,9 @@ impl Gateway {
             has_messages_left: false,
             fan_out: None,
             sources: Sources::default(),
+            service: Service::Open,
+            gaps: Gaps::default(),
+            has_hang_ups: false,
             home: None,
             loopback: None,
             direct: None,
@@ -151,7 +161,7 @@ impl Gateway {
         if self.slots.len() <= id.0 {
             self.slots.resize_with(id.0 + 1, || None);
         }
-        let connection = Connection::new(conversation);
+        let connection = Connection::new(conversation, now.time);
         let holdings = Holdings::default();
         let slot = Slot { connection, holdings, alarm: None, is_ready: false, is_changed: false };
         assert!(self.slots[id.0].replace(slot).is_none(), "{id:?} is in use");
@@ -169,28 +179,6 @@ impl Gateway {
         self.wake(id);
     }
 
-    /// The peer will send no more. What it has sent still runs.
-    pub fn handle_end(&mut self, id: ConnectionId) {
-        self.slot(id).connection.end_input();
-        self.wake(id);
-    }
-
-    /// The connection is broken. It is finished once its requests have come back.
-    pub fn handle_reset(&mut self, id: ConnectionId) {
-        self.slot(id).connection.abandon();
-        self.wake(id);
-    }
-
-    /// Every connection is to finish as soon as that is safe. Call it once, and accept no more.
-    pub fn handle_stop(&mut self, now: Time) {
-        for index in 0..self.slots.len() {
-            if let Some(slot) = &mut self.slots[index] {
-                slot.connection.stop(now);
-                self.wake(ConnectionId(index));
-            }
-        }
-    }
-
     /// The first `count` of the [`unsent`](Self::unsent) bytes are on their way.
     #[inline]
     pub fn handle_sent(&mut self, id: ConnectionId, count: usize) {
@@ -201,7 +189,13 @@ impl Gateway {
     }
 
     /// Takes the client's completions, and gives a turn to each connection that can use one.
+    /// The sockets must be polled between two calls.
     pub fn advance(&mut self, now: Now, core: &mut Core<Tag>) {
+        self.review_gaps(now, core);
+        self.give_turns(now, core);
+    }
+
+    pub(super) fn give_turns(&mut self, now: Now, core: &mut Core<Tag>) {
         self.follow_worldline(core);
         if self.user_changes != self.shared.users.changes() {
             self.follow_users(now, core);
@@ -236,7 +230,11 @@ impl Gateway {
 
     /// When to call [`advance`](Self::advance) again, if nothing happens sooner.
     pub fn next_deadline(&self) -> Option<Time> {
-        if !self.ready.is_empty() || self.topics.has_ended() || self.has_messages_left {
+        if !self.ready.is_empty()
+            || self.topics.has_ended()
+            || self.has_messages_left
+            || self.gaps.needs_poll()
+        {
             return Some(Time(0));
         }
         self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.starting_until).min()
@@ -307,12 +305,8 @@ impl Gateway {
         if self.worldline.replace(frontier.worldline) == Some(frontier.worldline) {
             return;
         }
-        for index in 0..self.slots.len() {
-            if let Some(slot) = &mut self.slots[index] {
-                slot.connection.catch_up(frontier);
-                self.wake(ConnectionId(index));
-            }
-        }
+        self.slots.iter_mut().flatten().for_each(|slot| slot.connection.catch_up(frontier));
+        self.wake_all();
     }
 
     #[cold]
@@ -370,6 +364,8 @@ impl Gateway {
             config,
             shared,
             home: home.as_ref(),
+            is_drained: self.service == Service::Drained,
+            gaps: &self.gaps,
             topics,
             scratch,
             spare,

@@ -103,8 +103,12 @@ pub enum Refusal {
         "BADTOKEN the session has moved past this token, or it is too old; always use the newest"
     )]
     Superseded,
-    #[error("MOVED {0} {1}")]
-    Moved(u16, Address),
+    #[error("MOVED {slot} {to}")]
+    Moved { slot: u16, to: Address, is_write: bool },
+    #[error(
+        "CLUSTERDOWN this node is out of touch with its cluster, and did not start this attempt; ask another"
+    )]
+    OutOfTouch { is_write: bool },
     #[error("NOAUTH Authentication required.")]
     NoAuth,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]

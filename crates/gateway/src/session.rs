@@ -17,7 +17,7 @@ use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::catalog::Verb;
 use super::chain::{is_whole_word, read_whole};
-use super::cluster::slot_for_clients;
+use super::cluster::{Applicant, slot_for_clients};
 use super::conversation::{Conversation, Dispatch, Pending};
 use super::data::{Transaction, encode, shard_for};
 use super::deadlines::with_grace;
@@ -332,12 +332,14 @@ impl Conversation {
             return Ok(step);
         }
         let (shard, slot, is_write) = match transaction {
-            Some(chain) if chain.is_chain() => {
-                (chain.encode_chain(turn, database)?, chain.first_slot, true)
-            }
+            Some(chain) if chain.is_chain() => (chain.encode_chain(turn, database)?, None, true),
             _ => encode_token_call(self, turn, database, transaction.as_deref(), (verb, args))?,
         };
-        self.admit_token_slot(turn, slot.filter(|_| database.is_sharded()))?;
+        // What was queued on this connection could not be sent again on another.
+        let slot = slot.filter(|_| verb != Some(Verb::Exec));
+        if let Some(outcome) = self.admit(turn, Applicant { slot, is_write, has_token: true }) {
+            return outcome;
+        }
         if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
             return Err(if is_retry || is_write { Refusal::InDoubt } else { Refusal::NotRun });
         }

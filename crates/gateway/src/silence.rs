@@ -35,6 +35,8 @@ pub struct Silence {
     had_written: bool,
     /// The client has stopped sending, perhaps because it has given up.
     has_hung_up: bool,
+    /// It did so after a [gap](crate::gaps), so it may have had later writes confirmed elsewhere.
+    pub is_forsaken: bool,
     /// How much has come since all was last answered.
     piece_bytes: usize,
 }
@@ -58,6 +60,13 @@ impl Silence {
         self.has_hung_up = true;
     }
 
+    /// The gateway did not run for `absence`, which all that it reads `until` then may have waited through.
+    pub fn note_absence(&mut self, turn: &Turn, absence: Duration, until: Time) {
+        if absence > max_silence(turn) {
+            self.too_long_until = Some(until + turn.config.op_timeout);
+        }
+    }
+
     /// Accounts for the time since [`pause`](Self::pause). Call it before any reply is written.
     #[inline]
     pub fn resume(&mut self, turn: &Turn, had_replies: bool) {
@@ -69,7 +78,7 @@ impl Silence {
             self.had_written &= may_go_on;
             self.since = now;
         } else if now > self.since + max_silence(turn) {
-            self.too_long_until = Some(now);
+            self.too_long_until = self.too_long_until.max(Some(now));
         }
     }
 
@@ -97,11 +106,6 @@ impl Conversation {
         (if is_silent { self.silence.since } else { turn.now.time }) + max_silence(turn)
     }
 
-    /// When the client is due its next reply, by the rule for any command.
-    pub fn next_reply_due(&self, turn: &Turn) -> Time {
-        self.step_end(turn, self.silence.since + turn.config.op_timeout, true)
-    }
-
     /// When the client must hear something, if it might otherwise send a write again. A command that
     /// is not first among the tokens' has the earlier ones' replies to break the silence.
     #[inline]
@@ -112,10 +116,13 @@ impl Conversation {
         })
     }
 
-    /// When all plain commands must have ended. Only go-redis needs that, since any reply breaks
-    /// another library's silence.
+    /// When all plain commands must have ended. Of the clients that are still there only go-redis
+    /// needs that, since any reply breaks another library's silence.
     #[inline]
     pub fn plain_cutoff(&self, turn: &Turn) -> Time {
+        if self.silence.is_forsaken && self.has_written_without_token {
+            return turn.now.time;
+        }
         if self.is_go_redis { self.last_moment(turn, true) } else { Time(u64::MAX) }
     }
 
@@ -135,6 +142,6 @@ impl Conversation {
     pub fn may_be_given_up(&self, due: Time) -> bool {
         let Silence { since, too_long_until, .. } = self.silence;
         let covers = |until| due <= until || (self.is_go_redis && since < until);
-        self.may_resend && too_long_until.is_some_and(covers)
+        self.silence.is_forsaken || (self.may_resend && too_long_until.is_some_and(covers))
     }
 }

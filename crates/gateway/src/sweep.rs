@@ -4,17 +4,15 @@
 //! connection's session. As plain commands they go to every shard at once, unless they load or
 //! remove [scripts](super::scripts).
 //!
-//! A worker's gateway answers for that worker's keys, since a cluster client asks every worker. A shard
-//! may meanwhile move from one that it has yet to ask to one that it has asked. So a scan or a flush also
-//! visits the shards that have lately left.
-
-use std::time::Duration;
+//! A cluster client asks every worker. The [senior](super::cluster::Rank) answers for all the keys, and
+//! each gives its own shards' statistics.
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::encode_command;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_dpr::{Session, ShardId, Time};
 
+use super::cluster::{Applicant, Rank};
 use super::conversation::{Conversation, Dispatch, Pending};
 use super::deadlines::with_grace;
 use super::keyword::{Keyword, integer};
@@ -23,10 +21,6 @@ use super::refusal::Refusal;
 use super::scripts::{Sources, changes_code};
 use super::tally::Tally;
 use super::turn::{Step, Turn};
-
-/// How long a cluster client may take to flush every worker, or to scan them all.
-const FLUSH_SPAN: Duration = Duration::from_secs(5);
-const SCAN_SPAN: Duration = Duration::from_secs(600);
 
 /// A `SCAN` cursor is a shard's own cursor, in this many bits, with the shard above it. Some clients
 /// keep the whole in a double. The most shards leave 39 bits, enough for a billion keys in each.
@@ -80,11 +74,16 @@ impl Sweep {
     pub fn plan(turn: &mut Turn, encoded: &[u8], args: &[&[u8]]) -> Result<Sweep, Refusal> {
         let (shards, mut command) = (turn.view().settings.shards, encoded.to_vec());
         let all = || ShardId::all(shards).collect::<Vec<_>>();
-        let own =
-            |span| turn.home.map_or_else(all, |it| it.shards(turn.view(), turn.now.time, span));
+        let is_own = |&shard: &ShardId| {
+            turn.home.is_none_or(|it| it.worker == turn.view().layout.owner(shard))
+        };
+        let own = || ShardId::all(shards).filter(is_own).collect::<Vec<_>>();
+        let (rank, all_if) = (turn.rank(), |is_so| if is_so { all() } else { Vec::new() });
         let (goal, route) = match Keyword::of(args[0]).bytes() {
-            b"DBSIZE" => (Goal::Size(0), own(Duration::ZERO)),
-            b"FLUSHALL" | b"FLUSHDB" => (Goal::Write, own(FLUSH_SPAN)),
+            b"DBSIZE" => (Goal::Size(0), all_if(rank.counts()?)),
+            b"FLUSHALL" | b"FLUSHDB" => {
+                (Goal::Write, all_if(matches!(rank, Rank::Senior | Rank::Former)))
+            }
             b"FUNCTION" if changes_code(args[1]) => {
                 let may_repeat = turn.home.is_some();
                 if may_repeat && args.len() == 3 && args[1].eq_ignore_ascii_case(b"LOAD") {
@@ -104,20 +103,20 @@ impl Sweep {
                 (Goal::Scripts(known.collect()), all())
             }
             b"FUNCTION" | b"SCRIPT" => (Goal::AskFirst, all()),
-            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, own(Duration::ZERO)),
+            b"KEYS" => (Goal::Keys { count: 0, encoded: Vec::new() }, all_if(rank.counts()?)),
             b"SLOWLOG" => match Keyword::of(args[1]).bytes() {
-                b"GET" => (Goal::Tally(Tally::highest(args.get(2))), own(Duration::ZERO)),
-                b"LEN" => (Goal::Size(0), own(Duration::ZERO)),
-                b"RESET" => (Goal::Same, own(Duration::ZERO)),
+                b"GET" => (Goal::Tally(Tally::highest(args.get(2))), own()),
+                b"LEN" => (Goal::Size(0), own()),
+                b"RESET" => (Goal::Same, own()),
                 _ => (Goal::AskFirst, all()),
             },
-            b"HOTKEYS" => (Goal::Tally(Tally::highest(args.get(1))), own(Duration::ZERO)),
-            b"COMMANDSTATS" if args.len() > 1 => (Goal::Same, own(Duration::ZERO)),
-            b"COMMANDSTATS" => (Goal::Tally(Tally::Calls(Default::default())), own(Duration::ZERO)),
+            b"HOTKEYS" => (Goal::Tally(Tally::highest(args.get(1))), own()),
+            b"COMMANDSTATS" if args.len() > 1 => (Goal::Same, own()),
+            b"COMMANDSTATS" => (Goal::Tally(Tally::Calls(Default::default())), own()),
             b"RANDOMKEY" => {
                 let scattered = turn.now.time.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-                let mut route = own(Duration::ZERO);
-                let first = scattered as usize % route.len().max(1);
+                let mut route = all();
+                let first = scattered as usize % route.len();
                 route.rotate_left(first);
                 (Goal::RandomKey, route)
             }
@@ -130,12 +129,9 @@ impl Sweep {
                 let within = within.to_string();
                 command.clear();
                 encode_command(&mut command, &[&[args[0], within.as_bytes()], &args[2..]].concat());
-                let (shard, mut route) = (ShardId(shard as u16), own(SCAN_SPAN));
-                // A cursor that names a shard goes on there, wherever that now is.
-                if args[1] != b"0" {
-                    route.retain(|&later| later > shard);
-                    route.insert(0, shard);
-                }
+                // A scan that has begun goes on, wherever that was.
+                let mut route = all_if(rank != Rank::Junior || args[1] != b"0");
+                route.retain(|later| u64::from(later.0) >= shard);
                 route.truncate(2);
                 (Goal::Scan, route)
             }
@@ -269,6 +265,11 @@ impl Sweep {
 
 impl Conversation {
     pub fn start_sweep(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        if let Some(outcome) =
+            self.admit(turn, Applicant { slot: None, is_write: false, has_token: false })
+        {
+            return outcome;
+        }
         let encoded = turn.scratch.clone();
         let mut sweep = Box::new(Sweep::plan(turn, &encoded, args)?);
         let session = self.take_session();

@@ -7,6 +7,7 @@ use tidemark_proto::View;
 
 use super::cluster::Home;
 use super::data::Run;
+use super::gaps::Gaps;
 use super::limits::{Holdings, Room};
 use super::outbox::{PlaceId, SpareBuffers};
 use super::plain::BatchId;
@@ -31,6 +32,9 @@ pub struct Turn<'a> {
     pub shared: &'a Shared,
     /// Set if a worker hosts the gateway.
     pub home: Option<&'a Home>,
+    /// That worker has been drained, so its connections are to end.
+    pub is_drained: bool,
+    pub gaps: &'a Gaps,
     pub topics: &'a mut Topics,
     /// Where the next request's commands are encoded.
     pub scratch: &'a mut Vec<u8>,

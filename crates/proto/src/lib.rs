@@ -17,6 +17,7 @@ mod links;
 mod listening;
 mod loopback;
 mod mark;
+mod masters;
 mod message;
 mod mirror;
 pub mod problems;
@@ -51,6 +52,7 @@ pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};
 pub use loopback::{Endpoint, Loopback};
 pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
+pub use masters::Masters;
 pub use message::{
     ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator,
     NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker, WorkerToClient,

@@ -16,7 +16,7 @@ use tidemark_dpr::{
     ShardId, WorldLine,
 };
 
-use crate::{EraId, Eras, Point, TokenKey, Uptime, Zone, Zones};
+use crate::{EraId, Eras, Masters, Point, TokenKey, Uptime, Zone, Zones};
 
 const MAX_MARGIN: Duration = Duration::from_secs(600);
 const MAX_UPTIME_STEP: Duration = Duration::from_secs(60);
@@ -268,6 +268,7 @@ pub struct View {
     /// The last that was recorded for each shard. It may be over, so read it by [`View::stream`].
     pub streams: BTreeMap<ShardId, MirrorStream>,
     pub zones: Zones,
+    pub masters: Masters,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -286,6 +287,8 @@ pub enum Change {
     Uptime(Uptime),
     Streams(Vec<(ShardId, MirrorStream)>),
     Zone(NodeId, Option<Zone>),
+    /// The changes before it have added a master, or taken one away.
+    Masters,
 }
 
 /// Everything that changed since the feed's previous item.
@@ -380,10 +383,11 @@ impl View {
             uptime: _,
             streams,
             zones,
+            masters,
         } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
-        let rest = (rest, eras.oldest(), streams, zones);
+        let rest = (rest, eras.oldest(), streams, zones, masters);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 
@@ -425,6 +429,7 @@ impl View {
             Change::Uptime(uptime) => self.uptime = *uptime,
             Change::Streams(streams) => self.streams.extend(streams.iter().copied()),
             Change::Zone(node, zone) => self.zones.set(*node, zone.clone()),
+            Change::Masters => self.masters = self.masters.under(&self.layout),
         }
     }
 }

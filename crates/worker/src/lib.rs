@@ -242,6 +242,10 @@ impl Worker {
         }
     }
 
+    pub fn view(&self) -> Option<&tidemark_proto::View> {
+        self.cx.view.as_ref()
+    }
+
     /// Those that it has in memory.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.cx.shards.iter().map(|shard| shard.id)

@@ -229,6 +229,7 @@ fn founded(member: Member) -> View {
         frontier: Frontier::new(1),
         restore: None,
         restored: None,
+        masters: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

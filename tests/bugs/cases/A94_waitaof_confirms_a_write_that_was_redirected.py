@@ -1,4 +1,3 @@
-# Expected to fail: open bug A94.
 """On the fast cluster port, a pipeline of SET and WAITAOF returns OK and [1, 1], and the write is then lost.
 
 Promise: P1 and P39, which P85 extends to the cluster ports. docs/clients.md says to "send it in the same pipeline() as its writes".

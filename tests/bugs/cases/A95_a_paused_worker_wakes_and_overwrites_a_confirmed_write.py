@@ -1,4 +1,3 @@
-# Expected to fail: open bug A95.
 """A machine that was paused wakes up, and carries an abandoned SET to its shard's new owner, over a later write that was confirmed.
 
 Promise: P16, pausing a node "may cost time, but never a right answer". P36 and P85: an answer on the durable cluster port is final.

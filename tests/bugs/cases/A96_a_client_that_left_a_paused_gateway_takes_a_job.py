@@ -1,4 +1,3 @@
-# Expected to fail: open bug A96.
 """A BLPOP whose client hung up before the job even existed takes that job, which nobody then gets.
 
 Promise: "a client that has left takes nothing". P79. P16: a pause may cost time, but never a right answer.

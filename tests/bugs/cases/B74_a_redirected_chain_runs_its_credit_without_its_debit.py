@@ -1,4 +1,3 @@
-# Expected to fail: open bug B74.
 """On a cluster port, a chain that is redirected runs as loose commands. The debit fails, the credit commits, and EXEC says "discarded".
 
 Promise: P73, a chain is whole or absent. P74: nothing runs after a failed condition. P31, for a token's transaction.

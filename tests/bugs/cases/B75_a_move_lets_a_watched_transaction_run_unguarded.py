@@ -1,4 +1,3 @@
-# Expected to fail: open bug B75.
 """On a cluster port, a transaction runs although its watched key has changed, if its shard moves first.
 
 Promise: P78, "EXEC runs only if what was read under WATCH still holds, through rollbacks, restarts and moves", which P85 extends to

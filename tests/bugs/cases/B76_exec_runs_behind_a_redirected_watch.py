@@ -1,4 +1,3 @@
-# Expected to fail: open bug B76.
 """At a worker's port, a transaction runs unguarded behind a WATCH that got MOVED.
 
 Promise: "After a refused WATCH ... the commands that depend on it do not run": the next transaction gets EXECABORT. And P78.

@@ -1,6 +1,4 @@
-# Expected to fail: open bug B77.
-"""Promise: on the cluster ports, as on the durable port, one connection's commands on one slot keep their order (P85, P37). The contract
-excuses a client that pauses for 0.5 s.
+"""Promise: on the cluster ports, as on the durable port, one connection's commands on one slot keep their order (P85, P37).
 
 Trigger: a node is drained and given its shards again, as in a rolling restart. A client with the old map pipelines RPUSH 0, 1 and 2. The
 shard comes back after the first, and the client pauses for 1 s before the third (a garbage collector, or lost packets). It reads all
@@ -8,6 +6,7 @@ replies, and then resends in order what was redirected, just as the contract ask
 away.
 """
 
+import threading
 import time
 
 from rig.case import CONTROL, finish, need, say, until
@@ -25,9 +24,16 @@ def is_at_home():
     return status["healthy"] and status["shards"][shard]["node"] == 2
 
 
+def has_left():
+    status = cluster.status()
+    return status["healthy"] and status["shards"][shard]["node"] != 2
+
+
 client = Client(WORKER_DURABLE, address(2))
 need(client("SET", key, "old") == "OK", "the worker does not have its shard")
-need(cluster.run("drain", 2, timeout=60)[0] == 0, "the drain failed")
+# A drain that has returned has closed the connection.
+threading.Thread(target=cluster.run, args=("drain", 2), daemon=True).start()
+need(until(has_left, 60, 0.05), "the shard did not leave")
 
 pipeline = [("RPUSH", f"{{{key}}}list", n) for n in range(3)]
 client.send(*pipeline[:1])

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B77.
 """Promise: on the cluster ports, as on the durable port, one connection's commands on one slot keep their order (P85, P37). The contract
 excuses a pause of 0.5 s in a pipeline that goes through a move. This one meets no move: it is sent to the owner, which stays so.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B78.
 """After a move, a pipelined chain or PUBLISH runs ahead of an earlier write on the same slot. That write then wipes out the chain's credit.
 
 Promise: "a pipeline keeps its order on one slot through a move, if the client waits for all the replies and then resends in

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B79.
 """Promise: and with it P85. docs/clients.md: "A command with a token and one without never overtake each other". The contract: "A pipeline
 keeps its order on one slot through a move, if the client waits for all the replies and then resends in order what was redirected."
 

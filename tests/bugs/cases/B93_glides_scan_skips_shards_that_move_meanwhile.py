@@ -1,4 +1,3 @@
-# Expected to fail: open bug B93.
 """GLIDE's cluster scan ends normally, and has left out every key of some shards, if they moved while it ran.
 
 Promise: a scan covers shards that move, "so a move hides no key". GLIDE works unmodified.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B94.
 """Asking every master for KEYS or DBSIZE misses whole shards if they move meanwhile, even within a second.
 
 Promise: "ask every master ... a move hides no key". P41: they cover every shard.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D119.
 """Cluster clients cannot use a cut-off machine's slots for as long as the cut lasts, though those serve elsewhere within a second.
 
 Promise: P62, "any one machine can be lost or cut off ... and every shard commits meanwhile". The cluster clients work

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E122.
 """Through `redis.RedisCluster`, a token's chain, transaction or script fails with "TTL exhausted" for most keys, every time.
 
 Promise: "token commands and chains are routed by their first key". This client works unmodified, and with tokens.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E128.
 """`redis.RedisCluster(...).publish(channel, message)` always fails: "No way to dispatch this command to Redis Cluster".
 
 Promise: redis-py's cluster client works unmodified. PUBLISH works at any worker.

@@ -164,6 +164,7 @@ impl StandIn {
             | Change::Restore(_)
             | Change::Restored(_)
             | Change::Zone(..)
+            | Change::Masters
             | Change::Era(..) => {}
         }
         Ok(())

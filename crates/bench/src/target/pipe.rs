@@ -13,6 +13,7 @@ use tidemark_client::mail::Note;
 use super::input::Input;
 use super::multiplexer::{Channel, Line};
 use super::resp;
+use super::slots::Directory;
 
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
 /// Answered requests are dropped from the front of the output once they come to this much.
@@ -44,9 +45,9 @@ enum Wire {
 pub struct Pipe<C> {
     pub address: SocketAddr,
     wire: Wire,
-    /// What is still to be written of `AUTH`, and whether its reply is still to come.
+    /// What is still to be written of the greeting, and how many of its replies are still to come.
     greeting: Vec<u8>,
-    is_greeting_owed: bool,
+    greetings_owed: usize,
     /// Oldest first, and at most one for each session.
     unanswered: VecDeque<Sent<C>>,
     /// Their bytes start at `answered`.
@@ -66,7 +67,7 @@ impl<C: Prefetch> Pipe<C> {
             address,
             wire: Wire::Closed,
             greeting: Vec::new(),
-            is_greeting_owed: false,
+            greetings_owed: 0,
             unanswered: VecDeque::new(),
             output: Vec::new(),
             answered: 0,
@@ -119,7 +120,7 @@ impl<C: Prefetch> Pipe<C> {
         &mut self,
         (registry, line): (&Registry, Option<&mut Line>),
         index: usize,
-        password: Option<&str>,
+        directory: &Directory,
     ) {
         let connect = || {
             let mut stream = tidemark_runtime::connect(None, self.address)?;
@@ -132,10 +133,9 @@ impl<C: Prefetch> Pipe<C> {
         };
         self.silent_since = None;
         self.greeting.clear();
-        if let Some(password) = password {
-            resp::write_words(&[b"AUTH", password.as_bytes()], &mut self.greeting);
-        }
-        self.is_greeting_owed = password.is_some();
+        let greeting = directory.greeting();
+        greeting.iter().for_each(|words| resp::write_words(words, &mut self.greeting));
+        self.greetings_owed = greeting.len();
     }
 
     pub fn close(&mut self, line: Option<&mut Line>) {
@@ -169,7 +169,7 @@ impl<C: Prefetch> Pipe<C> {
         let written = match (&mut self.wire, line) {
             (Wire::Shared(channel), Some(line)) => {
                 if !self.greeting.is_empty() {
-                    line.send(*channel, &std::mem::take(&mut self.greeting), 1);
+                    line.send(*channel, &std::mem::take(&mut self.greeting), self.greetings_owed);
                 }
                 line.send(*channel, unwritten, std::mem::take(&mut self.unshared_commands));
                 self.written = self.output.len();
@@ -226,7 +226,9 @@ impl<C: Prefetch> Pipe<C> {
                 return Ok(None);
             };
             self.input.take(length);
-            if !std::mem::take(&mut self.is_greeting_owed) && !self.pop_asking() {
+            if self.greetings_owed > 0 {
+                self.greetings_owed -= 1;
+            } else if !self.pop_asking() {
                 break;
             }
         }

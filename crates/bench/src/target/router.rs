@@ -319,9 +319,8 @@ impl<C: Prefetch> Router<C> {
     }
 
     fn open(&mut self, index: usize) {
-        let password = self.directory.password.as_deref();
         // One thread's wait must not hold up another's.
         let line = self.line.as_mut().filter(|_| index % QUEUES.len() == Queue::Commands as usize);
-        self.pipes[index].open((self.poll.registry(), line), index, password);
+        self.pipes[index].open((self.poll.registry(), line), index, &self.directory);
     }
 }

@@ -50,6 +50,12 @@ impl Directory {
         Ok(directory)
     }
 
+    /// What each connection says first. Redis refuses the second, and redirects unasked.
+    pub fn greeting(&self) -> Vec<[&[u8]; 2]> {
+        let login = self.password.iter().map(|password| [b"AUTH", password.as_bytes()]);
+        login.chain(self.refresh.iter().map(|_| [&b"TIDEMARK"[..], b"REDIRECT"])).collect()
+    }
+
     pub fn runs(&self) -> Arc<Runs> {
         self.newest.lock().expect("no holder panics").clone()
     }

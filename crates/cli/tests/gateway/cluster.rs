@@ -6,23 +6,23 @@ use std::net::{SocketAddr, TcpStream};
 use tidemark_gateway::{Port, Ports};
 
 use super::TWO_NODES;
-use super::common::{Client, Cluster, eventually, key_on};
+use super::common::{Client, Cluster, eventually};
 use super::raw::{Raw, assert_starts};
 
-fn seed(cluster: &Cluster, port: Port) -> Raw {
+pub fn seed(cluster: &Cluster, port: Port) -> Raw {
     let session: SocketAddr = cluster.gateway(0).parse().unwrap();
     Raw::at((session.ip(), Ports::above(session.port()).seed(port).unwrap()).into())
 }
 
 /// Where the seed sends a key.
 pub fn address_of(cluster: &Cluster, port: Port, key: &str) -> SocketAddr {
-    let moved = seed(cluster, port).call(&format!("GET {key}"));
-    assert_starts(moved.clone(), "-MOVED ");
+    let moved = seed(cluster, port).call(&format!("TIDEMARK REDIRECT; GET {key}"));
+    assert_starts(moved.clone(), "+OK; -MOVED ");
     moved.rsplit_once(' ').unwrap().1.parse().unwrap()
 }
 
 #[test]
-fn a_worker_answers_for_its_own_slots_and_redirects_the_others() {
+fn a_worker_answers_for_its_own_slots_and_redirects_the_others_if_asked() {
     let cluster = Cluster::up(TWO_NODES);
     for port in Port::PLAIN {
         let [of_a, of_b] = ["a", "b"].map(|key| address_of(&cluster, port, key));
@@ -36,10 +36,12 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others() {
         assert!(a.call("CLUSTER NODES").contains(&format!("{id_a} {of_a}@0 myself,master")));
         assert_starts(a.call("CLUSTER INFO"), "cluster_state:ok");
 
+        assert_eq!(a.call("TIDEMARK REDIRECT"), "+OK");
         let moved = format!("-MOVED 3300 {of_b}");
-        assert_eq!(a.call("SET a 1; SET b 2; INCR a; DBSIZE"), format!("+OK; {moved}; :2; :1"));
-        assert_eq!(b.call("GET b; SET b 3; KEYS *; SCAN 0"), "$-1; +OK; [b]; [0 [b]]");
-        assert_starts(a.call("MULTI; INCR b; EXEC"), &format!("+OK; {moved}; -EXECABORT"));
+        assert_eq!(a.call("SET a 1; SET b 2; INCR a; DBSIZE"), format!("+OK; {moved}; :2; :0"));
+        assert_eq!(b.call("GET b; SET b 3; KEYS *"), "$-1; +OK; [b a]");
+        assert_eq!(a.call("MULTI; GET b; EXEC"), "+OK; +QUEUED; [3]");
+        assert_eq!(a.call("WATCH b; GET b; UNWATCH; GET b"), format!("+OK; 3; +OK; {moved}"));
         assert_starts(a.call("MGET a b"), "-CROSSSLOT");
         assert_eq!(
             a.call("MULTI CHAIN; DEBIT a 2; INCRBY b 2; EXEC"),
@@ -53,72 +55,30 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others() {
     assert_eq!(fast.call("TIDEMARK SLOTS"), seed(&cluster, Port::Fast).call("CLUSTER SLOTS"));
 }
 
-fn moved_to(worker: SocketAddr) -> String {
-    format!("-MOVED 15495 {worker}")
-}
-
-/// Drains the shard of `a` in the middle of a redirected pipeline, whose rest must go the same way.
-/// Returns the old worker, the new one, and the connection to that.
-fn drain_within_a_pipeline(cluster: &Cluster, is_undone: bool) -> (SocketAddr, SocketAddr, Raw) {
-    let address = |key: &str| address_of(cluster, Port::Fast, key);
-    let old = address("a");
-    let begin = |shard| {
-        let key = key_on(shard, 4);
-        let mut worker = Raw::at(address(&key));
-        // The pop keeps the pipeline open for however long the drain takes.
-        worker.send(&format!("RPUSH a 1; BLPOP {key} 0; RPUSH a 2"));
-        assert_eq!(worker.read(), moved_to(old));
-        (address(&key), key, worker)
-    };
-    let begun = [0, 1, 2].map(begin);
-    assert!(cluster.command("drain 3").output().unwrap().status.success());
-    eventually("the move", || address("a") != old);
-    let (new, key, mut worker) = begun.into_iter().find(|it| it.0 == address("a")).unwrap();
-    let back = moved_to(new);
-    let ask = |worker| Raw::at(worker).call("LLEN a");
-    eventually("both workers to know", || ask(old) == back && ask(new) == ":0");
-    if is_undone {
-        assert!(cluster.command("drain 3 --undo").output().unwrap().status.success());
+#[test]
+fn a_worker_forwards_every_kind_of_command_for_a_client_that_has_not_asked() {
+    let cluster = Cluster::up(TWO_NODES);
+    for port in Port::PLAIN {
+        for mut other in [Raw::at(address_of(&cluster, port, "a")), seed(&cluster, port)] {
+            assert_eq!(other.call("TIDEMARK REDIRECT; RESET"), "+OK; +RESET");
+            assert_eq!(other.call("SET b 5; INCR b; WAITAOF 1 0 0"), "+OK; :6; [:1 :0]");
+            assert!(other.call("MULTI CHAIN; DEBIT b 9; INCR a; EXEC").contains("-INSUFFICIENT"));
+            assert_eq!(
+                other.call("WATCH b; INCR b; MULTI; INCR b; EXEC"),
+                "+OK; :7; +OK; +QUEUED; *-1"
+            );
+            let mut token = other.call("SESSION NEW");
+            assert_eq!(other.with_token("DO", &mut token, "TRANSACTION 2 INCR b"), "[:8]");
+        }
     }
-
-    Raw::at(new).call(&format!("RPUSH {key} go"));
-    assert_eq!([worker.read(), worker.read()], [format!("[{key} go]"), moved_to(old)]);
-    (old, new, worker)
 }
 
 #[test]
-fn a_redirected_pipeline_is_not_split_when_the_drain_is_undone() {
-    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4 --lease-ms 5000");
-    drain_within_a_pipeline(&cluster, true);
-}
-
-#[test]
-fn the_rest_of_a_redirected_pipeline_goes_the_same_way_though_its_shard_has_arrived() {
-    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4");
-    let (old, new, mut worker) = drain_within_a_pipeline(&cluster, false);
-    let back = moved_to(new);
-    assert_eq!(Raw::at(old).call("RPUSH a 1; RPUSH a 2"), format!("{back}; {back}"));
-    assert_eq!(worker.call("RPUSH a 1; RPUSH a 2; LRANGE a 0 -1"), ":1; :2; [1 2]");
-}
-
-#[test]
-fn a_busy_connection_is_served_at_once_when_a_shard_that_it_was_redirected_for_arrives() {
-    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4");
-    let address = |key: &str| address_of(&cluster, Port::Fast, key);
-    let old = address("a");
-    let busy = [0, 1, 2].map(|shard| {
-        let at = address(&key_on(shard, 4));
-        let mut worker = Raw::at(at);
-        assert_eq!(worker.call("RPUSH a 1"), moved_to(old));
-        (0..32).for_each(|_| drop(worker.call("PING")));
-        (at, worker)
-    });
-    std::thread::sleep(std::time::Duration::from_millis(600));
-    assert!(cluster.command("drain 3").output().unwrap().status.success());
-    eventually("the move", || address("a") != old);
-    let (new, mut worker) = busy.into_iter().find(|it| it.0 == address("a")).unwrap();
-    eventually("its new worker to know", || Raw::at(new).call("LLEN a") == ":0");
-    assert_eq!(worker.call("RPUSH a 1"), ":1");
+fn a_wait_does_not_speak_for_a_write_that_was_redirected() {
+    let cluster = Cluster::up(TWO_NODES);
+    let mut other = Raw::at(address_of(&cluster, Port::Fast, "a"));
+    assert_starts(other.call("TIDEMARK REDIRECT; SET b 1"), "+OK; -MOVED");
+    assert_starts(other.call("WAITAOF 1 0 0"), "-ERR a write was sent away");
 }
 
 #[test]
@@ -126,6 +86,7 @@ fn a_token_is_good_at_every_worker_and_gateway_and_a_repeat_runs_once() {
     let cluster = Cluster::up(TWO_NODES);
     let [of_a, of_b] = ["a", "b"].map(|key| address_of(&cluster, Port::Fast, key));
     let (mut a, mut b, mut gateway) = (Raw::at(of_a), Raw::at(of_b), Raw::to(&cluster, 0));
+    a.call("TIDEMARK REDIRECT");
     let mut token = a.call("SESSION NEW");
     assert_eq!(a.with_token("DO", &mut token, "INCR b"), format!("top-level -MOVED 3300 {of_b}"));
     let mut first = token.clone();
@@ -149,7 +110,7 @@ fn messages_and_waiters_meet_across_workers() {
     b.call("SPUBLISH b two; RPUSH b job");
     assert_eq!(listener.read(), "[smessage b two]");
     assert_eq!(waiter.read(), "[b job]");
-    assert_starts(b.call("SPUBLISH a three"), "-MOVED 15495 ");
+    assert_starts(b.call("TIDEMARK REDIRECT; SPUBLISH a three"), "+OK; -MOVED 15495 ");
 }
 
 #[test]
@@ -160,7 +121,7 @@ fn a_workers_port_asks_for_the_password() {
     cluster.start(&format!("--shards 1 --password-file {}", file.display()));
     let mut seed = seed(&cluster, Port::Fast);
     assert_starts(seed.call("CLUSTER SLOTS"), "-NOAUTH");
-    let moved = seed.call("AUTH sesame; GET a");
+    let moved = seed.call("AUTH sesame; TIDEMARK REDIRECT; GET a");
     let mut worker = Raw::at(moved.rsplit_once(' ').unwrap().1.parse().unwrap());
     assert_starts(worker.call("INCR a"), "-NOAUTH");
     assert_eq!(worker.call("AUTH sesame; INCR a"), "+OK; :1");

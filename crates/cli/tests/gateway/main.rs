@@ -6,6 +6,7 @@ mod activity;
 mod blocking;
 mod chains;
 mod cluster;
+mod cluster_moves;
 #[path = "../common/mod.rs"]
 mod common;
 mod credentials;

@@ -35,6 +35,7 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
         frontier: Frontier::new(shards),
         restore: None,
         restored: None,
+        masters: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

@@ -275,6 +275,12 @@ impl Publisher {
     ) -> (Marking, Swap, Vec<Change>) {
         let mut changes = std::mem::take(&mut cx.changes);
         changes.extend(begin_era_of_service(cx, now));
+        if changes.iter().any(|change| matches!(change, Change::Shard(..) | Change::Node(..)))
+            && cx.view.masters.under(&cx.view.layout) != cx.view.masters
+        {
+            cx.view.apply(&Change::Masters);
+            changes.push(Change::Masters);
+        }
         let uptime = self.retention.poll_uptime(&cx.view).map(Change::Uptime);
         changes.extend(uptime.inspect(|change| cx.view.apply(change)));
         let marking = self.marks.next(now, cx.view.frontier.cut.highest());

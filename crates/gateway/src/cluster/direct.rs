@@ -18,7 +18,7 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Attempt, ClientId, RanAt, SessionId, ShardId};
 use tidemark_proto::{Reply, ReplyLimit, Request, Token, TokenClaim};
 
-use super::slot_for_clients;
+use super::{Applicant, slot_for_clients};
 use crate::catalog::Verb;
 use crate::conversation::Conversation;
 use crate::port::Port;
@@ -151,7 +151,12 @@ impl Conversation {
         let (view, is_write) = (turn.core.view()?, command.is_write());
         let slot = slot_for_clients(command, Database::SHARDED, route)?;
         let shard = shard_of(slot, view.settings.shards);
-        if turn.core.server_of(shard)? != turn.home?.address || !turn.core.is_lane_clear(shard) {
+        if turn.core.server_of(shard)? != turn.home?.address
+            || !turn.core.is_lane_clear(shard)
+            || self
+                .admit(turn, Applicant { slot: Some(slot), is_write, has_token: text.is_some() })
+                .is_some()
+        {
             return None;
         }
         round.serial += 1;
@@ -200,8 +205,6 @@ impl Conversation {
             let number = token.session.issued() + 1;
             request.token = Some(TokenClaim { session, number, made_in });
             (request.after, request.stamp) = (token.session.after(), token.stamp);
-        } else if self.redirections.as_ref()?.has_named(shard) {
-            return None;
         }
         Request { commands: turn.scratch, ..request }.encode(&mut round.requests);
         round.calls.push(call);

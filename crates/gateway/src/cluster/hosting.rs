@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
-use tidemark_dpr::{ClientId, Now, ShardId, Time, long_turn};
+use tidemark_dpr::{ClientId, Now, Time, long_turn};
 use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, View, WorkerId};
 
+use super::senior::Handovers;
 use crate::{Gateway, Tag};
 
-/// How often the worker is asked which shards it holds.
+/// How often the worker is asked for its view.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// A pipeline on one shard takes a few rounds. After so many, the worker has a turn for its own work.
 const MAX_ROUNDS: usize = 4;
@@ -22,23 +23,27 @@ pub trait Host {
     fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]);
     /// Runs requests in order, up to the first that is not simple or does not run, and gives their replies.
     fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>);
-    fn shards(&self) -> impl Iterator<Item = ShardId>;
+    fn view(&self) -> Option<&View>;
 }
 
-/// Which worker hosts a gateway, and which shards have been there.
+/// Which worker hosts a gateway.
 #[derive(Clone)]
 pub struct Home {
     pub(crate) worker: WorkerId,
     /// The one for native clients, as the view has it.
     pub(crate) address: SocketAddr,
-    /// When each shard was last seen on the worker.
-    held_at: Vec<Option<Time>>,
+    pub(super) handovers: Handovers,
     review_at: Time,
 }
 
 impl Home {
     pub fn new(worker: WorkerId, address: SocketAddr) -> Home {
-        Home { worker, address, held_at: Vec::new(), review_at: Time(0) }
+        Home { worker, address, handovers: Handovers::default(), review_at: Time(0) }
+    }
+
+    #[inline]
+    pub fn is_drained(&self, host: &impl Host) -> bool {
+        host.view().is_some_and(|view| view.has_drained(self.worker))
     }
 
     /// Call it in each turn of the worker, even before there is a gateway.
@@ -48,20 +53,9 @@ impl Home {
             return;
         }
         self.review_at = now + REVIEW_EVERY;
-        for shard in host.shards() {
-            self.held_at.resize(self.held_at.len().max(shard.index() + 1), None);
-            self.held_at[shard.index()] = Some(now);
+        if let Some(view) = host.view() {
+            self.handovers.review(now, view, self.worker);
         }
-    }
-
-    /// The shards that are its own, or that it has held within the last `span`.
-    pub(crate) fn shards(&self, view: &View, now: Time, span: Duration) -> Vec<ShardId> {
-        let held_at = |shard: ShardId| self.held_at.get(shard.index()).copied().flatten();
-        let counts = |&shard: &ShardId| {
-            view.layout.owner(shard) == self.worker
-                || held_at(shard).is_some_and(|at| now < at + span)
-        };
-        ShardId::all(view.settings.shards).filter(counts).collect()
     }
 }
 
@@ -120,9 +114,10 @@ impl Gateway {
         loop {
             loopback.exchange(&mut Client(now, core), &mut At(now, host));
             if rounds == 0 {
+                self.review_gaps(now, core);
                 self.run_direct(now, core, host);
             }
-            self.advance(now, core);
+            self.give_turns(now, core);
             rounds += 1;
             if rounds == MAX_ROUNDS || !loopback.has_news(core.links(), host.links()) {
                 break;

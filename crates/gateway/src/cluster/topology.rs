@@ -11,6 +11,7 @@ use tidemark_proto::{View, WorkerId};
 
 use super::Address;
 use crate::conversation::Conversation;
+use crate::gaps::Touch;
 use crate::keyword::Keyword;
 use crate::port::Port;
 use crate::refusal::Refusal;
@@ -58,12 +59,17 @@ impl Conversation {
             return outcome;
         }
         let (view, me) = (turn.view(), turn.home.map(|home| home.worker));
+        let (is_lost, is_cluster) = (turn.gaps.touch == Touch::Out, self.cluster_client.is_some());
         let (port, mut reply) = (self.port, self.reply());
         match (Keyword::of(args[0]).bytes(), &args[1..]) {
+            (b"SLOTS", []) if is_lost && !is_cluster => return Err(Refusal::CannotKnow),
+            (b"SLOTS" | b"SHARDS" | b"NODES", []) if is_lost => {
+                return Err(Refusal::OutOfTouch { is_write: false });
+            }
             (b"SLOTS", []) => write_slots(&mut reply, &masters(view, port)),
             (b"SHARDS", []) => write_shards(&mut reply, &masters(view, port)),
             (b"NODES", []) => _ = reply.text(&nodes(view, &masters(view, port), me)),
-            (b"INFO", []) => _ = reply.text(&info(view, &masters(view, port))),
+            (b"INFO", []) => _ = reply.text(&info(view, &masters(view, port), me, is_lost)),
             (b"MYID", []) => {
                 reply.bulk(me.map_or_else(|| "0".repeat(40), |worker| id_of(view, worker)));
             }
@@ -96,11 +102,17 @@ fn write_shards(reply: &mut Writer, masters: &BTreeMap<WorkerId, Master>) {
     }
 }
 
+/// GLIDE scans a master again if this has changed meanwhile, as it must if that has become the senior.
+fn epoch_of(view: &View, worker: Option<WorkerId>) -> u8 {
+    1 + u8::from(worker == Some(view.senior_master()))
+}
+
 fn nodes(view: &View, masters: &BTreeMap<WorkerId, Master>, me: Option<WorkerId>) -> String {
-    let (mut text, epoch) = (String::new(), view.frontier.worldline);
+    let mut text = String::new();
     for (&worker, Master { id, address, slots }) in masters {
         let (address, myself) =
             (Address(*address), if me == Some(worker) { "myself," } else { "" });
+        let epoch = epoch_of(view, Some(worker));
         let _ = write!(text, "{id} {address}@0 {myself}master - 0 0 {epoch} connected");
         slots.iter().for_each(|slots| _ = write!(text, " {}-{}", slots.start(), slots.end()));
         text.push('\n');
@@ -108,14 +120,20 @@ fn nodes(view: &View, masters: &BTreeMap<WorkerId, Master>, me: Option<WorkerId>
     text
 }
 
-fn info(view: &View, masters: &BTreeMap<WorkerId, Master>) -> String {
+fn info(
+    view: &View,
+    masters: &BTreeMap<WorkerId, Master>,
+    me: Option<WorkerId>,
+    is_lost: bool,
+) -> String {
     let ranges = masters.values().flat_map(|master| master.slots.iter().cloned());
     let assigned: usize = ranges.map(Iterator::count).sum();
-    let (state, epoch) = (if assigned == SLOTS { "ok" } else { "fail" }, view.frontier.worldline);
+    let state = if assigned == SLOTS && !is_lost { "ok" } else { "fail" };
+    let (highest, epoch) = (epoch_of(view, Some(view.senior_master())), epoch_of(view, me));
     let (known, size) = (masters.len(), masters.values().filter(|it| !it.slots.is_empty()).count());
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{assigned}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\n\
-         cluster_size:{size}\r\ncluster_current_epoch:{epoch}\r\ncluster_my_epoch:{epoch}\r\n"
+         cluster_size:{size}\r\ncluster_current_epoch:{highest}\r\ncluster_my_epoch:{epoch}\r\n"
     )
 }

@@ -15,6 +15,9 @@ impl Connection {
             return;
         }
         self.begin_turn(turn);
+        if self.is_being_read_out(turn) {
+            return;
+        }
         let is_fresh = |due| turn.now.time < due && !self.conversation.may_be_given_up(due);
         if self.deadlines.next().is_some_and(is_fresh)
             && turn.holdings.has_usual_room()

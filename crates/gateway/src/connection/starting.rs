@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Connection;
-use crate::blocking::Presence;
 use crate::data::Run;
 use crate::deadlines::with_grace;
 use crate::resp::{Limits, ProtocolError};
@@ -23,6 +22,9 @@ const CONFIRM_POLL: Duration = Duration::from_millis(5);
 impl Connection {
     #[inline]
     pub(super) fn start_commands(&mut self, turn: &mut Turn) -> bool {
+        if self.is_being_read_out(turn) {
+            return true;
+        }
         while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
         while turn.work < COMMANDS_PER_TURN {
             if self.conversation.blocked.is_some()
@@ -37,14 +39,6 @@ impl Connection {
             turn.work += if self.conversation.is_idle() { LOCAL_COMMAND_WEIGHT } else { 1 };
         }
         true
-    }
-
-    fn presence(&self) -> Presence {
-        match self.wants_input() {
-            true => Presence::There,
-            false if self.has_input_ended => Presence::Gone,
-            false => Presence::Unknown,
-        }
     }
 
     /// Returns whether there was a command, and it was started or answered.

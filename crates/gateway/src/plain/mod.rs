@@ -24,7 +24,7 @@ use split::Split;
 use tidemark_command::{Command, CrossSlot};
 pub use wait::Wait;
 
-use super::cluster::slot_for_clients;
+use super::cluster::{Applicant, slot_for_clients};
 use super::conversation::Conversation;
 use super::data::{encode, shard_for};
 use super::refusal::Refusal;
@@ -64,9 +64,12 @@ impl Conversation {
         }
         self.has_sent_data = true;
         let (is_write, route) = (command.is_write(), command.route());
-        if self.redirections.is_some() {
+        if self.cluster_client.is_some() {
             let slot = slot_for_clients(command, self.database, route?);
-            self.admit_slot(turn, slot)?;
+            if let Some(outcome) = self.admit(turn, Applicant { slot, is_write, has_token: false })
+            {
+                return outcome;
+            }
         }
         if is_write && turn.may_be_given_up {
             return Err(self.of_attempt(Refusal::TooLate, is_write));
@@ -112,7 +115,6 @@ impl Conversation {
         }
         turn.scratch.clear();
         let transaction = self.transaction.take().expect("the caller checked");
-        self.admit_slot(turn, transaction.first_slot.filter(|_| transaction.check().is_ok()))?;
         let mut command = transaction.encode(turn.scratch, self.database)?;
         if runs_scripts(command) {
             command = self.annex(turn.sources, turn.scratch)?;
@@ -129,6 +131,11 @@ impl Conversation {
             // It may be the end of a repeat, whose writes went on another connection and are lost.
             if self.may_resend && !self.has_sent_data {
                 return Err(Refusal::NothingToAwait);
+            }
+            if self.cluster_client.as_mut().is_some_and(|it| std::mem::take(&mut it.has_write_elsewhere)) {
+                return Err(Refusal::other(
+                    "a write was sent away from this connection, and a wait cannot speak for another's",
+                ));
             }
             self.plain.push_wait(wait, self.protocol);
             Ok(Step::Taken)

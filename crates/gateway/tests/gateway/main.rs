@@ -4,6 +4,7 @@
 mod blocking;
 mod bounds;
 mod chains;
+mod gaps;
 mod halt;
 mod intake;
 mod messages;

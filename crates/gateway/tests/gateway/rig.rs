@@ -317,10 +317,20 @@ impl Rig {
 
     /// The view and a confirmation that nobody asked for, in one read. They may have waited through a pause.
     pub fn keep_alive(&mut self) {
+        self.hand_view();
+        self.tell(&WorkerToClient::Confirmed(0));
+    }
+
+    pub fn set_lease_ms(&mut self, ms: u64) {
+        self.view.settings.lease = Duration::from_millis(ms);
+        self.confirm();
+    }
+
+    /// The gateway has no turn yet.
+    pub fn hand_view(&mut self) {
         self.view.revision = Revision(self.view.revision.0 + 1);
         let feed = WorkerToClient::Feed(Feed::Whole(Box::new(self.view.clone()))).to_frame();
         self.core.handle_event(self.now, Event::Received(self.feed.unwrap(), feed));
-        self.tell(&WorkerToClient::Confirmed(0));
     }
 
     pub fn set_session_ttl(&mut self, ttl: Duration) {
@@ -476,6 +486,7 @@ fn first_view() -> View {
         frontier: Frontier::new(SHARDS),
         restore: None,
         restored: None,
+        masters: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

@@ -1,5 +1,6 @@
 //! What an operator asks of a running cluster: its status, a drain, or to go on at a risk.
 
+mod cluster_ports;
 pub mod holdup;
 mod report;
 pub mod rewind;
@@ -130,6 +131,7 @@ impl Admin {
                 return Err(AdminError::LastWitness(last_witness(&status, node)));
             }
             if left == 0 && !is_needed_as_witness(&status, node) {
+                cluster_ports::await_closed(&status, node);
                 return Ok(held.count());
             }
             if let Some(cause) = why_no_only_witness(&status).filter(|_| left == 0) {

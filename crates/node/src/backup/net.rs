@@ -234,6 +234,7 @@ mod tests {
             frontier,
             restore: None,
             restored: None,
+            masters: Default::default(),
             streams: Default::default(),
             zones: Default::default(),
             eras,

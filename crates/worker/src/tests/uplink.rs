@@ -44,6 +44,7 @@ fn view_without_members() -> CoordinatorToNode {
         frontier: Frontier::new(0),
         restore: None,
         restored: None,
+        masters: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

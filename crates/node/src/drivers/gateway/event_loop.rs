@@ -86,6 +86,7 @@ pub struct Driver {
     /// Clients with input that there is room for, each at most once.
     to_read: VecDeque<usize>,
     lingering: VecDeque<(Time, usize)>,
+    is_drained: bool,
     /// Set while it stops.
     stop_review_at: Option<Time>,
     /// Whether every client had received all its replies at the last such review.
@@ -122,6 +123,7 @@ impl Driver {
             clients,
             to_read,
             lingering,
+            is_drained: false,
             stop_review_at: None,
             was_delivered: false,
             admitted: 0,
@@ -165,6 +167,20 @@ impl Driver {
         self.clients.is_empty()
     }
 
+    /// While it is so, new clients are turned away.
+    pub fn set_drained(&mut self, is_so: bool) {
+        self.is_drained = is_so;
+        self.gateway.set_drained(is_so);
+    }
+
+    /// Whether every client that has sent anything has been shut, and has received all its replies.
+    pub fn has_let_all_go(&mut self) -> bool {
+        self.clients.iter_mut().all(|(key, client)| match client.linger_until {
+            Some(_) => client.has_received_all(),
+            None => !self.gateway.has_spoken(ConnectionId(key)),
+        })
+    }
+
     fn turn(&mut self) -> io::Result<()> {
         let mut timeout = self.timeout();
         if timeout != Some(Duration::ZERO) && self.polling.should_poll(self.reactor.now().time) {
@@ -185,8 +201,8 @@ impl Driver {
 
     pub fn take_arrivals(&mut self) {
         match self.stop_review_at {
-            None => self.admit_some(),
-            Some(_) => self.turn_arrivals_away(),
+            None if !self.is_drained => self.admit_some(),
+            _ => self.turn_arrivals_away(),
         }
     }
 
@@ -257,6 +273,9 @@ impl Driver {
             let Some(client) = self.clients.get_mut(key) else { continue };
             client.is_readable |= readiness.is_readable;
             client.is_closing |= readiness.is_closing;
+            if readiness.is_closing && client.linger_until.is_none() {
+                self.gateway.handle_hang_up(ConnectionId(key));
+            }
             let was_blocked = !client.is_writable || client.stream.has_unsent();
             client.is_writable |= readiness.is_writable || readiness.is_closing;
             if was_blocked && client.is_writable {

@@ -2,6 +2,9 @@
 //!
 //! The clients' sockets are in the worker's poll. So is the poll of the gateway's links to other
 //! workers, which carry little. No gateway is made until the first client comes.
+//!
+//! A worker that has been drained lets its clients go, and turns new ones away. It closes its ports
+//! last, since that is what `tidemark drain` waits for.
 
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener};
@@ -15,9 +18,9 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use socket2::SockRef;
 use tidemark_client::{Options, Reactor};
-use tidemark_dpr::{ClientId, Now, ShardId, Time};
-use tidemark_gateway::{Gateway, GatewayConfig, Home, Host, Port, STOP_TIMEOUT};
-use tidemark_proto::{Event, Link, Links, Trust};
+use tidemark_dpr::{ClientId, Now, Time};
+use tidemark_gateway::{Gateway, GatewayConfig, HANDOVER_SPAN, Home, Host, Port, STOP_TIMEOUT};
+use tidemark_proto::{Event, Link, Links, Trust, View};
 use tidemark_runtime::{Hub, Tls};
 use tidemark_worker::Worker;
 
@@ -30,6 +33,8 @@ const FILES_PER_CLIENT: u64 = 4;
 const READ_WORK_PER_TURN: usize = 256 << 10;
 /// No client's token is this high.
 const LINKS: Token = Token(2 * Hub::FOREIGN);
+/// How long a drain waits for a worker's clients. One that keeps a watch for longer keeps its connection too.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct HostedOptions {
     pub home: Home,
@@ -42,13 +47,31 @@ pub struct HostedOptions {
 
 pub struct HostedGateway {
     options: HostedOptions,
+    doors: Arc<[Door]>,
     listeners: Vec<TcpListener>,
     tls: Option<Tls>,
     count: Arc<AtomicUsize>,
     /// Until the driver has it.
     arrivals: Option<mpsc::Receiver<Arrival>>,
     driver: Option<Driver>,
-    stop_by: Option<Time>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Open,
+    /// It has been drained, but a client that is asking every master may yet come to it.
+    Unlisted {
+        since: Time,
+    },
+    Draining {
+        until: Time,
+    },
+    Closed,
+    Stopping {
+        until: Time,
+    },
+    Stopped,
 }
 
 struct Hosting<'a>(&'a mut Worker);
@@ -73,8 +96,8 @@ impl Host for Hosting<'_> {
         self.0.run_in_order(now, client, requests, replies);
     }
 
-    fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.0.shards()
+    fn view(&self) -> Option<&View> {
+        self.0.view()
     }
 }
 
@@ -92,21 +115,62 @@ impl HostedGateway {
         let tls = options.client.security.tls.as_ref().map(Tls::server).transpose()?;
         let (door, arrivals) = Door::new(hub.waker(), max_clients());
         let (count, doors) = (door.clients.clone(), Arc::from([door]));
-        let listen = |port: Port| {
-            let listener = blocking_listener(port.at_worker(options.listen))?;
-            spawn_acceptor(&listener, (port, true), &doors, max_clients()).map(|()| listener)
-        };
-        let listeners = Port::PLAIN.into_iter().map(listen).collect::<io::Result<_>>()?;
-        let (arrivals, driver, stop_by) = (Some(arrivals), None, None);
-        Ok(HostedGateway { options, listeners, tls, count, arrivals, driver, stop_by })
+        let (arrivals, driver, listeners, phase) =
+            (Some(arrivals), None, Vec::new(), Phase::Closed);
+        let mut hosted =
+            HostedGateway { options, doors, listeners, tls, count, arrivals, driver, phase };
+        hosted.open_ports()?;
+        Ok(hosted)
+    }
+
+    fn open_ports(&mut self) -> io::Result<()> {
+        for port in Port::PLAIN.into_iter().skip(self.listeners.len()) {
+            let listener = blocking_listener(port.at_worker(self.options.listen))?;
+            spawn_acceptor(&listener, (port, true), &self.doors, max_clients())?;
+            self.listeners.push(listener);
+        }
+        self.driver.iter_mut().for_each(|driver| driver.set_drained(false));
+        self.phase = Phase::Open;
+        Ok(())
+    }
+
+    fn close_ports(&mut self) -> io::Result<()> {
+        self.listeners.drain(..).try_for_each(|it| SockRef::from(&it).shutdown(Shutdown::Read))
+    }
+
+    #[inline]
+    fn follow_drain(&mut self, now: Time, is_drained: bool) -> io::Result<()> {
+        match (self.phase, is_drained) {
+            (Phase::Open, true) => self.phase = Phase::Unlisted { since: now },
+            (Phase::Unlisted { since }, true)
+                if now >= since + HANDOVER_SPAN
+                    || self.driver.as_mut().is_none_or(Driver::has_let_all_go) =>
+            {
+                self.driver.iter_mut().for_each(|driver| driver.set_drained(true));
+                self.phase = Phase::Draining { until: since + DRAIN_TIMEOUT };
+            }
+            (Phase::Draining { until }, true)
+                if now >= until || self.driver.as_mut().is_none_or(Driver::has_let_all_go) =>
+            {
+                self.phase = Phase::Closed;
+                self.close_ports()?;
+            }
+            (Phase::Unlisted { .. } | Phase::Draining { .. } | Phase::Closed, false) => {
+                // It is tried again in the next turn.
+                _ = self.open_ports().inspect_err(|error| tracing::debug!("no ports yet: {error}"));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Serves what the hub's last poll found. Returns whether any client had sent something.
     #[inline]
     pub fn turn(&mut self, now: Time, worker: &mut Worker, hub: &mut Hub) -> io::Result<bool> {
+        self.follow_drain(now, self.options.home.is_drained(&Hosting(worker)))?;
         let Some(driver) = &mut self.driver else {
             self.options.home.review(now, &Hosting(worker));
-            if self.count.load(Relaxed) > 0 && !self.listeners.is_empty() {
+            if self.count.load(Relaxed) > 0 && self.phase == Phase::Open {
                 // The worker's shards matter more than its clients, who can wait in the meantime.
                 _ = self.start(hub).inspect_err(|error| tracing::debug!("no gateway yet: {error}"));
             }
@@ -161,21 +225,20 @@ impl HostedGateway {
 
     /// Closes the ports, and begins to answer what has started.
     pub fn stop(&mut self, now: Time) -> io::Result<()> {
-        self.stop_by.get_or_insert(now + STOP_TIMEOUT);
-        if !self.listeners.is_empty() {
+        if !matches!(self.phase, Phase::Stopping { .. }) {
+            self.phase = Phase::Stopping { until: now + STOP_TIMEOUT };
             self.driver.iter_mut().for_each(Driver::begin_stop);
         }
-        self.listeners.drain(..).try_for_each(|it| SockRef::from(&it).shutdown(Shutdown::Read))
+        self.close_ports()
     }
 
     /// Says once that its stop is over, so that the worker's may begin.
     #[inline]
     pub fn poll_stopped(&mut self, now: Time) -> bool {
-        let is_over =
-            |by: &mut Time| now >= *by || self.driver.as_mut().is_none_or(Driver::has_stopped);
-        let has_stopped = self.stop_by.take_if(is_over).is_some();
+        let Phase::Stopping { until } = self.phase else { return false };
+        let has_stopped = now >= until || self.driver.as_mut().is_none_or(Driver::has_stopped);
         if has_stopped {
-            self.driver = None;
+            (self.driver, self.phase) = (None, Phase::Stopped);
         }
         has_stopped
     }

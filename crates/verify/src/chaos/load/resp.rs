@@ -74,11 +74,8 @@ impl Redis {
             self.0.get_ref().set_read_timeout(Some(timeout))?;
         }
         // If one of these is an error, so is the reply to `EXEC`.
-        let queued = (0..queued).map(|_| read_value(&mut self.0, &mut Vec::new()));
-        let mut queued = queued.collect::<io::Result<Vec<_>>>()?.into_iter();
-        let reply = read_value(&mut self.0, &mut Vec::new())?;
-        let is_aborted = matches!(&reply, Reply::Error(error) if error.starts_with("EXECABORT"));
-        Ok(queued.find(|it| is_aborted && redirection(it).is_some()).unwrap_or(reply))
+        (0..queued).try_for_each(|_| read_value(&mut self.0, &mut Vec::new()).map(drop))?;
+        read_value(&mut self.0, &mut Vec::new())
     }
 }
 
@@ -142,7 +139,7 @@ pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
         (_, Reply::Error(error)) => match error.split(' ').next() {
             Some("ROLLBACK") if !error.contains(" kept=") => Some(Outcome::LostWrite),
             Some("ROLLBACK") => rollback(error).map(Outcome::Rollback),
-            Some("TRYAGAIN" | "OOM") => Some(Outcome::NotRun),
+            Some("TRYAGAIN" | "OOM" | "CLUSTERDOWN") => Some(Outcome::NotRun),
             Some("HALTED") => Some(Outcome::Halted),
             // It allows for an earlier attempt, but no command without a token is sent twice here.
             Some("INDOUBT") if error.contains("the session is halted") => Some(Outcome::Halted),

@@ -17,7 +17,8 @@ use tidemark_command::Reply;
 use tidemark_dpr::{Time, WorldLine};
 
 use super::resp::{
-    CLUSTER_DURABLE, CLUSTER_FAST, Redis, TIMEOUT, outcome, redirection, session_command, value,
+    CLUSTER_DURABLE, CLUSTER_FAST, CONNECT_TIMEOUT, Redis, TIMEOUT, outcome, redirection,
+    session_command, value,
 };
 use super::stock::Client;
 use super::{Habit, Shared};
@@ -130,7 +131,16 @@ impl Pool<'_> {
         if Instant::now() < *usable_at {
             return None;
         }
-        let connect = || Redis::connect(server, self.shared.target.security.password.as_deref());
+        let connect = || {
+            let mut redis =
+                Redis::connect(server, self.shared.target.security.password.as_deref())?;
+            // The others have their commands forwarded.
+            if self.rng.random_bool(0.5) {
+                redis.send(&[vec!["TIDEMARK".into(), "REDIRECT".into()]])?;
+                redis.receive(CONNECT_TIMEOUT)?;
+            }
+            std::io::Result::Ok(redis)
+        };
         let redis = idle.take().filter(|redis| !redis.is_closed()).map_or_else(connect, Ok);
         redis.inspect_err(|_| *usable_at = Instant::now() + SHUN).ok()
     }

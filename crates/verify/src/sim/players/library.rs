@@ -1,7 +1,8 @@
 //! A Redis Cluster library, between a player and the workers' ports.
 //!
 //! The player connects to it as it would to a gateway. It takes what has come as one pipeline, gives each
-//! worker its part, and waits for every reply. Then it sends again, in order, what was redirected.
+//! worker its part, and waits for every reply. For a player with tokens it asks for redirections, and
+//! follows them. For any other it only lists the slots, as a stock library does.
 //! It often forgets where a shard is, and now and then a pipeline leaves in pieces that are far apart.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -60,8 +61,9 @@ struct Client {
     pipeline: Vec<Call>,
     owners: BTreeMap<ShardId, SocketAddr>,
     workers: BTreeMap<SocketAddr, Socket>,
-    /// Which call each reply on a connection is for.
-    owed: BTreeMap<Socket, VecDeque<usize>>,
+    has_tokens: bool,
+    /// Which call each reply on a connection is for, unless the library itself asked.
+    owed: BTreeMap<Socket, VecDeque<Option<usize>>>,
     unsent: VecDeque<(Time, Socket, Vec<u8>)>,
 }
 
@@ -105,7 +107,9 @@ impl<P: Program> Program for WithLibrary<P> {
                 (Arrival::Data(bytes), Some((&own, client))) if own == socket => {
                     client.take_commands(&bytes, env.shape.settings.shards);
                 }
-                (Arrival::Data(bytes), Some((_, client))) => client.take_replies(socket, &bytes),
+                (Arrival::Data(bytes), Some((_, client))) => {
+                    client.take_replies(socket, &bytes, env.shape.settings.shards)
+                }
                 (Arrival::Closed, Some((_, client)))
                     if client.owed.get(&socket).is_some_and(VecDeque::is_empty) =>
                 {
@@ -125,7 +129,7 @@ impl<P: Program> Program for WithLibrary<P> {
 impl Client {
     fn new(port: Port, script: Option<(SocketAddr, Duration)>) -> Client {
         let (waiting, pipeline, owners, workers, owed, unsent) = Default::default();
-        Client { port, script, waiting, pipeline, owners, workers, owed, unsent }
+        Client { port, script, waiting, pipeline, owners, workers, has_tokens: false, owed, unsent }
     }
 
     /// A player writes only whole calls.
@@ -140,6 +144,7 @@ impl Client {
             call.bytes.extend_from_slice(&before[..before.len() - bytes.len()]);
             call.commands += 1;
             call.is_chain |= words == [b"MULTI", b"CHAIN"];
+            self.has_tokens |= words[0] == b"SESSION" && words[1] != b"WAIT";
             let words = if words[0] == b"SESSION" { words.get(3..).unwrap_or(&[]) } else { &words };
             call.shard = call.shard.or(shard_for(words, shards));
             is_in_transaction = words.first().is_some_and(|name| match *name {
@@ -152,12 +157,15 @@ impl Client {
         }
     }
 
-    fn take_replies(&mut self, socket: Socket, mut bytes: &[u8]) {
+    fn take_replies(&mut self, socket: Socket, mut bytes: &[u8], shards: usize) {
         while !bytes.is_empty() {
             let before = bytes;
             let reply = parse(&mut bytes);
             let owed = self.owed.get_mut(&socket).and_then(VecDeque::pop_front);
-            let index = owed.expect("a worker answers only what it is asked");
+            let Some(index) = owed.expect("a worker answers only what it is asked") else {
+                self.owners.extend(owners_in(&reply, shards));
+                continue;
+            };
             let call = &mut self.pipeline[index];
             call.replies.push(before[..before.len() - bytes.len()].to_vec());
             if let Reply::Error(error) = reply
@@ -222,16 +230,40 @@ impl Client {
                     SocketAddr::new(env.dice.pick(&env.gateways()).ip(), port)
                 })
             });
+            let is_new = !self.workers.contains_key(&to);
             let socket = *self.workers.entry(to).or_insert_with(|| env.connect(me, to));
             let owed = self.owed.entry(socket).or_default();
             if !owed.is_empty() && env.is_storming && env.dice.chance(0.1) {
                 at = at + env.dice.millis(1..200);
             }
-            owed.extend(std::iter::repeat_n(index, call.commands));
+            let question: Option<&[u8]> = match self.has_tokens {
+                true => is_new.then_some(b"*2\r\n$8\r\nTIDEMARK\r\n$8\r\nREDIRECT\r\n"),
+                false => (known.is_none() && owed.is_empty())
+                    .then_some(b"*2\r\n$7\r\nCLUSTER\r\n$5\r\nSLOTS\r\n"),
+            };
+            owed.extend(question.map(|_| None));
+            self.unsent.extend(question.map(|bytes| (at, socket, bytes.to_vec())));
+            owed.extend(std::iter::repeat_n(Some(index), call.commands));
             self.unsent.push_back((at, socket, call.bytes.clone()));
             at = at + gap.unwrap_or_default();
         }
     }
+}
+
+/// What a reply says, if it is a list of the slots.
+fn owners_in(reply: &Reply, shards: usize) -> Vec<(ShardId, SocketAddr)> {
+    let Reply::Array(runs) = reply else { return Vec::new() };
+    let owners = |run: &Reply| {
+        let Reply::Array(run) = run else { return None };
+        let [Reply::Int(first), Reply::Int(last), Reply::Array(master)] = &run[..] else {
+            return None;
+        };
+        let [Reply::Bulk(host), Reply::Int(port), ..] = &master[..] else { return None };
+        let owner: SocketAddr = format!("{}:{port}", host.escape_ascii()).parse().ok()?;
+        let [first, last] = [first, last].map(|&slot| shard_of(slot as u16, shards).0);
+        Some((first..=last).map(move |shard| (ShardId(shard), owner)))
+    };
+    runs.iter().flat_map(|run| owners(run).expect("it lists the slots")).collect()
 }
 
 fn shard_for(words: &[&[u8]], shards: usize) -> Option<ShardId> {

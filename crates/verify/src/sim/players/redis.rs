@@ -332,7 +332,7 @@ fn refusal(error: &str) -> Outcome {
             let worldline = WorldLine(number(worldline) as u32);
             Outcome::Rollback(Rollback { worldline, kept: number(kept), issued: number(issued) })
         }
-        ["TRYAGAIN" | "OOM", ..] => Outcome::NotRun,
+        ["TRYAGAIN" | "OOM" | "CLUSTERDOWN", ..] => Outcome::NotRun,
         ["HALTED", ..] => Outcome::Halted,
         ["INDOUBT", ..] => Outcome::Unknown,
         ["BADTOKEN", ..] | ["ERR", "this", "connection's", "session", ..] => Outcome::Expired,

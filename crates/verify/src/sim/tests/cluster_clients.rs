@@ -52,12 +52,10 @@ fn shard_arrives_within_a_pipeline(seed: u64) -> Result<(), String> {
 }
 
 #[test]
-fn a_pipeline_keeps_its_order_though_its_shard_arrives_behind_a_redirection() {
-    let (outcome, paths) = probe::observe(None, || shard_arrives_within_a_pipeline(0));
-    outcome.unwrap();
+fn a_pipeline_keeps_its_order_though_its_shard_arrives_during_a_pause() {
+    shard_arrives_within_a_pipeline(0).unwrap();
     if cfg!(debug_assertions) {
-        assert!(paths.contains_key("gateway: a shard arrives behind its redirection"));
-        let bug = Some("serve a slot behind its redirection");
+        let bug = Some("redirect a client that has not asked");
         assert!(probe::observe(bug, || shard_arrives_within_a_pipeline(0)).0.is_err());
     }
 }

@@ -258,8 +258,8 @@ impl<'a> Proxy<'a> {
         {
             (ask, *words) = (earlier.ask, earlier.words.clone());
         } else if let Some(earlier) = latest {
-            // A cluster client also sends again what got `TRYAGAIN`, and keeps the connection.
-            let is_refused = matches!(reply, Some(Reply::Error(it)) if it.starts_with("TRYAGAIN"));
+            // A cluster client also sends again what got these, and keeps the connection.
+            let is_refused = matches!(reply, Some(Reply::Error(it)) if it.starts_with("TRYAGAIN") || it.starts_with("CLUSTERDOWN"));
             if !(self.is_cluster && is_refused) {
                 self.blame(&earlier.connection, End::Client);
                 earlier.connection.state.lock().unwrap().resent += 1;

@@ -1,5 +1,5 @@
-// Pushes through a default ioredis Cluster, whose connection to one worker was redirected just before the shard
-// arrived there. It prints a line once redirected, waits for its input to close, and then prints the pushes' replies.
+// Pushes through a default ioredis Cluster, whose command at one worker was forwarded just before the shard
+// arrived there. It prints a line once forwarded, waits for its input to close, and then prints the pushes' replies.
 import { text } from "node:stream/consumers";
 import Redis from "ioredis";
 
@@ -10,7 +10,7 @@ Redis.prototype.asking = () => Promise.reject(new Error("a worker sent ASK"));
 
 await client.llen(key);
 await Promise.allSettled(client.nodes("master").map((worker) => worker.llen(key)));
-console.log("redirected");
+console.log("forwarded");
 await text(process.stdin);
 const replies = [await client.rpush(key, 1)];
 replies.push(...(await client.pipeline().rpush(key, 2).rpush(key, 3).exec()).map(([error, reply]) => error?.message ?? reply));

@@ -1,0 +1,71 @@
+//! Cluster clients that have not heard of a move.
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, TcpStream};
+
+use tidemark_gateway::Port;
+
+use super::cluster::address_of;
+use super::common::{Cluster, eventually, key_on};
+use super::raw::Raw;
+
+pub const THREE_NODES: &str = "--shards 6 --nodes 3 --workers 3 --lease-ms 5000";
+
+pub fn run(cluster: &Cluster, command: &str) {
+    assert!(cluster.command(command).output().unwrap().status.success());
+}
+
+/// Of each shard.
+pub fn owners(cluster: &Cluster) -> Vec<SocketAddr> {
+    (0..6).map(|shard| address_of(cluster, Port::Fast, &key_on(shard, 6))).collect()
+}
+
+/// Gives a drained first node a shard again, and returns a key of that.
+pub fn undo_drain(cluster: &Cluster, first: SocketAddr) -> String {
+    run(cluster, "drain 0 --undo");
+    eventually("a move", || owners(cluster).contains(&first));
+    let keys = (0..6).map(|shard| key_on(shard, 6));
+    keys.zip(owners(cluster)).find(|(_, owner)| *owner == first).unwrap().0
+}
+
+#[test]
+fn a_client_that_has_not_heard_of_a_master_still_reaches_counts_and_flushes_its_keys() {
+    let cluster = Cluster::up(THREE_NODES);
+    let first = owners(&cluster)[0];
+    run(&cluster, "drain 0");
+    eventually("the seed to know", || !owners(&cluster).contains(&first));
+    let mut known: Vec<_> =
+        BTreeSet::from_iter(owners(&cluster)).into_iter().map(Raw::at).collect();
+    let key = undo_drain(&cluster, first);
+    let mut ask_all = |command: &str| {
+        let mut replies: Vec<_> = known.iter_mut().map(|it| it.call(command)).collect();
+        replies.sort();
+        replies
+    };
+    assert_eq!(ask_all(&format!("INCR {key}")), [":1", ":2"]);
+    assert_eq!(ask_all("DBSIZE"), [":0", ":1"]);
+    assert!(ask_all("KEYS *").contains(&format!("[{key}]")));
+    assert_eq!(ask_all("RANDOMKEY"), [key.clone(), key.clone()]);
+    eventually("the handover to end", || Raw::at(first).call("DBSIZE; KEYS *") == ":0; []");
+    ask_all("FLUSHALL");
+    assert_eq!(ask_all(&format!("EXISTS {key}")), [":0", ":0"]);
+}
+
+#[test]
+fn a_drain_closes_the_workers_ports_once_its_watches_have_ended() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (first, key) = (owners(&cluster)[0], key_on(0, 6));
+    let [mut buyer, mut rival] = [first; 2].map(Raw::at);
+    assert_eq!(buyer.call(&format!("WATCH {key}")), "+OK");
+    assert_eq!(rival.call(&format!("INCR {key}")), ":1");
+    let mut drain = cluster.command("drain 0").spawn().unwrap();
+    eventually("the move", || !owners(&cluster).contains(&first));
+    assert!(rival.is_closed());
+    assert_eq!(buyer.call(&format!("MULTI; DECR {key}; EXEC")), "+OK; +QUEUED; *-1");
+    assert!(drain.wait().unwrap().success());
+    assert!(TcpStream::connect(first).is_err() && buyer.is_closed());
+
+    let key = undo_drain(&cluster, first);
+    eventually("its port to open", || TcpStream::connect(first).is_ok());
+    assert_eq!(Raw::at(first).call(&format!("SET {key} 1")), "+OK");
+}

@@ -1,0 +1,74 @@
+//! For a caller whose own clients may give up on a request, and have it run by someone else.
+//!
+//! After a pause, the core may hear of a shard's new owner before its caller hears who has hung up.
+//! So if it has been left unattended, it sends no request until the caller has caught up.
+
+use std::time::Duration;
+
+use tidemark_dpr::{Now, ShardId, Time};
+
+use super::Core;
+use super::table::Goal;
+
+#[derive(Default)]
+pub(super) struct Attendance {
+    /// When the caller last attended, and for how long that holds.
+    latest: Option<(Now, Duration)>,
+    /// Set while requests are held: for how long the caller was away.
+    pub absence: Option<Duration>,
+}
+
+impl Attendance {
+    #[inline]
+    pub fn watch(&mut self, now: Now) {
+        if let Some((at, limit)) = self.latest
+            && elapsed(at, now) > limit
+        {
+            self.absence = Some(elapsed(at, now));
+        }
+    }
+}
+
+/// Only the wall clock shows a suspension, so the greater gain counts.
+#[inline]
+pub(super) fn elapsed(since: Now, now: Now) -> Duration {
+    Duration::from_millis(now.wall.0.saturating_sub(since.wall.0)).max(now.time - since.time)
+}
+
+impl<T> Core<T> {
+    /// How far the view may be behind.
+    #[inline]
+    pub fn view_lag(&self, now: Now) -> Duration {
+        self.subscription.lag(now)
+    }
+
+    /// For how long it was left unattended, if it holds requests for that reason.
+    #[inline]
+    pub fn absence(&mut self, now: Now) -> Option<Duration> {
+        self.attendance.watch(now);
+        self.attendance.absence
+    }
+
+    /// Lets requests be sent for so long from now.
+    #[inline]
+    pub fn attend(&mut self, now: Now, limit: Duration) {
+        self.attendance.latest = Some((now, limit));
+        if self.attendance.absence.take().is_some() {
+            ShardId::all(self.lanes.len()).for_each(|shard| self.pump(now.time, shard));
+        }
+    }
+
+    /// Fails the unwanted requests that have no token, as if their time were up. It looks at every
+    /// request that has a deadline.
+    pub fn give_up(&mut self, now: Now, is_unwanted: impl Fn(&T) -> bool) {
+        for key in self.deadlines.take_from(Time(0), |_| true) {
+            let pending = &mut self.table[key];
+            let has_no_token = matches!(&pending.goal, Goal::Run(run) if run.kind.is_ours());
+            if has_no_token && is_unwanted(pending.tag()) {
+                pending.deadline = Some(now.time);
+            }
+            self.deadlines.insert(pending.deadline.expect("it was among the deadlines"), key);
+        }
+        self.tick(now);
+    }
+}

@@ -1,0 +1,94 @@
+//! Whether a cluster client's command starts here, or is sent away.
+//!
+//! A client sends such a command again by itself, alone and on another connection. So that happens only
+//! if it has asked for `MOVED`, or if this gateway is [out of touch](crate::gaps). It never happens
+//! under a watch, which the other connection would lack.
+
+use tidemark_command::{Command, Database, Keys, Route, shard_of};
+use tidemark_dpr::probe::planted;
+
+use super::Address;
+use crate::conversation::Conversation;
+use crate::gaps::Touch;
+use crate::refusal::Refusal;
+use crate::turn::{Step, Turn};
+
+/// What is known of a connection to a cluster port.
+#[derive(Default)]
+pub struct ClusterClient {
+    /// It has sent `TIDEMARK REDIRECT`.
+    pub wants_redirections: bool,
+    /// A command has had `CLUSTERDOWN`, so those that came behind it must not run before it is resent.
+    pub is_turned_away: bool,
+    /// Since its last wait. That write may have run on another connection, for which no wait here speaks.
+    pub has_write_elsewhere: bool,
+}
+
+/// A data command that is about to start.
+#[derive(Clone, Copy)]
+pub struct Applicant {
+    /// `None` if it is never redirected.
+    pub slot: Option<u16>,
+    pub is_write: bool,
+    pub has_token: bool,
+}
+
+/// The slot by which a command may be redirected.
+#[inline]
+pub fn slot_for_clients(command: Command, database: Database, route: Route) -> Option<u16> {
+    let spec = command.spec();
+    let stays = (spec.keys == Keys::Channel && spec.name == "publish") || spec.name == "watch";
+    match route {
+        Route::Slot(slot) if database.is_sharded() && !stays => Some(slot),
+        _ => None,
+    }
+}
+
+impl Conversation {
+    /// What becomes of a command that may not start here and now. Every path to a shard asks this.
+    #[inline]
+    pub fn admit(&self, turn: &Turn, applicant: Applicant) -> Option<Result<Step, Refusal>> {
+        let client = self.cluster_client.as_ref().filter(|_| !self.is_watching())?;
+        match turn.gaps.touch {
+            _ if applicant.has_token => {}
+            Touch::In if !client.is_turned_away => {}
+            Touch::Unsure if !(turn.is_overdue || client.is_turned_away) => {
+                return Some(Ok(Step::NeedsView));
+            }
+            _ => return Some(Err(Refusal::OutOfTouch { is_write: applicant.is_write })),
+        }
+        let is_asked = client.wants_redirections || planted("redirect a client that has not asked");
+        let slot = applicant.slot.filter(|_| is_asked && self.blocked.is_none())?;
+        let (layout, shard) = (&turn.view().layout, shard_of(slot, turn.view().settings.shards));
+        // One whose shard nobody serves waits here, since its next owner may not know of the move yet.
+        let owner = match turn.home {
+            Some(home) => turn.core.server_of(shard).filter(|&server| server != home.address)?,
+            None => layout.member(layout.owner(shard))?.address,
+        };
+        let to = Address(self.port.at_worker(owner));
+        Some(Err(Refusal::Moved { slot, to, is_write: applicant.is_write }))
+    }
+
+    /// The same for `EXEC`, which is never redirected. One that is bound to be refused is told why.
+    pub fn admit_transaction(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+        let is_write = self.transaction.as_ref().filter(|it| it.check().is_ok())?.has_write;
+        let outcome = self.admit(turn, Applicant { slot: None, is_write, has_token: false })?;
+        self.transaction.take_if(|_| outcome.is_err());
+        Some(outcome)
+    }
+
+    #[inline]
+    fn is_watching(&self) -> bool {
+        self.watched.is_some() || self.transaction.as_ref().is_some_and(|it| it.watched.is_some())
+    }
+
+    #[cold]
+    pub fn note_sent_away(&mut self, refusal: &Refusal) {
+        if let Some(client) = &mut self.cluster_client
+            && let Refusal::Moved { is_write, .. } | Refusal::OutOfTouch { is_write } = refusal
+        {
+            client.has_write_elsewhere |= is_write;
+            client.is_turned_away |= matches!(refusal, Refusal::OutOfTouch { .. });
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Ending a connection [safely](crate::stopping), because its gateway stops or has been drained.
+
+use tidemark_dpr::Time;
+
+use super::Connection;
+use crate::conversation::Conversation;
+use crate::pause::Input;
+use crate::stopping::Stopping;
+
+impl Connection {
+    pub fn stop(&mut self, now: Time) {
+        let conversation = &mut self.conversation;
+        if conversation.has_written_without_token || conversation.transaction.is_some() {
+            conversation.stopping = Some(Box::new(Stopping::new(now)));
+        } else {
+            conversation.is_over = true;
+        }
+    }
+
+    #[cold]
+    pub(super) fn begin_stopping_turn(&mut self, now: Time) {
+        let input = self.input_state();
+        let Some(stopping) = &mut self.conversation.stopping else { return };
+        stopping.begin_turn(now, input);
+        if stopping.refuses_commands(now) {
+            self.shed_all();
+        }
+    }
+
+    #[cold]
+    pub(super) fn end_stopping_turn(&mut self, now: Time) {
+        let input = self.input_state();
+        let Conversation { stopping, is_over, .. } = &mut self.conversation;
+        *is_over = stopping.take_if(|it| *is_over || it.end_turn(now, input)).is_some();
+    }
+
+    fn input_state(&self) -> Input {
+        let is_in_command = !self.input.bytes().is_empty() || self.parser.is_skipping();
+        if !self.is_starved {
+            Input::Waiting
+        } else if is_in_command || self.conversation.transaction.is_some() {
+            Input::Midway
+        } else {
+            Input::AllStarted
+        }
+    }
+
+    /// A drained worker stops a connection only between transactions. A client would otherwise send
+    /// its `EXEC` on another, which watches nothing.
+    #[cold]
+    pub(super) fn retire(&mut self, now: Time) {
+        let conversation = &mut self.conversation;
+        if conversation.watched.is_some() || conversation.transaction.is_some() {
+            conversation.stopping = None;
+        } else if self.has_spoken && conversation.stopping.is_none() && !conversation.is_over {
+            self.stop(now);
+        }
+    }
+
+    /// One that has not is about to, and a drained worker lets it. Some clients never retry a handshake.
+    pub fn has_spoken(&self) -> bool {
+        self.has_spoken
+    }
+}

@@ -1,0 +1,78 @@
+//! How connections end: their clients hang up, or the gateway stops, or its worker is drained.
+
+use tidemark_client_core::Core;
+use tidemark_dpr::{Now, Time};
+
+use super::{ConnectionId, Gateway};
+use crate::Tag;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Service {
+    Open,
+    Drained,
+    Stopping,
+}
+
+impl Gateway {
+    /// The peer has closed its side, though some of its input may be unread. Say so before that input.
+    pub fn handle_hang_up(&mut self, id: ConnectionId) {
+        self.slot(id).connection.note_hang_up();
+        self.has_hang_ups = true;
+        self.wake(id);
+    }
+
+    /// The peer will send no more. What it has sent still runs, except after a gap.
+    pub fn handle_end(&mut self, id: ConnectionId) {
+        self.slot(id).connection.end_input();
+        self.handle_hang_up(id);
+    }
+
+    /// The connection is broken. It is finished once its requests have come back.
+    pub fn handle_reset(&mut self, id: ConnectionId) {
+        self.slot(id).connection.abandon();
+        self.handle_hang_up(id);
+    }
+
+    /// Every connection is to finish as soon as that is safe. Call it once, and accept no more.
+    pub fn handle_stop(&mut self, now: Time) {
+        self.service = Service::Stopping;
+        self.slots.iter_mut().flatten().for_each(|slot| slot.connection.stop(now));
+        self.wake_all();
+    }
+
+    /// The same, but each first ends its watches and its transaction, and a drain may be undone.
+    pub fn set_drained(&mut self, is_so: bool) {
+        if self.service != Service::Stopping {
+            self.service = if is_so { Service::Drained } else { Service::Open };
+            self.wake_all();
+        }
+    }
+
+    /// Whether the peer has sent anything.
+    pub fn has_spoken(&self, id: ConnectionId) -> bool {
+        self.connection(id).has_spoken()
+    }
+
+    /// Call it once after each poll, before any request can be sent.
+    #[inline]
+    pub(crate) fn review_gaps(&mut self, now: Now, core: &mut Core<Tag>) {
+        let is_new = self.gaps.review(now, core);
+        let has_hang_ups = std::mem::take(&mut self.has_hang_ups);
+        if is_new || (has_hang_ups && self.gaps.suspects(Time(0), now.time)) {
+            core.give_up(now, |tag| {
+                let connection = self.connection(tag.connection);
+                connection.is_forsaken(&self.gaps, now.time)
+                    && connection.has_written_without_token()
+            });
+        }
+        self.gaps.attend(now, core);
+    }
+
+    pub(super) fn wake_all(&mut self) {
+        for index in 0..self.slots.len() {
+            if self.slots[index].is_some() {
+                self.wake(ConnectionId(index));
+            }
+        }
+    }
+}
