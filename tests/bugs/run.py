@@ -44,8 +44,6 @@ class Case:
     name: str
     is_open: bool
     shows_by_chance: bool = False
-    needs_disk: bool = False
-    only_by_name: bool = False
     seconds: int = 0
 
     @property
@@ -73,8 +71,6 @@ def find_cases(is_control: bool) -> list[Case]:
             name=path.stem,
             is_open=not is_control and bool(re.search(r"^# Expected to fail: open bug ", path.read_text(), re.MULTILINE)),
             shows_by_chance=path.stem in traits["by_chance"],
-            needs_disk=path.stem in traits["on_disk"],
-            only_by_name=path.stem in traits["only_by_name"],
             seconds=traits["seconds"].get(path.stem, 0),
         )
         for path in paths
@@ -122,8 +118,10 @@ class Runner:
     def start(self, case: Case, directory: str) -> subprocess.Popen[bytes]:
         """In a network, mounts and a session of its own. Its mounts, and so its files in memory, go with its last process."""
         steps = ["ip link set lo up", "sysctl -qw net.ipv4.tcp_max_tw_buckets=0"]
-        if not case.needs_disk:
-            steps.append('mount -t tmpfs -o size=6g,mode=700 tmpfs "$CASE_DIR"')
+        steps.append('mount -t tmpfs -o size=6g,mode=700 tmpfs "$CASE_DIR"')
+        for shared in "/var/tmp", "/dev/shm":  # Nodes leave notes in the first, and faketime leaves files in the second.
+            if not any(path.is_relative_to(shared) for path in (ROOT, self.tools, Path(directory))):
+                steps.append(f"mount -t tmpfs tmpfs {shared}")
         isolated = ["unshare", "--net", "--mount", "sh", "-c", " && ".join([*steps, 'exec "$@"']), "sh"]
         variables = {
             "CASE_DIR": directory,
@@ -190,7 +188,7 @@ def main() -> None:
     cases, names = find_cases(args.control), set(args.names or "ABCDE")
     if unknown := names - {name for case in cases for name in (case.bug[0], case.bug, case.name)}:
         parser.error(f"there is no case for {', '.join(sorted(unknown))}")
-    cases = [case for case in cases if names & {case.bug, case.name} or (case.bug[0] in names and not case.only_by_name)]
+    cases = [case for case in cases if names & {case.bug[0], case.bug, case.name}]
 
     runner = Runner(args.tools.resolve(), args.logs, [f"--{name}" for name in args.variant + ["control"] * args.control])
     args.logs.mkdir(parents=True, exist_ok=True)

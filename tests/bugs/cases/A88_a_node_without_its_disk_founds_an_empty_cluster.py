@@ -30,6 +30,7 @@ def unmount():
 
 
 def new_container(name):
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/var/tmp"], check=True)
     os.makedirs(f"{TMP}/{name}")
     fleet.config = f"{TMP}/{name}/tidemark.toml"
     os.environ["XDG_STATE_HOME"] = f"{TMP}/{name}/state"

@@ -9,20 +9,29 @@ list. Redis gives the first client the job in `high`, and the second the one in 
 import socket
 import time
 
-from rig.case import CONTROL, finish, say
+from rig.case import CONTROL, finish, need, say, until
 from rig.client import DURABLE, Client
 from rig.cluster import Cluster, start
 
 TRIALS = 16
 start(Cluster("a", "--workers", 2))
 producer, passed = Client(DURABLE), 0
+
+
+def await_waiters(count):
+    need(until(lambda: b"blocked_clients:%d" % count in producer("INFO", "clients"), 30, 0.01), f"there are not {count} waiters")
+    producer("LLEN", high)  # Its shard has now seen them too.
+    time.sleep(0.1)
+
+
 for trial in range(TRIALS):
     high, low = f"{{jobs{trial}}}high", f"{{jobs{trial}}}low"
     first, second = Client(DURABLE, timeout=2.5), Client(DURABLE)
+    await_waiters(0)
     first.send(("BLPOP", high, 0))
-    time.sleep(0.2)
+    await_waiters(1)
     second.send(("BLPOP", high, low, 0))
-    time.sleep(0.2)
+    await_waiters(2)
     if CONTROL:
         producer("RPUSH", high, "urgent")
         time.sleep(0.05)
