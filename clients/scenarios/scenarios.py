@@ -623,12 +623,12 @@ class Scenarios(unittest.TestCase):
         self.assertEqual((ann("trade", "b", "a", 101), ann("issued")), (False, 2))
         self.assert_purses(100, 0)
 
-    def test_a_trade_whose_credit_overflows_is_said_to_need_repair(self):
+    def test_a_trade_whose_credit_overflows_takes_nothing(self):
         ann = self.start_trading(*QUICK_COMMITS)
         self.cluster.commit(("SET", "gold:{rich}", 2**63 - 1))
-        with self.fails("needs repair"):
+        with self.fails("command"):
             ann("trade", "b", "rich", 30)
-        self.assert_purses(70, 0)
+        self.assert_purses(100, 0)
 
     def test_a_trade_does_not_begin_while_the_payees_shard_is_full(self):
         ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)

@@ -140,16 +140,23 @@ class Python(unittest.TestCase):
         session = self.connect().session()
         replies = session.chain(("SET", "name{a}", "ann"), ("INCRBY", "xp{b}", 5))
         self.assertEqual((replies, session.committed), ([b"OK", 5], 1))
-        with self.assertRaises(tidemark.NeedsRepairError) as failure:
+        with self.assertRaisesRegex(tidemark.CommandError, "in command 2"):
             session.chain(("DEBIT", "xp{b}", 1), ("INCR", "name{a}"))
-        self.assertEqual((failure.exception.replies[0], failure.exception.replies[1].code), (4, "ERR"))
         for bad in [("GET", "xp{b}"), ("INCRBY", "xp{b}", 28.5), ()]:
             self.assertRaises(redis.ResponseError, session.chain, ("DEBIT", "xp{b}", 1), bad)
-        self.assertEqual((session.issued, session.execute("GET", "xp{b}")), (2, b"4"))
+        self.assertEqual((session.issued, session.execute("GET", "xp{b}")), (2, b"5"))
 
     def test_a_chain_needs_repair_however_its_name_is_spelt(self):
-        chain = (b"chain", 3, "SET", "word", "a", 2, "INCR", "word")
-        self.assertRaises(tidemark.NeedsRepairError, self.connect().session().execute, *chain)
+        session = self.connect().session()
+        answered = session._state._answered
+
+        def in_part(command, reply, *rest):
+            """Only a fault leaves a chain so."""
+            return answered(command, [reply[0], [reply[1][0], redis.ResponseError("WRONGTYPE no")]], *rest)
+
+        with mock.patch.object(session._state, "_answered", in_part), self.assertRaises(tidemark.NeedsRepairError) as failure:
+            session.execute(b"chain", 3, "INCRBY", "spelt", 4, 2, "INCR", "spelt")
+        self.assertEqual((failure.exception.replies[0], failure.exception.replies[1].code), (4, "WRONGTYPE"))
 
     def test_an_action_that_does_not_repeat_what_was_kept_is_stopped(self):
         session, keys = self.connect().session(), iter(["first", "second"])

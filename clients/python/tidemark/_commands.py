@@ -54,8 +54,8 @@ class Commands:
     def chain(self, *commands: Command) -> Any:
         """Runs writes on any shards, whole or not at all, and returns their replies, committed.
 
-        Any DEBITs and HDEBITs must come first. If one of them fails, those before it are paid back,
-        and its CommandError is raised. If a later command fails on the data, NeedsRepairError is.
+        Any DEBITs and HDEBITs must come first. If any command would fail, none stands, and its
+        CommandError is raised. If a fault leaves the chain in part, NeedsRepairError is.
         """
         return self._execute_whole("CHAIN", commands)
 

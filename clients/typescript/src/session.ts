@@ -173,7 +173,7 @@ export class Session {
   /**
    * Runs writes on any shards, whole or not at all, and returns their replies, committed.
    * Any DEBITs and HDEBITs must come first. If one of them fails, those before it are paid back,
-   * and its CommandError is thrown. If a later command fails on the data, NeedsRepairError is.
+   * and its CommandError is thrown. If a fault leaves the chain in part, NeedsRepairError is.
    */
   async chain<const Chain extends readonly Readonly<Command>[]>(...commands: Chain) {
     const call = wholeOf("CHAIN", commands);

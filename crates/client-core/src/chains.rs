@@ -7,6 +7,7 @@
 use std::num::NonZeroU32;
 
 use siphasher::sip128::SipHasher24;
+use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ChainNumber, ClientId, Edge, Session, SessionId, ShardId, Time, WorldLine};
 use tidemark_proto::{ChainClosed, ClientToWorker, ONE_CHAIN_CLAIM, TokenClaim};
@@ -24,6 +25,12 @@ pub(super) fn one_chain_claim(client: ClientId, session: &Session, run: &Run) ->
     let name = SipHasher24::new_with_key(&client.0.to_le_bytes()).hash(words.as_flattened());
     let made_in = session.worldline();
     TokenClaim { session: SessionId(name.as_u128()), number: ONE_CHAIN_CLAIM, made_in }
+}
+
+/// Whether a chain's check found a worker short of memory. With no token that takes no number, just as
+/// when the home is short of it.
+pub(super) fn lacked_memory(reply: &[u8]) -> bool {
+    matches!(Reader::new(reply).next(), Ok(Item::Error(error)) if error.starts_with("OOM "))
 }
 
 impl<T> Core<T> {

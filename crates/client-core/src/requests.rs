@@ -129,6 +129,9 @@ impl<T> Core<T> {
             || (planted("chains: the answer does not wait") && pending.run().chain.is_some())
         {
             self.late_answers.forget(pending.session.id());
+            if pending.run().kind == Kind::OneChain && super::chains::lacked_memory(&held.replies) {
+                return self.complete(key, Err(Failure::OutOfMemory));
+            }
             let operations = pending.run().operations.into();
             pending.session.record(at, operations, now);
             pending.session.catch_up(frontier);

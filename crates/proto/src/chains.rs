@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
-use tidemark_command::chain::Deadlines;
-use tidemark_dpr::{ChainNumber, Edge, ShardId, StepId, Version, WallTime, WorldLine};
+use tidemark_command::chain::{Findings, Role};
+use tidemark_dpr::{ChainNumber, Edge, Epoch, ShardId, StepId, Version, WallTime, WorldLine};
 
 /// The number in a claim that is made for one chain, by a caller that has no token. A token's
 /// numbers start at 1, and any client may use this one.
@@ -16,7 +16,9 @@ pub const ONE_CHAIN_CLAIM: u64 = 0;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Steps {
     pub worldline: WorldLine,
-    /// Each a [`StepRequest`].
+    /// These come before the requests.
+    pub releases: Vec<HoldRelease>,
+    /// Each a [`ChainRequest`].
     pub requests: Bytes,
     /// The receiver's shards whose floors the sender would like to know.
     pub floors_of: Vec<ShardId>,
@@ -28,8 +30,39 @@ pub struct StepResults {
     /// A [`StepResult`] for each request.
     pub results: Bytes,
     pub floors: Vec<(ShardId, ChainNumber)>,
-    /// How far below its memory limit the worker is, if it has one.
-    pub free_bytes: Option<isize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChainRequest<'a> {
+    Check(#[serde(borrow)] CheckRequest<'a>),
+    Step(#[serde(borrow)] StepRequest<'a>),
+}
+
+/// Asks a shard whether a chain's steps there would succeed, and to hold what they need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckRequest<'a> {
+    pub shard: ShardId,
+    pub home: ShardId,
+    pub chain: ChainNumber,
+    /// Orders the checks of one chain: the home's epoch, and a count within it.
+    pub round: (Epoch, u64),
+    pub opened_at: WallTime,
+    /// Whether its first step has run. No limit on memory then applies.
+    pub has_begun: bool,
+    /// A bit for the index of each of the commands.
+    pub indices: u64,
+    #[serde(serialize_with = "as_bytes")]
+    pub commands: &'a [u8],
+}
+
+/// Ends what a shard holds for a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldRelease {
+    pub shard: ShardId,
+    pub home: ShardId,
+    pub chain: ChainNumber,
+    /// Otherwise it will be checked again, and keeps its turn at the keys that it has waited for.
+    pub is_over: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,16 +73,22 @@ pub struct StepRequest<'a> {
     pub after: Option<Edge>,
     /// As in a [`Request`](crate::Request).
     pub versions_waited: u8,
-    /// Set if the command is a debit to be paid back, with the deadlines that it saw.
-    pub pays_back: Option<Deadlines>,
+    #[serde(borrow)]
+    pub role: Role<'a>,
     #[serde(serialize_with = "as_bytes")]
     pub command: &'a [u8],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StepResult<'a> {
     /// It ran in this version or an earlier one.
     Ran(Version, #[serde(serialize_with = "as_bytes")] &'a [u8]),
+    /// A check has read this version.
+    Checked(Version, Findings),
+    /// A check must wait for others to be done with the key that has this id.
+    Contended(u64),
+    /// A check is long, and the worker has no time for such work just now.
+    TooLong,
     /// This attempt did not run.
     Later,
 }

@@ -55,12 +55,16 @@ impl StepRunner {
         mut accepts: impl FnMut(crate::Trial) -> bool,
         out: &mut Vec<u8>,
     ) -> Execution {
-        let limits = Limits { reply_bytes: MAX_STEP_REPLY_BYTES, ..limits };
+        let limits = Limits { reply_bytes: MAX_STEP_REPLY_BYTES, keeps_holds: false, ..limits };
         let mut run = |first: Command, later: [Option<Command>; 2], out: &mut Vec<u8>| {
             let later = later.into_iter().flatten();
             store.execute_if((first, later), now, changes, out, limits, &mut accepts)
         };
         let (Step { command, role }, [first, second, third]) = (step, &mut self.commands);
+        if let Role::Fail(error) = role {
+            role.write_result(Item::Error(error), out);
+            return Execution::default();
+        }
         let field = command.args().nth(1).filter(|_| command.spec().name == "hdebit");
         let Role::PayBack(deadlines) = role else {
             let of_key =
@@ -72,7 +76,7 @@ impl StepRunner {
         let rest: Vec<_> = command.args().skip(1).collect();
         if rest.last().and_then(|amount| parse_int(amount)) == Some(0) {
             // The debit changed nothing, and may not have found a key.
-            Item::Int(0).encode(out);
+            role.write_result(Item::Int(0), out);
             return Execution::default();
         }
         let start = out.len();
@@ -97,6 +101,9 @@ impl StepRunner {
         let execution = run(on_key_of(command, name, &rest, first), [of_key, of_field], out);
         let reply_bytes = Reader::new(&out[start..]).skip_value().map_or(0, <[u8]>::len);
         out.truncate(start + reply_bytes);
+        if execution.refusal.is_none() {
+            role.write_mark(out);
+        }
         execution
     }
 
@@ -278,10 +285,10 @@ mod tests {
         run(store, "SET gold 9 PXAT 5000", Role::Forward);
         assert_eq!(run(store, "DEBIT gold 4", Role::Forward), [5, 5000].map(Reply::Int));
         run(store, "PEXPIREAT gold 7000", Role::Forward);
-        assert_eq!(run(store, "DEBIT gold 4", back), [Reply::Int(9)]);
+        assert_eq!(run(store, "DEBIT gold 4", back), [Reply::Int(9), Reply::Nil]);
         assert_eq!(run(store, "PEXPIRETIME gold", Role::Forward), [Reply::Int(7000)]);
 
-        assert_eq!(run(store, "HDEBIT inv sword 2", back), [Reply::Int(2)]);
+        assert_eq!(run(store, "HDEBIT inv sword 2", back), [Reply::Int(2), Reply::Nil]);
         assert_eq!(run(store, "PEXPIRETIME inv", Role::Forward), [Reply::Int(5000)]);
         run(store, "DEBIT expired 1", until(999));
         run(store, "DEBIT untouched 0", back);

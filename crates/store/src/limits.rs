@@ -104,6 +104,8 @@ pub struct Limits {
     pub log_bytes: usize,
     /// Whether it must leave the elements that are [promised](crate::Takers) to blocked commands.
     pub keeps_promises: bool,
+    /// Whether it must leave the keys that chains [hold](crate::Holds) fit for their steps.
+    pub keeps_holds: bool,
     /// Whether a command that [may grow](tidemark_command::Command::may_grow) would have been let in.
     /// A script shows only as it runs that it is one.
     pub allows_growth: bool,
@@ -116,6 +118,7 @@ impl Limits {
         reply_bytes: usize::MAX,
         log_bytes: usize::MAX,
         keeps_promises: false,
+        keeps_holds: false,
         allows_growth: true,
     };
 }
@@ -144,6 +147,8 @@ pub enum Refusal {
     ScriptMemory,
     #[error("TRYAGAIN a blocked client is about to take what this would remove")]
     Promised,
+    #[error("TRYAGAIN a chain is about to use a key that this would change")]
+    Held,
 }
 
 /// What became of a request.

@@ -9,6 +9,8 @@ use std::mem::replace;
 use hashbrown::HashMap;
 use tidemark_command::Database;
 
+use crate::holds::Holds;
+
 /// A client that gives up a watch tells nobody. So the oldest go once there are this many, or at
 /// this age, and their transactions fail as if the key had changed.
 const MAX_WATCHES: usize = if cfg!(test) { 8 } else { 1 << 16 };
@@ -63,6 +65,7 @@ struct Observed {
 
 #[derive(Default)]
 pub struct Observers {
+    pub holds: Holds,
     keys: HashMap<KeyId, Observed>,
     /// The awaited keys that have changed.
     changed: Vec<KeyId>,

@@ -14,6 +14,7 @@ use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, MAX_BATCH, Reach, prefetch_batch};
+use crate::holds::Holds;
 use crate::keyspace::Keyspace;
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 use crate::observers::{KeyId, Takers};
@@ -173,6 +174,51 @@ impl Store {
         execution
     }
 
+    /// Runs commands only for their replies. Also returns how much memory they would have added.
+    pub(crate) fn execute_and_revert<'a>(
+        &mut self,
+        commands: (Command<'a>, impl IntoIterator<Item = Command<'a>>),
+        now: WallTime,
+        changes: &mut Changes,
+        reply: &mut Vec<u8>,
+        limits: Limits,
+    ) -> (Execution, usize) {
+        let (savepoint, bytes) = (changes.savepoint(), self.memory_bytes());
+        let activity = std::mem::take(&mut self.keyspace.activity);
+        let mut execution = self.execute_within(commands, &Hint::NONE, now, changes, reply, limits);
+        self.keyspace.activity = activity;
+        let grown_bytes = self.memory_bytes().saturating_sub(bytes);
+        if execution.refusal.is_none() {
+            changes.revert(savepoint, &mut self.keyspace, &mut self.garbage);
+            self.keyspace.observers.revert_request();
+            execution.work *= 2;
+        }
+        (execution, grown_bytes)
+    }
+
+    /// Deletes those of a command's keys that have expired.
+    pub(crate) fn expire_keys_of(
+        &mut self,
+        command: Command,
+        now: WallTime,
+        changes: &mut Changes,
+    ) {
+        if self.next_expiry().is_some_and(|at| at <= now) {
+            let Store { keyspace, dice, interpreter, .. } = self;
+            let mut db =
+                Db::new(keyspace, changes, dice, interpreter, &Hint::NONE, now, Limits::NONE);
+            db.in_database(command.database(), |db| command.keys().for_each(|it| _ = db.key(it)));
+        }
+    }
+
+    pub(crate) fn seed(&self) -> u64 {
+        self.keyspace.table().seed()
+    }
+
+    pub fn holds(&mut self) -> &mut Holds {
+        &mut self.keyspace.observers.holds
+    }
+
     /// Hashes what a command names. Take hints for a batch of commands, then
     /// [`prefetch`](Self::prefetch) them together, then execute each with its hint.
     #[inline(always)]
@@ -323,7 +369,7 @@ impl Store {
         self.keyspace.observers.set_awaited(key, takers);
     }
 
-    /// Drops every watch and every awaited key, as a load would.
+    /// Drops every watch, awaited key and hold, as a load would.
     pub fn forget_observers(&mut self) {
         self.keyspace.observers = Default::default();
     }

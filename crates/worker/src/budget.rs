@@ -160,11 +160,6 @@ impl Budget {
         self.short_work < SHORT_WORK_PER_TURN
     }
 
-    /// How far below its memory limit the worker is, if it has one.
-    pub fn free_bytes(&self) -> Option<isize> {
-        self.free_bytes
-    }
-
     /// Whether commands that may grow the data are refused outright.
     #[inline]
     pub fn is_out_of_memory(&self) -> bool {
@@ -204,6 +199,7 @@ impl Budget {
             memory_bytes: self.free_bytes.map_or(usize::MAX, ceiling),
             // A reply is paid for only once it is written.
             reply_bytes: if may_be_long { MAX_REPLY_BYTES } else { SHORT_WORK },
+            keeps_holds: true,
             ..Limits::NONE
         }
     }

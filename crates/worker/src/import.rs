@@ -54,14 +54,14 @@ impl<'a> Piece<'a> {
 /// a write with an ordinary receipt, and its reply is the step's result.
 pub fn encode_step(Step { command, role }: Step) -> Vec<u8> {
     let mut request = STEP_MARK.to_vec();
-    put_step(&role.pays_back(), &mut request);
+    put_step(&role, &mut request);
     request.extend_from_slice(command.as_bytes());
     request
 }
 
 pub(crate) fn decode_step(request: &[u8]) -> Option<Step<'_>> {
     let mut bytes = request.strip_prefix(&STEP_MARK)?;
-    let role = Role::from_pays_back(take_step(&mut bytes)?);
+    let role: Role = take_step(&mut bytes)?;
     Some(Step { command: Command::parse(bytes).ok()?.0, role })
 }
 

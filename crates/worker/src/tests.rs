@@ -20,6 +20,7 @@ use super::*;
 
 mod attempts;
 mod chains;
+mod holds;
 mod leases;
 mod logs;
 mod long_turns;

@@ -1,12 +1,9 @@
-# Expected to fail: open bug A100.
 """Promise: "if a trade's credit survives, its debit must survive too", and a chain is whole or absent (P73, P74; contract, promise 8).
 
 Trigger: no fault. Three chains, on the durable port.
 1. The payee's balance would overflow.  2. The payee's key is a hash, or holds `10.5`.  Each keeps its debit, and its credit fails.
-3. A second debit is refused, so the first is to be paid back. Meanwhile another client has run INCRBYFLOAT on the payer's key, while the
-second
-   debit's worker was busy (here paused for 0.3 s). The pay-back fails. The caller is told only `INSUFFICIENT`, which means "nothing was
-   taken".
+3. A second debit's worker is paused for 0.3 s, and that debit is then refused. Meanwhile another client runs INCRBYFLOAT on the payer's
+   key, on which a pay-back would fail.
 In the control the payee holds a small integer, and the other client runs INCRBY.
 """
 
@@ -14,7 +11,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish, say, until
 from rig.client import DURABLE, FAST, Client, Err
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -32,21 +29,18 @@ for name, setup in [("overflow", ("SET", bob, 2**63 - 1)), ("a hash", ("HSET", b
         broken.append(name)
 
 worker = next(it["pid"] for it in cluster.status()["processes"] if it["role"] == "worker" and 1 in it["shards"])
-for attempt in range(10):
-    client.many([("SET", ann, 100), ("DEL", bob)])
-    other = Client(FAST)
-    other("PING")
-    commands = [("MULTI", "CHAIN"), ("DEBIT", ann, 30), ("DEBIT", there + "swords", 1), ("INCRBY", bob, 30), ("EXEC",)]
-    os.kill(worker, signal.SIGSTOP)
-    client.send(*commands)
-    is_debited = until(lambda: other("GET", ann) == b"70", 0.3, 0.005)
-    if is_debited:
-        other(*(("INCRBY", ann, 0) if CONTROL else ("INCRBYFLOAT", ann, 0.5)))
-    os.kill(worker, signal.SIGCONT)
-    reply = [client.read() for _ in commands][-1]
-    if is_debited:
-        break
-need(is_debited, "the first debit was never seen alone")
+client.many([("SET", ann, 100), ("DEL", bob)])
+other = Client(FAST)
+other("PING")
+commands = [("MULTI", "CHAIN"), ("DEBIT", ann, 30), ("DEBIT", there + "swords", 1), ("INCRBY", bob, 30), ("EXEC",)]
+os.kill(worker, signal.SIGSTOP)
+client.send(*commands)
+until(lambda: other("GET", ann) == b"70", 0.3, 0.005)
+other.send(("INCRBY", ann, 0) if CONTROL else ("INCRBYFLOAT", ann, 0.5))
+time.sleep(0.1)
+os.kill(worker, signal.SIGCONT)
+reply = [client.read() for _ in commands][-1]
+other.read()
 time.sleep(1)
 left = float(client("GET", ann))
 say(f"pay-back: the chain gave {reply!r}, and the payer has {left}")

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A101.
 """Promise: a chain is whole or absent, "also at the memory limit" (P73). docs/clients.md excuses a step that copies or pads.
 
 Trigger: no fault, and one client. A worker of 32 MiB has about 1 MB left. Each chain takes 30 gold, and then copies a template of 5 MB,

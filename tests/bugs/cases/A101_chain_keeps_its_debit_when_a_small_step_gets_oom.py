@@ -1,4 +1,3 @@
-# Expected to fail: open bug A101.
 """Promise: a chain is whole or absent, "also at the memory limit" (P73). "A chain gets `OOM` at its start if any of its workers lacks room,
 and otherwise runs even if they fill meanwhile" (docs/clients.md, Chains). Only steps that copy stored data or pad with over 1 MiB are
 excepted.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B98.
 """After `accept lost-shards`, a chain pays back its debit on one sound shard while its credit on another sound shard stays.
 Restoring the `backup --without` that the guide has you take first does the same.
 
@@ -6,36 +5,50 @@ Promise: the command's warning: "The other shards keep all that they have", and 
 P74 among the sound shards: a chain that is paid back has run nothing after its conditions.
 
 Trigger: a shard is lost while a chain is unfinished whose second debit was there, and whose first credit has run elsewhere. Any busy
-cluster has such chains. Here one is held at that point by stopping the node of its last step for a while.
+cluster has such chains. Here one is held at that point by pausing the worker of its last step, once that has checked the chain.
 
 With --control the chain has finished before the shard is lost.
 """
 
+import os
 import shutil
+import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, until
-from rig.client import PORT
+from rig.case import CONTROL, TMP, finish, need, until
+from rig.client import PORT, durable
 from rig.cluster import Fleet
 from rig.slots import key_on
 
-fleet = Fleet("cluster", 4, shards=4, copies=1).start()
+fleet = Fleet("cluster", 4, {"lease_ms": 3000}, shards=4, copies=1).start()
 need(fleet.healthy(), "the cluster did not start")
 anns_gold, anns_items, bobs_items, bobs_gold = (key_on(shard, 4) for shard in range(4))
-need(fleet.client().many([["SET", anns_gold, 100], ["HSET", bobs_items, "sword", 1]]) == ["OK", 1], "the writes failed")
-
-if not CONTROL:
-    fleet.stop(3)
 trade = [["DEBIT", anns_gold, 30], ["HDEBIT", bobs_items, "sword", 1], ["HINCRBY", anns_items, "sword", 1], ["INCRBY", bobs_gold, 30]]
-say("the trade gives", fleet.client().many([["MULTI", "CHAIN"], *trade, ["EXEC"]])[-1])
 
 
 def ann(fleet):
     return tuple(int(it or 0) for it in fleet.client().many([["GET", anns_gold], ["HGET", anns_items, "sword"]]))
 
 
-need(ann(fleet) == (70, 1), "Ann has not paid and got her sword")
+def stop_midway():
+    """Node 1 holds up the chain's checks until node 3 has been paused."""
+    client, [gate], [last] = fleet.client(0), fleet.pids(1, "worker"), fleet.pids(3, "worker")
+    client.many([["SET", anns_gold, 100], ["HSET", bobs_items, "sword", 1], ["DEL", anns_items]])
+    os.kill(gate, signal.SIGSTOP)
+    client.send(["MULTI", "CHAIN"], *trade, ["EXEC"])
+    time.sleep(0.25)
+    if not CONTROL:
+        os.kill(last, signal.SIGSTOP)
+    os.kill(gate, signal.SIGCONT)
+    if until(lambda: durable(0).many([["GET", anns_gold], ["HGET", anns_items, "sword"]]) == [b"70", b"1"], 1, 0.01):
+        return True
+    os.kill(last, signal.SIGCONT)
+    until(lambda: fleet.healthy() and not fleet.status()["chains"]["unfinished"], 30)
+    return False
 
+
+need(until(stop_midway, 60), "Ann has not paid and got her sword")
+fleet.kill(3)
 fleet.kill(2)
 shutil.rmtree(f"{fleet.dir}/2")
 fleet.start(*{2, 3} - set(fleet.running))

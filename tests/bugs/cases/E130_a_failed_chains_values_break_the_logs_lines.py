@@ -1,4 +1,3 @@
-# Expected to fail: open bug E130.
 """A failed chain of over 16 KiB breaks its record in the log: no line of it is JSON, and a client's value starts lines of its own.
 
 Promise: `TIDEMARK_LOG_FORMAT=json` gives an object a line. A failed step is logged with the whole chain, which is the

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E158.
 """Promise: a request's work is "about half a second, in which its worker's other clients wait" (docs/clients.md, Limits), and nothing that
 a client sends costs a rollback or harms another client (P48).
 

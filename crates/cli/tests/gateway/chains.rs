@@ -1,5 +1,8 @@
 //! The contract's "Chains", on real processes. The fault runner has them under load.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use serde_json::Value;
 use tidemark_gateway::Port::{self, Durable, Fast};
 
@@ -112,20 +115,77 @@ fn bad_input_refuses_the_whole_chain_and_says_why() {
 }
 
 #[test]
-fn a_later_step_that_fails_on_the_data_stops_nothing_and_is_counted_and_logged() {
-    let mut cluster = Cluster::up(TWO_NODES);
-    let mut raw = Raw::on(&cluster, 0, Durable);
-    raw.call(&format!("{STOCK}; RPUSH {{a}}gold x"));
-    let reply = chain(&mut raw, TRADE);
-    assert!(reply.starts_with("[:70 :0 -WRONGTYPE") && reply.ends_with(" :1]"), "{reply}");
-    // A condition's error of any kind refuses the chain, and needs no repair.
-    assert_starts(chain(&mut raw, "DEBIT {b}gold 1; DEBIT {a}gold 1; INCR {a}n"), "-WRONGTYPE");
-    assert_eq!(raw.call("GET {b}gold; GET {a}n"), "70; $-1");
-    let logged = r#"HDEBIT "{a}inv" "sword" "1" ran (0); INCRBY "{a}gold" "30" FAILED (WRONGTYPE"#;
-    eventually("the log to have the chain", || cluster.running().output().contains(logged));
+fn a_later_step_that_would_fail_on_the_data_refuses_the_whole_chain() {
+    let cluster = Cluster::up(TWO_NODES);
+    for port in Port::ALL {
+        let mut raw = Raw::on(&cluster, 0, port);
+        raw.call(&format!("{STOCK}; RPUSH {{a}}gold x"));
+        let reply = chain(&mut raw, TRADE);
+        assert!(reply.starts_with("-WRONGTYPE") && reply.ends_with("3 ('incrby')"), "{reply}");
+        assert_starts(chain(&mut raw, "DEBIT {b}gold 1; DEBIT {a}gold 1; INCR {a}n"), "-WRONGTYPE");
+        assert_eq!(
+            raw.call("GET {b}gold; HGET {a}inv sword; EXISTS {b}inv; GET {a}n"),
+            "100; 1; :0; $-1"
+        );
+    }
+    assert_eq!(counts(&cluster)["failed"], 0);
+}
+
+/// The tags `b`, `c` and `a` are on nodes 0, 1 and 2.
+fn three_patient_nodes() -> String {
+    let patient = "--op-timeout-ms 60000 --lease-ms 15000 --max-loss-ms 60000";
+    format!("--shards 3 --nodes 3 --workers 3 {NO_RECOVERY} {patient}")
+}
+
+/// Sends a chain, and pauses the worker of `{a}` between its check and its first step. The worker of
+/// `{c}` holds up the checks meanwhile.
+fn stop_midway(cluster: &Cluster, commands: &str) -> Raw {
+    let [mut raw, mut observer] = [0, 0].map(|node| Raw::on(cluster, node, Durable));
+    eventually("a chain to be stopped midway", || {
+        if !raw.call(STOCK).starts_with("+OK") {
+            return false;
+        }
+        let [gate, last] = [1, 2].map(|node| pid(cluster, "worker", node));
+        pause(gate);
+        queue(&mut raw, commands);
+        raw.send("EXEC");
+        sleep(Duration::from_millis(400));
+        pause(last);
+        signal(gate, Signal::CONT);
+        sleep(Duration::from_millis(400));
+        let mut fast = Raw::on(cluster, 0, Fast);
+        let is_midway = fast.call("GET {b}gold") == "70" && observer.call("GET {b}gold") == "70";
+        if !is_midway {
+            signal(last, Signal::CONT);
+            raw.read();
+        }
+        is_midway
+    });
+    raw
+}
+
+#[test]
+fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
+    let flags = three_patient_nodes();
+    let (mut cluster, note) = (Cluster::up(&flags), "x".repeat(40_000));
+    let commands = format!("DEBIT {{b}}gold 30; INCR {{c}}n; INCR {{a}}n; RPUSH {{b}}inv {note}");
+    let mut raw = stop_midway(&cluster, &commands);
+    let mut other = Raw::on(&cluster, 0, Durable);
+    eventually("the hold to end", || other.call("SET {b}inv spoilt") == "+OK");
+    signal(pid(&cluster, "worker", 2), Signal::CONT);
+    let reply = raw.read();
+    assert!(reply.starts_with("[:70 :") && reply.contains(" -WRONGTYPE"), "{reply}");
+    eventually("the log to have the chain", || {
+        cluster.running().output().contains("part=6 parts=6")
+    });
+    let output = cluster.running().output();
+    let part = |line| str::split_once(line, "by hand: ")?.1.rsplit_once(" shard=");
+    let account: String = output.lines().filter_map(part).map(|(text, _)| text).collect();
+    assert!(account.starts_with(r#"DEBIT "{b}gold" "30" ran (70)"#));
+    assert!(account.contains(&format!(r#"RPUSH "{{b}}inv" "{note}" FAILED (WRONGTYPE"#)));
 
     cluster.crash();
-    cluster.start(TWO_NODES);
+    cluster.start(&flags);
     eventually("the count to be read back", || counts(&cluster)["failed"] == 1);
     let status = cluster.command("status").output().unwrap().stdout;
     assert!(String::from_utf8(status).unwrap().contains("1 with a failed step"));
@@ -133,16 +193,9 @@ fn a_later_step_that_fails_on_the_data_stops_nothing_and_is_counted_and_logged()
 
 #[test]
 fn the_cluster_ends_a_chain_whose_gateway_and_workers_have_died() {
-    let patient = "--op-timeout-ms 60000";
-    // The third node is a witness, so that the first commits while the second is paused.
-    let flags = format!("--shards 2 --nodes 3 --workers 3 {NO_RECOVERY} {patient}");
+    let flags = three_patient_nodes();
     let mut cluster = Cluster::up(&flags);
-    let [mut raw, mut observer] = [0, 1].map(|node| Raw::on(&cluster, node, Durable));
-    raw.call(STOCK);
-    pause(pid(&cluster, "worker", 1));
-    queue(&mut raw, TRADE);
-    raw.send("EXEC");
-    eventually("the first step to commit", || observer.call("GET {b}gold") == "70");
+    let _caller = stop_midway(&cluster, &format!("{TRADE}; INCR {{c}}n"));
     eventually("the chain to age", || counts(&cluster)["oldest_ms"].as_u64() > Some(100));
     assert_eq!(counts(&cluster)["unfinished"], 1);
 
@@ -201,10 +254,11 @@ fn a_chain_does_not_begin_if_it_would_take_any_worker_past_its_limit() {
     }
     assert_eq!(chain(&mut raw, "DEBIT {b}gold 1; SETRANGE {a}map 4000000 x"), "[:99 :4000001]");
 
-    // No word of a copy says how large it is, so that is judged only as it runs.
+    // No word of a copy says how large it is.
     let copies = (0..12).map(|n| format!("; COPY {{a}}map {{a}}copy{n}"));
     let reply = chain(&mut raw, &format!("INCR {{b}}n{}; INCR {{a}}n", copies.collect::<String>()));
-    assert!(reply.matches("-OOM").count() >= 4 && reply.ends_with(" :1]"), "{reply}");
+    assert_starts(reply, "-OOM");
+    assert_eq!(raw.call("EXISTS {b}n; EXISTS {a}n {a}copy0"), ":0; :0");
 }
 
 #[test]

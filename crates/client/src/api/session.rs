@@ -208,7 +208,7 @@ impl Session {
     /// committed, with each command's reply. The cluster ends it even if this process dies.
     ///
     /// If one of the debits that lead it fails, those before it are paid back, and its error is the
-    /// result. If a later command fails on the data, the error is [`Error::NeedsRepair`].
+    /// result. If a fault leaves the chain in part, the error is [`Error::NeedsRepair`].
     ///
     /// ```no_run
     /// # use tidemark_client::{Chain, Error, Session};

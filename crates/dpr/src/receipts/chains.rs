@@ -201,6 +201,13 @@ impl Chains {
         result.map_or(StepVerdict::New, StepVerdict::Repeat)
     }
 
+    /// The result of each of a chain's steps and pay-backs that has run here, with its index.
+    pub fn results(&self, home: ShardId, chain: ChainNumber) -> impl Iterator<Item = (u8, &[u8])> {
+        let steps = self.steps.get(&home).into_iter();
+        let results = steps.flat_map(move |it| it.results.range((chain, 0)..=(chain, u8::MAX)));
+        results.filter_map(|(&(_, index), result)| Some((index, result.get()?)))
+    }
+
     /// Drops the receipts of `home`'s chains below `floor`. It does nothing for a home that has
     /// never had a step run here, since none of that home's steps can be a repeat.
     pub fn raise_floor(&mut self, home: ShardId, floor: ChainNumber) {

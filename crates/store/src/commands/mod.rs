@@ -169,6 +169,7 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
         let (database, now_ms) = (db.database(), db.now_ms);
         db.activity().sample(command, database, now_ms);
     }
+    db.respect_holds(command);
     let outcome = match db.charge(cost::COMMAND + lookups * cost::LOOKUP + cost::reading(bytes)) {
         Ok(()) if bytes < MAX_STRING_BYTES => (definition(command).run)(db, args, &mut out),
         _ => Err(TOO_LONG),

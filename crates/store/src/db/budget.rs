@@ -3,7 +3,8 @@
 //! A command pays as it goes. A charge is usually one addition and one comparison, since the limits
 //! are looked at only now and then.
 
-use tidemark_dpr::long_turn;
+use tidemark_command::Command;
+use tidemark_dpr::{WallTime, long_turn};
 
 use super::Db;
 use crate::data::Key;
@@ -76,6 +77,20 @@ impl Db<'_> {
         work < MAX_WORK
             && kept_bytes() > room.max(removed * REMOVAL_BYTES)
             && work + removed_bytes() < MAX_WORK
+    }
+
+    /// Refuses the request if this command must wait for a chain.
+    #[inline(always)]
+    pub fn respect_holds(&mut self, command: Command) {
+        if !self.keyspace.observers.holds.is_empty()
+            && self.limits.keeps_holds
+            && command.is_write()
+        {
+            let (seed, now) = (self.table().seed(), WallTime(self.now_ms as u64));
+            if !self.keyspace.observers.holds.admits(command, seed, now) {
+                self.refuse(Refusal::Held);
+            }
+        }
     }
 
     /// Fails if the data may not grow by this much.

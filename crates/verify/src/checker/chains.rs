@@ -95,6 +95,8 @@ impl Checker<'_> {
             self.object(&chain, None, "a step or a pay-back of a chain ran more than once");
         } else if !chain.is_whole && times.contains(&1) {
             self.object(&chain, None, "a chain stands in part");
+        } else if chain.is_whole && chain.steps.iter().any(|step| step.action == Action::Set) {
+            self.object(&chain, None, "a chain ran although one of its commands must fail");
         } else if chain.is_whole && is_refused {
             self.object(&chain, None, "a chain ran although its reply was a failed condition");
         } else if !chain.is_whole && !chain.replies.is_empty() && op.fate == Fate::Open {
@@ -125,7 +127,6 @@ impl Checker<'_> {
 
     fn check_reply(&mut self, chain: &Chain, group: &[Chain], reads: &FinalReads) {
         let is_true = |(step, &reply): (&ChainStep, &Value)| match (step.action, reply) {
-            (Action::Set, reply) => reply == Value::Nil,
             (Action::Push, Value::Int(length)) => {
                 reads[&step.key].get((length as usize).wrapping_sub(1))
                     == Some(&Value::Int(chain.op.id.value()))

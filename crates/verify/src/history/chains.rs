@@ -22,7 +22,8 @@ const CHAIN_KEY: u32 = 1 << 31;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainStep {
     pub key: Key,
-    /// A debit, a credit or a push. Or else `Set`, which stands for a write that always fails on the data.
+    /// A debit, a credit or a push. Or else `Set`, which stands for a write that always fails on the data,
+    /// and so must refuse its chain.
     pub action: Action,
 }
 
@@ -31,6 +32,13 @@ impl Key {
     pub(super) fn chain_form(self) -> Option<usize> {
         let place = self.index.checked_sub(CHAIN_KEY)? % KEYS_PER_GROUP;
         Some(if place < WALLETS { 2 + place as usize % 2 } else { 0 })
+    }
+}
+
+impl Value {
+    /// Whether an error is a failed debit's, or that of a chain's write that always fails.
+    pub fn is_insufficient(error: &str) -> bool {
+        error.starts_with("INSUFFICIENT") || error.ends_with("('lset')")
     }
 }
 
@@ -130,11 +138,7 @@ impl Workload {
                 .filter(|&it| it == Value::Insufficient)
                 .unwrap_or(Value::Garbled);
         };
-        let value = |reply: &Reply| match reply {
-            Reply::Error(error) if error.starts_with("ERR") => Value::Nil,
-            reply => reply.into(),
-        };
-        let values: Vec<_> = replies.iter().map(value).collect();
+        let values: Vec<_> = replies.iter().map(Value::from).collect();
         let digest = xxh3_64(&postcard::to_stdvec(&values).expect("a vector takes any write"));
         self.chain_replies
             .lock()
@@ -143,7 +147,6 @@ impl Workload {
         Value::Replies(digest)
     }
 
-    /// A failed step's is nil.
     pub fn replies(&self, digest: u64) -> Vec<Value> {
         self.chain_replies.lock().expect("no thread panics while it holds this")[&digest].clone()
     }

@@ -128,7 +128,7 @@ impl From<&Reply> for Value {
         match reply {
             Reply::Nil => Value::Nil,
             Reply::Status(status) if status == "OK" => Value::Ok,
-            Reply::Error(error) if error.starts_with("INSUFFICIENT") => Value::Insufficient,
+            Reply::Error(error) if Value::is_insufficient(error) => Value::Insufficient,
             Reply::Error(error) if error.starts_with("OOM") => Value::OutOfMemory,
             Reply::Int(n) => Value::Int(*n),
             Reply::Bulk(digits) => {

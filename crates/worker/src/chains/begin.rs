@@ -1,21 +1,26 @@
-//! A client's request for a chain. This is the only point at which a chain can be refused.
+//! A client's request for a chain, which the home records unless it is wrong whatever the data.
 //!
 //! The request is answered at once, with the chain's number while it is open. The reply follows on
 //! the same link when it closes. A client that loses the link, or sees a rollback, asks again.
 
-use tidemark_command::chain::{Chain, Course};
+use tidemark_command::chain::Chain;
 use tidemark_command::shard_of;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Caller, ChainNumber, Claim, Edge, Now};
+use tidemark_dpr::{Caller, ChainNumber, Claim, Now};
 use tidemark_proto::{Link, ONE_CHAIN_CLAIM, Outcome, Request, RequestFrame, Trust};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::room::Fit;
-use super::{Chains, Operation, Turn};
+use super::{Chains, Cost, Operation, Turn};
 use crate::budget::Budget;
 use crate::context::{Context, Visitor};
 use crate::requests::{MAX_JUMP, MAX_UNSENT_BYTES, Requests};
 use crate::run::Run;
+
+/// Only commands that end within this much of a chain have their arguments tried, since each trial may do
+/// much work for each byte. The chain's check finds what is wrong with the others.
+const MAX_TRIED_BYTES: usize = 64 << 10;
+/// About how often a chain is read through, to parse it, route it and record it.
+const READINGS: usize = 8;
 
 impl Chains {
     pub fn handle_request(
@@ -84,52 +89,49 @@ impl Chains {
         if Budget::is_long_to_read(commands.len()) && !requests.budget.allows_long() {
             return Ok(Outcome::Deferred);
         }
-        let own = (cx.config.member, requests.budget.free_bytes());
         let mut turn = Turn { now, requests, runner: &mut self.runner };
-        let (chain, run) = check(commands, &mut turn)?;
-        if shard_of(chain.first().slot(), view.settings.shards) != shard {
+        let (chain, run) = parse(commands, &mut turn)?;
+        let shards = view.settings.shards;
+        if shard_of(chain.first().slot(), shards) != shard {
             return Err("a chain must be sent to the shard of its first command".into());
         }
-        let promised_bytes = self.drivers.promised_bytes;
-        let fit = self.room.judge((now.time, view), own, chain, promised_bytes, &mut self.peers);
         let window = cx.config.tuning.max_unsettled_chains;
-        let outcome = operation.admit(cx, &mut turn, Some((&run, commands.len())), |home, with| {
-            if let Some(outcome) = home.answer_known_chain(now.time, (request, claim), &run, body) {
-                return outcome;
-            }
-            let mut first_result = Vec::new();
-            let opened = match fit {
-                _ if home.lacks_memory_for_chain(with.budget, &run) => Err(Outcome::OutOfMemory),
-                Fit::OutOfMemory => Err(Outcome::OutOfMemory),
-                Fit::Fits(_) if with.budget.disks.defers(request, run.count) => {
-                    Err(Outcome::Deferred)
+        let outcome =
+            operation.admit(cx, &mut turn, Cost::Writes(&run, commands.len()), |home, with| {
+                if let Some(outcome) =
+                    home.answer_known_chain(now.time, (request, claim), &run, body)
+                {
+                    return outcome;
                 }
-                Fit::Fits(bytes) if home.admits_chain(now.time, versions_waited, window) => home
-                    .open_chain(with, (chain, claim), after, &mut first_result)
-                    .map(|it| (it, bytes)),
-                Fit::Fits(_) | Fit::Later => Err(Outcome::Deferred),
-            };
-            match opened {
-                Ok(((number, commands), bytes)) => {
-                    let (mut course, version) = (Course::new(commands), home.versions.open());
-                    course.advance(&first_result).expect("the store has just given it");
-                    self.drivers.add(home, number, course, Some(Edge { shard, version }), bytes);
+                let refusal = if home.lacks_memory_for_chain(with.budget, &run) {
+                    Outcome::OutOfMemory
+                } else if with.budget.disks.defers(request, run.count)
+                    || !home.admits_chain(now.time, versions_waited, window)
+                {
+                    Outcome::Deferred
+                } else {
+                    let (number, record) = home.open_chain(now, (chain, claim), after);
+                    self.drivers.add(home, number, &record, shards);
                     body.extend_from_slice(&number.placeholder());
-                    Outcome::Ran(version)
-                }
-                Err(outcome) => home.refuse_chain(with, (request, claim), &run, outcome, body),
-            }
-        });
+                    return Outcome::Ran(home.versions.open());
+                };
+                home.refuse_chain(with, (request, claim), &run, refusal, body)
+            });
         Ok(outcome.unwrap_or_else(|refusal| refusal))
     }
 }
 
-/// Finds whatever is wrong with a chain whatever the data.
-fn check<'a>(request: &'a [u8], turn: &mut Turn) -> Result<(Chain<'a>, Run<'a>), String> {
-    turn.requests.budget.spend(request.len());
+/// Finds what is wrong with a chain whatever the data, so that it takes no number.
+fn parse<'a>(request: &'a [u8], turn: &mut Turn) -> Result<(Chain<'a>, Run<'a>), String> {
+    turn.requests.budget.spend(READINGS * request.len());
     let chain = Chain::parse(request).map_err(|error| error.to_string())?;
     let run = Run::parse(chain.as_bytes()).map_err(|error| error.to_string())?;
+    let mut bytes = 0;
     for (place, step) in (1..).zip(chain.steps()) {
+        bytes += step.command.as_bytes().len();
+        if bytes > MAX_TRIED_BYTES {
+            break;
+        }
         let work = turn.runner.check_arguments(step.command, turn.now.wall).map_err(|error| {
             let name = step.command.spec().name;
             format!("{error}, in command {place} ('{name}'); none of the chain ran")

@@ -1,95 +1,65 @@
-//! One *driver* for each open chain of this worker's shards.
+//! Takes each open chain of this worker's shards through its checks, its steps and its closing.
 //!
-//! A driver is always in one place: ready to go on, with the [`Peers`], waiting for a mirror, or put off in the queue for
-//! a shard that could not take its step. Such a queue sends one step every few milliseconds, and all
-//! the rest as soon as that shard runs any.
+//! A [`Driver`] is always in one place: ready to go on, with the [`Peers`], waiting for a mirror, or put
+//! off in one of the [`Queues`].
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::ops::ControlFlow::{self, Break, Continue};
 
 use bytes::Bytes;
-use smallvec::SmallVec;
-use tidemark_command::chain::{Course, Role, Step};
-use tidemark_command::shard_of;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ChainNumber, Edge, Epoch, RanAt, ShardId, StepId, Time, Version, WorldLine};
+use tidemark_dpr::{ChainNumber, ChainRecord, Edge, RanAt, ShardId, Time, WorldLine};
 use tidemark_proto::{
-    ChainClosed, Link, Links, ReplyLimit, Request, StepRequest, StepResult, View, WorkerToClient,
-    put_step, take_step,
+    ChainClosed, HoldRelease, Link, Links, Member, ReplyLimit, StepResult, View, WorkerToClient,
+    take_step,
 };
 
-use super::peers::{ChainId, Peers};
-use super::{Operation, Turn};
-use crate::context::{Context, Timer};
+use super::checks::{Answered, Shards};
+use super::driver::Driver;
+use super::peers::{Asked, ChainId, Peers};
+use super::queues::{Queues, Wait};
+use super::{Cost, Operation, Turn};
+use crate::context::Context;
 use crate::mirrors::is_safe;
 use crate::shard::{Shard, StepContext};
-
-const PROBE_EVERY: Duration = Duration::from_millis(4);
-
-struct Driver {
-    /// The home's epoch when the driver was made.
-    epoch: Epoch,
-    course: Course,
-    /// Where the last step ran.
-    last: Option<Edge>,
-    /// The same, if that was here and may not be mirrored yet.
-    unmirrored: Option<RanAt>,
-    /// The cut of the next operation's shard, when that first refused it.
-    waits_since: Option<Version>,
-    /// The memory that it was found to have room for.
-    promised_bytes: usize,
-    /// The links of the clients that wait for the reply, and the room that each has for it.
-    waiters: SmallVec<[(Link, ReplyLimit); 1]>,
-}
-
-impl Driver {
-    /// The next step, or else the closing.
-    fn next_operation(&self, home: ShardId, view: &View) -> (Operation, Option<Step<'_>>) {
-        let (step, cut) = (self.course.next_step(), &view.frontier.cut);
-        let shard = step.map_or(home, |step| shard_of(step.slot(), view.settings.shards));
-        let has_no_dependency = match step.map(|step| step.role) {
-            Some(Role::Forward) => planted("chains: a step has no dependency"),
-            Some(Role::PayBack { .. }) => planted("chains: a pay-back has no dependency"),
-            None => planted("chains: the closing has no dependency"),
-        };
-        let after = self.last.filter(|it| !cut.covers(it.shard, it.version) && !has_no_dependency);
-        let waited = self.waits_since.map_or(0, |since| cut[shard].0.saturating_sub(since.0));
-        let versions_waited = waited.min(Request::MAX_VERSIONS_WAITED.into()) as u8;
-        (Operation { shard, worldline: view.frontier.worldline, after, versions_waited }, step)
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Drivers {
     worldline: WorldLine,
     drivers: BTreeMap<ChainId, Box<Driver>>,
+    places: Places,
+}
+
+/// Where the drivers are, unless they are with the peers.
+#[derive(Default)]
+struct Places {
     ready: VecDeque<ChainId>,
     awaiting_mirror: Vec<(RanAt, ChainId)>,
-    /// By the shard that they wait for. No queue is empty.
-    put_off: BTreeMap<ShardId, VecDeque<ChainId>>,
+    queues: Queues,
     /// The first of each queue, which go to their shards although others wait.
     probes: Vec<ChainId>,
-    probe_at: Time,
-    /// The sum over all drivers.
-    pub promised_bytes: usize,
-    result: Vec<u8>,
 }
 
 impl Drivers {
     /// Drives exactly the chains that this worker's shards now have. Every driver is made ready, so
     /// the peers must have forgotten theirs.
-    pub fn follow(&mut self, cx: &Context) {
+    pub fn follow(&mut self, cx: &mut Context, peers: &mut Peers) {
         let Some(view) = &cx.view else { return };
-        let is_same_worldline = std::mem::replace(&mut self.worldline, view.frontier.worldline)
-            == view.frontier.worldline;
+        let (worldline, shards) = (view.frontier.worldline, view.settings.shards);
+        let is_same_worldline = std::mem::replace(&mut self.worldline, worldline) == worldline;
         self.drivers.retain(|&(home, number), driver| {
             let shard = cx.shards.get(home).filter(|shard| shard.epoch == driver.epoch);
             let is_open =
                 |shard: &Shard| shard.receipts.chains().records().any(|it| it.0 == number);
-            shard.is_some_and(|shard| {
+            let is_kept = shard.is_some_and(|shard| {
                 is_same_worldline
                     || (planted("chains: a driver ignores rollbacks") && is_open(shard))
-            })
+            });
+            if !is_kept && is_same_worldline {
+                release(cx, peers, driver, true);
+            }
+            (driver.waits_since, driver.unanswered, driver.obstacle) = (None, 0, None);
+            is_kept
         });
         for shard in cx.shards.iter().filter(|shard| shard.is_serving()) {
             for (number, record) in shard.receipts.chains().records() {
@@ -97,31 +67,16 @@ impl Drivers {
                     && !planted("chains: resume none")
                 {
                     reached("chains: one is driven again from its record");
-                    self.add(shard, number, Course::new(record.commands.clone()), None, 0);
+                    self.add(shard, number, record, shards);
                 }
             }
         }
-        self.drivers.values_mut().for_each(|driver| driver.waits_since = None);
-        self.promised_bytes = self.drivers.values().map(|driver| driver.promised_bytes).sum();
-        (self.put_off, self.probes, self.awaiting_mirror) = Default::default();
-        self.ready = self.drivers.keys().copied().collect();
+        self.places = Places { ready: self.drivers.keys().copied().collect(), ..Places::default() };
     }
 
-    pub fn add(
-        &mut self,
-        home: &Shard,
-        number: ChainNumber,
-        course: Course,
-        last: Option<Edge>,
-        promised_bytes: usize,
-    ) {
-        self.promised_bytes += promised_bytes;
-        let (epoch, waiters) = (home.epoch, SmallVec::new());
-        let unmirrored = last.and(home.newest_seq()).map(|seq| RanAt::new(home.id, seq));
-        let driver =
-            Driver { epoch, course, last, unmirrored, waits_since: None, promised_bytes, waiters };
-        self.drivers.insert((home.id, number), Box::new(driver));
-        self.ready.push_back((home.id, number));
+    pub fn add(&mut self, home: &Shard, number: ChainNumber, record: &ChainRecord, shards: usize) {
+        self.drivers.insert((home.id, number), Box::new(Driver::new(home, number, record, shards)));
+        self.places.ready.push_back((home.id, number));
     }
 
     /// A link is told once, however many attempts have come on it.
@@ -133,170 +88,312 @@ impl Drivers {
     }
 
     pub fn handle_mirrored(&mut self, cx: &Context) {
-        let safe = self.awaiting_mirror.extract_if(.., |&mut (at, _)| is_safe(cx, at));
-        self.ready.extend(safe.map(|(_, chain)| chain));
+        let safe = self.places.awaiting_mirror.extract_if(.., |&mut (at, _)| is_safe(cx, at));
+        self.places.ready.extend(safe.map(|(_, chain)| chain));
     }
 
     #[inline]
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
-    }
-
-    pub fn run(&mut self, cx: &mut Context, with: &mut Turn, peers: &mut Peers) {
-        for chain in std::mem::take(&mut self.probes) {
-            self.advance(cx, with, peers, chain, true);
-        }
-        while let Some(chain) = self.ready.pop_front() {
-            self.advance(cx, with, peers, chain, false);
-        }
-    }
-
-    /// Runs a chain's operations for as long as their shards are here.
-    fn advance(
-        &mut self,
-        cx: &mut Context,
-        with: &mut Turn,
-        peers: &mut Peers,
-        chain @ (home, number): ChainId,
-        mut is_probe: bool,
-    ) {
-        loop {
-            let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
-            let view = cx.view.as_ref().expect("a shard is loaded only under a view");
-            let (operation @ Operation { shard, .. }, step) = driver.next_operation(home, view);
-            if let Some(at) = driver.unmirrored.filter(|&at| at.shard != shard && !is_safe(cx, at))
-            {
-                reached("mirrors: a chain waits");
-                return self.awaiting_mirror.push((at, chain));
-            }
-            if !std::mem::take(&mut is_probe) && self.put_off.contains_key(&shard) {
-                return self.put_off(cx, with.now.time, [chain]);
-            }
-            let step = step
-                .filter(|_| !(planted("chains: pay nothing back") && driver.course.is_refused()));
-            let Some(step) = step else { return self.close(cx, with, chain, operation) };
-            if !cx.shards.get(shard).is_some_and(Shard::is_serving) {
-                return match view.layout.route(shard).filter(|&it| it != cx.config.member) {
-                    Some(member) => peers.push(member, chain),
-                    None => self.put_off(cx, with.now.time, [chain]),
-                };
-            }
-            let id = StepId { home, chain: number, index: driver.course.index() };
-            let mut result = std::mem::take(&mut self.result);
-            result.clear();
-            let version = operation.run_step(cx, with, (id, step), &mut result);
-            let unmirrored = operation.unmirrored(cx);
-            let has_run = version.is_some_and(|version| {
-                self.note_result(chain, Edge { shard, version }, unmirrored, &result)
-            });
-            self.result = result;
-            if !has_run {
-                return self.put_off(cx, with.now.time, [chain]);
-            }
-        }
-    }
-
-    fn close(&mut self, cx: &mut Context, with: &mut Turn, chain: ChainId, closing: Operation) {
-        let (now, (home, number), mut reply) = (with.now.time, chain, Vec::with_capacity(64));
-        let Driver { course, waiters, .. } = &*self.drivers[&chain];
-        course.write_reply(&mut reply);
-        let close = |shard: &mut Shard, _: &mut StepContext| {
-            shard.close_chain(now, number, (course, &reply), closing.after)
-        };
-        let Ok(version) = (Operation { shard: home, ..closing }).admit(cx, with, None, close)
-        else {
-            return self.put_off(cx, now, [chain]);
-        };
-        let (worldline, reply) = (self.worldline, Bytes::from(reply));
-        for &(link, limit) in waiters {
-            let reply = (reply.len() <= limit.bytes()).then(|| reply.clone());
-            let closed = ChainClosed { worldline, home, chain: number, version, reply };
-            cx.links.send(link, &WorkerToClient::ChainClosed(closed));
-        }
-        self.promised_bytes -= self.drivers.remove(&chain).map_or(0, |it| it.promised_bytes);
-        self.ready.extend(self.put_off.remove(&home).into_iter().flatten());
-    }
-
-    /// Returns whether the result could be read.
-    fn note_result(
-        &mut self,
-        chain: ChainId,
-        at: Edge,
-        unmirrored: Option<RanAt>,
-        result: &[u8],
-    ) -> bool {
-        let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
-        let is_sound = driver.course.advance(result).is_ok();
-        if is_sound {
-            (driver.last, driver.unmirrored, driver.waits_since) = (Some(at), unmirrored, None);
-            self.ready.extend(self.put_off.remove(&at.shard).into_iter().flatten());
-        }
-        is_sound
-    }
-
-    /// Appends the request for a chain's next step, and returns the shard that it is for.
-    pub fn write_step(&self, cx: &Context, chain: ChainId, out: &mut Vec<u8>) -> ShardId {
-        let (driver, view) = (&self.drivers[&chain], cx.view.as_ref().expect("it has a shard"));
-        let (Operation { shard, after, versions_waited, .. }, step) =
-            driver.next_operation(chain.0, view);
-        let step = step.expect("a closing is never sent");
-        let id = StepId { home: chain.0, chain: chain.1, index: driver.course.index() };
-        let (pays_back, command) = (step.role.pays_back(), step.command.as_bytes());
-        put_step(&StepRequest { shard, id, after, versions_waited, pays_back, command }, out);
-        shard
-    }
-
-    pub fn handle_results(
-        &mut self,
-        cx: &mut Context,
-        now: Time,
-        asked: Vec<(ChainId, ShardId)>,
-        mut results: &[u8],
-    ) {
-        for (chain, shard) in asked {
-            match take_step(&mut results) {
-                Some(StepResult::Ran(version, result))
-                    if self.note_result(chain, Edge { shard, version }, None, result) =>
-                {
-                    self.ready.push_back(chain);
-                }
-                _ => self.put_off(cx, now, [chain]),
-            }
-        }
-    }
-
-    /// Makes these wait until their next operations' shards can take them.
-    pub fn put_off(
-        &mut self,
-        cx: &mut Context,
-        now: Time,
-        chains: impl IntoIterator<Item = ChainId>,
-    ) {
-        for chain in chains {
-            let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
-            let view = cx.view.as_ref().expect("a shard is loaded only under a view");
-            let shard = driver.next_operation(chain.0, view).0.shard;
-            driver.waits_since.get_or_insert(view.frontier.cut[shard]);
-            // A probe that is due must stay due, or a stream of new chains could keep putting it off.
-            if self.put_off.is_empty() {
-                self.probe_at = now + PROBE_EVERY;
-            }
-            self.put_off.entry(shard).or_default().push_back(chain);
-            cx.timers.set_by(Timer::Chains, self.probe_at);
-        }
+        !self.places.ready.is_empty()
     }
 
     /// Takes the first of each queue, if it is time.
     pub fn probe(&mut self, cx: &mut Context, now: Time) {
-        if self.probe_at <= now {
-            self.probe_at = now + PROBE_EVERY;
-            self.put_off.retain(|_, queue| {
-                self.probes.extend(queue.pop_front());
-                !queue.is_empty()
-            });
+        self.places.queues.take_probes(cx, now, &mut self.places.probes);
+    }
+
+    /// Takes every chain that is ready as far as it can go.
+    pub fn run(&mut self, cx: &mut Context, with: &mut Turn, peers: &mut Peers) {
+        let probes = std::mem::take(&mut self.places.probes);
+        let (mut probes, mut buffer) = (probes.into_iter(), Vec::new());
+        loop {
+            let probe = probes.next();
+            let Some(chain) = probe.or_else(|| self.places.ready.pop_front()) else { return };
+            let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
+            let (places, buffer, is_probe) = (&mut self.places, &mut buffer, probe.is_some());
+            let mut drive = Drive { cx, with, peers, places, driver, buffer, is_probe };
+            if drive.run() == Halt::Closed {
+                self.drivers.remove(&chain);
+            }
         }
-        if !self.put_off.is_empty() {
-            cx.timers.set_by(Timer::Chains, self.probe_at);
+    }
+
+    pub fn write_request(&self, cx: &Context, (chain, shard): Asked, out: &mut Vec<u8>) {
+        self.drivers[&chain].write_request(view_of(cx), shard, out);
+    }
+
+    /// Whatever has no result is put off.
+    pub fn handle_results(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        link: Link,
+        asked: Vec<Asked>,
+        mut results: &[u8],
+    ) {
+        for (chain, shard) in asked {
+            let driver = self.drivers.get_mut(&chain).expect("a driver is in one place");
+            let result = take_step(&mut results).unwrap_or(StepResult::Later);
+            if driver.unanswered > 0 {
+                driver.unanswered -= 1;
+                self.places.note_check(view_of(cx), now, driver, (shard, Some(link)), result);
+                self.places.ready.extend((driver.unanswered == 0).then_some(chain));
+            } else if let StepResult::Ran(version, result) = result
+                && driver.course.advance(result).is_ok()
+            {
+                self.places.note_step(driver, Edge { shard, version }, None);
+                self.places.ready.push_back(chain);
+            } else {
+                self.places.put_off(cx, now, driver, Wait::Step(shard));
+            }
+        }
+    }
+}
+
+impl Places {
+    fn put_off(&mut self, cx: &mut Context, now: Time, driver: &mut Driver, wait: Wait) {
+        match wait {
+            Wait::Step(shard) => {
+                _ = driver.waits_since.get_or_insert(view_of(cx).frontier.cut[shard])
+            }
+            _ => driver.waited_for = Some(wait),
+        }
+        self.queues.push(cx, now, wait, (driver.opened_at, driver.id));
+    }
+
+    fn note_check(
+        &mut self,
+        view: &View,
+        now: Time,
+        driver: &mut Driver,
+        (shard, link): (ShardId, Option<Link>),
+        result: StepResult,
+    ) {
+        let obstacle = match result {
+            StepResult::Checked(version, findings) => {
+                let epoch = view.layout.shards[shard.index()].epoch;
+                driver.checks.note(shard, Some(Answered { epoch, link, at: now }));
+                driver.checked.retain(|earlier| earlier.shard != shard);
+                driver.checked.push(Edge { shard, version });
+                driver.course.learn(findings);
+                None
+            }
+            StepResult::Contended(key) => Some(Wait::Key(shard, key)),
+            StepResult::TooLong => Some(Wait::Time(shard)),
+            StepResult::Later | StepResult::Ran(..) => Some(Wait::Check(shard)),
+        };
+        if obstacle != Some(Wait::Check(shard)) {
+            self.ready.extend(self.queues.take_all(Wait::Check(shard)));
+        }
+        driver.obstacle = driver.obstacle.into_iter().chain(obstacle).min();
+    }
+
+    fn note_step(&mut self, driver: &mut Driver, at: Edge, unmirrored: Option<RanAt>) {
+        (driver.last, driver.has_begun, driver.waits_since) = (Some(at), true, None);
+        driver.unmirrored = unmirrored.into_iter().collect();
+        self.ready.extend(self.queues.take_all(Wait::Step(at.shard)));
+    }
+}
+
+/// Why a chain goes no further for now.
+#[derive(PartialEq, Eq)]
+enum Halt {
+    /// It has been put in its next place.
+    Waits,
+    Closed,
+}
+
+/// One chain's share of a turn.
+struct Drive<'a, 't> {
+    cx: &'a mut Context,
+    with: &'a mut Turn<'t>,
+    peers: &'a mut Peers,
+    places: &'a mut Places,
+    driver: &'a mut Driver,
+    buffer: &'a mut Vec<u8>,
+    is_probe: bool,
+}
+
+impl Drive<'_, '_> {
+    /// Runs the chain's operations for as long as their shards are here.
+    fn run(&mut self) -> Halt {
+        loop {
+            let due = self.driver.due_checks(view_of(self.cx), &self.cx.links, self.with.now.time);
+            let flow = if let Some(wait) = self.driver.obstacle.take()
+                && !due.is_empty()
+            {
+                if !self.driver.has_begun && !matches!(wait, Wait::Time(_)) {
+                    release(self.cx, self.peers, self.driver, false);
+                }
+                self.put_off(wait)
+            } else if !due.is_empty() {
+                self.check(due)
+            } else if !self.driver.checked.is_empty() {
+                self.depend_on_checks()
+            } else {
+                self.step()
+            };
+            if let Break(halt) = flow {
+                return halt;
+            }
+        }
+    }
+
+    fn put_off(&mut self, wait: Wait) -> ControlFlow<Halt> {
+        self.places.put_off(self.cx, self.with.now.time, self.driver, wait);
+        Break(Halt::Waits)
+    }
+
+    fn must_queue(&self, wait: Wait) -> bool {
+        !self.is_probe && self.places.queues.has(wait)
+    }
+
+    /// Runs one check that is here, which may spare the others. If there is none, it asks for all.
+    fn check(&mut self, due: Shards) -> ControlFlow<Halt> {
+        self.driver.rounds += 1;
+        let is_down = |&shard: &ShardId| {
+            self.must_queue(Wait::Check(shard)) || peer_with(self.cx, shard).is_none()
+        };
+        if let Some(shard) = due.iter().copied().find(|&shard| is_here(self.cx, shard)) {
+            let operation = Operation::on(shard, view_of(self.cx).frontier.worldline);
+            self.driver.checks.note(shard, None);
+            self.buffer.clear();
+            let request = self.driver.check_request(shard, self.buffer);
+            let result = operation.check(self.cx, self.with, request, None);
+            if matches!(result, StepResult::Checked(..)) {
+                self.driver.unmirrored.retain(|earlier| earlier.shard != shard);
+                self.driver.unmirrored.extend(operation.unmirrored(self.cx));
+            }
+            let (view, now) = (view_of(self.cx), self.with.now.time);
+            self.places.note_check(view, now, self.driver, (shard, None), result);
+        } else if let Some(shard) = due.iter().copied().find(is_down) {
+            self.driver.obstacle = Some(Wait::Check(shard));
+        } else {
+            for &shard in &due {
+                let member = peer_with(self.cx, shard).expect("none is down");
+                self.driver.checks.note(shard, None);
+                self.peers.push(member, (self.driver.id, shard));
+            }
+            self.driver.unanswered = due.len() as u8;
+            return Break(Halt::Waits);
+        }
+        Continue(())
+    }
+
+    /// Makes the next step depend on all that the checks have read, by way of the home. Otherwise a
+    /// rollback could keep a debit, and take back the write that let its credit pass the check.
+    fn depend_on_checks(&mut self) -> ControlFlow<Halt> {
+        let (home, frontier) = (self.driver.id.0, &view_of(self.cx).frontier);
+        let mut edges = self.driver.checked.clone();
+        edges.extend(self.driver.last);
+        edges.retain(|edge| !frontier.cut.covers(edge.shard, edge.version));
+        let operation = Operation::on(home, frontier.worldline);
+        self.await_mirrors(home)?;
+        let depend = |shard: &mut Shard, with: &mut StepContext| {
+            let first = shard.depend_on(None, with.now.time);
+            edges.iter().fold(first, |_, &edge| shard.depend_on(Some(edge), with.now.time))
+        };
+        let Ok(version) = operation.admit(self.cx, self.with, Cost::Nothing, depend) else {
+            return self.put_off(Wait::Step(home));
+        };
+        self.driver.checked.clear();
+        self.driver.last = Some(Edge { shard: home, version });
+        self.driver.unmirrored = operation.unmirrored(self.cx).into_iter().collect();
+        Continue(())
+    }
+
+    /// No operation on `shard` may follow from what only this machine knows of another.
+    fn await_mirrors(&mut self, shard: ShardId) -> ControlFlow<Halt> {
+        let is_awaited = |at: &RanAt| at.shard != shard && !is_safe(self.cx, *at);
+        let Some(at) = self.driver.unmirrored.iter().copied().find(is_awaited) else {
+            return Continue(());
+        };
+        reached("mirrors: a chain waits");
+        self.places.awaiting_mirror.push((at, self.driver.id));
+        Break(Halt::Waits)
+    }
+
+    fn step(&mut self) -> ControlFlow<Halt> {
+        let operation @ Operation { shard, .. } = self.driver.next_operation(view_of(self.cx)).0;
+        self.await_mirrors(shard)?;
+        let course = &self.driver.course;
+        let step = course.next_step();
+        let step = step.filter(|_| !(planted("chains: pay nothing back") && course.is_stopped()));
+        let must_queue = self.must_queue(Wait::Step(shard));
+        self.is_probe = false;
+        let Some(step) = step else {
+            release(self.cx, self.peers, self.driver, true);
+            let queue = self.driver.waited_for.take();
+            self.places.ready.extend(queue.and_then(|it| self.places.queues.take_first(it)));
+            return if must_queue {
+                self.put_off(Wait::Step(shard))
+            } else {
+                self.close(operation)
+            };
+        };
+        if must_queue {
+            return self.put_off(Wait::Step(shard));
+        }
+        if !is_here(self.cx, shard) {
+            let Some(member) = peer_with(self.cx, shard) else {
+                return self.put_off(Wait::Step(shard));
+            };
+            self.peers.push(member, (self.driver.id, shard));
+            return Break(Halt::Waits);
+        }
+        self.buffer.clear();
+        let step = (self.driver.step_id(), step);
+        let Some(version) = operation.run_step(self.cx, self.with, step, self.buffer) else {
+            return self.put_off(Wait::Step(shard));
+        };
+        self.driver.course.advance(self.buffer).expect("the store has just given it");
+        self.places.note_step(self.driver, Edge { shard, version }, operation.unmirrored(self.cx));
+        Continue(())
+    }
+
+    fn close(&mut self, closing: Operation) -> ControlFlow<Halt> {
+        let Driver { id: (home, chain), ref course, ref waiters, .. } = *self.driver;
+        let mut reply = Vec::with_capacity(64);
+        course.write_reply(&mut reply);
+        let close = |shard: &mut Shard, with: &mut StepContext| {
+            shard.close_chain(with.now.time, chain, (course, &reply), closing.after)
+        };
+        let operation = Operation { shard: home, ..closing };
+        let Ok(version) = operation.admit(self.cx, self.with, Cost::Little, close) else {
+            return self.put_off(Wait::Step(home));
+        };
+        let (worldline, reply) = (closing.worldline, Bytes::from(reply));
+        for &(link, limit) in waiters {
+            let reply = (reply.len() <= limit.bytes()).then(|| reply.clone());
+            let closed = ChainClosed { worldline, home, chain, version, reply };
+            self.cx.links.send(link, &WorkerToClient::ChainClosed(closed));
+        }
+        self.places.ready.extend(self.places.queues.take_all(Wait::Step(home)));
+        Break(Halt::Closed)
+    }
+}
+
+fn view_of(cx: &Context) -> &View {
+    cx.view.as_ref().expect("a shard is loaded only under a view")
+}
+
+fn is_here(cx: &Context, shard: ShardId) -> bool {
+    cx.shards.get(shard).is_some_and(Shard::is_serving)
+}
+
+/// The other worker that serves a shard.
+fn peer_with(cx: &Context, shard: ShardId) -> Option<Member> {
+    view_of(cx).layout.route(shard).filter(|&member| member != cx.config.member)
+}
+
+/// Ends all that the shards hold for a chain.
+fn release(cx: &mut Context, peers: &mut Peers, driver: &mut Driver, is_over: bool) {
+    for shard in driver.checks.give_up() {
+        let release = HoldRelease { shard, home: driver.id.0, chain: driver.id.1, is_over };
+        if let Some(member) = peer_with(cx, shard) {
+            peers.release(member, release);
+        } else if let Some(shard) = cx.shards.get_untouched(shard) {
+            shard.release_chain(release, None);
         }
     }
 }

@@ -1,38 +1,41 @@
-//! Chains: writes on many shards that all run or are all paid back, with no locks and no prepare.
+//! Chains: writes on many shards that all run or are all paid back.
 //!
-//! A chain's *home* is the shard of its first step, which records the whole chain in the same
-//! operation. The home's worker then *drives* it: it has each later step run in turn, and at last
-//! closes the chain. Each of those depends on the one before. So a cut that has the first step and
-//! lacks a later one also has the record, and whoever serves the home from that cut drives the
-//! chain again. Steps that survived are answered by their receipts. So recovery runs the same code
-//! as normal operation.
+//! A chain's *home* is the shard of its first step, which records the whole chain. The home's worker
+//! then *drives* it. First every shard *checks* its steps, and holds their keys and memory for them.
+//! Then each step runs in turn, and at last the home closes the chain. Each of those depends on what
+//! came before. So a cut that has one step and lacks a later one also has the record, and whoever serves
+//! the home from that cut drives the chain again. Steps that survived are answered by their receipts.
+//! So recovery runs the same code as normal operation.
 //!
-//! A driver is only in memory, and may be dropped or repeated at any point.
+//! Drivers and holds are only in memory, and may be dropped or repeated at any point.
 //!
 //! | Part | What it does |
 //! | --- | --- |
 //! | [`begin`] | Answers a client's request for a chain |
+//! | [`checks`] | Says which shards must check a chain before it goes on |
+//! | [`driver`] | Knows how far one chain has got, and what it needs next |
 //! | [`drivers`] | Takes this worker's chains from step to step |
 //! | [`peers`] | Carries steps to other workers, in batches |
-//! | [`room`] | Says whether a new chain's workers have the memory for it |
+//! | [`queues`] | Keeps the chains that wait for a shard or a key |
 //! | [`serve`] | Runs other workers' steps, and drops the receipts that are no longer needed |
 //! | [`withheld`] | Keeps those steps' results until they are mirrored |
 
 mod begin;
+mod checks;
+mod driver;
 mod drivers;
 mod peers;
-mod room;
+mod queues;
 mod serve;
 mod withheld;
 
 use tidemark_command::chain::{Role, Step};
 use tidemark_dpr::{Edge, Now, RanAt, ShardId, StepId, Time, Version, WorldLine};
-use tidemark_proto::{Link, Outcome, StepResults};
+use tidemark_proto::{CheckRequest, Link, Outcome, StepResult, StepResults};
 use tidemark_store::StepRunner;
 
 use self::drivers::Drivers;
 use self::peers::Peers;
-use self::room::Room;
 use self::withheld::Withheld;
 use super::context::{Context, Timer};
 use super::requests::{MAX_JUMP, Requests};
@@ -43,7 +46,6 @@ use super::shard::{Shard, StepContext};
 pub(super) struct Chains {
     drivers: Drivers,
     peers: Peers,
-    room: Room,
     withheld: Withheld,
     runner: StepRunner,
     floors_due: Time,
@@ -60,19 +62,18 @@ impl Chains {
     /// Call it whenever the layout or the world-line has changed, once the shards have followed.
     pub fn follow(&mut self, cx: &mut Context, now: Time) {
         self.peers.follow(cx);
-        self.drivers.follow(cx);
+        self.drivers.follow(cx, &mut self.peers);
         if self.has_work() {
             cx.timers.set_by(Timer::Chains, now);
         }
     }
 
     pub fn handle_results(&mut self, cx: &mut Context, now: Time, link: Link, reply: StepResults) {
-        let Some((member, asked)) = self.peers.take_answered(link, now) else { return };
-        self.room.note(now, member, reply.free_bytes);
+        let Some(asked) = self.peers.take_answered(link, now) else { return };
         if cx.view.as_ref().is_some_and(|view| view.frontier.worldline == reply.worldline) {
             serve::raise_floors(cx, now, &reply.floors);
         }
-        self.drivers.handle_results(cx, now, asked, &reply.results);
+        self.drivers.handle_results(cx, now, link, asked, &reply.results);
     }
 
     /// Call it whenever more may be mirrored or committed.
@@ -84,7 +85,11 @@ impl Chains {
 
     pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {
         let waiting = self.peers.hang_up(cx, link);
-        self.drivers.put_off(cx, now, waiting);
+        self.drivers.handle_results(cx, now, link, waiting, &[]);
+        cx.shards.for_each_untouched(|shard| shard.end_reservations(|from, _| from == Some(link)));
+        if self.has_work() {
+            cx.timers.set_by(Timer::Chains, now);
+        }
     }
 
     /// Whether [`drive`](Self::drive) would do anything.
@@ -97,7 +102,7 @@ impl Chains {
     pub fn drive(&mut self, cx: &mut Context, now: Now, requests: &mut Requests) {
         let mut with = Turn { now, requests, runner: &mut self.runner };
         self.drivers.run(cx, &mut with, &mut self.peers);
-        self.peers.send(cx, now.time, |cx, chain, out| self.drivers.write_step(cx, chain, out));
+        self.peers.send(cx, now.time, |cx, asked, out| self.drivers.write_request(cx, asked, out));
     }
 
     /// For [`Timer::Chains`]: tries again what was refused, or has gone unanswered.
@@ -120,7 +125,23 @@ struct Operation {
     versions_waited: u8,
 }
 
+/// What an operation adds to its shard's log.
+#[derive(Clone, Copy)]
+enum Cost<'a> {
+    /// No bound on uncommitted work holds it up. A chain needs all its checks to pass at one time.
+    Nothing,
+    /// It is short and ends a chain, so it may use the disks' reserve.
+    Little,
+    /// These commands, which have this many bytes.
+    Writes(&'a Run<'a>, usize),
+}
+
 impl Operation {
+    /// One that depends on nothing.
+    fn on(shard: ShardId, worldline: WorldLine) -> Operation {
+        Operation { shard, worldline, after: None, versions_waited: 0 }
+    }
+
     fn has_possible_dependency(&self, cx: &Context) -> bool {
         let shards = cx.view.as_ref().map_or(0, |view| view.settings.shards);
         let is_possible =
@@ -129,13 +150,11 @@ impl Operation {
     }
 
     /// Calls `run` if the shard may take the operation now, and sees that its version is sealed.
-    /// `writes` are the commands that it logs, and their size. A closing or a pay-back gives none:
-    /// it is short and ends a chain, so it may use what is kept in reserve.
     fn admit<T>(
         self,
         cx: &mut Context,
         Turn { now: clocks, requests, runner }: &mut Turn,
-        writes: Option<(&Run, usize)>,
+        cost: Cost,
         run: impl FnOnce(&mut Shard, &mut StepContext) -> T,
     ) -> Result<T, Outcome> {
         let (now, waited) = (clocks.time, self.versions_waited);
@@ -152,6 +171,7 @@ impl Operation {
         let shard = cx.shards.get_mut(self.shard);
         let shard = shard.filter(|it| is_open && it.is_serving() && !it.is_paused);
         let (shard, tuning) = (shard.ok_or(Outcome::Busy)?, &cx.config.tuning);
+        let writes = if let Cost::Writes(run, bytes) = cost { Some((run, bytes)) } else { None };
         let has_disk = shard.is_writable
             && writes.is_none_or(|(run, bytes)| {
                 shard.can_log(run, bytes) && budget.removals.admits(shard, run, bytes, now)
@@ -162,8 +182,9 @@ impl Operation {
         let is_spared = budget.spares(waited);
         let has_share = (budget.shard_share_bytes.zip(writes))
             .is_none_or(|(share, (run, _))| is_spared || shard.has_share_for(run, share));
-        let is_admitted = has_share
-            && shard.admits(now, waited, view.settings.max_loss, tuning.max_uncommitted_bytes);
+        let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
+        let is_admitted = matches!(cost, Cost::Nothing)
+            || (has_share && shard.admits(now, waited, max_age, max_bytes));
         let mut with = StepContext { now: *clocks, budget, runner, is_spared };
         let result = is_admitted.then(|| run(shard, &mut with));
         requests.count += u64::from(is_admitted);
@@ -190,9 +211,24 @@ impl Operation {
         out: &mut Vec<u8>,
     ) -> Option<Version> {
         let run = Run::of(step.command);
-        let writes = (step.role == Role::Forward).then_some((&run, step.command.as_bytes().len()));
-        self.admit(cx, turn, writes, |it, with| it.run_step(with, id, step, self.after, out))
+        let cost = match step.role {
+            Role::Forward => Cost::Writes(&run, step.command.as_bytes().len()),
+            Role::PayBack(_) | Role::Fail(_) => Cost::Little,
+        };
+        self.admit(cx, turn, cost, |it, with| it.run_step(with, id, step, self.after, out))
             .ok()?
             .ok()
+    }
+
+    /// Checks a chain's steps here. `from` is the link that asks, unless this worker does.
+    fn check(
+        self,
+        cx: &mut Context,
+        turn: &mut Turn,
+        request: CheckRequest,
+        from: Option<Link>,
+    ) -> StepResult<'static> {
+        self.admit(cx, turn, Cost::Nothing, |shard, with| shard.check_chain(with, request, from))
+            .unwrap_or(StepResult::Later)
     }
 }

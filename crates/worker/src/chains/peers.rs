@@ -8,8 +8,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
-use tidemark_dpr::{ChainNumber, Incarnation, ShardId, Time};
-use tidemark_proto::{Link, Member, Steps, WorkerToWorker};
+use tidemark_dpr::{ChainNumber, Incarnation, ShardId, Time, WorldLine};
+use tidemark_proto::{HoldRelease, Link, Member, Steps, WorkerToWorker};
 
 use crate::context::{Context, Timer};
 
@@ -27,17 +27,19 @@ const BYTES_PER_SILENCE: usize = 1 << 20;
 /// A chain's home, and its number there.
 pub(super) type ChainId = (ShardId, ChainNumber);
 
+/// A chain, and the shard that is asked for its check or its next step.
+pub(super) type Asked = (ChainId, ShardId);
+
 type PeerId = (SocketAddr, Incarnation);
 
+#[derive(Default)]
 struct Peer {
-    member: Member,
     link: Option<Link>,
-    unsent: VecDeque<ChainId>,
+    unsent: VecDeque<Asked>,
+    releases: Vec<HoldRelease>,
     floors_of: BTreeSet<ShardId>,
-    /// Whether a batch is due even if it is empty, for the word of free memory in its answer.
-    asks_room: bool,
     /// The batches in flight, oldest first, each with its size in bytes.
-    in_flight: VecDeque<(Vec<(ChainId, ShardId)>, usize)>,
+    in_flight: VecDeque<(Vec<Asked>, usize)>,
     /// When the oldest of those was sent, or the one before it was answered.
     waits_since: Time,
 }
@@ -49,12 +51,13 @@ impl Peer {
     }
 
     fn has_unsent(&self) -> bool {
-        self.asks_room || !(self.unsent.is_empty() && self.floors_of.is_empty())
+        !(self.unsent.is_empty() && self.releases.is_empty() && self.floors_of.is_empty())
     }
 }
 
 #[derive(Default)]
 pub(super) struct Peers {
+    worldline: WorldLine,
     peers: BTreeMap<PeerId, Peer>,
     by_link: BTreeMap<Link, PeerId>,
     /// Those that may have something to send.
@@ -65,7 +68,14 @@ impl Peers {
     /// Forgets every step, and the workers that are gone. What is in flight may still run, and its
     /// answer is dropped.
     pub fn follow(&mut self, cx: &mut Context) {
-        let Some(view) = cx.view.as_ref().filter(|_| !self.peers.is_empty()) else { return };
+        let Some(view) = &cx.view else { return };
+        let worldline = view.frontier.worldline;
+        if std::mem::replace(&mut self.worldline, worldline) != worldline {
+            self.peers.values_mut().for_each(|peer| peer.releases.clear());
+        }
+        if self.peers.is_empty() {
+            return;
+        }
         let members: BTreeSet<_> = view.layout.members().map(|(_, it)| id_of(it)).collect();
         self.peers.retain(|id, peer| {
             peer.unsent.clear();
@@ -78,24 +88,21 @@ impl Peers {
         });
     }
 
-    pub fn push(&mut self, to: Member, chain: ChainId) {
-        self.peer_to_send_to(to).unsent.push_back(chain);
+    pub fn push(&mut self, to: Member, asked: Asked) {
+        self.peer_to_send_to(to).unsent.push_back(asked);
     }
 
     pub fn ask_floor(&mut self, to: Member, home: ShardId) {
         self.peer_to_send_to(to).floors_of.insert(home);
     }
 
-    pub fn ask_room(&mut self, of: Member) {
-        let peer = self.peer_to_send_to(of);
-        peer.asks_room = peer.in_flight.is_empty();
+    /// It overtakes whatever is unsent, so none of the chain's checks may be.
+    pub fn release(&mut self, at: Member, release: HoldRelease) {
+        self.peer_to_send_to(at).releases.push(release);
     }
 
     fn peer_to_send_to(&mut self, member: Member) -> &mut Peer {
-        let peer = self.peers.entry(id_of(member)).or_insert_with(|| {
-            let (link, unsent, floors_of, asks_room, in_flight, waits_since) = Default::default();
-            Peer { member, link, unsent, floors_of, asks_room, in_flight, waits_since }
-        });
+        let peer = self.peers.entry(id_of(member)).or_default();
         if !peer.has_unsent() {
             self.dirty.push(id_of(member));
         }
@@ -107,12 +114,12 @@ impl Peers {
         !self.dirty.is_empty()
     }
 
-    /// `write` appends a chain's next step, and gives its shard.
+    /// `write` appends a chain's request.
     pub fn send(
         &mut self,
         cx: &mut Context,
         now: Time,
-        write: impl Fn(&Context, ChainId, &mut Vec<u8>) -> ShardId,
+        write: impl Fn(&Context, Asked, &mut Vec<u8>),
     ) {
         let Some(view) = &cx.view else { return };
         let (cluster, worldline) = (view.cluster, view.frontier.worldline);
@@ -129,43 +136,40 @@ impl Peers {
                 let (mut asked, mut requests) =
                     (Vec::with_capacity(steps), Vec::with_capacity(64 * steps));
                 while asked.len() < steps && requests.len() < MAX_BATCH_BYTES {
-                    let chain = peer.unsent.pop_front().expect("they were counted");
-                    asked.push((chain, write(cx, chain, &mut requests)));
+                    let next = peer.unsent.pop_front().expect("they were counted");
+                    write(cx, next, &mut requests);
+                    asked.push(next);
                 }
                 if peer.in_flight.is_empty() {
                     peer.waits_since = now;
                 }
                 peer.in_flight.push_back((asked, requests.len()));
-                peer.asks_room = false;
+                let releases = std::mem::take(&mut peer.releases);
                 let floors_of = std::mem::take(&mut peer.floors_of).into_iter().collect();
-                let steps = Steps { worldline, requests: requests.into(), floors_of };
+                let steps = Steps { worldline, releases, requests: requests.into(), floors_of };
                 cx.links.send(link, &WorkerToWorker::Steps(steps));
             }
             peer.gives_up_at().into_iter().for_each(|at| cx.timers.set_by(Timer::Chains, at));
         }
     }
 
-    /// Whose the link's next answer is, and the steps that it is for, each with its shard.
-    pub fn take_answered(
-        &mut self,
-        link: Link,
-        now: Time,
-    ) -> Option<(Member, Vec<(ChainId, ShardId)>)> {
+    /// What the link's next answer is for.
+    pub fn take_answered(&mut self, link: Link, now: Time) -> Option<Vec<Asked>> {
         let id = *self.by_link.get(&link)?;
         let peer = self.peers.get_mut(&id).expect("a link has a peer");
         peer.waits_since = now;
         self.dirty.push(id);
-        Some((peer.member, peer.in_flight.pop_front()?.0))
+        Some(peer.in_flight.pop_front()?.0)
     }
 
     /// Closes a link, if it is a peer's, and returns the chains that were waiting for that peer.
-    pub fn hang_up(&mut self, cx: &mut Context, link: Link) -> Vec<ChainId> {
+    pub fn hang_up(&mut self, cx: &mut Context, link: Link) -> Vec<Asked> {
         let Some(peer) = self.by_link.remove(&link).and_then(|id| self.peers.remove(&id)) else {
             return Vec::new();
         };
         cx.links.close(link);
         let in_flight = peer.in_flight.into_iter().flat_map(|(asked, _)| asked);
-        in_flight.map(|(chain, _)| chain).chain(peer.unsent).collect()
+        in_flight.chain(peer.unsent).collect()
     }
 
     /// A link that has owed an answer for too long. If there is none, it sets the timer for the next.

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use tidemark_command::Command;
-use tidemark_command::chain::{Role, Step};
+use tidemark_command::chain::Step;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ChainNumber, Now, ShardId, Time};
-use tidemark_proto::{Link, StepRequest, StepResult, StepResults, Steps, put_step, take_step};
+use tidemark_proto::{
+    ChainRequest, Link, StepRequest, StepResult, StepResults, Steps, put_step, take_step,
+};
 use tidemark_store::{MAX_BATCH, Store};
 
 use super::withheld::LastSteps;
@@ -25,23 +27,28 @@ const ASK_FLOORS_EVERY: Duration = Duration::from_millis(100);
 const MAX_RESULT_BYTES: usize = 256 << 10;
 /// How many failed chains a shard may log between two batches of requests.
 const FAILURES_PER_ROUND: usize = 256;
+/// A longer account takes several records. Even escaped as JSON, each fits in a line of the node's log.
+const LOG_PART_BYTES: usize = 7 << 10;
 
 /// Reads a batch's steps several at a time, so that their keys' cache misses overlap.
 struct StepReader<'a> {
     bytes: &'a [u8],
-    /// The next is last. A malformed step has no command.
-    prefetched: ArrayVec<(StepRequest<'a>, Option<Command<'a>>), MAX_BATCH>,
+    /// The next is last. A check, or a malformed step, has no command.
+    prefetched: ArrayVec<(ChainRequest<'a>, Option<Command<'a>>), MAX_BATCH>,
 }
 
 impl<'a> StepReader<'a> {
-    fn next(&mut self, cx: &Context) -> Option<(StepRequest<'a>, Option<Command<'a>>)> {
+    fn next(&mut self, cx: &Context) -> Option<(ChainRequest<'a>, Option<Command<'a>>)> {
         if self.prefetched.is_empty() && !self.bytes.is_empty() {
             let mut stores = ArrayVec::<_, MAX_BATCH>::new();
             let mut hints = ArrayVec::<_, MAX_BATCH>::new();
             while !self.prefetched.is_full()
-                && let Some(request @ StepRequest { shard, command, .. }) =
-                    take_step(&mut self.bytes)
+                && let Some(request) = take_step(&mut self.bytes)
             {
+                let ChainRequest::Step(StepRequest { shard, command, .. }) = request else {
+                    self.prefetched.push((request, None));
+                    continue;
+                };
                 let command = Command::parse(command).ok().map(|(command, _)| command);
                 if let Some((shard, command)) = cx.shards.get(shard).zip(command) {
                     stores.push(&shard.store);
@@ -76,30 +83,45 @@ impl Chains {
         let worldline = ours
             .filter(|_| planted("chains: no fence between world-lines"))
             .unwrap_or(steps.worldline);
+        for &release in steps.releases.iter().filter(|_| ours == Some(worldline)) {
+            if let Some(shard) = cx.shards.get_untouched(release.shard) {
+                shard.release_chain(release, Some(link));
+            }
+        }
         let mut last_steps = LastSteps::new();
         while results.len() < MAX_RESULT_BYTES
             && let Some((request, command)) = unread.next(cx)
         {
-            let StepRequest { shard, id, after, versions_waited, pays_back, .. } = request;
-            let operation = Operation { shard, worldline, after, versions_waited };
-            let role = Role::from_pays_back(pays_back);
             result.clear();
-            let version = command.and_then(|command| {
-                operation.run_step(cx, &mut with, (id, Step { command, role }), &mut result)
-            });
-            if let Some(at) = version.and_then(|_| operation.unmirrored(cx)) {
-                last_steps.retain(|earlier| earlier.shard != shard);
+            let (operation, answer) = match request {
+                ChainRequest::Check(check) => {
+                    let operation = Operation::on(check.shard, worldline);
+                    (operation, operation.check(cx, &mut with, check, Some(link)))
+                }
+                ChainRequest::Step(StepRequest {
+                    shard, id, after, versions_waited, role, ..
+                }) => {
+                    let operation = Operation { shard, worldline, after, versions_waited };
+                    let version = command.and_then(|command| {
+                        operation.run_step(cx, &mut with, (id, Step { command, role }), &mut result)
+                    });
+                    (
+                        operation,
+                        version.map_or(StepResult::Later, |it| StepResult::Ran(it, &result)),
+                    )
+                }
+            };
+            if matches!(answer, StepResult::Ran(..) | StepResult::Checked(..))
+                && let Some(at) = operation.unmirrored(cx)
+            {
+                last_steps.retain(|earlier| earlier.shard != at.shard);
                 last_steps.push(at);
             }
-            put_step(
-                &version.map_or(StepResult::Later, |it| StepResult::Ran(it, &result)),
-                &mut results,
-            );
+            put_step(&answer, &mut results);
         }
         let floors =
             if ours == Some(worldline) { floors_here(cx, &steps.floors_of) } else { Vec::new() };
-        let (results, free_bytes) = (results.into(), requests.budget.free_bytes());
-        let results = StepResults { worldline: steps.worldline, results, floors, free_bytes };
+        let results = StepResults { worldline: steps.worldline, results: results.into(), floors };
         self.withheld.send(cx, link, last_steps, results);
     }
 
@@ -109,7 +131,7 @@ impl Chains {
         }
         let Some(view) = cx.view.as_ref().filter(|_| now >= self.floors_due) else { return };
         self.floors_due = now + ASK_FLOORS_EVERY;
-        self.room.renew(now, &mut self.peers);
+        cx.shards.for_each_untouched(|shard| shard.end_reservations(|_, until| until <= now));
         let serving = cx.shards.iter().filter(|shard| shard.may_log());
         let homes: BTreeSet<_> =
             serving.flat_map(|shard| shard.receipts.chains().homes()).collect();
@@ -148,14 +170,28 @@ fn report_failures(cx: &mut Context, now: Time) {
     change_shards(cx, now, |shard| {
         let failures = std::iter::from_fn(|| shard.receipts.chains_mut().take_failure());
         for (number, commands) in failures.take(FAILURES_PER_ROUND) {
-            tracing::error!(
-                shard = %shard.id,
-                chain = %number,
-                "a step of a chain failed on the data, and nothing was paid back for it; repair \
-                 it by hand: {commands}"
-            );
+            let parts = parts_of(&commands);
+            for (part, text) in (1..).zip(&parts) {
+                tracing::error!(
+                    shard = %shard.id,
+                    chain = %number,
+                    part,
+                    parts = parts.len(),
+                    "a step of a chain failed, and the chain stands in part; repair it by hand: {text}"
+                );
+            }
         }
     });
+}
+
+fn parts_of(mut account: &str) -> Vec<&str> {
+    let next = || {
+        let end = (1..=LOG_PART_BYTES).rfind(|&end| account.is_char_boundary(end))?;
+        let part;
+        (part, account) = account.split_at(end);
+        Some(part)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 fn change_shards(cx: &mut Context, now: Time, mut change: impl FnMut(&mut Shard)) {

@@ -3,6 +3,7 @@
 mod adoption;
 mod blocking;
 mod bound;
+mod checks;
 mod execute;
 mod files;
 mod refusals;
@@ -24,6 +25,8 @@ use tidemark_store::{Audience, Changes, Store, Undo};
 
 use self::adoption::Adoption;
 use self::bound::Bound;
+pub(super) use self::checks::HOLD_LIFE;
+use self::checks::Reservations;
 use self::files::Files;
 pub(super) use self::steps::StepContext;
 pub(super) use self::table::Shards;
@@ -110,6 +113,7 @@ pub(super) struct Shard {
     pub bound: Bound,
     /// Shares out the room for new chains in the same way.
     chain_bound: Bound,
+    reservations: Reservations,
     pub throttle: Throttle,
     /// Set if the worker keeps a tail, or has mirrors.
     pub tail: Option<ShardTail>,
@@ -168,6 +172,7 @@ impl Shard {
             load_meter: LoadMeter::default(),
             bound: Bound::default(),
             chain_bound: Bound::default(),
+            reservations: Reservations::default(),
             tail: None,
             stream: None,
             adoption: None,
@@ -335,7 +340,7 @@ impl Shard {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.store.memory_bytes() + self.receipts.memory_bytes()
+        self.store.memory_bytes() + self.receipts.memory_bytes() + self.reservations.bytes
     }
 
     /// About how many effects a load would replay after the snapshot.
@@ -461,6 +466,7 @@ impl Shard {
             }
         });
         self.throttle = Throttle::default();
+        self.end_reservations(|_, _| true);
         let committed = self.versions.committed_position();
         // If nothing was undone, a snapshot that is under way can go on.
         if self.writer.tip() != committed {

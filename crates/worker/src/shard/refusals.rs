@@ -59,7 +59,11 @@ impl Shard {
                 self.refuse_run(now, claim, RunRefusal::TooLarge, out)
             }
             _ if lacks_disk => self.not_run(now, claim, Outcome::Deferred),
-            Refusal::Promised if cannot_record => Outcome::Deferred,
+            Refusal::Promised | Refusal::Held if cannot_record => Outcome::Deferred,
+            // The commands of a longer run are sent singly, so that only this one waits.
+            Refusal::Held if run.count == 1 || request.token.is_some() => {
+                self.not_run(now, claim, Outcome::Deferred)
+            }
             // The element may have come with the same run, whose commands must then be sent singly.
             Refusal::Promised if run.count == 1 => self.not_run(now, claim, Outcome::Deferred),
             Refusal::Work | Refusal::Reply if cannot_record && !is_final => Outcome::Deferred,

@@ -1,7 +1,5 @@
 //! A chain's operations on one shard: its beginning, a step, and its closing.
 
-use std::sync::Arc;
-
 use tidemark_command::chain::{Chain, Course, Role, Step};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::{planted, reached};
@@ -10,7 +8,7 @@ use tidemark_dpr::{
     Verdict, Version,
 };
 use tidemark_proto::{ChainCounts, ONE_CHAIN_CLAIM, Outcome, Request};
-use tidemark_store::{Execution, Limits, MAX_WORK, Refusal, StepRunner, Trial};
+use tidemark_store::{Execution, Limits, MAX_WORK, StepRunner, Trial};
 
 use super::Shard;
 use super::refusals::RunRefusal;
@@ -20,10 +18,8 @@ use crate::run::Run;
 
 /// A shard's open chains may take this much, and then one more.
 const MAX_RECORD_BYTES: usize = 32 << 20;
-/// However full its worker is, a step may take this many times what it carries, and this much more.
-const SURE_GROWTH_FACTOR: usize = 4;
-const SURE_GROWTH_BYTES: usize = 64 << 10;
-const SURE_PADDING_BYTES: usize = 1 << 20;
+/// A step has passed its check within [`MAX_WORK`], but others may since have made its keys larger.
+const MAX_STEP_WORK: usize = 2 * MAX_WORK;
 
 /// What running a step takes from the worker.
 pub(crate) struct StepContext<'a> {
@@ -130,23 +126,26 @@ impl Shard {
         }
     }
 
-    /// Runs a new chain's first step and records the chain, in one operation, and appends the step's
-    /// result.
+    /// Records a new chain, none of whose steps has run.
     pub fn open_chain(
         &mut self,
-        with: &mut StepContext,
+        now: Now,
         (chain, claim): (Chain, &Claim),
         after: Option<Edge>,
-        out: &mut Vec<u8>,
-    ) -> Result<(ChainNumber, Arc<[u8]>), Outcome> {
+    ) -> (ChainNumber, ChainRecord) {
         let Caller::Session(caller) = claim.caller else { unreachable!("a chain has a session") };
-        let id = StepId { home: self.id, chain: self.receipts.chains().next(), index: 0 };
         let after = after.filter(|_| !planted("chains: the first step has no dependency"));
-        let version = self.run_step(with, id, chain.first(), after, out)?;
-        let commands: Arc<[u8]> = chain.as_bytes().into();
-        let record = ChainRecord { caller, opened_at: with.now.wall, commands: commands.clone() };
+        let version = self.depend_on(after, now.time);
+        let record = ChainRecord { caller, opened_at: now.wall, commands: chain.as_bytes().into() };
         let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
-        Ok((self.receipts.open_chain(claim, record, version, notes), commands))
+        (self.receipts.open_chain(claim, record.clone(), version, notes), record)
+    }
+
+    /// Records an operation that follows `after`, and returns its version.
+    pub fn depend_on(&mut self, after: Option<Edge>, now: Time) -> Version {
+        after.into_iter().for_each(|after| self.advance_to(after.version, now));
+        self.record_operation(after, now);
+        self.versions.open()
     }
 
     /// Runs a step unless it has run before, and appends its result. Returns a version that holds it
@@ -169,11 +168,13 @@ impl Shard {
                 with.budget.spend(result.len());
             }
             StepVerdict::New => {
-                self.execute_step(with, step, id.index == 0, out)?;
+                let bytes = self.store.memory_bytes();
+                self.execute_step(with, step, out)?;
+                self.reservations.note_growth(id, self.store.memory_bytes().saturating_sub(bytes));
                 let is_error = || matches!(Reader::new(&out[start..]).next(), Ok(Item::Error(_)));
                 if !(planted("chains: a failure leaves no receipt") && is_error()
                     || planted("chains: a pay-back leaves no receipt")
-                        && step.role != Role::Forward)
+                        && matches!(step.role, Role::PayBack(_)))
                 {
                     let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
                     self.receipts.record_step(id, &out[start..], notes);
@@ -184,24 +185,20 @@ impl Shard {
         Ok(self.versions.open())
     }
 
-    /// Only the first step can still refuse its chain. A later one that passes a limit fails alone.
+    /// Its check has reserved the memory for it. It may have to wait for time, or for room on the disks.
     fn execute_step(
         &mut self,
         StepContext { now, budget, runner, is_spared }: &mut StepContext,
         step: Step,
-        is_first: bool,
         out: &mut Vec<u8>,
     ) -> Result<(), Outcome> {
         let (may_grow, bytes) = (step.command.may_grow(), step.command.as_bytes().len());
         let is_throttled = may_grow && budget.shard_share_bytes.is_some() && !*is_spared;
         let is_final = budget.allows_long()
             && !(budget.is_backlogged() || self.bound.is_raised() || is_throttled);
-        let mut limits = budget.limits(is_final, || self.store.memory_bytes());
-        if budget.free_bytes().is_some() {
-            let growth = SURE_GROWTH_FACTOR * step.carried_bytes()
-                + step.padding_bytes().min(SURE_PADDING_BYTES)
-                + SURE_GROWTH_BYTES;
-            limits.memory_bytes = limits.memory_bytes.max(self.store.memory_bytes() + growth);
+        let mut limits = Limits { memory_bytes: usize::MAX, ..budget.limits(is_final, || 0) };
+        if is_final {
+            limits.work = MAX_STEP_WORK;
         }
         let (spent, memory_bytes, mut lacks_disk) =
             (budget.excess_bytes, self.memory_bytes(), false);
@@ -227,10 +224,8 @@ impl Shard {
             budget.has_lacked_disk |= lacks_disk;
             if lacks_disk || !is_final {
                 return Err(Outcome::Deferred);
-            } else if is_first && refusal == Refusal::Memory {
-                return Err(Outcome::OutOfMemory);
             }
-            Item::Error(&refusal.to_string()).encode(out);
+            step.role.write_result(Item::Error(&refusal.to_string()), out);
         } else {
             let logged_bytes = self.changes.redo_len() - redo_start;
             budget.excess_bytes +=
@@ -249,10 +244,10 @@ impl Shard {
 
     /// Runs a step for a restore, which keeps the receipt as it does for any of its writes.
     pub(super) fn import_step(&mut self, now: Now, step: Step, out: &mut Vec<u8>) {
-        let limits = (now.wall, Limits { work: MAX_WORK, ..Limits::NONE });
+        let limits = (now.wall, Limits { work: MAX_STEP_WORK, ..Limits::NONE });
         let on = (&mut self.store, &mut self.changes);
         if let Some(refusal) = StepRunner::default().run(step, on, limits, |_| true, out).refusal {
-            Item::Error(&refusal.to_string()).encode(out);
+            step.role.write_result(Item::Error(&refusal.to_string()), out);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Which chains a shard lets begin.
 
-use tidemark_dpr::{ChainNumber, Deps, TombstoneLimits, probe};
+use tidemark_dpr::{ChainNumber, TombstoneLimits};
 use tidemark_proto::ONE_CHAIN_CLAIM;
 
 use super::*;
@@ -84,24 +84,4 @@ fn a_doubted_chain_with_no_token_begins_as_a_retry_and_is_then_never_forgotten()
         assert!(!send(&mut rig, late, ONE_CHAIN_CLAIM).1);
     }
     assert_eq!(rig.worker.cx.shards.get(SHARD).unwrap().chain_counts().begun, 2);
-}
-
-/// Otherwise a cut could keep the pay-back and lose the failure, and the condition might then hold.
-#[test]
-fn a_pay_back_depends_on_the_condition_that_failed() {
-    let depends = || {
-        let mut rig = Rig::limited(3);
-        rig.has_token = true;
-        // These keys are on shards 0, 1 and 2. The closing follows the pay-back on shard 1.
-        let frame = rig.request(1, "chain debit b 0;debit c 0;debit a 1");
-        rig.worker.handle_event(Now::default(), Event::Received(rig.visitor, frame.into()));
-        let home = rig.worker.cx.shards.get_mut(SHARD).unwrap();
-        assert_eq!((home.chain_counts().begun, home.chain_counts().unfinished), (1, 0));
-        home.advance_to(Version(9), Time(0));
-        home.versions.all_reports(|_| true)[0].deps == Deps::span(ShardId(1), ShardId(2))
-    };
-    assert!(depends());
-    if cfg!(debug_assertions) {
-        assert!(!probe::observe(Some("chains: a pay-back has no dependency"), depends).0);
-    }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, WorldLine};
 
-use crate::history::{Ask, Outcome, Words, Workload};
+use crate::history::{Ask, Outcome, Value, Words, Workload};
 
 /// How far the fast and durable ports are above the session port, and their cluster ports.
 pub const FAST: u16 = 4;
@@ -145,7 +145,9 @@ pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
             Some("INDOUBT") if error.contains("the session is halted") => Some(Outcome::Halted),
             Some("INDOUBT") => Some(Outcome::Unknown),
             Some("BADTOKEN") => Some(Outcome::Expired),
-            Some("INSUFFICIENT") => Some(Outcome::Value(reply.into())),
+            Some(_) if Value::from(reply) == Value::Insufficient => {
+                Some(Outcome::Value(reply.into()))
+            }
             _ => None,
         },
         (Ask::Info, &Reply::Int(committed)) => {

@@ -17,7 +17,7 @@ use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 use tidemark_gateway::Port;
 
 use super::{Move, Player};
-use crate::history::{Ask, OpId, Outcome, SessionKind, Words, Workload};
+use crate::history::{Ask, OpId, Outcome, SessionKind, Value, Words, Workload};
 use crate::sim::env::Env;
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program};
@@ -307,7 +307,7 @@ pub fn interpret(
         (_, Reply::Error(error), _) if has_token && error.starts_with("OOM") => {
             (Outcome::Error(error.as_str().into()), None)
         }
-        (_, Reply::Error(error), _) if !error.starts_with("INSUFFICIENT") => (refusal(error), None),
+        (_, Reply::Error(error), _) if !Value::is_insufficient(error) => (refusal(error), None),
         (Ask::Ack(_), Reply::Bulk(token), _) => (Outcome::Acked, text(token)),
         (Ask::Ack(_), Reply::Status(_), _) => (Outcome::Acked, None),
         (Ask::Info, &Reply::Int(committed), _) => {

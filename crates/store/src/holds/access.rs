@@ -1,0 +1,125 @@
+//! What each write needs of its keys in order to succeed, and which such needs of others it may break.
+//!
+//! A command that is not listed here needs its keys unchanged, and may break anything. That is always
+//! safe. The list only lets the common writes share a busy key.
+
+use tidemark_command::{Command, Keys, args, parse_int};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A set of properties of a key, or of a hash's field. One that is absent has all but [`UNCHANGED`].
+pub type Properties = u8;
+
+pub const UNCHANGED: Properties = 1 << 0;
+/// An integer that was below [`COUNTER_RANGE`] in size when it was last checked or set.
+pub const COUNTER: Properties = 1 << 1;
+const HASH: Properties = 1 << 2;
+const LIST: Properties = 1 << 3;
+const SET: Properties = 1 << 4;
+const ZSET: Properties = 1 << 5;
+/// A stream that has ids left.
+const STREAM: Properties = 1 << 6;
+pub const PROPERTIES: usize = 7;
+const ALL: Properties = (1 << PROPERTIES) - 1;
+
+/// A counter cannot overflow until it has moved by this much.
+pub const COUNTER_RANGE: u64 = 1 << 62;
+/// Stands for all of a shard's keys, as a flush names them.
+pub const EVERY_KEY: u64 = 0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Access {
+    /// The hash of a key or a field. Two with one hash, as in two databases, only wait for each other.
+    pub id: u64,
+    pub needs: Properties,
+    pub breaks: Properties,
+    /// How far it moves a counter.
+    pub amount: u64,
+}
+
+impl Access {
+    pub fn conflicts_with(self, needs: Properties, breaks: Properties) -> bool {
+        self.needs & breaks != 0 || self.breaks & needs != 0
+    }
+}
+
+pub fn is_counter(number: i64) -> bool {
+    number.unsigned_abs() < COUNTER_RANGE
+}
+
+/// Visits the accesses of a write. A transaction or a script has none but those of its commands.
+pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
+    if matches!(command.spec().keys, Keys::Script | Keys::Nested) {
+        return;
+    }
+    let (name, mut args) = (command.spec().name, command.args());
+    let keys = command.keys().chain(command.destination()).map(|it| xxh3_64_with_seed(it, seed));
+    let key = xxh3_64_with_seed(args.next().unwrap_or_default(), seed);
+    let field = |name: &[u8]| xxh3_64_with_seed(name, key);
+
+    let within = |id, kind: Properties| Access { id, needs: kind, breaks: ALL & !kind, amount: 0 };
+    let alone = |id| Access { id, needs: UNCHANGED, breaks: ALL, amount: 0 };
+    let removal = |id| Access { id, needs: 0, breaks: UNCHANGED, amount: 0 };
+    let assignment = |id, value: &[u8]| {
+        let kind = if parse_int(value).is_some_and(is_counter) { COUNTER } else { 0 };
+        Access { needs: 0, ..within(id, kind) }
+    };
+    let addition = |id, amount: Option<&[u8]>| {
+        let amount = amount.map_or(Some(1), parse_int).map_or(0, i64::unsigned_abs);
+        Access { amount, ..within(id, COUNTER) }
+    };
+    let has_word = |word: &[u8]| command.args().skip(2).any(|it| it.eq_ignore_ascii_case(word));
+
+    match name {
+        "publish" | "spublish" | "watch" => {}
+        "flushall" | "flushdb" => visit(removal(EVERY_KEY)),
+        "del" | "unlink" | "persist" => keys.map(removal).for_each(visit),
+        "expire" | "pexpire" | "expireat" | "pexpireat" if args.len() == 1 => visit(removal(key)),
+        "set" if !has_word(b"get") && !has_word(b"ifeq") => visit(assignment(key, args.bytes())),
+        "setnx" | "setex" | "psetex" => visit(assignment(key, args.last().unwrap_or_default())),
+        "mset" => {
+            let values = command.args().pairs().map(|(_, value)| value);
+            keys.zip(values).for_each(|(key, value)| visit(assignment(key, value)));
+        }
+        "incr" | "decr" | "incrby" | "decrby" | "debit" => visit(addition(key, args.next())),
+        "hincrby" | "hdebit" => {
+            visit(within(key, HASH));
+            visit(addition(field(args.bytes()), args.next()));
+        }
+        "hset" | "hmset" | "hsetnx" => {
+            visit(within(key, HASH));
+            args.pairs().for_each(|(name, value)| visit(assignment(field(name), value)));
+        }
+        "hdel" => visit(within(key, HASH)),
+        "lpush" | "rpush" | "lpushx" | "rpushx" | "ltrim" | "lrem" => visit(within(key, LIST)),
+        "sadd" | "srem" => visit(within(key, SET)),
+        "zrem" | "zremrangebyrank" | "zremrangebyscore" => visit(within(key, ZSET)),
+        "zadd" if !command.args().any(|it| it.eq_ignore_ascii_case(b"incr")) => {
+            visit(within(key, ZSET));
+        }
+        // Only two infinities can add up to something that is no score.
+        "zincrby" if args::parse_float(args.bytes()).is_some_and(f64::is_finite) => {
+            visit(within(key, ZSET));
+        }
+        "xadd" if leaves_id_to_stream(command) => visit(within(key, STREAM)),
+        // What these take decides how long their replies are.
+        "lpop" | "rpop" | "blpop" | "brpop" | "spop" | "zpopmin" | "zpopmax" | "bzpopmin"
+        | "bzpopmax" | "getdel" | "xtrim" | "xdel" | "xack" | "xreadgroup" => {
+            keys.for_each(|key| visit(Access { needs: UNCHANGED, ..removal(key) }));
+        }
+        _ => keys.map(alone).for_each(visit),
+    }
+}
+
+/// Whether an `XADD` has `*` for its id.
+fn leaves_id_to_stream(command: Command) -> bool {
+    let mut words = command.args().skip(1).filter(|&it| it != b"~" && it != b"=");
+    while let Some(word) = words.next() {
+        let is = |option: &str| word.eq_ignore_ascii_case(option.as_bytes());
+        if is("maxlen") || is("minid") || is("limit") {
+            words.next();
+        } else if !is("nomkstream") {
+            return word == b"*";
+        }
+    }
+    false
+}

@@ -1,0 +1,214 @@
+//! Keeps the keys of a chain fit for its steps, from its check until it is over.
+//!
+//! A *hold* says what the steps need of each key, such as that it stays a counter. Only a write or
+//! another hold that might break that has to wait, so any number of trades can share a purse.
+//!
+//! Overlapping holds could make it wait for ever. So whoever is turned away is noted as *next* at that
+//! key, and younger chains then keep out of its way.
+//!
+//! None of this is logged. While nothing is held, a command pays two comparisons.
+
+mod access;
+
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+use tidemark_command::Command;
+use tidemark_dpr::{ChainNumber, ShardId, WallTime};
+
+pub(crate) use self::access::is_counter;
+use self::access::{Access, COUNTER, COUNTER_RANGE, EVERY_KEY, PROPERTIES, Properties, UNCHANGED};
+
+/// Whoever is next loses its place if it has not asked again for this long.
+const NEXT_LIFE_MS: u64 = 250;
+/// About what one key of a hold takes, in bytes and in units of work.
+const KEY_COST: usize = 128;
+
+/// Orders all chains, oldest first.
+pub type Seniority = (WallTime, ShardId, ChainNumber);
+
+/// What one chain's steps on one shard need of its keys, and may do to them.
+#[derive(Debug, Default)]
+pub struct Hold(SmallVec<[Access; 2]>);
+
+impl Hold {
+    /// With each command comes whether its keys must stay just as they are, whatever it is.
+    pub(crate) fn new<'a>(seed: u64, commands: impl Iterator<Item = (Command<'a>, bool)>) -> Hold {
+        let mut all = SmallVec::<[Access; 2]>::new();
+        for (command, is_delicate) in commands {
+            let needs = if is_delicate { UNCHANGED } else { 0 };
+            access::for_each(command, seed, |it| {
+                all.push(Access { needs: it.needs | needs, ..it })
+            });
+        }
+        if all.iter().any(|it| it.needs & UNCHANGED != 0) {
+            all.push(Access { id: EVERY_KEY, needs: UNCHANGED, breaks: 0, amount: 0 });
+        }
+        all.sort_unstable_by_key(|it| it.id);
+        all.dedup_by(|next, kept| {
+            if next.id == kept.id {
+                (kept.needs, kept.breaks) = (kept.needs | next.needs, kept.breaks | next.breaks);
+                kept.amount = kept.amount.saturating_add(next.amount);
+            }
+            next.id == kept.id
+        });
+        all.shrink_to_fit();
+        Hold(all)
+    }
+
+    /// Whether even the removal of a key could fail one of its steps.
+    pub(crate) fn needs_keys_unchanged(&self) -> bool {
+        self.0.first().is_some_and(|it| it.id == EVERY_KEY)
+    }
+
+    /// About the memory that it takes, and the work.
+    pub fn cost(&self) -> usize {
+        KEY_COST * self.0.len()
+    }
+}
+
+/// How many holds need each property of one key, and how many may break it.
+#[derive(Default)]
+struct HeldKey {
+    holds: i32,
+    needs: [i32; PROPERTIES],
+    breaks: [i32; PROPERTIES],
+    /// The most that its counter has moved, or may yet be moved by a hold, since it was first held.
+    drift: u64,
+}
+
+impl HeldKey {
+    fn count(&mut self, access: Access, change: i32) {
+        self.holds += change;
+        for bit in 0..PROPERTIES {
+            self.needs[bit] += change * i32::from(access.needs >> bit & 1);
+            self.breaks[bit] += change * i32::from(access.breaks >> bit & 1);
+        }
+    }
+
+    fn allows(&self, access: Access) -> bool {
+        let any = |counts: &[i32; PROPERTIES]| {
+            (0..PROPERTIES).fold(0, |all, bit| all | Properties::from(counts[bit] > 0) << bit)
+        };
+        !self.with_drift(access).conflicts_with(any(&self.needs), any(&self.breaks))
+    }
+
+    /// An access that would let the counter move too far counts as one that breaks it.
+    fn with_drift(&self, access: Access) -> Access {
+        let is_far = access.amount > 0 && self.drift.saturating_add(access.amount) >= COUNTER_RANGE;
+        Access { breaks: access.breaks | if is_far { COUNTER } else { 0 }, ..access }
+    }
+}
+
+struct Next {
+    /// `None` for an ordinary write, which goes before any chain.
+    chain: Option<Seniority>,
+    access: Access,
+    asked_at: WallTime,
+}
+
+#[derive(Default)]
+pub struct Holds {
+    keys: HashMap<u64, HeldKey>,
+    next: HashMap<u64, Next>,
+    swept_at: WallTime,
+}
+
+impl Holds {
+    #[inline(always)]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.next.is_empty()
+    }
+
+    /// Adds a hold, or else gives the id of the key that it must wait for. A chain that has begun
+    /// waits for no other, since it will not give up what it holds elsewhere.
+    pub fn add(
+        &mut self,
+        hold: &Hold,
+        (chain, has_begun): (Seniority, bool),
+        now: WallTime,
+    ) -> Result<(), u64> {
+        self.sweep(now);
+        for &access in &hold.0 {
+            let is_ahead = |next: &Next| {
+                next.chain.is_none_or(|other| other < chain && !has_begun)
+                    && access.conflicts_with(next.access.needs, next.access.breaks)
+            };
+            if self.next.get(&access.id).is_some_and(is_ahead)
+                || !(has_begun || self.ask(access, Some(chain), now))
+            {
+                return Err(access.id);
+            }
+        }
+        for &access in &hold.0 {
+            let key = self.keys.entry(access.id).or_default();
+            key.count(access, 1);
+            key.drift = key.drift.saturating_add(access.amount);
+        }
+        Ok(())
+    }
+
+    /// Ends a hold that was added.
+    pub fn remove(&mut self, hold: Hold) {
+        for access in hold.0 {
+            let key = self.keys.get_mut(&access.id).expect("it is held");
+            key.count(access, -1);
+            if key.holds == 0 {
+                self.keys.remove(&access.id);
+            }
+        }
+        if self.keys.is_empty() {
+            self.keys.shrink_to(1 << 10);
+        }
+    }
+
+    /// Says that a chain which once waited for this key is over.
+    pub fn stop_waiting(&mut self, chain: Seniority, id: u64) {
+        if self.next.get(&id).is_some_and(|next| next.chain == Some(chain)) {
+            self.next.remove(&id);
+        }
+    }
+
+    /// Whether a write that is no step of a chain may run now.
+    #[cold]
+    pub(crate) fn admits(&mut self, command: Command, seed: u64, now: WallTime) -> bool {
+        self.sweep(now);
+        let mut is_admitted = true;
+        access::for_each(command, seed, |access| {
+            is_admitted = is_admitted && self.ask(Access { needs: 0, ..access }, None, now);
+            if !is_admitted {
+                return;
+            }
+            if let Some(key) = self.keys.get_mut(&access.id) {
+                key.drift = key.drift.saturating_add(access.amount);
+            }
+            let has_had_turn = |next: &Next| {
+                next.chain.is_none()
+                    && (next.access.breaks & !access.breaks == 0
+                        || !self.keys.contains_key(&access.id) && next.access.amount > 0)
+            };
+            if self.next.get(&access.id).is_some_and(has_had_turn) {
+                self.next.remove(&access.id);
+            }
+        });
+        is_admitted
+    }
+
+    /// Whether the holds allow an access. If not, it is next, unless an older one is.
+    fn ask(&mut self, access: Access, chain: Option<Seniority>, now: WallTime) -> bool {
+        let Some(key) = self.keys.get(&access.id).filter(|key| !key.allows(access)) else {
+            return true;
+        };
+        if self.next.get(&access.id).is_none_or(|next| chain <= next.chain) {
+            let access = key.with_drift(access);
+            self.next.insert(access.id, Next { chain, access, asked_at: now });
+        }
+        false
+    }
+
+    fn sweep(&mut self, now: WallTime) {
+        if now.0.abs_diff(self.swept_at.0) > NEXT_LIFE_MS / 8 {
+            self.swept_at = now;
+            self.next.retain(|_, next| now.0.abs_diff(next.asked_at.0) < NEXT_LIFE_MS);
+        }
+    }
+}

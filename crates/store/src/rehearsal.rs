@@ -1,0 +1,97 @@
+//! Finds out whether a chain's steps on one shard would succeed, by running them and taking them back.
+
+use std::cell::Cell;
+
+use tidemark_command::Command;
+use tidemark_command::chain::MAX_STEP_REPLY_BYTES;
+use tidemark_command::reply::{Item, Reader};
+use tidemark_dpr::WallTime;
+
+use crate::holds::{Hold, is_counter};
+use crate::{Changes, Limits, Refusal, Store};
+
+/// No hold keeps a key from expiring, so the steps must also succeed this much later.
+const EXPIRY_MARGIN_MS: u64 = 1000;
+const EXPIRES_TOO_SOON: &str = "ERR a key that the chain needs will expire within a second";
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum StepFailure {
+    Error(String),
+    Limit(Refusal),
+}
+
+#[derive(Default)]
+pub struct Rehearsal {
+    /// The place of the first step that would fail.
+    pub failure: Option<(usize, StepFailure)>,
+    /// What keeps the others from failing.
+    pub hold: Hold,
+    /// What they would add to the data and to the receipts.
+    pub memory_bytes: usize,
+    pub work: usize,
+}
+
+impl Rehearsal {
+    /// `debits` have run, and are only held, so that they can be paid back.
+    pub fn of(
+        (debits, steps): (&[Command], &[Command]),
+        (store, changes): (&mut Store, &mut Changes),
+        now: WallTime,
+        limits: Limits,
+    ) -> Rehearsal {
+        let mut rehearsal = Rehearsal::default();
+        let near_overflow = rehearsal.run(steps, (store, changes), now, limits);
+        if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
+            let steps =
+                steps.iter().enumerate().map(|(at, &it)| (it, near_overflow >> at & 1 == 1));
+            let all = debits.iter().map(|&debit| (debit, false)).chain(steps);
+            rehearsal.hold = Hold::new(store.seed(), all);
+            rehearsal.work += rehearsal.hold.cost();
+        }
+        let later = WallTime(now.0.saturating_add(EXPIRY_MARGIN_MS));
+        if let Some((place, StepFailure::Error(_))) = rehearsal.failure {
+            // The error may show that a key has expired, so that must not be taken back.
+            store.expire_keys_of(steps[place], now, changes);
+        } else if rehearsal.hold.needs_keys_unchanged()
+            && store.next_expiry().is_some_and(|at| at <= later)
+        {
+            rehearsal.run(steps, (store, changes), later, limits);
+            if let Some((_, StepFailure::Error(error))) = &mut rehearsal.failure {
+                *error = EXPIRES_TOO_SOON.into();
+            }
+        }
+        rehearsal
+    }
+
+    /// Returns a bit for each step whose reply is a number too large to be a counter.
+    fn run(
+        &mut self,
+        steps: &[Command],
+        (store, changes): (&mut Store, &mut Changes),
+        now: WallTime,
+        limits: Limits,
+    ) -> u64 {
+        let Some((&first, others)) = steps.split_first() else { return 0 };
+        let (mut replies, last_begun) = (Vec::new(), Cell::new(0));
+        let others = others.iter().copied().inspect(|_| last_begun.set(last_begun.get() + 1));
+        let (execution, grown_bytes) =
+            store.execute_and_revert((first, others), now, changes, &mut replies, limits);
+        self.work += execution.work;
+        self.memory_bytes = self.memory_bytes.max(grown_bytes + replies.len());
+        self.failure = execution.refusal.map(|it| (last_begun.get(), StepFailure::Limit(it)));
+        let (mut unread, mut near_overflow) = (Reader::new(&replies), 0);
+        for (place, reply) in std::iter::from_fn(|| unread.skip_value().ok()).enumerate() {
+            let failure = match Reader::new(reply).next() {
+                Ok(Item::Error(error)) => StepFailure::Error(error.into()),
+                Ok(Item::Int(number)) if !is_counter(number) => {
+                    near_overflow |= 1 << place;
+                    continue;
+                }
+                _ if reply.len() > MAX_STEP_REPLY_BYTES => StepFailure::Limit(Refusal::Reply),
+                _ => continue,
+            };
+            self.failure.get_or_insert((place, failure));
+        }
+        near_overflow
+    }
+}

@@ -1,0 +1,253 @@
+//! What a chain's check refuses, and what it keeps for the steps.
+
+use tidemark_command::{shard_of, slot_of};
+use tidemark_dpr::{Deps, probe};
+
+use super::*;
+
+/// The tags `b`, `c` and `a` are on shards 0, 1 and 2.
+const LAST: ShardId = ShardId(2);
+const TRADE: &str = "debit b 30;incr c;incrby a 30";
+
+struct Bank {
+    rig: Rig,
+    now: Now,
+    /// The replies of the chains that have closed, oldest first.
+    closed: Vec<Reply>,
+}
+
+impl Bank {
+    fn new() -> Bank {
+        let rig = Rig { has_token: true, ..Rig::limited(3) };
+        let mut bank = Bank { rig, now: Now::default(), closed: Vec::new() };
+        bank.rig.view.settings.max_loss = Duration::from_secs(60);
+        bank.rig.announce();
+        bank.rig.worker.limit_memory(None);
+        bank.call("set b 100");
+        bank
+    }
+
+    /// `None` if it has to wait. A chain's reply comes in `closed`.
+    fn call(&mut self, line: &str) -> Option<Reply> {
+        self.rig.session.0 += 1;
+        let (frame, mut routed) = (self.rig.request(1, line), Vec::new());
+        let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { panic!() };
+        let key = line.split([' ', ';']).find(|it| it.starts_with('{') || "abc".contains(it));
+        Request { shard: shard_of(slot_of(key.unwrap_or("a").as_bytes()), 3), ..request }
+            .encode(&mut routed);
+        self.rig.worker.handle_event(self.now, Event::Received(self.rig.visitor, routed.into()));
+        self.listen()
+    }
+
+    fn listen(&mut self) -> Option<Reply> {
+        let (heard, mut answer) = (self.rig.heard(), None);
+        for frame in Frames(&heard) {
+            match frame.unwrap() {
+                Frame::Reply(it) if matches!(it.outcome, Outcome::Ran(_)) => {
+                    answer = Reply::decode(it.body).ok().map(|(reply, _)| reply);
+                }
+                Frame::Message(message) => {
+                    if let Some(WorkerToClient::ChainClosed(closed)) = message.decode() {
+                        self.closed.push(Reply::decode(&closed.reply.unwrap()).unwrap().0);
+                    }
+                }
+                _ => {}
+            }
+        }
+        answer
+    }
+
+    fn pass_ms(&mut self, ms: u64) {
+        self.now.time = self.now.time + Duration::from_millis(ms);
+        let Worker { chains, cx, requests, .. } = &mut self.rig.worker;
+        chains.do_chores(cx, self.now.time);
+        chains.tick(cx, self.now, requests);
+        self.listen();
+    }
+
+    fn chain(&mut self, commands: &str) -> Option<Reply> {
+        self.call(&format!("chain {commands}"));
+        self.closed.pop()
+    }
+
+    /// Begins a chain whose first step on the last shard finds that at its bound, and waits for time to pass.
+    fn stall(&mut self, commands: &str) {
+        self.call(&format!("set {{a}}filler {}", "x".repeat(40_000)));
+        self.rig.worker.cx.config.tuning.max_uncommitted_bytes = 30_000;
+        assert_eq!(self.chain(commands), None);
+        self.rig.worker.cx.config.tuning.max_uncommitted_bytes = 1 << 30;
+    }
+
+    fn shard(&mut self, id: ShardId) -> &mut Shard {
+        self.rig.worker.cx.shards.get_mut(id).unwrap()
+    }
+
+    fn gold(&mut self) -> Option<Reply> {
+        self.call("incrby b 0")
+    }
+}
+
+#[track_caller]
+fn assert_error(reply: Option<Reply>, words: &str) {
+    assert!(matches!(&reply, Some(Reply::Error(it)) if it.contains(words)), "{reply:?}");
+}
+
+#[track_caller]
+fn assert_whole(reply: Option<Reply>) {
+    let Some(Reply::Array(replies)) = &reply else { panic!("{reply:?}") };
+    assert!(!replies.iter().any(|it| matches!(it, Reply::Error(_))), "{reply:?}");
+}
+
+#[test]
+fn a_chain_is_refused_whole_if_any_step_would_fail() {
+    for (setup, commands, error) in [
+        ("set a 9223372036854775807", TRADE, "would overflow, in command 3 ('incrby')"),
+        ("hset a f 1", TRADE, "WRONGTYPE"),
+        ("set a 10.5", TRADE, "not an integer"),
+        ("del a", "debit b 30;incr c;set a word;incr a", "in command 4"),
+        ("del a", "debit b 30;incr c;rename {a}1 {a}2", "no such key"),
+        ("set {a}1 x px 500", "debit b 30;incr c;rename {a}1 {a}2", "will expire"),
+        ("setrange a 2000000 x", "debit b 30;incr c;getdel a", "the reply is too long"),
+    ] {
+        let mut bank = Bank::new();
+        bank.call(setup);
+        assert_error(bank.chain(commands), error);
+        assert_eq!([bank.gold(), bank.call("exists c")], [100, 0].map(|it| Some(Reply::Int(it))));
+    }
+}
+
+#[test]
+fn only_a_write_that_could_fail_a_step_or_a_pay_back_waits_for_the_chain() {
+    let mut bank = Bank::new();
+    bank.stall("debit b 30;incr c;incrby a 30;hincrby {a}inv sword 1;rpush {a}log sold");
+    assert_eq!(bank.gold(), Some(Reply::Int(70)));
+    for line in [
+        "incrby a 5",
+        "debit a 1",
+        "set a 7",
+        "del a",
+        "expire b 100",
+        "hset {a}inv name ann sword 3",
+        "lpush {a}log x",
+        "lpop {a}log",
+        "get a",
+        "flushall",
+    ] {
+        assert!(bank.call(line).is_some(), "{line}");
+    }
+    let harmful = [
+        "incrbyfloat b 0.5",
+        "set a word",
+        "set a 9223372036854775807",
+        "incrby a 9223372036854775807",
+        "rpush a x",
+        "sort {a}log store a",
+        "eval return(redis.pcall('set',KEYS[1],'x')) 1 a",
+        "hset {a}inv sword rusty",
+        "set {a}inv 1",
+        "sadd {a}log x",
+    ];
+    harmful.iter().for_each(|line| assert_eq!(bank.call(line), None, "{line}"));
+    bank.pass_ms(5);
+    assert_whole(bank.closed.pop());
+    harmful.iter().for_each(|line| assert!(bank.call(line).is_some(), "{line}"));
+}
+
+#[test]
+fn small_additions_cannot_add_up_to_an_overflow_under_a_hold() {
+    let mut bank = Bank::new();
+    bank.stall(TRADE);
+    (0..8).for_each(|_| _ = bank.call(&format!("incrby a {}", (1u64 << 60) - 1)));
+    bank.pass_ms(5);
+    assert_whole(bank.closed.pop());
+}
+
+#[test]
+fn chains_share_a_purse_but_not_with_one_that_would_spoil_it_and_that_one_does_not_starve() {
+    let mut bank = Bank::new();
+    bank.stall("debit b 30;incr c;incr a");
+    assert_whole(bank.chain("debit b 1;incr c"));
+    assert_eq!(bank.chain("debit b 1;set c word"), None);
+    assert_eq!(bank.chain("debit b 1;incr c"), None);
+    (0..3).for_each(|_| bank.pass_ms(5));
+    assert_error(bank.closed.pop(), "not an integer");
+    assert_eq!((bank.closed.len(), bank.gold()), (2, Some(Reply::Int(68))));
+}
+
+#[test]
+fn a_key_that_a_step_needs_is_not_even_removed() {
+    let mut bank = Bank::new();
+    bank.call("set {a}1 sword");
+    bank.stall("debit b 30;incr c;rename {a}1 {a}2");
+    for line in ["del {a}1", "pexpire {a}1 1", "flushall"] {
+        assert_eq!(bank.call(line), None, "{line}");
+    }
+    bank.pass_ms(5);
+    assert_whole(bank.closed.pop());
+}
+
+#[test]
+fn no_hold_outlives_a_rollback_or_its_own_life() {
+    let outlive = |bank: &mut Bank| {
+        let Worker { chains, cx, .. } = &mut bank.rig.worker;
+        chains.do_chores(cx, Time(0) + crate::shard::HOLD_LIFE);
+    };
+    for end in [|bank: &mut Bank| bank.rig.roll_back(), outlive] {
+        let mut bank = Bank::new();
+        bank.stall(TRADE);
+        assert_eq!(bank.call("set a word"), None);
+        end(&mut bank);
+        assert!(bank.call("set a word").is_some());
+    }
+}
+
+#[test]
+fn a_chain_whose_hold_was_lost_is_checked_again_and_paid_back_before_any_credit() {
+    let mut bank = Bank::new();
+    bank.stall("debit b 30;incr {a}first;incrby a 30");
+    bank.shard(LAST).end_reservations(|_, _| true);
+    bank.call("set a word");
+    bank.pass_ms(5000);
+    assert_error(bank.closed.pop(), "not an integer or out of range, in command 3");
+    assert_eq!(
+        [bank.gold(), bank.call("exists {a}first")],
+        [100, 0].map(|it| Some(Reply::Int(it)))
+    );
+}
+
+#[test]
+fn the_memory_that_a_step_will_take_is_kept_for_it() {
+    let mut bank = Bank::new();
+    bank.rig.worker.limit_memory(Some(20 << 20));
+    assert_error(bank.chain("debit b 30;incr c;setrange a 30000000 x"), "OOM");
+    bank.stall("debit b 30;incr c;setrange a 12000000 x");
+    assert_error(bank.call("setrange {c}other 12000000 x"), "OOM");
+    bank.rig.worker.limit_memory(Some(0));
+    bank.pass_ms(5);
+    assert_whole(bank.closed.pop());
+    assert!(bank.shard(LAST).memory_bytes() < 16 << 20);
+}
+
+/// Otherwise a cut could keep the pay-back and lose the failure, and the condition might then hold.
+#[test]
+fn a_pay_back_depends_on_the_condition_that_failed() {
+    let depends = || {
+        let mut bank = Bank::new();
+        bank.call("set a 1");
+        // The closing follows the pay-back on shard 1.
+        bank.stall("debit b 0;debit c 0;debit a 1");
+        bank.call("debit a 1");
+        bank.shard(SHARD).advance_to(Version(5), Time(0));
+        bank.pass_ms(5);
+        assert_error(bank.closed.pop(), "INSUFFICIENT");
+        bank.shard(SHARD).advance_to(Version(9), Time(0));
+        let reports = bank.shard(SHARD).versions.all_reports(|_| true);
+        let both = Deps::span(ShardId(1), LAST);
+        assert!(reports[0].deps == both, "the first step depends on the checks");
+        reports[1..].iter().any(|report| report.deps == both)
+    };
+    assert!(depends());
+    if cfg!(debug_assertions) {
+        assert!(!probe::observe(Some("chains: a pay-back has no dependency"), depends).0);
+    }
+}
