@@ -83,6 +83,10 @@ class Cluster:
         found = (process for process in json.loads(status)["processes"] if process["role"] == role)
         return sorted(found, key=lambda process: process["node"])
 
+    def unfinished_chains(self) -> int:
+        status = subprocess.run([self._binary, "status", "--dir", self._data, "--json"], capture_output=True, check=False)
+        return int(json.loads(status.stdout)["chains"]["unfinished"])
+
     def drain(self, node: int) -> None:
         command = [self._binary, "drain", "--dir", self._data, str(node)]
         subprocess.run(command, check=True, capture_output=True)

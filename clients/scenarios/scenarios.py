@@ -549,13 +549,13 @@ class Scenarios(unittest.TestCase):
         purses = [int(self.cluster.get(f"gold:{{{player}}}")) for player in "ba"]
         self.assertEqual(purses, [payer, payee])
 
-    def stop_after_the_debit(self, ann: Session) -> int:
+    def stop_once_the_trade_is_recorded(self, ann: Session) -> int:
         """Has a pay b, since node 1's worker must witness the commit. Returns the payee's worker."""
         self.cluster.commit(("SET", "gold:{a}", 100))
         worker = self.cluster.pid("worker", 0)
         os.kill(worker, signal.SIGSTOP)
         self.driver.start("trade", ann.name, "a", "b", 30)
-        until(lambda: self.cluster.get("gold:{a}") == b"70")
+        until(lambda: self.cluster.unfinished_chains() == 1)
         self.cluster.commit(("GET", "gold:{a}"))
         return worker
 
@@ -573,9 +573,9 @@ class Scenarios(unittest.TestCase):
         )
         self.assertTrue(re.fullmatch(expected, output), output)
 
-    def test_a_trade_pays_once_when_the_debit_survived_and_the_credit_did_not(self):
+    def test_a_trade_pays_once_when_its_record_survived_and_its_credit_did_not(self):
         ann = self.start_trading(*PATIENT)
-        worker = self.stop_after_the_debit(ann)
+        worker = self.stop_once_the_trade_is_recorded(ann)
         os.kill(worker, signal.SIGKILL)
         self.assertTrue(self.driver.finish())
         self.assertEqual(ann("issued"), 1)
@@ -583,7 +583,7 @@ class Scenarios(unittest.TestCase):
 
     def test_a_trade_ends_although_its_client_and_the_payees_worker_die(self):
         ann = self.start_trading(*PATIENT)
-        worker = self.stop_after_the_debit(ann)
+        worker = self.stop_once_the_trade_is_recorded(ann)
         self.driver.stop()
         os.kill(worker, signal.SIGKILL)
         until(lambda: self.cluster.get("gold:{b}") == b"130")

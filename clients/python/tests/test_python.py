@@ -150,9 +150,9 @@ class Python(unittest.TestCase):
         session = self.connect().session()
         answered = session._state._answered
 
-        def in_part(command, reply, *rest):
+        def in_part(command, reply, **rest):
             """Only a fault leaves a chain so."""
-            return answered(command, [reply[0], [reply[1][0], redis.ResponseError("WRONGTYPE no")]], *rest)
+            return answered(command, [reply[0], [reply[1][0], redis.ResponseError("WRONGTYPE no")]], **rest)
 
         with mock.patch.object(session._state, "_answered", in_part), self.assertRaises(tidemark.NeedsRepairError) as failure:
             session.execute(b"chain", 3, "INCRBY", "spelt", 4, 2, "INCR", "spelt")
