@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::collections::HashMap;
 use std::process::Command;
 
 use common::*;
@@ -40,6 +41,25 @@ impl Redis {
 fn import(cluster: &Cluster, words: &str) -> (bool, String) {
     let mut running = Running::spawn(cluster.command(&format!("import {words}")));
     (running.wait_for_exit().success(), running.output())
+}
+
+fn options(redis: &Redis, cluster: &Cluster) -> tidemark_import::Options {
+    tidemark_import::Options {
+        source: format!("redis://{}", redis.address).parse().unwrap(),
+        target: format!("redis://127.0.0.1:{}", cluster.ports.first + 5).parse().unwrap(),
+        database: 0,
+        may_overwrite: false,
+        unrelated: Vec::new(),
+        max_passes: 4,
+    }
+}
+
+/// It has one function, which returns its own name.
+fn load_library(client: &mut Client, library: &str, function: &str) {
+    let code = format!(
+        "#!lua name={library}\nredis.register_function('{function}', function() return '{function}' end)"
+    );
+    redis::cmd("FUNCTION").arg(&["LOAD", "REPLACE", &code]).exec(&mut client.0).unwrap();
 }
 
 fn fast_port(cluster: &Cluster) -> Client {
@@ -152,14 +172,7 @@ fn a_database_that_appears_during_an_import_overwrites_nothing() {
     let (mut source, mut target) = (Client::connect(&redis.address), fast_port(&cluster));
     run_all(&mut source, "SET first 1; SELECT 3");
     run_all(&mut target, "SELECT 3; SET precious 1");
-    let options = tidemark_import::Options {
-        source: format!("redis://{}", redis.address).parse().unwrap(),
-        target: format!("redis://127.0.0.1:{}", cluster.ports.first + 5).parse().unwrap(),
-        database: 0,
-        may_overwrite: false,
-        unrelated: Vec::new(),
-        max_passes: 4,
-    };
+    let options = options(&redis, &cluster);
     let outcome = tidemark_import::import(&options, |_| run_all(&mut source, "SET late 1"));
     assert_eq!(target.call("GET precious"), Ok(1));
     assert!(outcome.is_err_and(|error| error.to_string().contains("--overwrite")));
@@ -208,11 +221,9 @@ fn what_cannot_be_copied_is_named_and_the_rest_arrives() {
     assert_eq!(fast_port(&cluster).call("KEYS *"), Ok(vec!["small".to_owned()]));
 }
 
-#[test]
-fn every_master_of_a_redis_cluster_is_copied() {
-    let place = Cluster::stopped();
-    let start = |index| Redis::start(&place, index, "--cluster-enabled yes");
-    let Some(masters) = (0..2).map(start).collect::<Option<Vec<_>>>() else { return };
+fn two_masters(place: &Cluster) -> Option<(Vec<Redis>, Vec<Client>)> {
+    let start = |index| Redis::start(place, index, "--cluster-enabled yes");
+    let masters = (0..2).map(start).collect::<Option<Vec<_>>>()?;
     let mut clients: Vec<_> = masters.iter().map(|it| Client::connect(&it.address)).collect();
     run_all(&mut clients[0], "CLUSTER ADDSLOTSRANGE 0 8000");
     let (port, bus) = (place.ports.first, place.ports.first + 1);
@@ -223,6 +234,13 @@ fn every_master_of_a_redis_cluster_is_copied() {
             client.call::<String>("CLUSTER INFO").unwrap().contains(":ok")
         });
     }
+    Some((masters, clients))
+}
+
+#[test]
+fn every_master_of_a_redis_cluster_is_copied() {
+    let place = Cluster::stopped();
+    let Some((masters, mut clients)) = two_masters(&place) else { return };
     for key in 0..3000 {
         assert!(clients.iter_mut().any(|it| it.call::<()>(&format!("SET k{key} {key}")).is_ok()));
     }
@@ -231,4 +249,127 @@ fn every_master_of_a_redis_cluster_is_copied() {
     assert!(is_ok, "{output}");
     assert_eq!(fast_port(&cluster).call("DBSIZE"), Ok(3000));
     assert_eq!(fast_port(&cluster).call("MGET k0 k1 k2999"), Ok([0, 1, 2999]));
+}
+
+#[test]
+fn a_url_that_names_a_database_is_refused_and_nothing_is_deleted() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let cluster = Cluster::up(FLAGS);
+    run_all(&mut Client::connect(&redis.address), "SET job 1");
+    run_all(&mut fast_port(&cluster), "SET gold 100");
+    let (from, to) = (&redis.address, format!("redis://127.0.0.1:{}", cluster.ports.first + 5));
+    for urls in [format!("{from} --to {to}/5"), format!("{from}/5 --to {to}")] {
+        let mut running = Running::spawn(tidemark(format!("import {urls} --overwrite").split(' ')));
+        assert!(!running.wait_for_exit().success());
+        assert!(running.output().contains("names database 5"), "{}", running.output());
+        assert_eq!(fast_port(&cluster).call("KEYS *"), Ok(vec!["gold".to_owned()]));
+    }
+}
+
+#[test]
+fn a_library_is_replaced_only_when_told() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let cluster = Cluster::up(FLAGS);
+    let mut target = fast_port(&cluster);
+    load_library(&mut target, "mylib", "trade");
+    load_library(&mut Client::connect(&redis.address), "mylib", "chat");
+    let (is_ok, output) = import(&cluster, &redis.address);
+    assert!(!is_ok && output.contains("another library named mylib"), "{output}");
+    assert_eq!(target.call("FCALL trade 1 key"), Ok("trade".to_owned()));
+    assert!(import(&cluster, &format!("{} --overwrite", redis.address)).0);
+    assert_eq!(target.call("FCALL chat 1 key"), Ok("chat".to_owned()));
+}
+
+#[test]
+fn every_masters_libraries_are_copied_unless_they_disagree() {
+    let place = Cluster::stopped();
+    let Some((masters, mut clients)) = two_masters(&place) else { return };
+    for (client, name) in clients.iter_mut().zip(["first", "second"]) {
+        load_library(client, name, name);
+        load_library(client, "disputed", &format!("{name}_version"));
+    }
+    let cluster = Cluster::up(FLAGS);
+    let (is_ok, output) = import(&cluster, &masters[0].address);
+    assert!(!is_ok && output.contains("not copied: library disputed"), "{output}");
+    for name in ["first", "second"] {
+        assert_eq!(fast_port(&cluster).call(&format!("FCALL {name} 1 key")), Ok(name.to_owned()));
+    }
+}
+
+#[test]
+fn a_key_that_the_source_will_not_be_asked_about_is_neither_verified_nor_deleted() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let (mut source, cluster) = (Client::connect(&redis.address), Cluster::up(FLAGS));
+    run_all(&mut source, "SET kept 1; SET sold 1");
+    assert!(import(&cluster, &redis.address).0);
+    run_all(&mut source, "DEL sold; ACL SETUSER default -exists");
+    let (is_ok, output) = import(&cluster, &format!("{} --overwrite", redis.address));
+    assert!(!is_ok && output.contains("\"sold\" in database 0: NOPERM"), "{output}");
+    assert_eq!(fast_port(&cluster).call("DBSIZE"), Ok(2));
+}
+
+#[test]
+fn a_streams_idle_times_and_counters_catch_up() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let (mut source, cluster) = (Client::connect(&redis.address), Cluster::up(FLAGS));
+    for key in ["renewed", "counted"] {
+        let commands = format!(
+            "XADD {key} 1-1 a 1; XADD {key} 2-1 b 2; XGROUP CREATE {key} crew 0; \
+             XREADGROUP GROUP crew ann STREAMS {key} >; XTRIM {key} MAXLEN 1; \
+             XCLAIM {key} crew ann 0 2-1 IDLE 7200000 JUSTID"
+        );
+        run_all(&mut source, &commands);
+    }
+    assert!(import(&cluster, &redis.address).0);
+    run_all(&mut source, "XCLAIM renewed crew ann 0 2-1 JUSTID; XSETID counted 2-1 ENTRIESADDED 9");
+    let (is_ok, output) = import(&cluster, &format!("{} --overwrite", redis.address));
+    assert!(is_ok, "{output}");
+
+    let mut target = fast_port(&cluster);
+    let idle = ["renewed", "counted"].map(|key| {
+        target.call::<Vec<Value>>(&format!("XPENDING {key} crew IDLE 3600000 2 + 9")).unwrap().len()
+    });
+    assert_eq!(idle, [0, 1]);
+    let info: HashMap<String, Value> = target.call("XINFO STREAM counted").unwrap();
+    assert_eq!(info["entries-added"], Value::Int(9));
+    assert_eq!(info["max-deleted-entry-id"], Value::BulkString(b"0-0".into()));
+}
+
+#[test]
+fn keys_that_expire_during_a_pass_do_not_keep_it_from_verifying() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let (mut source, cluster) = (Client::connect(&redis.address), Cluster::up(FLAGS));
+    let fill = "for i = 1, 30000 do redis.call('SET', i, i, 'PX', i) end";
+    redis::cmd("EVAL").arg(fill).arg(0).exec(&mut source.0).unwrap();
+    let (is_ok, output) = import(&cluster, &format!("{} --passes 2", redis.address));
+    assert!(is_ok, "{output}");
+}
+
+#[test]
+fn a_source_that_closes_its_connection_is_read_on_unless_it_has_restarted() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let (mut source, cluster) = (Client::connect(&redis.address), Cluster::up(FLAGS));
+    let fill = "redis.call('SELECT', 3) for i = 1, 2500 do redis.call('SET', i, i) end";
+    redis::cmd("EVAL").arg(fill).arg(0).exec(&mut source.0).unwrap();
+    let options = tidemark_import::Options { may_overwrite: true, ..options(&redis, &cluster) };
+    let close = |_: &_| run_all(&mut source, "CLIENT KILL TYPE normal");
+    let last = tidemark_import::import(&options, close).unwrap();
+    assert_eq!((last.seen_keys, last.changed, last.failures.len()), (2500, 0, 0));
+
+    let mut running = Some(redis);
+    let restart = |_: &_| {
+        drop(running.take());
+        running = Redis::start(&place, 0, "");
+    };
+    let outcome = tidemark_import::import(&options, restart);
+    assert!(outcome.is_err_and(|error| error.to_string().contains("has restarted")));
+    let mut target = fast_port(&cluster);
+    run_all(&mut target, "SELECT 3");
+    assert_eq!(target.call("DBSIZE"), Ok(2500));
 }

@@ -7,51 +7,87 @@ use anyhow::bail;
 use redis::Value;
 
 use crate::server::{PAGE, Pages, Server, Words, parse, words};
-use crate::stream;
+use crate::stream::{self, Delivery};
 
 /// A command that adds elements ends once it is this long.
 const MAX_COMMAND_BYTES: usize = 1 << 20;
 /// A string is written in pieces of this size, since the longest would not fit in one command.
 const STRING_PIECE_BYTES: usize = 32 << 20;
-/// How far off a deadline may be that was worked out from the time left.
-const DEADLINE_TOLERANCE_MS: u64 = 2000;
+/// How far off a deadline may be that was worked out from the time left, or is judged by another clock.
+pub const DEADLINE_TOLERANCE_MS: u64 = 2000;
+const NO_DEADLINE: i64 = -1;
 
-pub enum Found {
-    Nothing,
-    Contents(Contents),
-    Unreadable(String),
+pub fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as u64
 }
 
+/// The default is that of a key which does not exist.
 #[derive(Default)]
 pub struct Contents {
     pub commands: Vec<Words>,
-    /// These set what changes by itself, such as idle times, so they are not compared.
-    pub afterwards: Vec<Words>,
+    /// These add a hash's fields that are about to expire.
+    expiring_fields: Vec<Words>,
+    /// These set a stream's counters. Redis before 7.0 has none.
+    pub counters: Vec<Words>,
+    pub deliveries: Vec<Delivery>,
     deadline_ms: Option<u64>,
     is_deadline_exact: bool,
 }
 
 impl Contents {
-    pub fn matches(&self, other: &Contents) -> bool {
-        let is_exact = self.is_deadline_exact && other.is_deadline_exact;
+    pub fn matches(&self, copy: &Contents) -> bool {
+        self.expiring_fields == copy.expiring_fields && self.matches_but_for_expiring_fields(copy)
+    }
+
+    /// The two ends are read at different times, and have different clocks. So what is about to expire
+    /// may be at one of them alone, though nobody writes.
+    pub fn matches_but_for_expiry(&self, copy: &Contents) -> bool {
+        let soon_ms = now_ms() + DEADLINE_TOLERANCE_MS;
+        let is_soon_gone = |it: &Contents| {
+            it.commands.is_empty() || it.deadline_ms.is_some_and(|at| at <= soon_ms)
+        };
+        (is_soon_gone(self) && is_soon_gone(copy)) || self.matches_but_for_expiring_fields(copy)
+    }
+
+    fn matches_but_for_expiring_fields(&self, copy: &Contents) -> bool {
+        let is_exact = self.is_deadline_exact && copy.is_deadline_exact;
         let tolerance = if is_exact { 0 } else { DEADLINE_TOLERANCE_MS };
-        self.commands == other.commands
-            && match (self.deadline_ms, other.deadline_ms) {
+        self.commands == copy.commands
+            && self.counters.iter().all(|counter| copy.counters.contains(counter))
+            && self.deliveries.iter().zip(&copy.deliveries).all(|(it, copy)| it.matches(copy))
+            && match (self.deadline_ms, copy.deadline_ms) {
                 (Some(ours), Some(theirs)) => ours.abs_diff(theirs) <= tolerance,
                 (ours, theirs) => ours == theirs,
             }
     }
 
-    /// Replaces whatever the key holds.
-    pub fn into_commands(self, key: &[u8]) -> Vec<Words> {
+    /// How many commands [`into_commands`](Self::into_commands) gives.
+    pub fn command_count(&self) -> usize {
+        1 + self.commands.len()
+            + self.expiring_fields.len()
+            + self.counters.len()
+            + self.deliveries.len()
+            + usize::from(self.deadline_ms.is_some())
+    }
+
+    /// Replaces whatever the key holds. An idle time is worked out when its command is taken.
+    pub fn into_commands(self, key: &[u8]) -> impl Iterator<Item = Words> {
         let deadline = self.deadline_ms.map(|at| words![b"PEXPIREAT", key, at.to_string()]);
-        let commands = [words![b"DEL", key]].into_iter().chain(self.commands);
-        commands.chain(self.afterwards).chain(deadline).collect()
+        [vec![words![b"DEL", key]], self.commands, self.expiring_fields, self.counters]
+            .into_iter()
+            .flatten()
+            .chain(self.deliveries.into_iter().map(Delivery::into_command))
+            .chain(deadline)
     }
 }
 
-/// Reads many keys in a few round trips. Only large values take more.
-pub fn read(server: &mut Server, keys: &[Vec<u8>]) -> anyhow::Result<Vec<Found>> {
+/// Reads many keys in a few round trips. Only large values take more. A field is about to expire if
+/// its deadline is no later than `soon_ms`.
+pub fn read(
+    server: &mut Server,
+    keys: &[Vec<u8>],
+    soon_ms: u64,
+) -> anyhow::Result<Vec<anyhow::Result<Contents>>> {
     let is_deadline_exact = server.has_exact_deadlines;
     let ask_deadline = if is_deadline_exact { "PEXPIRETIME" } else { "PTTL" };
     let kinds = server.pipeline(keys.iter().map(|key| words![b"TYPE", key]))?;
@@ -60,23 +96,22 @@ pub fn read(server: &mut Server, keys: &[Vec<u8>]) -> anyhow::Result<Vec<Found>>
         [first_page(kind.as_deref().unwrap_or("none"), key), words![ask_deadline, key]]
     });
     let mut replies = server.pipeline(questions)?.into_iter();
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let base_ms = if is_deadline_exact { 0 } else { now_ms() };
 
     let found = |(key, kind): (&Vec<u8>, anyhow::Result<String>)| {
         let (page, deadline) = replies.next().zip(replies.next()).expect("two for each key");
-        let outcome = kind.and_then(|kind| {
-            let deadline: i64 = parse(deadline)?;
-            if kind == "none" || deadline == -2 {
-                return Ok(None);
+        let (kind, deadline) = (kind?, parse::<i64>(deadline)?);
+        if kind == "none" || deadline == -2 {
+            return Ok(Contents::default());
+        }
+        let deadline_ms = u64::try_from(deadline).ok().map(|it| base_ms + it);
+        match read_value(server, &kind, key, page, soon_ms) {
+            Ok(value) => Ok(Contents { deadline_ms, is_deadline_exact, ..value }),
+            // A stream that expires while it is read gives errors.
+            Err(_) if deadline_ms.is_some() && !server.call::<bool>(words![b"EXISTS", key])? => {
+                Ok(Contents::default())
             }
-            let base_ms = if is_deadline_exact { 0 } else { now_ms };
-            let deadline_ms = u64::try_from(deadline).ok().map(|it| base_ms + it);
-            let value = read_value(server, &kind, key, page)?;
-            Ok(Some(Contents { deadline_ms, is_deadline_exact, ..value }))
-        });
-        match outcome {
-            Ok(contents) => contents.map_or(Found::Nothing, Found::Contents),
-            Err(error) => Found::Unreadable(format!("{error:#}")),
+            Err(error) => Err(error),
         }
     };
     Ok(keys.iter().zip(kinds).map(found).collect())
@@ -107,6 +142,7 @@ fn read_value(
     kind: &str,
     key: &[u8],
     page: Value,
+    soon_ms: u64,
 ) -> anyhow::Result<Contents> {
     let commands = match kind {
         "string" => {
@@ -128,12 +164,7 @@ fn read_value(
             let members = scan(server, "SSCAN", key, page, 1)?;
             adding("SADD", key, members.into_keys().map(|member| vec![member]))
         }
-        "hash" => {
-            let fields = scan(server, "HSCAN", key, page, 2)?;
-            let deadlines = field_deadlines(server, key, fields.keys())?;
-            let pairs = fields.into_iter().map(|(field, value)| vec![field, value]);
-            [adding("HSET", key, pairs), deadlines].concat()
-        }
+        "hash" => return read_hash(server, key, page, soon_ms),
         "zset" => {
             // Servers spell one score in different ways.
             let scored = |(member, score): (_, Vec<u8>)| {
@@ -174,34 +205,39 @@ fn scan(
     }
 }
 
-/// The commands that give a hash's fields their deadlines.
-fn field_deadlines<'a>(
+fn read_hash(
     server: &mut Server,
     key: &[u8],
-    fields: impl Iterator<Item = &'a Vec<u8>>,
-) -> anyhow::Result<Vec<Words>> {
-    let fields: Vec<_> = fields.filter(|_| server.has_field_deadlines).cloned().collect();
-    let mut commands = Vec::new();
+    page: Value,
+    soon_ms: u64,
+) -> anyhow::Result<Contents> {
+    let fields = scan(server, "HSCAN", key, page, 2)?;
+    let deadlines = field_deadlines(server, key, fields.keys().cloned().collect())?;
+    // A field that has gone since it was read has -2.
+    let fields = fields.into_iter().zip(deadlines).filter(|&(_, at)| at >= NO_DEADLINE);
+    let (expiring, lasting) = fields.partition(|(_, at)| (0..=soon_ms as i64).contains(at));
+    let [expiring_fields, commands] = [expiring, lasting].map(|fields: Vec<_>| {
+        let timed = fields.iter().filter(|&&(_, at)| at != NO_DEADLINE);
+        let expire = |((field, _), at): &((Vec<u8>, _), i64)| {
+            words![b"HPEXPIREAT", key, at.to_string(), b"FIELDS", b"1", field]
+        };
+        let deadlines: Vec<Words> = timed.map(expire).collect();
+        let pairs = fields.into_iter().map(|((field, value), _)| vec![field, value]);
+        adding("HSET", key, pairs).into_iter().chain(deadlines).collect()
+    });
+    Ok(Contents { commands, expiring_fields, ..Contents::default() })
+}
+
+fn field_deadlines(server: &mut Server, key: &[u8], fields: Words) -> anyhow::Result<Vec<i64>> {
+    if !server.has_field_deadlines {
+        return Ok(vec![NO_DEADLINE; fields.len()]);
+    }
+    let mut deadlines = Vec::new();
     for fields in fields.chunks(PAGE) {
         let head = words![b"HPEXPIRETIME", key, b"FIELDS", fields.len().to_string()];
-        let deadlines: Vec<i64> = server.call([&head, fields].concat())?;
-        for (field, at) in fields.iter().zip(deadlines) {
-            match at {
-                -1 => {}
-                // It has gone since it was read.
-                ..0 => commands.push(words![b"HDEL", key, field]),
-                _ => commands.push(words![
-                    b"HPEXPIREAT",
-                    key,
-                    at.to_string(),
-                    b"FIELDS",
-                    b"1",
-                    field
-                ]),
-            }
-        }
+        deadlines.extend(server.call::<Vec<i64>>([&head, fields].concat())?);
     }
-    Ok(commands)
+    Ok(deadlines)
 }
 
 fn setting(key: &[u8], value: &[u8]) -> Vec<Words> {

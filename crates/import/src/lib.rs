@@ -6,17 +6,20 @@
 //! read there is committed.
 
 mod contents;
+mod libraries;
 mod server;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 
 use anyhow::{Context, ensure};
 pub use redis::ConnectionInfo;
 use tidemark_command::{Database, slot_of};
 
-use self::contents::{Found, read};
-use self::server::{Server, Words, words};
+use self::contents::{DEADLINE_TOLERANCE_MS, now_ms, read};
+use self::libraries::Libraries;
+use self::server::{Server, Words, parse, words};
 
 pub struct Options {
     pub source: ConnectionInfo,
@@ -53,23 +56,37 @@ impl Pass {
         self.changed += 1;
         self.examples.extend((self.examples.len() < Self::MAX_EXAMPLES).then_some(name));
     }
+
+    fn note_failure(&mut self, name: String, why: impl Display) {
+        self.failures.insert(name, format!("{why:#}"));
+    }
 }
 
 /// Makes passes until one changes nothing, or there have been enough. Returns the last.
 pub fn import(options: &Options, mut progress: impl FnMut(&Pass)) -> anyhow::Result<Pass> {
+    let (from, to) = (options.source.redis.db, options.target.redis.db);
+    ensure!(
+        from == 0,
+        "the source's URL names database {from}, but every database is copied. Leave out /{from}"
+    );
+    ensure!(
+        to == 0,
+        "the target's URL names database {to}, but every database is copied. Leave out /{to}, and to \
+         put the source's database 0 there, add --database {to}"
+    );
     let mut target = Server::connect(&options.target).context("cannot reach Tidemark")?;
     let port = target.setting("durable-port")?.context("the target is not a Tidemark gateway")?;
     let is_durable = options.target.addr.to_string().ends_with(&format!(":{port}"));
     ensure!(is_durable, "the target must be a gateway's durable port, which is {port}");
     let mut sources = Sources::connect(&options.source).context("cannot read the source")?;
     // It lists no databases, so it would be taken for empty.
-    let server = sources.masters[0].call::<String>(words![b"INFO", b"server"])?;
     ensure!(
-        !server.contains("tidemark_version"),
+        sources.masters[0].info("tidemark_version")?.is_none(),
         "the source is a Tidemark cluster; use `tidemark backup` and `tidemark restore`"
     );
+    let (databases, libraries) = (BTreeSet::new(), Libraries::new(options.may_overwrite));
     let mut import =
-        Import { sources, target, databases: BTreeSet::new(), options, progress: &mut progress };
+        Import { sources, target, databases, libraries, options, progress: &mut progress };
     for number in 1.. {
         let pass = import.pass(number)?;
         if pass.changed == 0 || number >= options.max_passes {
@@ -88,7 +105,7 @@ struct Sources {
 
 impl Sources {
     fn connect(address: &ConnectionInfo) -> anyhow::Result<Sources> {
-        let mut first = Server::connect(address)?;
+        let mut first = Server::connect_to_read(address)?;
         let Some(ranges) = first.cluster_slots()? else {
             return Ok(Sources { masters: vec![first], slots: BTreeMap::from([(u16::MAX, 0)]) });
         };
@@ -124,6 +141,7 @@ struct Import<'a> {
     target: Server,
     /// The source's databases that have had keys in any pass.
     databases: BTreeSet<u32>,
+    libraries: Libraries,
     options: &'a Options,
     progress: &'a mut dyn FnMut(&Pass),
 }
@@ -169,7 +187,7 @@ impl Import<'_> {
                     "it is empty at the source, but database {to} of the target has keys. Empty \
                      that with FLUSHDB if they are from this source, or else add --unrelated {to}"
                 );
-                pass.failures.insert(format!("database {database}"), why);
+                pass.note_failure(format!("database {database}"), why);
             }
         }
         Ok(())
@@ -179,10 +197,11 @@ impl Import<'_> {
         let counts = self.sources.key_counts()?;
         let mut pass = Pass { number, expected_keys: counts.values().sum(), ..Pass::default() };
         counts.keys().try_for_each(|&database| self.include(database))?;
+        self.libraries.copy(&mut self.sources.masters, &mut self.target, &mut pass)?;
         for database in self.databases.clone() {
             let Some(to) = self.destination(database) else {
-                let why = "Tidemark has no free database of that number".to_owned();
-                pass.failures.insert(format!("database {database}"), why);
+                let why = "Tidemark has no free database of that number";
+                pass.note_failure(format!("database {database}"), why);
                 continue;
             };
             self.target.select(to)?;
@@ -202,7 +221,6 @@ impl Import<'_> {
         if self.options.may_overwrite {
             self.note_leftovers(&mut pass)?;
         }
-        self.copy_libraries(&mut pass)?;
         Ok(pass)
     }
 
@@ -214,16 +232,25 @@ impl Import<'_> {
             for key in keys {
                 by_master.entry(self.sources.master_of(&key)).or_default().push(key);
             }
+            let mut strays = Vec::new();
             for (master, keys) in by_master {
                 let questions = keys.iter().map(|key| words![b"EXISTS", key]);
                 let answers = self.sources.masters[master].pipeline(questions)?;
-                for (key, answer) in keys.iter().zip(answers) {
-                    if answer == redis::Value::Int(0) {
-                        // It may be expiring at both ends at once.
-                        if self.target.call::<bool>(words![b"DEL", key])? {
-                            pass.note_change(name(database, key));
-                        }
+                for (key, answer) in keys.into_iter().zip(answers) {
+                    match parse::<bool>(answer) {
+                        Ok(true) => {}
+                        Ok(false) => strays.push(key),
+                        Err(error) => pass.note_failure(name(database, &key), error),
                     }
+                }
+            }
+            let commands =
+                strays.iter().flat_map(|key| [words![b"PTTL", key], words![b"DEL", key]]);
+            let replies = self.target.pipeline(commands)?.into_iter().map(parse);
+            let replies: Vec<i64> = replies.collect::<anyhow::Result<_>>()?;
+            for (key, &[left_ms, deleted]) in strays.iter().zip(replies.as_chunks().0) {
+                if deleted > 0 && !(0..=DEADLINE_TOLERANCE_MS as i64).contains(&left_ms) {
+                    pass.note_change(name(database, key));
                 }
             }
         }
@@ -237,47 +264,31 @@ impl Import<'_> {
         keys: &[Vec<u8>],
         pass: &mut Pass,
     ) -> anyhow::Result<()> {
-        let originals = read(&mut self.sources.masters[master], keys)?;
-        let copies = read(&mut self.target, keys)?;
+        let soon_ms = now_ms() + DEADLINE_TOLERANCE_MS;
+        let originals = read(&mut self.sources.masters[master], keys, soon_ms)?;
+        let copies = read(&mut self.target, keys, soon_ms)?;
         let (mut writes, mut written) = (Vec::new(), Vec::new());
         for ((key, original), copy) in keys.iter().zip(originals).zip(copies) {
             match (original, copy) {
-                (Found::Unreadable(why), _) => drop(pass.failures.insert(name(database, key), why)),
-                (Found::Contents(original), Found::Contents(copy)) if original.matches(&copy) => {}
-                (Found::Contents(original), _) => {
-                    let commands = original.into_commands(key);
-                    written.push((key, commands.len()));
-                    writes.extend(commands);
+                (Err(error), _) => pass.note_failure(name(database, key), error),
+                (Ok(original), Ok(copy)) if original.matches(&copy) => {}
+                (Ok(original), copy) => {
+                    let is_change = !copy.is_ok_and(|copy| original.matches_but_for_expiry(&copy));
+                    written.push((key, original.command_count(), is_change));
+                    writes.push(original.into_commands(key));
                 }
-                // The next pass deletes the copy.
-                (Found::Nothing, Found::Contents(_)) => pass.note_change(name(database, key)),
-                (Found::Nothing, _) => {}
             }
         }
-        let mut replies = self.target.pipeline(writes)?.into_iter();
-        for (key, count) in written {
+        let mut replies = self.target.pipeline(writes.into_iter().flatten())?.into_iter();
+        for (key, count, is_change) in written {
             let errors: Vec<_> = replies.by_ref().take(count).filter_map(server::error).collect();
             match errors.into_iter().next() {
-                None => pass.note_change(name(database, key)),
+                None if is_change => pass.note_change(name(database, key)),
+                None => {}
                 Some(why) => {
                     // Part of a value would be worse than none.
                     self.target.call::<u64>(words![b"DEL", key])?;
-                    pass.failures.insert(name(database, key), why);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Libraries of functions. Scripts are only a cache, which clients fill again.
-    fn copy_libraries(&mut self, pass: &mut Pass) -> anyhow::Result<()> {
-        let copies = self.target.libraries()?;
-        for (library, code) in self.sources.masters[0].libraries()? {
-            if copies.get(&library) != Some(&code) {
-                let name = format!("library {library}");
-                match self.target.call::<String>(words![b"FUNCTION", b"LOAD", b"REPLACE", code]) {
-                    Ok(_) => pass.note_change(name),
-                    Err(error) => drop(pass.failures.insert(name, format!("{error:#}"))),
+                    pass.note_failure(name(database, key), why);
                 }
             }
         }

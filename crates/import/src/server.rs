@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, ConnectionInfo, FromRedisValue, Value, from_owned_redis_value};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,6 +28,9 @@ pub(crate) use words;
 pub struct Server {
     connection: redis::Connection,
     address: ConnectionInfo,
+    database: u32,
+    /// Names the server's process, if the connection may be made again.
+    run_id: Option<String>,
     /// Redis has `PEXPIRETIME` from 7.0, and deadlines on a hash's fields from 7.4.
     pub has_exact_deadlines: bool,
     pub has_field_deadlines: bool,
@@ -36,18 +39,51 @@ pub struct Server {
 impl Server {
     pub fn connect(address: &ConnectionInfo) -> anyhow::Result<Server> {
         let mut address = address.clone();
-        (address.redis.db, address.redis.protocol) = (0, redis::ProtocolVersion::RESP2);
+        address.redis.protocol = redis::ProtocolVersion::RESP2;
         let connection = redis::Client::open(address.clone())?
             .get_connection_with_timeout(CONNECT_TIMEOUT)
             .with_context(|| format!("cannot connect to {}", address.addr))?;
         connection.set_read_timeout(Some(REPLY_TIMEOUT))?;
-        let mut server =
-            Server { connection, address, has_exact_deadlines: false, has_field_deadlines: false };
+        let mut server = Server {
+            connection,
+            address,
+            database: 0,
+            run_id: None,
+            has_exact_deadlines: false,
+            has_field_deadlines: false,
+        };
         let known: Vec<Value> =
             server.call(words![b"COMMAND", b"INFO", b"PEXPIRETIME", b"HPEXPIRETIME"])?;
         let has = |at| known.get(at).is_some_and(|it| *it != Value::Nil);
         (server.has_exact_deadlines, server.has_field_deadlines) = (has(0), has(1));
         Ok(server)
+    }
+
+    /// For a server that is only read. Redis may close an idle connection, and what was under way is
+    /// then sent again on another.
+    pub fn connect_to_read(address: &ConnectionInfo) -> anyhow::Result<Server> {
+        let mut server = Server::connect(address)?;
+        server.run_id = server.info("run_id")?;
+        Ok(server)
+    }
+
+    /// A field of `INFO server`.
+    pub fn info(&mut self, name: &str) -> anyhow::Result<Option<String>> {
+        let info: String = self.call(words![b"INFO", b"server"])?;
+        Ok(info.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(':')?.into())))
+    }
+
+    /// A server that has restarted may have lost keys, whose only copies the target then has.
+    fn reconnect(&mut self) -> anyhow::Result<()> {
+        let mut new = Server::connect(&self.address)?;
+        ensure!(
+            new.info("run_id")? == self.run_id,
+            "{} has restarted or been replaced. Check that it has its data, and run this again",
+            self.address.addr
+        );
+        new.select(self.database)?;
+        self.connection = new.connection;
+        Ok(())
     }
 
     /// With this one's credentials. An empty host is this one's.
@@ -61,7 +97,7 @@ impl Server {
                 host.clone_from(new_host);
             }
         }
-        Server::connect(&address)
+        Server::connect_to_read(&address)
     }
 
     /// One reply for each command. A command's own error is a [`Value`].
@@ -70,34 +106,44 @@ impl Server {
         commands: impl IntoIterator<Item = Words>,
     ) -> anyhow::Result<Vec<Value>> {
         let (mut commands, mut replies) = (commands.into_iter().peekable(), Vec::new());
-        let lost = || format!("lost the connection to {}", self.address.addr);
         while commands.peek().is_some() {
             let (mut bytes, mut count) = (Vec::new(), 0);
             while let Some(words) = commands.next_if(|_| bytes.len() < MAX_UNANSWERED_BYTES) {
                 bytes.extend(redis::Cmd::new().arg(words).get_packed_command());
                 count += 1;
             }
-            self.connection.send_packed_command(&bytes).with_context(lost)?;
-            for _ in 0..count {
-                replies.push(self.connection.recv_response().with_context(lost)?);
+            let mut outcome = self.exchange(&bytes, count);
+            if outcome.is_err() && self.run_id.is_some() {
+                self.reconnect()?;
+                outcome = self.exchange(&bytes, count);
             }
+            let lost = || format!("lost the connection to {}", self.address.addr);
+            replies.extend(outcome.with_context(lost)?);
         }
         Ok(replies)
+    }
+
+    fn exchange(&mut self, commands: &[u8], count: usize) -> redis::RedisResult<Vec<Value>> {
+        self.connection.send_packed_command(commands)?;
+        (0..count).map(|_| self.connection.recv_response()).collect()
     }
 
     pub fn call<T: FromRedisValue>(&mut self, command: Words) -> anyhow::Result<T> {
         parse(self.pipeline([command])?.remove(0))
     }
 
-    /// `None` if the server refuses it, as one does that lacks the command.
+    /// `None` if the server lacks the command.
     fn ask<T: FromRedisValue>(&mut self, command: Words) -> anyhow::Result<Option<T>> {
         match self.pipeline([command])?.remove(0) {
-            Value::ServerError(error) if error.code() == "ERR" => Ok(None),
+            Value::ServerError(it) if it.details().is_some_and(|it| it.starts_with("unknown ")) => {
+                Ok(None)
+            }
             reply => parse(reply).map(Some),
         }
     }
 
     pub fn select(&mut self, database: u32) -> anyhow::Result<()> {
+        self.database = database;
         self.call(words![b"SELECT", database.to_string()])
     }
 

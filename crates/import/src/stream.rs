@@ -5,10 +5,32 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use redis::Value;
 
-use crate::contents::Contents;
+use crate::contents::{Contents, now_ms};
 use crate::server::{Fields, Pages, Server, Words, field, parse, words};
 
+/// How far an idle time may be off, beyond the time that it took to read.
+const IDLE_TOLERANCE_MS: u64 = 1000;
+
 type Id = (u64, u64);
+
+/// When a pending entry was last delivered or claimed, by this machine's clock.
+pub struct Delivery {
+    claim: Words,
+    earliest_ms: u64,
+    latest_ms: u64,
+}
+
+impl Delivery {
+    pub fn matches(&self, other: &Delivery) -> bool {
+        self.earliest_ms.max(other.earliest_ms)
+            <= self.latest_ms.min(other.latest_ms) + IDLE_TOLERANCE_MS
+    }
+
+    /// It errs on the late side, so that nobody takes the entry from its consumer too soon.
+    pub fn into_command(self) -> Words {
+        [self.claim, words![b"IDLE", now_ms().saturating_sub(self.latest_ms).to_string()]].concat()
+    }
+}
 
 fn id(text: &str) -> anyhow::Result<Id> {
     let (ms, number) = text.split_once('-').context("a bad stream id")?;
@@ -50,29 +72,34 @@ pub fn read(server: &mut Server, key: &[u8], mut info: Fields) -> anyhow::Result
     // `None` is an entry that was deleted while it was pending. It must exist to be claimed.
     let mut entries: BTreeMap<Id, Option<Words>> = entries.collect::<anyhow::Result<_>>()?;
     let (mut groups, mut contents) = (Vec::new(), Contents::default());
+    let added: Option<u64> = field(&mut info, "entries-added")?;
 
     for mut group in server.call::<Vec<Fields>>(words![b"XINFO", b"GROUPS", key])? {
         let name: Vec<u8> = field(&mut group, "name")?;
         let delivered: String = field(&mut group, "last-delivered-id")?;
         groups.push(words![b"XGROUP", b"CREATE", key, name, delivered]);
         if let Some(read) = field::<Option<u64>>(&mut group, "entries-read")? {
-            let read = read.to_string();
+            // Only Redis lets a group have read more than was added.
+            let read = read.min(added.unwrap_or(read)).to_string();
             let set = words![b"XGROUP", b"SETID", key, name, delivered, b"ENTRIESREAD", read];
-            contents.afterwards.push(set);
+            contents.counters.push(set);
         }
         for mut consumer in server.call::<Vec<Fields>>(words![b"XINFO", b"CONSUMERS", key, name])? {
             let consumer: Vec<u8> = field(&mut consumer, "name")?;
             groups.push(words![b"XGROUP", b"CREATECONSUMER", key, name, consumer]);
         }
         let pending = |from, count| words![b"XPENDING", key, name, from, b"+", count];
-        for (id, rest) in by_id(server, pending)? {
+        let (asked_ms, pending, answered_ms) = (now_ms(), by_id(server, pending)?, now_ms());
+        for (id, rest) in pending {
             let (consumer, idle_ms, deliveries): (Vec<u8>, u64, u64) = parse(Value::Array(rest))?;
             let claim = words![b"XCLAIM", key, name, consumer, b"0", text(id), b"JUSTID"];
             let force = words![b"FORCE", b"RETRYCOUNT", deliveries.to_string()];
             groups.push([claim.clone(), force].concat());
             // Claiming a deleted entry again would drop it from the group.
             if entries.entry(id).or_default().is_some() {
-                contents.afterwards.push([claim, words![b"IDLE", idle_ms.to_string()]].concat());
+                let [earliest_ms, latest_ms] =
+                    [asked_ms, answered_ms].map(|it| it.saturating_sub(idle_ms));
+                contents.deliveries.push(Delivery { claim, earliest_ms, latest_ms });
             }
         }
     }
@@ -83,20 +110,27 @@ pub fn read(server: &mut Server, key: &[u8], mut info: Fields) -> anyhow::Result
         contents.commands.push(words![b"XGROUP", b"CREATE", key, b"", b"0", b"MKSTREAM"]);
         contents.commands.push(words![b"XGROUP", b"DESTROY", key, b""]);
     }
-    for (&id, fields) in &entries {
-        let fields = fields.clone().unwrap_or_else(|| words![b"", b""]);
-        contents.commands.push([words![b"XADD", key, text(id)], fields].concat());
-        if entries[&id].is_none() {
-            groups.push(words![b"XDEL", key, text(id)]);
+    // Trimming leaves no trace in the counters, and a deletion does.
+    let (mut has_entry, mut last_deleted) = (false, (0, 0));
+    for (id, fields) in entries {
+        has_entry |= fields.is_some();
+        match after(id).filter(|_| !has_entry) {
+            _ if fields.is_some() => {}
+            Some(next) => groups.push(words![b"XTRIM", key, b"MINID", text(next)]),
+            None => {
+                groups.push(words![b"XDEL", key, text(id)]);
+                last_deleted = id;
+            }
         }
+        let fields = fields.unwrap_or_else(|| words![b"", b""]);
+        contents.commands.push([words![b"XADD", key, text(id)], fields].concat());
     }
     contents.commands.extend(groups);
     contents.commands.push(words![b"XSETID", key, last]);
-    // Redis before 7.0 has no such counters, so they cannot be compared.
-    if let Some(added) = field::<Option<u64>>(&mut info, "entries-added")? {
-        let deleted: String = field(&mut info, "max-deleted-entry-id")?;
-        let counters = words![b"ENTRIESADDED", added.to_string(), b"MAXDELETEDID", deleted];
-        contents.afterwards.insert(0, [words![b"XSETID", key, last], counters].concat());
+    if let Some(added) = added {
+        let deleted = id(&field::<String>(&mut info, "max-deleted-entry-id")?)?.max(last_deleted);
+        let counters = words![b"ENTRIESADDED", added.to_string(), b"MAXDELETEDID", text(deleted)];
+        contents.counters.insert(0, [words![b"XSETID", key, last], counters].concat());
     }
     Ok(contents)
 }
