@@ -81,6 +81,7 @@ for node in 0 1 2; do
         systemctl enable --quiet --now tidemark"
 done
 
+await tidemark init
 await is_healthy
 [ "$(printf 'INCRBY gold 5\nSESSION WAIT 10000\n' | redis 0 | tail -1)" = 1 ]
 worldline=$(redis 0 SESSION INFO | sed -n 2p)

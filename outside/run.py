@@ -174,7 +174,7 @@ def check_shape(shape, root, options):
 
 def inside(shape, root, options):
     sh("ip", "link", "set", "lo", "up")
-    os.environ.update(XDG_STATE_HOME=f"{root}/state", OUTSIDE_SEED=str(options.seed))
+    os.environ.update(XDG_STATE_HOME=f"{root}/state", OUTSIDE_SEED=str(options.seed), TIDEMARK_INIT="1")
     if shape in RULEBOOKS:
         for module in RULEBOOKS[shape]:
             importlib.import_module(module)

@@ -48,7 +48,7 @@ def hosts(o: Options, role: str) -> list[Host]:
 
 def spawn(o: Options, name: str, *command: object) -> None:
     """Starts a program that outlives this step, and notes it for `erase`."""
-    environment = {**os.environ, "XDG_STATE_HOME": str(o.out / "state"), "NO_COLOR": "1"}
+    environment = {**os.environ, "XDG_STATE_HOME": str(o.out / "state"), "NO_COLOR": "1", "TIDEMARK_INIT": "1"}
     with open(o.out / f"{name}.log", "a") as log:
         words = [str(word) for word in command]
         child = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, start_new_session=True)

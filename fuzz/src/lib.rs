@@ -66,6 +66,7 @@ fn coordinator() -> Coordinator {
         colleagues: Vec::new(),
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
+        founds_unasked: true,
         nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,

@@ -8,6 +8,7 @@ mod demo;
 mod drain;
 mod heap;
 mod import;
+mod init;
 mod node;
 mod process;
 mod rewind;
@@ -37,6 +38,8 @@ enum Command {
     Demo,
     /// Run this machine's part of a cluster
     Node(node::Args),
+    /// Begin a new, empty cluster on running nodes whose disks are all blank
+    Init(target::Target),
     /// Show the processes and shards, and what is wrong
     Status(status::Args),
     /// Watch the shards, and see which is holding commits back
@@ -79,6 +82,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(args) => up::run(*args),
         Command::Demo => demo::run(),
         Command::Node(args) => node::run(args),
+        Command::Init(target) => init::run(&target),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Drain(args) => drain::run(args),

@@ -15,5 +15,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    Ok(tidemark_node::run(&args.config, NodeId(args.id))?)
+    let founds_unasked = std::env::var_os("TIDEMARK_INIT").is_some_and(|it| it == "1");
+    Ok(tidemark_node::run(&args.config, NodeId(args.id), founds_unasked)?)
 }

@@ -825,6 +825,7 @@ fn a_restarted_worker_finds_a_coordinator_whose_name_has_moved_to_a_new_address(
         .args(["--mount", "sh", "-c", r#"mount --bind "$0" /etc/hosts && exec "$@""#])
         .arg(&hosts);
     second.args([env!("CARGO_BIN_EXE_tidemark"), "node", "--id", "1", "--config"]).arg(&named);
+    second.env("TIDEMARK_INIT", "1");
     let mut nodes = [fleet.spawn(0), Running::spawn(second)];
     nodes.iter_mut().for_each(Running::wait_until_ready);
     count(&fleet);

@@ -22,6 +22,11 @@ pub struct CoordinatorConfig {
     pub settings: Settings,
     /// How many workers each founding node runs, from node 0.
     pub founders: Vec<u16>,
+    // This spares a throwaway cluster the step of `tidemark init`. It is off because a disk that is not
+    // mounted looks blank (journal/bug-A88-blank-disk-founds-a-cluster.md). `up` and `TIDEMARK_INIT=1`
+    // turn it on.
+    /// Whether blank nodes with a blank store begin a cluster by themselves.
+    pub founds_unasked: bool,
     /// Every node in the config, which may no longer have every founder.
     pub nodes: Vec<NodeId>,
     /// Whether other coordinators can reach the store.

@@ -16,6 +16,7 @@ mod colleagues;
 mod config;
 mod domains;
 mod fallback;
+mod founding;
 mod leader;
 mod log_checks;
 mod lost;
@@ -269,7 +270,9 @@ impl Coordinator {
                 format!("{problem}. {}", Risk::NoEtcd.advice())
             }
             Some(problem) => format!("{problem}. Without it, {}", standby.excuse()),
-            None => self.write_failure.excuse(now).unwrap_or(standby.excuse().into()),
+            None => (self.write_failure.excuse(now))
+                .or_else(|| self.excuse_for_absent_founder(now))
+                .unwrap_or(standby.excuse().into()),
         };
         self.links.send(link, &CoordinatorToOperator::Refused(excuse));
     }

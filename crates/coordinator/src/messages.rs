@@ -188,6 +188,9 @@ impl Coordinator {
         if matches!(message, OperatorToCoordinator::Accept(Risk::NoEtcd)) {
             self.fallback.accept_risk(now);
         }
+        if matches!(message, OperatorToCoordinator::Found) {
+            self.request_founding(now);
+        }
         self.send_excuse(now, link);
     }
 }

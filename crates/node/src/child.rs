@@ -216,6 +216,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         },
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
+        founds_unasked: cluster.founds_unasked,
         nodes: config.nodes.iter().map(|node| node.id).collect(),
         is_store_shared: !config.etcd.is_empty(),
         // The witnesses of `up` share a disk, so only the store shows if that has gone back.

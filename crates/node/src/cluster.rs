@@ -24,6 +24,8 @@ pub struct Cluster {
     pub machines: BTreeMap<NodeId, Machine>,
     /// Every node is on this machine, under one supervisor.
     pub is_local: bool,
+    /// Whether it begins without `tidemark init`, if it is all blank.
+    pub founds_unasked: bool,
     peer_secret: Option<String>,
     password: Option<String>,
 }
@@ -161,7 +163,14 @@ impl Cluster {
             "a client that knows the password could pose as a node; \
              set `peer_secret_file`, to a secret other than the password",
         )?;
-        Ok(Cluster { config, machines, is_local: false, peer_secret, password })
+        Ok(Cluster {
+            config,
+            machines,
+            is_local: false,
+            founds_unasked: false,
+            peer_secret,
+            password,
+        })
     }
 
     pub fn machine(&self, node: NodeId) -> Result<&Machine, NodeError> {

@@ -1,7 +1,7 @@
 //! Remembering, on another disk, that a node's whole directory is on a disk that must be mounted.
 //!
 //! A node that starts before that disk is mounted finds nothing at all, just as on its first day,
-//! and would found an empty cluster. The record cannot prevent that, since every copy of it may be on such
+//! and `up` would found an empty cluster. The record cannot prevent that, since every copy of it may be on such
 //! disks. So a note of the mount points lies beside the config, or else in the user's state directory, or
 //! else in `/var/tmp`, and the node waits. To do without the disk, an operator deletes the note.
 //!
@@ -224,7 +224,8 @@ impl MountNote {
         self.update_other_spellings((!points.is_empty()).then_some(&body));
         let dir = self.dir.display();
         let text = format!("{dir}{body}");
-        // Best is a place that outlasts all of those disks, and next one that outlasts the nearest.
+        // One note outlasts all of those disks, and one the nearest. They differ if the first is driven
+        // to a worse place, such as a `/var/tmp` that is emptied at each stop.
         let save_beyond = |point: &PathBuf| {
             self.paths().into_iter().filter(|path| !Mount::of(path).point.starts_with(point)).find(
                 |path| {
@@ -233,13 +234,16 @@ impl MountNote {
                 },
             )
         };
-        let saved = points.last().into_iter().chain(points.first()).find_map(|point| {
+        let save_anywhere_beyond = |point| {
             save_beyond(point).or_else(|| {
                 DirBuilder::new().mode(0o700).create(last_resort_dir()).ok()?;
                 save_beyond(point)
             })
-        });
-        if saved.is_none() && !points.is_empty() {
+        };
+        let mut ends: Vec<_> = points.last().into_iter().chain(points.first()).collect();
+        ends.dedup();
+        let saved: Vec<_> = ends.into_iter().filter_map(save_anywhere_beyond).collect();
+        if saved.is_empty() && !points.is_empty() {
             tracing::warn!(
                 "cannot note which disk holds {dir}; set XDG_STATE_HOME to a directory on another \
                  disk that this user can write to"
@@ -247,12 +251,12 @@ impl MountNote {
         }
         // One that could not be written again, as on a full disk, may still name the right places.
         let is_right =
-            |path: &Path| saved.is_none() && read(path).is_some_and(|it| it.points == points);
-        let is_saved = |path: &Path| saved.as_ref().is_some_and(|it| resolve(it) == resolve(path));
+            |path: &Path| saved.is_empty() && read(path).is_some_and(|it| it.points == points);
+        let is_saved = |path: &Path| saved.iter().any(|it| resolve(it) == resolve(path));
         for stale in self.paths().into_iter().filter(|it| !is_saved(it) && !is_right(it)) {
             let _ = fs::remove_file(stale);
         }
-        saved.inspect(|note| self.link_to(note));
+        saved.iter().for_each(|note| self.link_to(note));
         // Last, so that a crash cannot leave the disk in use with a note that an old copy matches.
         self.write_list((!points.is_empty()).then_some(&(lines(&points) + &start)));
         remove_notes_of_deleted_dirs();

@@ -92,6 +92,7 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let mut anchored = config.clone();
     anchored.anchor_at(dir);
     let mut cluster = local(Cluster::new(anchored)?);
+    cluster.founds_unasked = true;
     note.follow_mounts(Description::of(&config), points, health_check(&cluster, nodes[0]))?;
     preflight(&mut cluster, &nodes)?;
 

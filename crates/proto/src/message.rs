@@ -234,6 +234,8 @@ pub enum OperatorToCoordinator {
     Accept(Risk),
     /// To a coordinator that has refused, since the asker's config may not name the leader.
     GetColleagues,
+    /// From `tidemark init`, over and over until a leader answers.
+    Found,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

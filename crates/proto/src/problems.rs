@@ -4,6 +4,25 @@ use tidemark_dpr::{NodeId, ShardId};
 
 use crate::ClusterStatus;
 
+const CHECK_THE_MOUNTS: &str =
+    "If this cluster has run before, check the mounts of every node's disks";
+
+/// What a coordinator says while it waits to be asked to found a cluster.
+pub fn all_blank() -> String {
+    format!(
+        "the coordinator's store and every node's disk are blank. {CHECK_THE_MOUNTS}, and restart the \
+         nodes. To begin a new, empty cluster, run `tidemark init`"
+    )
+}
+
+/// What it says instead while `node` might still have the data of an earlier cluster.
+pub fn blank_without(node: NodeId) -> String {
+    format!(
+        "the coordinator's store is blank, and it waits for node {node} to join. {CHECK_THE_MOUNTS}. \
+         To begin a new, empty cluster, start every node, and run `tidemark init`"
+    )
+}
+
 /// The problem that the status shows while a node that has been drained must keep running.
 pub fn still_a_witness(node: NodeId) -> String {
     format!(

@@ -33,7 +33,7 @@ impl Subject {
             address: address.ip().to_string(),
             ..NodeConfig::default()
         };
-        let cluster = Cluster::new(Config {
+        let mut cluster = Cluster::new(Config {
             shards,
             dir: dir.path().into(),
             // A coordinator listens just above its node's port.
@@ -43,6 +43,7 @@ impl Subject {
             nodes: (0..workers).map(node).collect(),
             ..Config::default()
         })?;
+        cluster.founds_unasked = true;
         let mut subject =
             Subject { address, child: tidemark_node::spawn_coordinator(&cluster)?, _dir: dir };
         let began = Instant::now();

@@ -39,7 +39,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn tidemark(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
-    command.args(args);
+    command.args(args).env("TIDEMARK_INIT", "1");
     command
 }
 

@@ -354,6 +354,7 @@ impl Leader {
             }
             OperatorToCoordinator::GetStatus
             | OperatorToCoordinator::GetColleagues
+            | OperatorToCoordinator::Found
             | OperatorToCoordinator::Accept(Risk::NoEtcd) => {}
             OperatorToCoordinator::Accept(Risk::OneWitness) => {
                 if self.publisher.marks.accept_one_witness(&self.cx, now) {

@@ -60,6 +60,7 @@ impl Rig {
                 lease: second,
             },
             founders: vec![1; WORKERS.into()],
+            founds_unasked: true,
             nodes: (0..WORKERS).map(NodeId).collect(),
             is_store_shared: true,
             fall_back_after: None,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Time};
+use tidemark_proto::problems::{all_blank, blank_without};
 use tidemark_proto::{Edition, Kept, Mark, Revision, View};
 
 use super::claim::Draft;
@@ -245,16 +246,26 @@ impl Standby {
             return if is_over { Err(refusal) } else { Ok(Plan::Search) };
         }
         // However late it is, any node might hold the data of an earlier cluster.
-        let Some(node) =
-            config.first_nodes().into_iter().find(|node| !self.evidence.joined.contains(node))
-        else {
-            let (record, source) = (Record::found(config), Contents::default());
-            let draft = Draft { record, source, must_hear: Nodes::new(), lacks: None };
-            return Ok(Plan::Claim(Box::new(draft)));
-        };
-        self.excuse = format!("the cluster is new, and waits for node {node} to join");
-        self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
+        let absent = config.first_nodes().into_iter().find(|it| !self.evidence.joined.contains(it));
+        let is_wanted = config.founds_unasked || now < self.founds_until;
+        match absent {
+            None if is_wanted => {
+                let (record, source) = (Record::found(config), Contents::default());
+                let draft = Draft { record, source, must_hear: Nodes::new(), lacks: None };
+                return Ok(Plan::Claim(Box::new(draft)));
+            }
+            None => self.explain_search(now, all_blank()),
+            Some(node) if is_wanted => {
+                self.excuse = format!("the cluster is new, and waits for node {node} to join");
+                self.ask_at = now + if config.is_store_shared { WATCH_EVERY } else { FOUND_EVERY };
+            }
+            Some(node) => self.excuse = blank_without(node),
+        }
         Ok(Plan::Wait)
+    }
+
+    pub fn awaits_request_to_found(&self) -> bool {
+        self.excuse == all_blank()
     }
 
     fn check(

@@ -81,6 +81,8 @@ pub(super) struct Standby {
     defers_until: Time,
     precedes_until: Time,
     began: Time,
+    /// Until when an operator wants a cluster [founded](crate::founding).
+    pub founds_until: Time,
     /// The revision that the store last showed, and when it first did.
     shown: Option<(Revision, Time)>,
     /// Whether it has seen another coordinator write.
@@ -133,6 +135,7 @@ impl Standby {
             defers_until: Time::default(),
             precedes_until: Time::default(),
             began: now,
+            founds_until: Time::default(),
             shown: None,
             has_seen_leader: false,
             leader_address: None,

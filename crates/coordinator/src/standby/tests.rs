@@ -17,6 +17,7 @@ pub(crate) fn config() -> CoordinatorConfig {
         colleagues: Vec::new(),
         settings,
         founders: vec![1],
+        founds_unasked: true,
         nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,

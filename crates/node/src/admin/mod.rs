@@ -1,6 +1,7 @@
 //! What an operator asks of a running cluster: its status, a drain, or to go on at a risk.
 
 mod cluster_ports;
+pub mod founding;
 pub mod holdup;
 mod report;
 pub mod rewind;
