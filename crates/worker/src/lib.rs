@@ -451,6 +451,9 @@ impl Worker {
             self.feeder.begin_streams(&mut self.cx, now);
         }
         let cx = &mut self.cx;
+        if !cx.uplink.has_lease(both_clocks) {
+            self.requests.durable_reads.refuse_all(&mut cx.links);
+        }
         self.mirror.review(cx, now);
         seal_versions(cx, now, self.requests.budget.disks.wants_seal());
         self.replication.send_jobs(cx, now);

@@ -240,6 +240,8 @@ impl Worker {
             Some(CoordinatorToNode::CheckLog(check)) => self.log_checks.push((link, check)),
             Some(CoordinatorToNode::Feed(feed)) => self.handle_feed(now, feed),
             Some(CoordinatorToNode::Grant(renewal)) => {
+                let worldline = cx.view.as_ref().map(|view| view.frontier.worldline);
+                self.requests.durable_reads.handle_grant(renewal.number, worldline, &mut cx.links);
                 self.subscribers.handle_grant(now, renewal, &mut cx.links)
             }
             Some(CoordinatorToNode::MayDelete(allowed)) => self.host.handle_may_delete(cx, allowed),

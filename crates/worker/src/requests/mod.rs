@@ -5,6 +5,7 @@
 
 mod batch;
 mod blocking;
+mod durable_reads;
 mod gather;
 mod in_order;
 mod waiters;
@@ -18,6 +19,7 @@ use tidemark_proto::{Link, Outcome, Release, View};
 use tidemark_store::{Hint, MAX_BATCH};
 
 pub(super) use self::batch::Batch;
+use self::durable_reads::DurableReads;
 use self::waiters::Waiters;
 use super::Tuning;
 use super::backpressure::Logs;
@@ -42,6 +44,7 @@ const MAX_EXPIRING_SHARDS: usize = 128;
 pub(super) struct Requests {
     pub budget: Budget,
     pub waiters: Waiters,
+    pub durable_reads: DurableReads,
     /// How many have been given to shards.
     pub count: u64,
     /// The bytes of large replies that each connection has been given in this turn.
@@ -156,7 +159,8 @@ impl Requests {
         let is_welcome = may_answer
             && (request.worldline == view.frontier.worldline
                 || planted("accept another world-line"))
-            && out.len() < MAX_UNSENT_BYTES;
+            && out.len() < MAX_UNSENT_BYTES
+            && (!request.asks_last_change || self.durable_reads.has_room());
         let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
         let mut refusal = Outcome::Busy;
         let shard = cx.shards.get_mut(request.shard).and_then(|shard| {
@@ -179,7 +183,7 @@ impl Requests {
             }
             is_admitted.then_some(shard)
         });
-        let unsent_bytes = out.len();
+        let (unsent_bytes, mut is_durable_read) = (out.len(), false);
         frame.reply(
             out,
             #[inline(always)]
@@ -217,6 +221,7 @@ impl Requests {
                     && !run.is_write
                     && let Outcome::Ran(version) | Outcome::Streamed(version) = &mut outcome
                 {
+                    is_durable_read = !planted("a durable read trusts the lease");
                     shard.counts.final_reads += u64::from(run.count);
                     let is_spared = planted("overlook a deletion")
                         && matches!(Reader::new(&out[start..]).next(), Ok(Item::Nil));
@@ -238,6 +243,11 @@ impl Requests {
             },
         );
         let reply_bytes = out.len() - unsent_bytes;
+        if is_durable_read {
+            let reply = out.split_off(unsent_bytes);
+            self.durable_reads.hold(cx.uplink.request_renewal(), *link, frame, reply);
+            cx.tend_by(now.time);
+        }
         if reply_bytes > LARGE_REPLY_BYTES {
             *self.large_replies.entry(cx.links.connection_of(*link)).or_default() += reply_bytes;
         }

@@ -87,3 +87,36 @@ fn a_wall_clock_that_is_set_back_costs_nothing_and_hides_no_later_suspension() {
     assert!(!answers(&mut rig, at(401, 4000)));
     assert!(!answers(&mut rig, at(1400, 0)), "nor does it make a lease longer");
 }
+
+fn read_durably(rig: &mut Rig, now: Now) {
+    let plain = rig.request(rig.worker.requests() + 1, "get coins");
+    let plain = tidemark_proto::RequestFrame::split(&plain).unwrap().0.decode();
+    let mut request = Vec::new();
+    Request { asks_last_change: true, ..plain }.encode(&mut request);
+    rig.worker.handle_event(now, Event::Received(rig.visitor, request.into()));
+}
+
+fn outcomes(rig: &mut Rig) -> Vec<Outcome> {
+    let heard = rig.heard();
+    let outcome = |frame| if let Ok(Frame::Reply(it)) = frame { Some(it.outcome) } else { None };
+    Frames(&heard).filter_map(outcome).collect()
+}
+
+#[test]
+fn a_durable_read_waits_for_a_grant_that_was_asked_for_after_it() {
+    let (mut rig, now) = (serving(), at(200, 200));
+    let earlier = next_renewal(&mut rig, now).unwrap();
+    (0..2).for_each(|_| read_durably(&mut rig, now));
+    grant(&mut rig, now, earlier);
+    assert_eq!(outcomes(&mut rig), []);
+    renew(&mut rig, now);
+    assert_eq!(outcomes(&mut rig), [Outcome::Ran(Version(0)); 2]);
+}
+
+#[test]
+fn a_durable_read_that_gets_no_grant_is_refused_when_the_lease_ends() {
+    let mut rig = serving();
+    read_durably(&mut rig, at(200, 200));
+    rig.worker.tick(at(5000, 5000));
+    assert_eq!(outcomes(&mut rig), [Outcome::Busy]);
+}
