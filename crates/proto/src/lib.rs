@@ -9,6 +9,7 @@ mod blocking;
 mod bundle;
 mod chains;
 pub mod copy;
+mod copy_quorum;
 mod eras;
 mod frame;
 mod join;
@@ -42,6 +43,7 @@ pub use chains::{
     StepRequest, StepResult, StepResults, Steps, put_step, take_step,
 };
 pub use copy::{Ack, CopyState, CopyStatus, Job};
+pub use copy_quorum::CopyQuorum;
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
     Encoded, Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Message, Outcome,

@@ -43,6 +43,15 @@ impl Zones {
         self.of(one).is_some_and(|zone| self.of(other) == Some(zone))
     }
 
+    /// Whether `nodes` span [enough](Self::ENOUGH) zones.
+    pub fn are_enough_among(&self, mut nodes: impl Iterator<Item = NodeId>) -> bool {
+        let mut firsts = Vec::new();
+        nodes.any(|node| {
+            firsts.extend(firsts.iter().all(|&it| !self.are_shared(it, node)).then_some(node));
+            firsts.len() >= Zones::ENOUGH
+        })
+    }
+
     /// Each of `nodes` that shares a zone with an earlier one, paired with the first of that zone.
     pub fn twins<'a>(&'a self, nodes: &'a [NodeId]) -> impl Iterator<Item = (NodeId, NodeId)> + 'a {
         nodes.iter().enumerate().filter_map(|(nth, &node)| {

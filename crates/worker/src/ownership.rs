@@ -3,7 +3,7 @@
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Epoch, Frontier, Losses, Position, ShardId, Time, Versions, long_turn};
 use tidemark_log::{TailMemory, Writer};
-use tidemark_proto::{Phase, Placement, Revision, View, Zones};
+use tidemark_proto::{CopyQuorum, Phase, Placement, Revision, View};
 
 use super::context::{Context, Timer};
 use super::disk::{Recovered, Work};
@@ -89,7 +89,7 @@ impl Ownership {
                 if shard.is_loaded_only() {
                     shard.losses = Losses::since(worldline);
                 }
-                place(shard, &placement, &view.zones, now);
+                place(shard, &placement, view, now);
             } else if let (Phase::Loading(position), false) = (placement.phase, cx.is_stopping) {
                 self.loads.want(id, placement.epoch, position, now);
             }
@@ -186,7 +186,7 @@ impl Ownership {
             Shard::new(id, placement.epoch, data, versions, writer).with_audience(&cx.audience);
         shard.losses = Losses::since(view.frontier.worldline);
         shard.tail = (self.tail.is_some() || cx.config.tuning.mirrors).then(Default::default);
-        place(&mut shard, placement, &view.zones, now);
+        place(&mut shard, placement, view, now);
         cx.shards.insert(shard);
         cx.disk.files.note_files(id, view.revision);
     }
@@ -229,7 +229,7 @@ fn adopt(cx: &mut Context, now: Time, tail: &mut Tail) {
             shard.roll_back(cut, view.frontier.worldline, now, &mut cx.garbage);
         }
         shard.reported = (shard.writer.committed(), now);
-        place(&mut shard, placement, &view.zones, now);
+        place(&mut shard, placement, view, now);
         cx.disk.files.note_files(shard.id, view.revision);
         cx.shards.insert(shard);
     }
@@ -237,7 +237,7 @@ fn adopt(cx: &mut Context, now: Time, tail: &mut Tail) {
 }
 
 /// Brings a loaded shard in line with its placement, which is of the same epoch.
-fn place(shard: &mut Shard, placement: &Placement, zones: &Zones, now: Time) {
+fn place(shard: &mut Shard, placement: &Placement, view: &View, now: Time) {
     shard.duty = match (shard.duty, placement.phase) {
         (duty @ (Duty::Adopted | Duty::Released | Duty::Vacated), _)
         | (duty, Phase::Loading(_)) => duty,
@@ -255,7 +255,7 @@ fn place(shard: &mut Shard, placement: &Placement, zones: &Zones, now: Time) {
         counted.retain(|node| Some(*node) != placement.retiring);
     }
     if shard.adoption.is_none_or(|adoption| adoption.has_blocks) {
-        shard.writer.set_twins(zones.twins(&counted).collect());
+        shard.writer.set_quorum(CopyQuorum::of(view, placement));
         shard.writer.set_copies(&counted, now);
     }
 }

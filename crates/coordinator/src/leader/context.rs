@@ -9,7 +9,9 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
     CutFinder, Deps, Epoch, NodeId, Position, ShardId, Time, Timers, Version, WorldLine,
 };
-use tidemark_proto::{Change, Join, Phase, Placement, Revision, ShardState, Step, View, WorkerId};
+use tidemark_proto::{
+    Change, CopyQuorum, Join, Phase, Placement, Revision, ShardState, Step, View, WorkerId,
+};
 
 use super::disks::Disks;
 use super::failures::Sickness;
@@ -210,6 +212,10 @@ impl Context {
 
     pub fn placement(&self, shard: ShardId) -> &Placement {
         &self.view.layout.shards[shard.index()]
+    }
+
+    pub fn copy_quorum(&self, shard: ShardId) -> CopyQuorum {
+        CopyQuorum::of(&self.view, self.placement(shard))
     }
 
     pub fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {

@@ -184,6 +184,6 @@ fn is_durable(cx: &Context, &KeptOffer { shard, offer, ref holders }: &KeptOffer
     !matches!(placement.phase, Phase::Loading(_))
         && (cx.finder.cut().reaches(shard, offer.through)
             || offer.position == cx.finder.positions()[shard.index()]
-            || counted.count() >= cx.view.settings.copies
+            || cx.copy_quorum(shard).is_met_by(counted.map(|&(node, _)| node))
             || planted("take an offer that no disk has"))
 }

@@ -228,7 +228,7 @@ fn do_copies_stay(cx: &Context, now: Time, state: &ShardState) -> bool {
             && cx.stays(now, layout.worker_on(copy.node, shard))
             && cx.vouched_state(shard, copy.node).is_some()
     };
-    state.copies.iter().filter(counts).count() >= cx.view.settings.copies
+    cx.copy_quorum(shard).is_met_by(state.copies.iter().filter(counts).map(|it| it.node))
 }
 
 /// False if some witness has been stopped, and too few stay for a change to be announced.

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Epoch, NodeId, Position, Time};
-use tidemark_proto::CopyStatus;
 use tidemark_proto::copy::{Ack, Job, Payload, StreamId};
+use tidemark_proto::{CopyQuorum, CopyStatus};
 
 use self::copy::{Follower, Question};
 use self::retained::Retained;
@@ -71,12 +71,10 @@ pub enum SnapshotPhase {
 
 /// One owner's end of a shard's log, for one epoch.
 pub struct Writer {
-    needed: usize,
+    quorum: CopyQuorum,
     limits: Limits,
     retained: Retained,
     copies: Vec<Follower>,
-    /// See [`Writer::set_twins`].
-    twins: Vec<(NodeId, NodeId)>,
     last_stream: StreamId,
     footprint: Footprint,
     /// The snapshot being produced. At least one stream is `in_snapshot`.
@@ -113,11 +111,10 @@ impl Writer {
     pub fn new(epoch: Epoch, committed: Position, footprint: Footprint, needed: usize) -> Self {
         assert!(needed > 0, "a position that no copy holds is not persisted");
         Self {
-            needed,
+            quorum: CopyQuorum::any(needed),
             limits: Limits::default(),
             retained: Retained::new(committed),
             copies: Vec::new(),
-            twins: Vec::new(),
             last_stream: StreamId { epoch, number: 0 },
             footprint,
             producing: None,
@@ -177,17 +174,13 @@ impl Writer {
         self.settle();
     }
 
-    /// Pairs each copy that shares a zone with the first copy of that zone, as while one of them moves.
-    /// They count as one copy if the others leave a choice, so that no commit rests on a single zone.
-    pub fn set_twins(&mut self, twins: Vec<(NodeId, NodeId)>) {
-        self.twins = twins;
+    /// Sets which copies are enough for a position to be persisted.
+    pub fn set_quorum(&mut self, quorum: CopyQuorum) {
+        self.quorum = quorum;
     }
 
-    /// How many zones have a copy whose stream `is_so`.
-    fn count_zones(&self, is_so: impl Fn(&Stream) -> bool) -> usize {
-        let zone = |node| self.twins.iter().find(|it| it.0 == node).map_or(node, |it| it.1);
-        let copies = self.copies.iter().filter(|copy| copy.stream().is_some_and(&is_so));
-        copies.map(|copy| zone(copy.node)).collect::<std::collections::BTreeSet<_>>().len()
+    fn are_enough(&self, is_so: impl Fn(&Follower) -> bool) -> bool {
+        self.quorum.is_met_by(self.copies.iter().filter(|it| is_so(it)).map(|it| it.node))
     }
 
     /// Adds a block and returns its end. An empty payload adds nothing.
@@ -234,13 +227,10 @@ impl Writer {
     /// and false of an earlier one. It also turns false again while copies reopen, and for
     /// positions before the committed one.
     pub fn is_persisted(&self, position: Position) -> bool {
-        let needed = if planted("count one copy as enough") { 1 } else { self.needed };
-        self.streams().filter(|stream| stream.holds(position)).count() >= needed
+        let holds = |copy: &Follower| copy.stream().is_some_and(|stream| stream.holds(position));
+        (self.are_enough(holds)
+            || (planted("count one copy as enough") && self.copies.iter().any(holds)))
             && self.retained.contains(position)
-            && (self.twins.is_empty()
-                || self.count_zones(|stream| stream.holds(position)) >= needed
-                || self.count_zones(|_| true) <= needed
-                || planted("commit in one zone"))
     }
 
     /// Whether `position` may be reported: it is persisted, or it confirms no write. So reads commit
@@ -281,12 +271,11 @@ impl Writer {
     /// False while no disk could recover a new block. Also while a disk is known to take no writes,
     /// and too few others could persist one.
     pub fn is_writable(&self) -> bool {
-        let is_sound = |copy: &&Follower| {
+        let is_sound = |copy: &Follower| {
             !copy.is_unwritable() && copy.stream().is_some_and(|stream| stream.floor.is_some())
         };
         !self.is_only_in_memory()
-            && (!self.copies.iter().any(Follower::is_unwritable)
-                || self.copies.iter().filter(is_sound).count() >= self.needed)
+            && (!self.copies.iter().any(Follower::is_unwritable) || self.are_enough(is_sound))
     }
 
     /// A number that changes while sound copies read their files or take what they are sent.
@@ -297,15 +286,15 @@ impl Writer {
     /// When all the copies that are still needed to persist something past `position` had last made
     /// progress. They may be reading their files, or writing what was ahead of it, for any shard.
     pub fn worked_at(&self, position: Position) -> Time {
-        let is_past = |copy: &&Follower| {
+        let is_past = |copy: &Follower| {
             let whole = copy.stream().filter(|stream| stream.floor.is_some());
             whole.and_then(|it| it.progress).is_some_and(|at| at.synced.offset > position.offset)
         };
-        let lacking = self.needed.saturating_sub(self.copies.iter().filter(is_past).count());
-        let others = self.copies.iter().filter(|copy| !is_past(copy));
-        let times = others.map(Follower::worked_at);
-        let have_enough = |at: &Time| times.clone().filter(|other| other >= at).count() >= lacking;
-        times.clone().filter(|at| lacking > 0 && have_enough(at)).max().unwrap_or_default()
+        if self.are_enough(is_past) {
+            return Time::default();
+        }
+        let have_enough = |&at: &Time| self.are_enough(|it| is_past(it) || it.worked_at() >= at);
+        self.copies.iter().map(Follower::worked_at).filter(have_enough).max().unwrap_or_default()
     }
 
     /// When the copy on `node` last made progress on jobs that it had yet to answer.

@@ -145,7 +145,7 @@ fn has_too_few_copies(cx: &Context, shard: ShardId, silent: &BTreeSet<WorkerId>)
         *stage == Stage::Serving
             && !is_read_only
             && copies.iter().any(is_gone)
-            && copies.iter().filter(is_left).count() < cx.view.settings.copies
+            && !cx.copy_quorum(shard).is_met_by(copies.iter().filter(is_left).map(|it| it.node))
     })
 }
 

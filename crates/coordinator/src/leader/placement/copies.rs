@@ -3,6 +3,9 @@
 //!
 //! A node that is away has a few seconds to come back before its copies are made again. A shard that
 //! cannot serve without one of them does not wait for that.
+//!
+//! A commit needs [two zones](tidemark_proto::CopyQuorum). If only one has live machines to keep the
+//! shard, its copy on a lost machine retires early, and it goes on in that zone.
 
 use std::collections::BTreeMap;
 
@@ -61,10 +64,17 @@ impl CopyPlacer {
             let has_failed = |copy: &CopyStatus| matches!(copy.state, CopyState::Failed(_));
             state.stage == Stage::Loading && state.copies.iter().any(has_failed)
         });
-        if staying.len() < full && (full > 1 || is_stranded) && placement.copies.len() < MAX_COPIES
+        let lacks_a_zone = staying.len() >= cx.view.settings.copies
+            && !cx.copy_quorum(shard).is_met_by(staying.iter().copied());
+        let is_wanted = |node| staying.len() < full || !cx.domains.share_a_zone(node, staying[0]);
+        if (staying.len() < full || lacks_a_zone)
+            && (full > 1 || is_stranded)
+            && placement.copies.len() < MAX_COPIES
         {
             // Only a live owner can fill a new copy.
-            let others = census.willing().filter(|(node, _)| !placement.copies.contains(node));
+            let others = census
+                .willing()
+                .filter(|&(node, _)| !placement.copies.contains(&node) && is_wanted(node));
             // One bad disk is not traded for another, but it may stand in for a lost node.
             let others = others.filter(|&(node, tally)| {
                 (!tally.is_shunned || is_node_going) && !ailments.is_condemned(shard, node)
@@ -79,6 +89,19 @@ impl CopyPlacer {
                 census.of(node).copies += 1;
                 return cx.update(shard, |placement| placement.copies.push(node));
             }
+        }
+        let is_lost = |&&node: &&NodeId| {
+            node != placement.owner
+                && !cx.domains.share_a_zone(node, staying[0])
+                && !cx.roster.is_up(now, &cx.view.layout, cx.view.layout.worker_on(node, shard))
+        };
+        if lacks_a_zone
+            && let Some(&lost) = going.iter().find(is_lost)
+            && placement.retiring.is_none()
+        {
+            reached("coordinator: a shard goes on in one zone");
+            self.retiring_since.insert(shard, cx.next_revision);
+            return cx.update(shard, |placement| placement.retiring = Some(lost));
         }
         self.retire_spare_copy(cx, moves, now, shard, (&going, &staying), census);
     }
@@ -147,7 +170,8 @@ fn lost_and_needed(cx: &Context, now: Time, shard: ShardId) -> Copies {
     }
     let is_lost = |node: &NodeId| cx.roster.is_lost(now, cx.view.layout.worker_on(*node, shard));
     let lost: Copies = placement.copies.iter().copied().filter(is_lost).collect();
-    let is_short = placement.copies.len() - lost.len() < needed;
+    let left = placement.copies.iter().copied().filter(|node| !lost.contains(node));
+    let is_short = !cx.copy_quorum(shard).is_met_by(left);
     if is_short && !planted("wait to replace a copy that is needed") { lost } else { Copies::new() }
 }
 

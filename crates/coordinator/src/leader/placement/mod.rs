@@ -420,8 +420,8 @@ fn may_be_a_copy(cx: &Context) -> bool {
 fn may_enter_service(cx: &Context, now: Time, shard: ShardId, stops_allow: bool) -> bool {
     let (layout, state) = (&cx.view.layout, cx.heard[shard.index()].state.as_ref());
     let stays = |node: &&NodeId| cx.stays(now, layout.worker_on(**node, shard));
-    let holders = state.map_or(0, |state| state.holders.iter().filter(stays).count());
-    let has_copies = holders >= cx.view.settings.copies
+    let holders = state.into_iter().flat_map(|state| &state.holders).filter(stays);
+    let has_copies = cx.copy_quorum(shard).is_met_by(holders.copied())
         || cx.placement(shard).copies.iter().all(|node| stays(&node));
     (has_copies && stops_allow) || planted("serve on copies that are stopping")
 }

@@ -101,9 +101,10 @@ impl Spread {
 /// For a shard whose group lacks a zone. One more zone than it has copies is choice enough.
 fn emptiest_of_each_zone(cx: &Context, census: &Census) -> Vec<NodeId> {
     let mut zones = BTreeMap::new();
-    for (node, tally) in census.trusted_takers() {
-        let emptiest = zones.entry(cx.domains.zone(node)).or_insert((tally.kept(), node));
-        *emptiest = (tally.kept(), node).min(*emptiest);
+    for (node, tally) in census.takers() {
+        let cost = ((tally.is_sick, tally.kept()), node);
+        let emptiest = zones.entry(cx.domains.zone(node)).or_insert(cost);
+        *emptiest = cost.min(*emptiest);
     }
     let mut emptiest: Vec<_> = zones.into_values().collect();
     emptiest.sort_unstable();
@@ -123,9 +124,11 @@ fn better_place(
         let rest: Copies = copies.iter().copied().filter(|&it| it != old).collect();
         let cost =
             |node| (Misfit::of(cx, census, node, owner, &rest), census.get(node).kept(), node);
-        let others = nodes.clone().filter(|it| !copies.contains(it) && !census.get(*it).is_sick);
+        let others = nodes.clone().filter(|it| !copies.contains(it));
         let ((misfit, kept, _), best) = (cost(old), others.map(cost).min()?);
-        let is_emptier = may_even_out && kept > best.1 + TOLERATED_COPIES + kept / TOLERATED_SHARE;
+        let is_emptier = may_even_out
+            && !misfit.is_sick
+            && kept > best.1 + TOLERATED_COPIES + kept / TOLERATED_SHARE;
         (best.0 < misfit || (best.0 == misfit && is_emptier)).then_some(best)
     };
     copies.iter().filter(|&&it| it != owner).filter_map(replace).min().map(|(.., node)| node)

@@ -11,7 +11,7 @@ use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::FIRST_WORKER_PORT;
 use crate::sim::nemesis::cut_off_zone;
 use crate::sim::network::Host;
-use crate::sim::run::{await_health, finish};
+use crate::sim::run::{add_players, await_health, finish};
 use crate::sim::world::{Role, World};
 
 type Outcome = Result<(), String>;
@@ -190,6 +190,68 @@ fn a_zone_that_is_lost_while_a_shard_moves_inside_it_takes_no_commit_with_it() {
         world.env.network.firewalls.clear();
         mend_and_finish(world)
     });
+}
+
+/// Zone 2 is lost for long enough that every shard has two of its copies in one of the others.
+fn in_two_zones_of_three(seed: u64, nodes: usize, zones: &'static [u8]) -> World {
+    let mut world = in_zones(seed, nodes, zones);
+    lose_zone(&mut world, 2);
+    outlast_one_rollback(&mut world).unwrap();
+    play(&mut world, 2000);
+    world
+}
+
+/// Node 1's shards can reach only their other copy in its own zone, which then loses its disks.
+#[test]
+fn two_copies_in_one_zone_confirm_no_write() {
+    guards_against("commit in one zone", |seed| {
+        let world = &mut in_two_zones_of_three(2 * seed, 6, THREE_ZONES);
+        let is_twinned = |it: &ShardStatus| {
+            it.placement.owner == NodeId(1) && it.placement.copies.contains(&NodeId(4))
+        };
+        let shard = status(world).shards.iter().position(is_twinned).expect("one is");
+        for (from, to) in [(1, 0), (1, 3), (4, 0), (4, 3)] {
+            world.env.network.firewalls.push((from, to, FIRST_WORKER_PORT));
+        }
+        add_players(world);
+        play(world, 1000);
+        let before = status(world).shards[shard].persisted;
+        play(world, 1000);
+        if status(world).shards[shard].persisted > before {
+            return Err("one zone was enough".into());
+        }
+        world.env.network.firewalls.clear();
+        mend_and_finish(world)
+    });
+}
+
+#[test]
+fn copies_return_to_a_zone_whose_machines_count_as_sick() {
+    let world = &mut in_zones(0, 6, THREE_ZONES);
+    for pause_ms in [2000, 7000] {
+        let until = world.env.now + Duration::from_millis(pause_ms);
+        let zone = world.processes().filter(|it| [2, 5].contains(&it.me.host)).map(|it| it.me.pid);
+        zone.collect::<Vec<_>>().into_iter().for_each(|pid| world.pause(pid, until));
+        play(world, pause_ms + 4000);
+    }
+    within(world, 5000, "the copies are spread", is_spread).unwrap();
+    mend_and_finish(world).unwrap();
+}
+
+#[test]
+fn the_last_zone_goes_on_alone_once_the_others_have_no_live_machine() {
+    let world = &mut in_two_zones_of_three(0, 5, &[0, 1, 2, 0, 0]);
+    lose_zone(world, 1);
+    outlast_one_rollback(world).and_then(|()| mend_and_finish(world)).unwrap();
+}
+
+#[test]
+fn a_machine_can_be_lost_while_a_zone_is_away() {
+    for seed in 0..4 {
+        let world = &mut in_two_zones_of_three(seed, 6, THREE_ZONES);
+        world.power_off(3 + seed as usize / 2);
+        outlast_one_rollback(world).and_then(|()| mend_and_finish(world)).unwrap();
+    }
 }
 
 #[test]
