@@ -239,6 +239,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 312 | [go-redis, StackExchange.Redis and Jedis](312-three-more-stock-clients.md) |
 | 313 | [Winning back what routing cost a busy program](313-the-cost-of-routing.md) |
 | 314 | [The demo trades by chains, and the examples are killed](314-trades-and-kills.md) |
+| 330 | [A read that depends on another shard takes a new part](330-a-read-takes-a-part.md) |
+| 331 | [Two zones for a commit, unless the leader retires the other](331-two-zones-for-a-commit.md) |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # A78. Killing one machine can keep a trade's credit and lose its debit
 
-**Open.** The independent check of the commit protocol found it on 3dcb6e1e, and so did that of mirrors.
+The independent check of the commit protocol found it on 3dcb6e1e, and so did that of mirrors.
 
 **How it shows.** P2, P3, P4, P8: if a trade's credit survives, so does its debit, and a session is told exactly what it lost.
 
@@ -13,4 +13,8 @@ Before the kill there is only use: no pause, no cut, no slow disk.
 
 **Cause.** The read is given the part that B published last (dpr/src/mirror/source.rs, `seq_of_reply`), which is committed already, so its dependency on X is never checked. X's new mirror has the debit, but cannot offer it while a copy lacks the large value.
 
-**Test.** `A78_one_lost_machine_keeps_a_credit_without_its_debit.py`, `A78_every_kind_of_read_and_session_can_drop_a_debit.py`, `A78_a_credit_survives_its_debit_after_a_read_on_a_held_shard.py` in `tests/bugs/cases`.
+**Fix.** An operation whose request names one on another shard takes a part that was not yet published, even if it only reads (`Source::note_operation`). The mirror is sent an empty record for it. So an offer that was judged before the read cannot hold it, and any later one needs the debit's shard. A repeat from a receipt takes none, since it names its first attempt's version. [330](330-a-read-takes-a-part.md) has the choice, and the new checks.
+
+**Cost.** With mirrors, a request that follows such a read at once waits for a round trip, as it does after a write.
+
+**Test.** The model's flaw `a read takes no new part`, and `any_three_operations_are_safe_through_two_stopped_mirrors_and_a_new_stream`. On real processes: `A78_one_lost_machine_keeps_a_credit_without_its_debit.py`, `A78_every_kind_of_read_and_session_can_drop_a_debit.py`, `A78_a_credit_survives_its_debit_after_a_read_on_a_held_shard.py` in `tests/bugs/cases`.

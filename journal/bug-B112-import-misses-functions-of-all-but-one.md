@@ -1,6 +1,6 @@
 # B112. `import` copies only one master's functions
 
-**Open.** The independent check of the operator's tools found it on 3dcb6e1e.
+The independent check of the operator's tools found it on 3dcb6e1e.
 
 **How it shows.** `import` of a Redis Cluster copies the functions of only one master, and says that all is verified.
 
@@ -10,4 +10,6 @@ Trigger: a library that is not on the master with the first slots. Redis Cluster
 
 **Cause.** `copy_libraries` (crates/import/src/lib.rs) reads `self.sources.masters[0]` alone.
 
-**Test.** `B112_import_misses_the_functions_of_all_but_one_master.py` in `tests/bugs/cases`.
+**Fix.** Every master's libraries are read. A name that has different code on two masters is listed as not copied.
+
+**Test.** `every_masters_libraries_are_copied_unless_they_disagree`. On real processes: `B112_import_misses_the_functions_of_all_but_one_master.py` in `tests/bugs/cases`.

@@ -1,6 +1,6 @@
 # B113. `import` keeps deleted keys if the source refuses `EXISTS`
 
-**Open.** The independent check of the operator's tools found it on 3dcb6e1e.
+The independent check of the operator's tools found it on 3dcb6e1e.
 
 **How it shows.** `import --overwrite` keeps keys that the source has deleted, and still says `verified against the source`, if the source answers `EXISTS` with an error.
 
@@ -10,4 +10,6 @@ Trigger: the import logs in to Redis as a user that may not run `EXISTS`. An ope
 
 **Cause.** `delete_strays` (crates/import/src/lib.rs) deletes a key only if the answer equals 0, and takes every error for "it exists".
 
-**Test.** `B113_import_calls_deleted_keys_verified_if_exists_fails.py` in `tests/bugs/cases`.
+**Fix.** An error from `EXISTS` lists the key as not verified, and deletes nothing. A copy that cannot be read while its original is gone was overlooked in the same way, and is now deleted.
+
+**Test.** `a_key_that_the_source_will_not_be_asked_about_is_neither_verified_nor_deleted`. On real processes: `B113_import_calls_deleted_keys_verified_if_exists_fails.py` in `tests/bugs/cases`.

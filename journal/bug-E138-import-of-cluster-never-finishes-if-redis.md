@@ -1,6 +1,6 @@
 # E138. `import` of a cluster never finishes if Redis closes idle connections
 
-**Open.** The independent check of the operator's tools found it on 3dcb6e1e.
+The independent check of the operator's tools found it on 3dcb6e1e.
 
 **How it shows.** `import` of a Redis Cluster fails every time, if reading one master takes longer than the source's `timeout` for idle clients.
 
@@ -10,4 +10,6 @@ Trigger: plain use, with `timeout` set at the source, and enough keys. Here it i
 
 **Cause.** `Sources::connect` (crates/import/src/lib.rs) connects to every master at the start, a pass reads them one after another, and `Server::pipeline` (server.rs) neither keeps a connection alive nor makes a new one. A rerun reads the first master all over again.
 
-**Test.** `E138_import_of_a_cluster_never_finishes_if_redis_closes_idle_connections.py` in `tests/bugs/cases`.
+**Fix.** A connection to the source is made again, and its reads repeated. If the server's `run_id` has changed, the import stops: a source that restarted empty would otherwise have `--overwrite` delete the only copy.
+
+**Test.** `a_source_that_closes_its_connection_is_read_on_unless_it_has_restarted`. On real processes: `E138_import_of_a_cluster_never_finishes_if_redis_closes_idle_connections.py` in `tests/bugs/cases`.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A103.
 """`import --to redis://HOST:PORT/5 --overwrite` ignores the `/5`, and deletes every key of database 0 instead. The source's `/N` is
 ignored too.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A104.
 """`import` without `--overwrite` replaces a library of functions that the cluster already has, and says nothing of it.
 
 Promise: no command "overwrites the only copy of anything unless it was asked to", and P77. For keys, `import` refuses unless it is

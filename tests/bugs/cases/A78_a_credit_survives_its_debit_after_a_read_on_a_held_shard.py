@@ -1,4 +1,3 @@
-# Expected to fail: open bug A78.
 """P2, P3, P4, P8: a session's surviving operations are a prefix, and it is told exactly which. If a credit survives, so does its debit.
 
 A player debits Ann on shard X, reads a key on shard B, and credits Bob on shard C. The credit commits, the debit is lost,

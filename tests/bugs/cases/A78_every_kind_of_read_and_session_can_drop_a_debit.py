@@ -1,4 +1,3 @@
-# Expected to fail: open bug A78.
 """P2, P3, P8: no later operation of a session survives without the earlier ones, and all that those saw.
 
 This is the hole of A78_one_lost_machine_keeps_a_credit_without_its_debit.py, tried with each kind of session, and with each kind of

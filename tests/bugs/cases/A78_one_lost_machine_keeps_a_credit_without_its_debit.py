@@ -1,4 +1,3 @@
-# Expected to fail: open bug A78.
 """P2, P3, P4, P8: if a trade's credit survives, so does its debit, and a session is told exactly what it lost.
 
 A player debits Ann on shard X, reads a price on shard B, and credits Bob on shard C. X's machine is then killed. That is the only

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A88.
 """Promise: with one copy, "nothing is served from an old or empty disk", and a shard "never starts empty" (P55, P17).
 
 Trigger: a cluster of one `tidemark node`, in a container, with all of `dir` on a volume. The container is made anew, and this time the

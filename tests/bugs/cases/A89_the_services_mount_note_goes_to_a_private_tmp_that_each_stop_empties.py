@@ -1,4 +1,3 @@
-# Expected to fail: open bug A89.
 """Under the shipped service, the note of the disk's mount can go to a /var/tmp that systemd empties. A start without the disk then serves
 an empty cluster.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A90.
 """Breaks P87, and with it P1. The contract: "With three zones or more and two copies, every shard serves again after one whole zone is
 lost".
 

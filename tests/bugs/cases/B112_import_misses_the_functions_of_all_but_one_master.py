@@ -1,4 +1,3 @@
-# Expected to fail: open bug B112.
 """`import` of a Redis Cluster copies the functions of only one master, and says that all is verified.
 
 Promise: "It copies one server or every master of a cluster, with deadlines, databases, streams' groups and functions". It exits with 0

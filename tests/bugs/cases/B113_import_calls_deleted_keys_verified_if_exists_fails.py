@@ -1,4 +1,3 @@
-# Expected to fail: open bug B113.
 """`import --overwrite` keeps keys that the source has deleted, and still says `verified against the source`, if the source answers
 `EXISTS` with an error.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B114.
 """`import --overwrite` calls a stream verified although its pending entries' idle times are those of the first run. `XAUTOCLAIM` then
 takes a job from a consumer that has just renewed its claim, which the source would not do.
 

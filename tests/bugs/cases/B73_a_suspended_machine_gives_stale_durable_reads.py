@@ -1,4 +1,3 @@
-# Expected to fail: open bug B73.
 """Promise: "pausing ... a node may cost time, but never a right answer" (P16), and keys on the durable port are linearizable (P19, P36).
 The contract calls this a limit (B55).
 

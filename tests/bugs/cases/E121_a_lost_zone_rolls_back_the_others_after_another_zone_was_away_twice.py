@@ -1,4 +1,3 @@
-# Expected to fail: open bug E121.
 """Breaks P88, P89. docs/promises.md: with mirrors, a lost machine costs the other machines' sessions nothing. docs/design.md: with three
 zones, "a shard's three copies lie in different ones". The contract asks that every shard keep two copies, but here it is the leader that
 has put two in one zone.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E137.
 """`import` seldom exits with 0 for a Redis whose keys keep expiring, although no client uses it. The more keys, the more seldom.
 
 Promise: and the steps under "Import from Redis": stop the clients, run it with `--overwrite`, and "move the clients once

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E138.
 """`import` of a Redis Cluster fails every time, if reading one master takes longer than the source's `timeout` for idle clients.
 
 Promise: "It copies one server or every master of a cluster".
