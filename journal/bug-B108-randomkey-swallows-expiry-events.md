@@ -1,6 +1,6 @@
 # B108. `RANDOMKEY` swallows expiry events
 
-**Open.** The independent check of chains, scripts, queues and messages found it on 3dcb6e1e, and so did that of data types.
+The independent check of chains, scripts, queues and messages found it on 3dcb6e1e, and so did that of data types.
 
 **How it shows.** Promise: "Everyone who subscribed earlier gets it exactly once, or is disconnected. The same holds for the event of a key's expiry" (docs/contract.md, Messages; P83).
 
@@ -8,4 +8,8 @@ Trigger: no fault. A client sends `RANDOMKEY` just after the only keys of some s
 
 **Cause.** When `randomkey` (crates/store/src/commands/keys.rs) finds no live key it logs one `Effect::Clear`, which never calls `note_expiry`.
 
-**Test.** `B108_randomkey_swallows_expiry_events.py`, `B108_randomkey_swallows_the_events_of_a_mass_expiry.py` in `tests/bugs/cases`.
+**Fix.** Before it clears a database whose keys have all expired, it publishes each one's event (`note_expiry_of_all`). With no subscriber it leaves the usual mark, for one that the worker has yet to hear of.
+
+**Cost.** With a subscriber, the events count as the command's work. Among millions of keys that have just expired it is refused, until expiry has caught up.
+
+**Test.** `no_command_swallows_the_event_of_a_key_that_it_finds_expired`. On real processes: `B108_randomkey_swallows_expiry_events.py`, `B108_randomkey_swallows_the_events_of_a_mass_expiry.py` in `tests/bugs/cases`.

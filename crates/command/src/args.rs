@@ -151,10 +151,26 @@ impl Decimal {
 
     pub fn parse(arg: &[u8]) -> Option<Decimal> {
         let (rounded, text) = (parse_float(arg)?, str::from_utf8(arg).ok()?);
-        let plain = if text.contains(['e', 'E']) { &rounded.to_string() } else { text };
-        let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
-        let exact = format!("{whole}{fraction:0<DECIMALS$.DECIMALS$}").parse().ok();
-        Some(Decimal { rounded, exact })
+        Some(Decimal {
+            rounded,
+            exact: if rounded == 0.0 { Some(0) } else { Decimal::units(text) },
+        })
+    }
+
+    /// A valid number in units of the last decimal, rounded to the nearest.
+    fn units(text: &str) -> Option<i128> {
+        let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+        let size = mantissa.trim_start_matches(['+', '-']);
+        let (whole, fraction) = size.split_once('.').unwrap_or((size, ""));
+        // With one more than is kept, by which to round.
+        let places = i64::from(exponent.parse::<i16>().ok()?) + (whole.len() + DECIMALS + 1) as i64;
+        let digits = whole.chars().chain(fraction.chars()).chain(std::iter::repeat('0'));
+        let (mut units, mut next) = (0i128, 0);
+        for digit in digits.take(places.max(0) as usize) {
+            (units, next) = (units.checked_mul(10)?.checked_add(next)?, digit.to_digit(10)?.into());
+        }
+        let units = units.checked_add((next >= 5).into())?;
+        Some(if mantissa.starts_with('-') { -units } else { units })
     }
 
     /// The text of the sum.

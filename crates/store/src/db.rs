@@ -140,13 +140,36 @@ impl<'s> Db<'s> {
 
     #[inline(never)]
     fn delete_if_expired(&mut self, key: Key) {
-        if self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms) {
+        if !self.expire_key(key) && !self.is_refused() && !planted("read a field past its deadline")
+        {
+            _ = self.expire_fields(key, field_expiry::REMOVED_IN_PASSING);
+        }
+    }
+
+    /// Deletes a key if its own deadline has passed, and says whether it did. Ask before removing any of
+    /// its fields for theirs, since a hash that is emptied goes with no event.
+    fn expire_key(&mut self, key: Key) -> bool {
+        let is_due = self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms);
+        if is_due {
             // The key goes even if that is too much work. The next charge then fails too.
             _ = self.write(key, Effect::Delete);
             self.note_expiry(key.name, self.are_expiries_published());
-        } else if !self.is_refused() && !planted("read a field past its deadline") {
-            _ = self.expire_fields(key, field_expiry::REMOVED_IN_PASSING);
         }
+        is_due
+    }
+
+    /// Gives the event of every key, since all have expired and are about to be deleted at once.
+    pub fn note_expiry_of_all(&mut self) -> Result<(), Refusal> {
+        if !self.are_expiries_published() {
+            self.changes.note_unpublished_expiry();
+            return Ok(());
+        }
+        let names = self.table().iter().map(|entry| self.copy(entry.key()));
+        for name in names.collect::<Result<Vec<_>, _>>()? {
+            self.charge(cost::EFFECT)?;
+            self.publish_expiry(&name);
+        }
+        Ok(())
     }
 
     #[inline]

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B108.
 """Promise: "Everyone who subscribed earlier gets it exactly once, or is disconnected. The same holds for the event of a key's expiry"
 (docs/contract.md, Messages; P83).
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B108.
 """One RANDOMKEY makes the `expired` events of a whole shard or database vanish, and the subscriber stays connected.
 
 Promise: P83. docs/contract.md, Messages: "Everyone who subscribed earlier gets it exactly once, or is disconnected. The same holds

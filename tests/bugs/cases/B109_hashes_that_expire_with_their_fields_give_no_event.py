@@ -1,4 +1,3 @@
-# Expected to fail: open bug B109.
 """A hash whose fields expire with it often gives no `expired` event, and the subscriber stays connected.
 
 Promise: P83. docs/contract.md, Messages: "Everyone who subscribed earlier gets it exactly once, or is disconnected. The same holds

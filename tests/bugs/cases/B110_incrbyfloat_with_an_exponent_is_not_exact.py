@@ -1,4 +1,3 @@
-# Expected to fail: open bug B110.
 """INCRBYFLOAT and HINCRBYFLOAT store a wrong sum if a number is written with an exponent.
 
  docs/commands.md: each "Adds exactly below 1e21, to 17 decimals".

@@ -209,7 +209,10 @@ fn randomkey(db: &mut Db, _: Args, out: &mut Out) -> Outcome {
     }
     match random_live_entry(db)? {
         Some(entry) => Ok(out.bulk(&db.copy(entry.key())?)),
-        None => clear(db).map(|()| out.nil()),
+        None => {
+            db.note_expiry_of_all()?;
+            clear(db).map(|()| out.nil())
+        }
     }
 }
 

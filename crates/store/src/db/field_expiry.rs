@@ -102,6 +102,9 @@ impl Db<'_> {
     }
 
     fn remove_fields(&mut self, key: Key, names: &[impl AsRef<[u8]>]) -> Result<(), Refusal> {
+        if self.expire_key(key) {
+            return Ok(());
+        }
         let removed = names.iter().try_for_each(|name| self.remove_field(key, name.as_ref()));
         // Even after a refusal, since a step of expiry is not undone.
         self.delete_if_empty(key).and(removed)

@@ -4,6 +4,7 @@
 
 mod chains;
 mod encodings;
+mod expiry_events;
 mod generate;
 mod large_values;
 mod limits;

@@ -281,3 +281,20 @@ fn signed_zeros_and_a_sets_history_are_the_same_after_undo_recovery_and_restore(
     let in_full = Reply::Array(["big", "100000000000000000"].map(bulk).into());
     assert_eq!(shard.say("zscan small 0"), Reply::Array(vec![bulk("0"), in_full]));
 }
+
+#[test]
+fn a_fraction_is_added_exactly_however_it_is_written() {
+    for (amount, sum) in [
+        ("1.2345678901234567891e19", "12345678901234567891"),
+        ("-123456789012345678901E-10", "-12345678901.2345678901"),
+        ("+.5e+1", "5"),
+        ("0.0012345678901234567", "0.00123456789012346"),
+        ("6e-18", "0.00000000000000001"),
+        ("6e-19", "0"),
+        ("0e99999999999", "0"),
+    ] {
+        for command in ["INCRBYFLOAT key", "HINCRBYFLOAT key field"] {
+            assert_eq!(Shard::new(1).say(&format!("{command} {amount}")), bulk(sum), "{amount}");
+        }
+    }
+}
