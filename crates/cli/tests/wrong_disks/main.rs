@@ -118,7 +118,7 @@ fn spawn_homeless_node(fleet: &Fleet, id: u16, script: &str) -> Running {
     let script =
         format!(r#"mkdir -p var-tmp "$0" && mount --bind var-tmp "$0" && {script} && exec "$@""#);
     command.args(["--mount", "sh", "-c", &script, "/var/tmp/tidemark-0"]);
-    command.arg(inner.get_program()).args(inner.get_args());
+    command.arg(inner.get_program()).args(inner.get_args()).env("TIDEMARK_INIT", "1");
     command.current_dir(fleet.0.scratch()).env_remove("HOME").env_remove("XDG_STATE_HOME");
     Running::spawn(command)
 }
