@@ -346,6 +346,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A104 | [`import` replaces a library of functions without `--overwrite`](bug-A104-import-replaces-library-without-overwrite.md) |
 | A105 | [Giving up shard 0 can wipe the functions of every shard](bug-A105-giving-up-shard-0-wipes-functions.md) |
 | A106 | [Restoring a shard leaves out its scripts](bug-A106-restoring-shard-leaves-out-scripts.md) |
+| A108 | [`import` without `--overwrite` deletes keys that others write meanwhile](bug-A108-import-deletes-others-writes.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -778,3 +779,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E157 | [Four appends of one byte can pass the memory limit by 31 MiB](bug-E157-small-appends-take-worker-far-past-max.md) |
 | E158 | [Checking one large chain holds a worker for seconds](bug-E158-checking-one-chain-holds-worker-for-seconds.md) |
 | E159 | [`LREM` and `SPOP` within the stated bounds are refused as too much work](bug-E159-commands-within-stated-bounds-too-much-work.md) |
+| E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |

@@ -373,3 +373,35 @@ fn a_source_that_closes_its_connection_is_read_on_unless_it_has_restarted() {
     run_all(&mut target, "SELECT 3");
     assert_eq!(target.call("DBSIZE"), Ok(2500));
 }
+
+#[test]
+fn what_others_write_during_an_import_is_kept_and_named() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let cluster = Cluster::up(FLAGS);
+    let (mut source, mut target) = (Client::connect(&redis.address), fast_port(&cluster));
+    run_all(&mut source, "MSET shared 1 changed 1 deleted 1");
+    let meddle = |pass: &tidemark_import::Pass| {
+        if pass.number == 1 {
+            run_all(&mut target, "SET gold 100; SET shared 100");
+            run_all(&mut source, "SET changed 2; DEL deleted");
+        }
+    };
+    let last = tidemark_import::import(&options(&redis, &cluster), meddle).unwrap();
+    assert!(last.failures.keys().eq(["\"gold\" in database 0", "\"shared\" in database 0"]));
+    let values = target.call("MGET gold shared changed deleted");
+    assert_eq!(values, Ok([Some(100), Some(100), Some(2), None]));
+}
+
+#[test]
+fn an_import_goes_through_another_gateway_while_the_first_node_is_down() {
+    let (place, fleet) = (Cluster::stopped(), Fleet(Cluster::stopped()));
+    let Some((redis, etcd)) = Redis::start(&place, 0, "").zip(Etcd::start()) else { return };
+    run_all(&mut Client::connect(&redis.address), "SET gold 100");
+    fleet.configure(&format!("etcd = {:?}", etcd.urls), 3);
+    fleet.edit("[tuning]", "[tuning]\nop_timeout_ms = 50000");
+    let mut nodes = fleet.start(3);
+    nodes[0].stop();
+    let import = || fleet.command(&format!("import {} --overwrite", redis.address)).output();
+    eventually("an import", || import().unwrap().status.success());
+}

@@ -30,11 +30,15 @@ pub struct Contents {
     /// These set a stream's counters. Redis before 7.0 has none.
     pub counters: Vec<Words>,
     pub deliveries: Vec<Delivery>,
-    deadline_ms: Option<u64>,
+    pub deadline_ms: Option<u64>,
     is_deadline_exact: bool,
 }
 
 impl Contents {
+    pub fn is_empty(&self) -> bool {
+        self.commands.is_empty() && self.expiring_fields.is_empty()
+    }
+
     pub fn matches(&self, copy: &Contents) -> bool {
         self.expiring_fields == copy.expiring_fields && self.matches_but_for_expiring_fields(copy)
     }

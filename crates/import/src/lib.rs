@@ -7,6 +7,7 @@
 
 mod contents;
 mod libraries;
+mod own_keys;
 mod server;
 mod stream;
 
@@ -19,6 +20,7 @@ use tidemark_command::{Database, slot_of};
 
 use self::contents::{DEADLINE_TOLERANCE_MS, now_ms, read};
 use self::libraries::Libraries;
+use self::own_keys::OwnKeys;
 use self::server::{Server, Words, parse, words};
 
 pub struct Options {
@@ -79,14 +81,27 @@ pub fn import(options: &Options, mut progress: impl FnMut(&Pass)) -> anyhow::Res
     let is_durable = options.target.addr.to_string().ends_with(&format!(":{port}"));
     ensure!(is_durable, "the target must be a gateway's durable port, which is {port}");
     let mut sources = Sources::connect(&options.source).context("cannot read the source")?;
-    // It lists no databases, so it would be taken for empty.
+    // These list no databases, so they would be taken for empty.
     ensure!(
         sources.masters[0].info("tidemark_version")?.is_none(),
         "the source is a Tidemark cluster; use `tidemark backup` and `tidemark restore`"
     );
+    for field in ["redis_mode", "server_mode"] {
+        ensure!(
+            sources.masters[0].info(field)?.is_none_or(|mode| mode != "sentinel"),
+            "the source is a Sentinel, which has no keys; give the address of its master"
+        );
+    }
     let (databases, libraries) = (BTreeSet::new(), Libraries::new(options.may_overwrite));
-    let mut import =
-        Import { sources, target, databases, libraries, options, progress: &mut progress };
+    let mut import = Import {
+        sources,
+        target,
+        databases,
+        libraries,
+        own_keys: OwnKeys::default(),
+        options,
+        progress: &mut progress,
+    };
     for number in 1.. {
         let pass = import.pass(number)?;
         if pass.changed == 0 || number >= options.max_passes {
@@ -142,6 +157,7 @@ struct Import<'a> {
     /// The source's databases that have had keys in any pass.
     databases: BTreeSet<u32>,
     libraries: Libraries,
+    own_keys: OwnKeys,
     options: &'a Options,
     progress: &'a mut dyn FnMut(&Pass),
 }
@@ -232,8 +248,8 @@ impl Import<'_> {
             for key in keys {
                 by_master.entry(self.sources.master_of(&key)).or_default().push(key);
             }
-            let mut strays = Vec::new();
             for (master, keys) in by_master {
+                let mut strays = Vec::new();
                 let questions = keys.iter().map(|key| words![b"EXISTS", key]);
                 let answers = self.sources.masters[master].pipeline(questions)?;
                 for (key, answer) in keys.into_iter().zip(answers) {
@@ -243,14 +259,8 @@ impl Import<'_> {
                         Err(error) => pass.note_failure(name(database, &key), error),
                     }
                 }
-            }
-            let commands =
-                strays.iter().flat_map(|key| [words![b"PTTL", key], words![b"DEL", key]]);
-            let replies = self.target.pipeline(commands)?.into_iter().map(parse);
-            let replies: Vec<i64> = replies.collect::<anyhow::Result<_>>()?;
-            for (key, &[left_ms, deleted]) in strays.iter().zip(replies.as_chunks().0) {
-                if deleted > 0 && !(0..=DEADLINE_TOLERANCE_MS as i64).contains(&left_ms) {
-                    pass.note_change(name(database, key));
+                for strays in self.target.batches(&strays)? {
+                    self.copy(database, master, strays, pass)?;
                 }
             }
         }
@@ -269,14 +279,24 @@ impl Import<'_> {
         let copies = read(&mut self.target, keys, soon_ms)?;
         let (mut writes, mut written) = (Vec::new(), Vec::new());
         for ((key, original), copy) in keys.iter().zip(originals).zip(copies) {
-            match (original, copy) {
-                (Err(error), _) => pass.note_failure(name(database, key), error),
-                (Ok(original), Ok(copy)) if original.matches(&copy) => {}
-                (Ok(original), copy) => {
-                    let is_change = !copy.is_ok_and(|copy| original.matches_but_for_expiry(&copy));
-                    written.push((key, original.command_count(), is_change));
-                    writes.push(original.into_commands(key));
+            let original = match original {
+                Ok(original) if copy.as_ref().is_ok_and(|it| original.matches(it)) => continue,
+                Ok(original) => original,
+                Err(error) => {
+                    pass.note_failure(name(database, key), error);
+                    continue;
                 }
+            };
+            let is_change = !copy.as_ref().is_ok_and(|it| original.matches_but_for_expiry(it));
+            if self.options.may_overwrite
+                || copy.is_ok_and(|copy| self.own_keys.replace((database, key), &copy, &original))
+            {
+                written.push((key, original.command_count(), is_change));
+                writes.push(original.into_commands(key));
+            } else if is_change {
+                let why =
+                    "something else has written it in the target. To give that up, add --overwrite";
+                pass.note_failure(name(database, key), why);
             }
         }
         let mut replies = self.target.pipeline(writes.into_iter().flatten())?.into_iter();

@@ -1,6 +1,6 @@
 //! A key whose deadline passes gives one event, whatever comes upon it first.
 
-use tidemark_command::{Topic, TopicKind};
+use tidemark_command::{SubscriptionId, Topic, TopicKind};
 
 use super::*;
 use crate::ListenerId;
@@ -13,7 +13,12 @@ const KEYS: usize = 100;
 fn overdue() -> Shard {
     let mut shard = Shard::new(1);
     let topic = Topic { kind: TopicKind::Channel, name: CHANNEL.into() };
-    shard.changes.audience().get().add(ListenerId { process: 1, number: 1 }, 1, topic, false);
+    shard.changes.audience().get().add(
+        ListenerId { process: 1, number: 1 },
+        SubscriptionId(1),
+        topic,
+        false,
+    );
     for key in 0..KEYS {
         shard.say(&format!("HSETEX {key} PXAT 50 FIELDS 1 field value"));
         shard.say(&format!("PEXPIREAT {key} 50"));

@@ -124,7 +124,9 @@ fn serves_from_an_old_disk(bug: Bug) -> bool {
         if its().any(ShardStatus::serves) {
             return true;
         }
-        assert!(its().all(|it| it.problem.as_ref().unwrap().contains("seems to be empty or old")));
+        for problem in its().map(|it| it.problem.as_ref().unwrap()) {
+            assert!(problem.contains("seems to be empty or old"), "{problem}");
+        }
         restart(world, 2);
     }
     change_disk(world, 2, own);
