@@ -22,10 +22,21 @@ cmsgpack.unpack_one cmsgpack.unpack_limit struct.pack struct.unpack struct.size 
 bit.rol bit.arshift string.find string.match string.gmatch string.gsub string.rep string.format \
 string.sub string.byte string.upper table.insert table.remove table.sort table.concat unpack pcall \
 xpcall error loadstring load rawset setmetatable getmetatable tostring tonumber select next \
-coroutine.wrap coroutine.create coroutine.resume coroutine.yield math.random math.randomseed";
+coroutine.wrap coroutine.create coroutine.resume coroutine.yield math.random math.randomseed \
+cjson.new cjson.new().encode cjson.new().encode_sparse_array rawget ipairs pairs assert table.maxn table.getn \
+table.foreach table.foreachi string.char string.dump string.reverse math.ldexp math.fmod math.max";
 
 const VALUES: &str = "nil true false KEYS[1] cjson.null _G redis 'get' 'set' 'xadd' 'sort' 'err' 'ok' \
-    'map' 'set' 'double' 1/0 0/0 2^31 -2^31 2^53 2^63 -2^63 last";
+    'map' 'set' 'double' 1/0 0/0 2^31 -2^31 2^53 2^63 -2^63 last 2^31-1 2^30-1 -1e9 7999 sparse large weak deep \
+    '%99.99f' '%q' '%c' '%5s' '__index' '__call' '__concat' '__lt' '__mode' '__tostring'";
+
+/// Tables whose length is over a billion, whose keys are scattered, and whose values may go at any
+/// moment; and a function that calls another with the stack nearly full.
+const PRELUDE: &str = "local ok, last \
+    local sparse = {1, 1, [9 * 2^27] = 1 SPARSE} \
+    local large, weak = {}, setmetatable({}, {__mode = 'kv'}) \
+    for n = 1, 520 do large[-n], large['k' .. n], weak[n % 40] = n, n, {} end \
+    local function deep(f, n) n = tonumber(n) or 0 if n < 190 then return select(2, pcall(deep, f, n + 1)) end return f() end";
 
 #[derive(Arbitrary, Debug)]
 enum Input<'a> {
@@ -90,7 +101,9 @@ fuzz_target!(|input: Input| {
         Input::Source(source) => source.to_vec(),
         Input::Calls(calls) => {
             let step = |it: &Value| format!("ok, last = pcall(function() return {} end)\n", it.source());
-            format!("local ok, last\n{} return last", calls.iter().map(step).collect::<String>()).into()
+            let sparse: String = (0..29).map(|power| format!(", [{}] = 1", 3 << power)).collect();
+            let prelude = PRELUDE.replace("SPARSE", &sparse);
+            format!("{prelude}\n{} return last", calls.iter().map(step).collect::<String>()).into()
         }
     };
     let mut store = Store::new(1);

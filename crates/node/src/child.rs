@@ -43,6 +43,9 @@ const LARGE_SHARE: usize = 16;
 type Failure = Box<dyn Error + Send + Sync>;
 type OpenEmbedded = fn(&Path) -> Result<EmbeddedStore, EmbeddedError>;
 
+/// What a worker's processes hand on: their tail, and their suspects.
+type WorkerMemory<F> = [Option<F>; 2];
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Orders {
     pub supervisor: u32,
@@ -56,18 +59,19 @@ pub(super) struct Orders {
 pub(super) fn spawn(
     cluster: &Cluster,
     orders: &Orders,
-    tail: Option<&File>,
+    memory: WorkerMemory<&File>,
     access: Option<Subscription>,
     stdout: Stdio,
     stderr: impl Into<Stdio>,
 ) -> io::Result<Child> {
     let mut stdin = File::from(memfd_create("tidemark-orders", MemfdFlags::CLOEXEC)?);
     let named = access.as_ref().map(|it| (&it.first, it.socket.as_raw_fd()));
-    stdin.write_all(&serde_json::to_vec(&(cluster, orders, tail.map(File::as_raw_fd), named))?)?;
+    let fds = memory.map(|file| file.map(File::as_raw_fd));
+    stdin.write_all(&serde_json::to_vec(&(cluster, orders, fds, named))?)?;
     stdin.rewind()?;
     // Only this thread starts processes, so no other child inherits these meanwhile.
     access.as_ref().map(|it| fcntl_setfd(&it.socket, FdFlags::empty())).transpose()?;
-    tail.map(|tail| fcntl_setfd(tail, FdFlags::empty())).transpose()?;
+    memory.iter().flatten().try_for_each(|file| fcntl_setfd(file, FdFlags::empty()))?;
     // This names the running binary even after an upgrade has replaced its file.
     let child = Command::new("/proc/self/exe")
         .arg0(std::env::args_os().next().unwrap_or("tidemark".into()))
@@ -78,7 +82,10 @@ pub(super) fn spawn(
         // Ctrl-C must reach only the supervisor, which stops the others in order.
         .process_group(0)
         .spawn();
-    tail.inspect(|tail| fcntl_setfd(tail, FdFlags::CLOEXEC).expect("the file is open"));
+    memory
+        .iter()
+        .flatten()
+        .for_each(|file| fcntl_setfd(file, FdFlags::CLOEXEC).expect("the file is open"));
     child
 }
 
@@ -92,7 +99,7 @@ pub fn spawn_coordinator(cluster: &Cluster) -> io::Result<Child> {
         dead: Vec::new(),
         was_turned_away: false,
     };
-    spawn(cluster, &orders, None, None, Stdio::null(), Stdio::inherit())
+    spawn(cluster, &orders, [None; 2], None, Stdio::null(), Stdio::inherit())
 }
 
 /// The whole life of a process that a supervisor started. Call it on the main thread.
@@ -101,18 +108,19 @@ pub fn serve() -> Result<(), Failure> {
     rustix::thread::set_name(c"tidemark")?;
     // Whatever it writes is the cluster's data, or says something about it.
     umask(Mode::RWXG | Mode::RWXO);
-    let (cluster, orders, tail, access): (
+    let (cluster, orders, memory, access): (
         Cluster,
         Orders,
-        Option<RawFd>,
+        WorkerMemory<RawFd>,
         Option<(Credentials, RawFd)>,
     ) = serde_json::from_reader(io::stdin().lock())
         .map_err(|_| "only `tidemark up` and `tidemark node` may run this command")?;
     if parent_id() != orders.supervisor {
         return Err("its supervisor has died".into());
     }
-    // SAFETY: the supervisor left this descriptor open for this process, and nothing else here owns it.
-    let tail = tail.map(|fd| unsafe { File::from_raw_fd(fd) });
+    // SAFETY: the supervisor left these descriptors open for this process, and nothing else here owns them.
+    let [tail, suspects] = memory.map(|fd| fd.map(|fd| unsafe { File::from_raw_fd(fd) }));
+    suspects.iter().try_for_each(crate::suspects::inherit)?;
     if let Some((credentials, fd)) = access {
         // SAFETY: as for the tail.
         subscribe(&cluster, &credentials, unsafe { UnixStream::from_raw_fd(fd) })?;

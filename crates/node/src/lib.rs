@@ -26,6 +26,7 @@ mod processes;
 mod sealing_keys;
 pub mod stores;
 mod supervisor;
+mod suspects;
 pub mod up;
 mod watchdog;
 

@@ -103,6 +103,10 @@ impl Process {
         Some(Duration::from_millis(ticks * 10))
     }
 
+    pub(super) fn is_paused(&self) -> bool {
+        inspect(self.pid).is_some_and(|(_, state)| state == State::Paused)
+    }
+
     fn checked(mut self) -> Process {
         let same = inspect(self.pid).filter(|(started, _)| *started == self.started);
         self.state = same.map_or(State::Gone, |(_, state)| state);

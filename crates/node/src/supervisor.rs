@@ -38,6 +38,7 @@ use super::{
 };
 use crate::access::{self, Publisher};
 use crate::membership::spawn_heartbeats;
+use crate::suspects;
 use crate::watchdog::{Watchdog, is_held_after_its_end};
 
 const MAX_QUEUED_SIGNALS: usize = 16;
@@ -108,6 +109,10 @@ struct Post {
     tail: Option<File>,
     /// How many successors in a row may have died of it.
     tail_failures: u32,
+    /// Where they note the commands that they may have died of.
+    suspects: Option<File>,
+    /// Whether the last one to be killed as hung had only been paused.
+    was_paused: bool,
     last_successor: LastSuccessor,
     /// Workers that have ended while a debugger held them.
     unreaped: Vec<Child>,
@@ -326,6 +331,8 @@ impl Post {
             dead,
             tail,
             tail_failures: 0,
+            suspects: None,
+            was_paused: false,
             last_successor,
             unreaped,
         }
@@ -370,6 +377,7 @@ impl Post {
         if is_hung && watchdog.has_only_copy() {
             self.signal(Signal::CONT);
         } else if is_hung {
+            self.was_paused |= self.process.is_paused();
             *was_killed_as_hung = true;
             self.signal(Signal::KILL);
         }
@@ -421,13 +429,16 @@ impl Post {
             self.tail_failures = 0;
         }
         let started = std::io::pipe().and_then(|(output, stderr)| {
+            if is_worker && self.suspects.is_none() {
+                self.suspects = Some(suspects::create_file()?);
+            }
             let last_words = log_forwarder.follow(self.process.name(), output)?;
             let is_watched = orders.role != Role::Gateway;
             let (watchdog, stdout) = is_watched.then(Watchdog::new).transpose()?.unzip();
             let child = child::spawn(
                 cluster,
                 &orders,
-                self.tail.as_ref(),
+                [self.tail.as_ref(), self.suspects.as_ref()],
                 Some(access.subscribe(orders.role != Role::Coordinator)?),
                 stdout.unwrap_or(Stdio::null()),
                 stderr,
@@ -463,6 +474,11 @@ impl Post {
             self.running.take().expect("it was running");
         self.unreaped.extend(reaped.is_none().then_some(child));
         self.process.state = State::Gone;
+        if std::mem::take(&mut self.was_paused)
+            || (was_ended_from_outside(status) && !was_killed_as_hung)
+        {
+            self.suspects.iter().for_each(suspects::excuse);
+        }
         self.dead.push_front(self.process.incarnation);
         self.dead.truncate(MAX_REMEMBERED_DEAD);
         if since.elapsed() > STEADY_AFTER {

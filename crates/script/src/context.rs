@@ -83,6 +83,14 @@ impl Run {
         instructions * cost::INSTRUCTION + self.grown_bytes.saturating_sub(paid_for)
     }
 
+    /// Running out of memory stops the script, whoever catches it: what it would do next depends on
+    /// the garbage of earlier ones.
+    pub fn review_memory(&mut self) {
+        if crate::hook::has_lacked_memory() {
+            self.stop.get_or_insert(Failure::OutOfMemory);
+        }
+    }
+
     /// Turns the host's answer into Lua's.
     pub fn go_on<T>(&mut self, answer: std::result::Result<T, Refused>) -> Result<T> {
         if let Err(refused) = answer {
@@ -93,8 +101,7 @@ impl Run {
 }
 
 /// Pays for the time so far as well, since the hook cannot see inside a function. Making even one
-/// string can take a pass over the heap: Lua hashes at most 32 of its bytes, and compares it with
-/// every string that shares those.
+/// string can take a pass over the heap: Lua compares it with every string that shares its hash.
 pub fn charge(work: usize) -> Result<()> {
     with(|Context { host, run }| run.go_on(host.charge(work).and_then(|()| host.charge_for_time())))
 }
@@ -144,11 +151,9 @@ pub fn text_of(bytes: &[u8]) -> String {
     String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_ERROR_BYTES)]).into_owned()
 }
 
-/// What an error says, if it is one of the kinds that say anything. Running out of memory stops
-/// the script, whoever catches it: what it would do next depends on the garbage of earlier ones.
+/// What an error says, if it is one of the kinds that say anything.
 pub fn examine(error: &Value) -> Option<Raised> {
-    const NO_MEMORY: &str = "not enough memory";
-    let raised = match error {
+    Some(match error {
         Value::String(text) => Raised::Text(text_of(&text.as_bytes())),
         Value::Table(table) => match table.raw_get("err") {
             Ok(Value::String(text)) => Raised::Reply(text_of(&text.as_bytes())),
@@ -160,7 +165,6 @@ pub fn examine(error: &Value) -> Option<Raised> {
                 cause = inner;
             }
             match cause {
-                Error::MemoryError(_) => Raised::Text(NO_MEMORY.into()),
                 Error::RuntimeError(text) => {
                     Raised::Text(text.split("\nstack traceback").next()?.into())
                 }
@@ -168,9 +172,5 @@ pub fn examine(error: &Value) -> Option<Raised> {
             }
         }
         _ => return None,
-    };
-    if matches!(&raised, Raised::Text(text) if text == NO_MEMORY) {
-        with(|context| _ = context.run.stop.get_or_insert(Failure::OutOfMemory));
-    }
-    Some(raised)
+    })
 }

@@ -93,6 +93,24 @@ impl Replier<'_> {
         }
     }
 
+    /// They are counted as they are written, since a weak table may lose some meanwhile.
+    fn entries(
+        &mut self,
+        table: &Table,
+        head: fn(usize) -> Item<'static>,
+        write: impl Fn(&mut Self, &Value, &Value) -> Result<()>,
+    ) -> Result<()> {
+        let (start, mut count) = (self.out.len(), 0);
+        table.for_each(|key, value| {
+            count += 1;
+            write(self, &key, &value)
+        })?;
+        let entry_bytes = self.out.len() - start;
+        self.item(head(count))?;
+        self.out[start..].rotate_left(entry_bytes);
+        charge(entry_bytes / 4)
+    }
+
     fn table(&mut self, table: &Table, depth_left: usize) -> Result<()> {
         const TAGS: usize = 7;
         charge(TAGS * cost::VALUE / 2)?;
@@ -114,15 +132,13 @@ impl Replier<'_> {
             return self.value(&text, depth_left);
         }
         if let Value::Table(map) = table.raw_get("map")? {
-            self.item(Item::Map(count_keys(&map)?))?;
-            return map.for_each(|key, value| {
-                self.value(&key, depth_left)?;
-                self.value(&value, depth_left)
+            return self.entries(&map, Item::Map, |this, key, value| {
+                this.value(key, depth_left)?;
+                this.value(value, depth_left)
             });
         }
         if let Value::Table(set) = table.raw_get("set")? {
-            self.item(Item::Set(count_keys(&set)?))?;
-            return set.for_each(|key, _: Value| self.value(&key, depth_left));
+            return self.entries(&set, Item::Set, |this, key, _| this.value(key, depth_left));
         }
         // An array ends at its first nil, wherever Lua's `#` would say.
         let mut len = 0;
@@ -137,10 +153,6 @@ impl Replier<'_> {
 
 fn line_of(text: &LuaString) -> String {
     text_of(&text.as_bytes()).replace(['\r', '\n'], " ")
-}
-
-fn count_keys(table: &Table) -> Result<usize> {
-    Ok(Shape::of(table)?.keys)
 }
 
 /// What an encoder needs to tell an array from a map.

@@ -32,6 +32,8 @@ pub struct Engine {
     function_runner: mlua::Function,
     scripts: BTreeMap<Sha, Script>,
     libraries: BTreeMap<Sha, Vec<Registration>>,
+    /// What their registrations take outside Lua's heap.
+    registered_bytes: usize,
 }
 
 struct Script {
@@ -65,11 +67,11 @@ impl Engine {
         hook::watch_growth(&lua)?;
         hook::install(&lua)?;
         let (scripts, libraries) = Default::default();
-        Ok(Engine { lua, script_runner, function_runner, scripts, libraries })
+        Ok(Engine { lua, script_runner, function_runner, scripts, libraries, registered_bytes: 0 })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.lua.used_memory()
+        self.lua.used_memory() + self.registered_bytes
     }
 
     /// Whether to drop it and compile scripts again as they are needed.
@@ -123,6 +125,14 @@ impl Engine {
 
     pub fn forget_libraries(&mut self) {
         self.libraries.clear();
+        self.registered_bytes = 0;
+        self.lua.expire_registry_values();
+    }
+
+    /// It starts with fresh variables when it is next added.
+    pub fn forget_library(&mut self, sha: Sha) {
+        self.registered_bytes -=
+            Registration::bytes(&self.libraries.remove(&sha).unwrap_or_default());
         self.lua.expire_registry_values();
     }
 
@@ -155,7 +165,9 @@ impl Engine {
         })?;
         let functions = run.registered.filter(|functions| !functions.is_empty());
         let none = || Failure::Error("ERR No functions registered".into());
-        self.libraries.insert(sha, functions.ok_or_else(none)?);
+        let functions = functions.ok_or_else(none)?;
+        self.registered_bytes += Registration::bytes(&functions);
+        self.libraries.insert(sha, functions);
         Ok(())
     }
 
@@ -197,6 +209,7 @@ impl Engine {
         let outcome = context::enter(Context { host, run }, || {
             body().map_err(|error| reply_for(&Value::Error(error.into())))
         });
+        run.review_memory();
         if outcome.is_err() {
             self.lua
                 .set_memory_limit(self.lua.used_memory() + MAX_MEMORY_BYTES)

@@ -22,6 +22,16 @@ const EVENTS: c_int = ffi::LUA_MASKCOUNT | ffi::LUA_MASKRET;
 /// Where the registry has the address of the newest object that awaits a collection.
 const NEWEST: &CStr = c"awaits collection";
 
+unsafe extern "C" {
+    /// In `c/bounds.c`.
+    safe fn tidemark_take_lack() -> c_int;
+}
+
+/// Whether Lua has been refused memory on this thread since the last call.
+pub fn has_lacked_memory() -> bool {
+    tidemark_take_lack() != 0
+}
+
 /// Has the next instruction looked at. Coroutines inherit the hook.
 pub fn install(lua: &Lua) -> Result<()> {
     // SAFETY: setting a hook leaves the stack alone, and raises no error.

@@ -7,7 +7,7 @@
 //! behind for the next script, and it is stopped once the host refuses a charge or it passes its
 //! limit on memory. `sandbox.lua` builds what it sees; `hook` meters it; and every library
 //! function whose time the size of its arguments does not bound is written here, so that it can be
-//! stopped too.
+//! stopped too. `build.rs` has the changes to Lua's own C.
 
 #![deny(unsafe_code)]
 

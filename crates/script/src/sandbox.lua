@@ -5,8 +5,8 @@
 -- only between instructions, so each of Lua's own functions that could run for long is paid for first.
 local native = ...
 local charge, caught = native.charge, native.caught
-local error, pairs, pcall, rawset, select, setmetatable, tonumber, type, unpack, xpcall =
-  error, pairs, pcall, rawset, select, setmetatable, tonumber, type, unpack, xpcall
+local error, pairs, pcall, rawget, rawset, select, setmetatable, tonumber, type, unpack, xpcall =
+  error, pairs, pcall, rawget, rawset, select, setmetatable, tonumber, type, unpack, xpcall
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
 local fmod, min, create, resume = math.fmod, math.min, coroutine.create, coroutine.resume
 
@@ -22,7 +22,7 @@ local function merge(into, from)
 end
 
 local globals = merge(native.libraries, pick(_G, [[
-  _VERSION assert error gcinfo getmetatable ipairs next pairs rawequal rawget select tonumber
+  _VERSION assert error gcinfo getmetatable ipairs next pairs rawequal select tonumber
   tostring type]]))
 globals.table = pick(table, "getn maxn")
 globals.coroutine = pick(coroutine, "running status yield")
@@ -38,22 +38,24 @@ end
 
 -- Lua 5.1 has no read-only tables, so a script gets an empty one that reads from the real one.
 local READ_ONLY = "Attempt to modify a readonly table"
-local is_read_only, hidden = {}, {}
+local real_of, hidden = setmetatable({}, { __mode = "k" }), {}
 
 local function refuse() error(READ_ONLY, 2) end
 
 local function protect(view, real)
-  is_read_only[view] = true
+  real_of[view] = real
   return setmetatable(view, { __index = real, __newindex = refuse, __metatable = hidden })
 end
 
+function globals.rawget(t, ...) return (rawget(real_of[t] or t, ...)) end
+
 function globals.rawset(t, key, value)
-  if is_read_only[t] then error(READ_ONLY, 2) end
+  if real_of[t] then error(READ_ONLY, 2) end
   return (rawset(t, key, value))
 end
 
 function globals.setmetatable(t, ...)
-  if is_read_only[t] then error(READ_ONLY, 2) end
+  if real_of[t] then error(READ_ONLY, 2) end
   return (setmetatable(t, ...))
 end
 
@@ -119,6 +121,7 @@ end
 
 function globals.unpack(t, first, last)
   if not (first or last) then return unpack(t) end
+  if last == nil and type(t) == "table" then last = #t end
   if not (is_small(first) and is_small(last)) then error("too many results to unpack", 2) end
   return unpack(t, first, last)
 end
@@ -131,7 +134,7 @@ local function pay_for_moves(t, position)
 end
 
 function globals.table.insert(t, ...)
-  if is_read_only[t] then error(READ_ONLY, 2) end
+  if real_of[t] then error(READ_ONLY, 2) end
   if select("#", ...) == 2 and type(t) == "table" then pay_for_moves(t, (...)) end
   insert(t, ...)
 end
@@ -203,7 +206,15 @@ function globals.string.gsub(text, pattern, with, most)
   return replace(text, pattern, function(key) return with[key] end, most)
 end
 
-function globals.cjson.new() return globals.cjson end
+local cjson = globals.cjson
+
+function cjson.new()
+  local instance, settings = merge({}, cjson), {}
+  for name, call in pairs(native.cjson_instance) do
+    instance[name] = function(...) return call(settings, ...) end
+  end
+  return protect({}, instance)
+end
 
 merge(getmetatable(""), { __index = globals.string, __metatable = hidden })
 protect(hidden, {})

@@ -43,6 +43,7 @@ pub struct Db<'s> {
     pub now_ms: i64,
     /// Whether a command has begun that is held to the limit on memory.
     pub may_grow: bool,
+    pub has_called_function: bool,
     /// What has been left out of the reply, because it was too long.
     pub omitted_bytes: usize,
     limits: Limits,
@@ -79,6 +80,7 @@ impl<'s> Db<'s> {
             annex: Annex::default(),
             now_ms: now.0.try_into().unwrap_or(i64::MAX),
             may_grow: false,
+            has_called_function: false,
             limits,
             work: Cell::new(0),
             review_at: Cell::new(REVIEW_EVERY.min(limits.work)),
@@ -95,6 +97,7 @@ impl<'s> Db<'s> {
             reply_bytes,
             padded_bytes,
             may_grow: self.may_grow,
+            has_called_function: self.has_called_function,
             refusal: self.refusal.get(),
         }
     }

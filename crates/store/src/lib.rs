@@ -37,6 +37,7 @@ mod rehearsal;
 mod replay;
 mod snapshot;
 mod store;
+mod suspects;
 #[cfg(test)]
 mod tests;
 mod wants;
@@ -55,4 +56,5 @@ pub use parallel_loader::ParallelLoader;
 pub use rehearsal::{Rehearsal, StepFailure};
 pub use snapshot::{ExportedKey, SnapshotCursor};
 pub use store::Store;
+pub use suspects::Suspects;
 pub use wants::{Want, Wanted};

@@ -145,6 +145,11 @@ pub enum Refusal {
          less at once"
     )]
     ScriptMemory,
+    #[error(
+        "ERR this command has crashed or hung its worker twice, so it is refused for ten minutes, \
+         and changed nothing; please report that as a bug"
+    )]
+    Fatal,
     #[error("TRYAGAIN a blocked client is about to take what this would remove")]
     Promised,
     #[error("TRYAGAIN a chain is about to use a key that this would change")]
@@ -164,6 +169,8 @@ pub struct Execution {
     pub may_grow: bool,
     /// If there is one, the request has left no trace in the data, the changes or the reply.
     pub refusal: Option<Refusal>,
+    /// Whether it may have changed a library's variables.
+    pub has_called_function: bool,
 }
 
 /// What a request has come to, while it can still be undone.

@@ -88,6 +88,8 @@ operation: it commits or rolls back whole.
   Only the thread that gets `SCRIPT FLUSH` forgets them.
 - `pairs` finds nothing in `_G` or a library's table, and the settings of `cjson` last for one script.
   `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, and there is no debugger.
+- A table with more than 1,024 keys outside its array part gives them in an order that differs from run to run.
+- A library's variables are only a cache. Each worker has its own, and they start afresh at any time, as when a call is undone.
 - A reply nests at most 28 deep. RESP3's booleans, big numbers and verbatim strings become integers and strings.
 ";
 

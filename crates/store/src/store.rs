@@ -20,6 +20,7 @@ use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 use crate::observers::{KeyId, Takers};
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
+use crate::suspects;
 use crate::wants::Want;
 
 /// How many effects or expiring keys are prefetched together.
@@ -108,10 +109,15 @@ impl Store {
         let (mut command, mut others) = (first, others.into_iter());
         loop {
             let work_before = db.work();
+            if !suspects::enter(command, now) {
+                // Its first charge fails, so it does not run.
+                db.refuse(Refusal::Fatal);
+            }
             let run = || crate::commands::run_in_its_database(&mut db, command, reply, end);
             if let Some(first_roll) = self.dice.lend(self.undone_draws.take(command, now), run) {
                 draws.push((command, first_roll));
             }
+            suspects::leave(!db.is_refused());
             let work = db.work() - work_before;
             // One that is refused under a lower limit will be run again.
             if work >= SLOW_WORK && (!db.is_refused() || limits.work >= MAX_WORK) {
@@ -136,6 +142,9 @@ impl Store {
                 execution.work *= 2;
             }
             self.keyspace.observers.revert_request();
+            if execution.has_called_function {
+                self.interpreter.undo_calls();
+            }
             if execution.refusal == Some(Refusal::Reply) {
                 draws.into_iter().for_each(|(it, roll)| self.undone_draws.keep(it, roll, now));
             }
@@ -169,6 +178,9 @@ impl Store {
             reply.truncate(start);
             changes.revert(savepoint, &mut self.keyspace, &mut self.garbage);
             self.keyspace.observers.revert_request();
+            if execution.has_called_function {
+                self.interpreter.undo_calls();
+            }
             (execution.work, execution.refusal) = (2 * execution.work, Some(Refusal::Memory));
         }
         execution
@@ -240,6 +252,11 @@ impl Store {
     /// is worthless afterwards.
     pub fn undo(&mut self, undo: Undo) {
         undo.apply(&mut self.keyspace, &mut self.garbage);
+    }
+
+    /// For a rollback, which cannot undo what functions did to their libraries' variables.
+    pub fn reset_libraries(&self) {
+        self.interpreter.forget_libraries();
     }
 
     /// Applies redo, or steps of a snapshot, or any number of either joined together. After an

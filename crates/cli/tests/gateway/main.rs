@@ -11,6 +11,7 @@ mod cluster_moves;
 mod common;
 mod credentials;
 mod databases;
+mod fatal;
 mod faults;
 mod limits;
 mod messages;

@@ -58,6 +58,7 @@ pub fn open(lua: &Lua) -> Result<Table> {
         fill(&library)?;
         libraries.raw_set(name, library.table)?;
     }
+    native.table.raw_set("cjson_instance", json::for_instances(lua)?)?;
     native.table.raw_set("libraries", libraries)?;
     let paying_for_arguments = lua.create_function(stack::paying_for_arguments)?;
     native.table.raw_set("paying_for_arguments", paying_for_arguments)?;
@@ -85,6 +86,7 @@ pub fn open(lua: &Lua) -> Result<Table> {
 fn caught(Callee(lua, _): Callee, (error, keeps_table): (Value, bool)) -> Result<Value> {
     /// The binding records a traceback for each error.
     const ERROR_WORK: usize = 5000;
+    context::with(|context| context.run.review_memory());
     let raised = context::examine(&error);
     charge(ERROR_WORK)?;
     hook::watch_growth(lua)?;

@@ -60,11 +60,17 @@ fn pack_table(table: &Table, depth_left: usize, out: &mut ByteBuf) -> Result<()>
         _ = encode::write_array_len(out, keys as u32);
         return (1..=keys).try_for_each(|index| pack(&table.raw_get(index)?, depth_left, out));
     }
-    _ = encode::write_map_len(out, keys as u32);
+    // They are counted again, since a weak table may lose some meanwhile.
+    let (start, mut count) = (out.as_slice().len(), 0);
     table.for_each(|key, value| {
+        count += 1;
         pack(&key, depth_left, out)?;
         pack(&value, depth_left, out)
-    })
+    })?;
+    let entry_bytes = out.as_slice().len() - start;
+    _ = encode::write_map_len(out, count);
+    out.as_mut_vec()[start..].rotate_left(entry_bytes);
+    charge(entry_bytes / 4)
 }
 
 /// The offset that it stopped at, or -1 at the end, and up to `most` values.

@@ -12,6 +12,8 @@ use crate::{Flags, Function, Sha, header, stack};
 
 /// The most that one library may register.
 const MAX_FUNCTIONS: usize = 1024;
+/// Of their names and descriptions, each of which is a copy. A library's source could not spell out more.
+const MAX_REGISTERED_BYTES: usize = 2 * crate::MAX_SOURCE_BYTES;
 
 const CONSTANTS: &[(&str, i32)] = &[
     ("LOG_DEBUG", 0),
@@ -29,6 +31,14 @@ const CONSTANTS: &[(&str, i32)] = &[
 pub struct Registration {
     pub function: Function,
     pub code: RegistryKey,
+}
+
+impl Registration {
+    pub fn bytes(all: &[Registration]) -> usize {
+        let texts =
+            all.iter().flat_map(|it| it.function.description.iter().chain([&it.function.name]));
+        size_of_val(all) + texts.map(String::len).sum::<usize>()
+    }
 }
 
 pub fn fill(redis: &Library) -> Result<()> {
@@ -116,7 +126,8 @@ fn register(lua: &Lua, (first, second): (Value, Value)) -> Result<()> {
         description: description.as_string().map(|text| text_of(&text.as_bytes())),
         flags: flags.as_table().map_or(Ok(Flags::default()), flags_of)?,
     };
-    charge(function.name.len() * MAX_FUNCTIONS)?;
+    let description_bytes = function.description.as_ref().map_or(0, String::len);
+    charge((function.name.len() + 2) * MAX_FUNCTIONS + description_bytes * cost::BYTE)?;
     let code = lua.create_registry_value(code)?;
     context::with(|context| {
         let registered = context.run.registered.as_mut();
@@ -126,6 +137,9 @@ fn register(lua: &Lua, (first, second): (Value, Value)) -> Result<()> {
         }
         if registered.len() == MAX_FUNCTIONS {
             return Err(wrong("was called too often; split the library"));
+        }
+        if Registration::bytes(registered) + description_bytes > MAX_REGISTERED_BYTES {
+            return Err(wrong("was given over 2 MiB of names and descriptions; shorten them"));
         }
         registered.push(Registration { function, code });
         Ok(())

@@ -8,6 +8,7 @@ mod expiry_events;
 mod generate;
 mod large_values;
 mod limits;
+mod lua;
 mod model;
 mod observers;
 mod patterns;

@@ -234,7 +234,7 @@ fn a_script_that_fills_the_stack_does_no_harm_to_the_next() {
     }
 }
 
-/// Lua hashes only some bytes of a long string, so it compares each of these with all before it.
+/// Strings can be made to share a hash, and Lua then compares each with all before it.
 #[test]
 fn a_script_is_timed_while_it_is_handed_many_similar_strings() {
     thread_local!(static ELAPSED: Cell<Duration> = Cell::default());
@@ -257,7 +257,6 @@ fn a_script_is_timed_while_it_is_handed_many_similar_strings() {
 
 /// A table's order comes from the hashes of its keys.
 #[test]
-#[should_panic(expected = "open bug D83:")]
 fn long_strings_that_differ_in_a_few_bytes_have_different_hashes() {
     let [first, second] = [0, 50].map(|offset| {
         Shard::new(0).execute(&eval(&format!(
@@ -267,7 +266,7 @@ fn long_strings_that_differ_in_a_few_bytes_have_different_hashes() {
         )))
     });
     assert!(matches!(first, Reply::Array(_)));
-    assert_ne!(first, second, "open bug D83: all have one hash");
+    assert_ne!(first, second, "all have one hash");
 }
 
 #[test]

@@ -171,7 +171,7 @@ impl Shard {
             (Some(_), false) => budget.removals.limits_reads(self, now.wall),
             (None, _) => false,
         };
-        let Execution { work, reply_bytes, padded_bytes, may_grow, refusal } = if is_on_trial
+        let Execution { work, reply_bytes, padded_bytes, may_grow, refusal, .. } = if is_on_trial
             || cost.is_some()
         {
             let room = (cost, self.files.allowance.filter(|_| is_on_trial));

@@ -460,6 +460,7 @@ impl Shard {
         self.versions.roll_back(|undo| {
             self.counts.undone_operations += undo.operations;
             self.store.undo(undo.store);
+            self.store.reset_libraries();
             self.losses.note(&undo.receipts, worldline);
             if !planted("keep receipts through a rollback") {
                 self.receipts.undo(undo.receipts);

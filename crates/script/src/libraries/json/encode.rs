@@ -69,7 +69,8 @@ impl Encoder<'_> {
         let Shape { keys, last_index: Some(len) } = Shape::of(table)? else { return Ok(0) };
         match sparse_ratio > 0 && len > keys * sparse_ratio && len > sparse_from {
             false => Ok(len),
-            true if converts_sparse => Ok(0),
+            // Redis takes no key that is too large for C's `int` for an index.
+            true if converts_sparse || len > i32::MAX as usize => Ok(0),
             true => Err(self.refuse("table", "excessively sparse array")),
         }
     }

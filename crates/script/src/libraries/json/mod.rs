@@ -4,7 +4,7 @@
 mod decode;
 mod encode;
 
-use mlua::{MultiValue, Result, Value};
+use mlua::{FromLuaMulti, IntoLuaMulti, Lua, MultiValue, Result, Table, Value};
 
 use super::Library;
 use crate::arguments::{Callee, is_true};
@@ -47,6 +47,75 @@ pub fn fill(cjson: &Library) -> Result<()> {
     cjson.table.raw_set("_NAME", "cjson")?;
     cjson.table.raw_set("_VERSION", "2.1.0")?;
     cjson.table.raw_set("null", Value::NULL)?;
+    add_functions(&Functions { library: cjson, is_for_instances: false })
+}
+
+/// The functions of what `cjson.new` gives. Each first takes the table that has its instance's settings.
+pub fn for_instances(lua: &Lua) -> Result<Table> {
+    let library = Library::new(lua)?;
+    add_functions(&Functions { library: &library, is_for_instances: true })?;
+    Ok(library.table)
+}
+
+struct Functions<'a> {
+    library: &'a Library<'a>,
+    is_for_instances: bool,
+}
+
+impl Functions<'_> {
+    fn add<A: FromLuaMulti, R: IntoLuaMulti>(
+        &self,
+        name: &'static str,
+        body: impl Fn(Callee, A) -> Result<R> + Send + 'static,
+    ) -> Result<()> {
+        if !self.is_for_instances {
+            return self.library.add(name, body);
+        }
+        self.library.add(name, move |callee, (own, args): (Table, A)| {
+            let swap = |new| context::with(|context| std::mem::replace(&mut context.run.json, new));
+            let shared = swap(JsonSettings::read(&own)?);
+            let outcome = body(callee, args);
+            swap(shared).write(&own).and(outcome)
+        })
+    }
+}
+
+impl JsonSettings {
+    const COUNTS: [Setting<usize>; 5] = [
+        |it| &mut it.encode_depth,
+        |it| &mut it.decode_depth,
+        |it| &mut it.digits,
+        |it| &mut it.sparse_ratio,
+        |it| &mut it.sparse_from,
+    ];
+    const SWITCHES: [Setting<bool>; 3] = [
+        |it| &mut it.encodes_non_finite,
+        |it| &mut it.decodes_non_finite,
+        |it| &mut it.converts_sparse,
+    ];
+
+    /// An empty table has the defaults.
+    fn read(table: &Table) -> Result<JsonSettings> {
+        let (mut settings, mut numbers) =
+            (JsonSettings::default(), table.sequence_values::<usize>());
+        for (count, number) in Self::COUNTS.iter().zip(&mut numbers) {
+            *count(&mut settings) = number?;
+        }
+        for (switch, number) in Self::SWITCHES.iter().zip(numbers) {
+            *switch(&mut settings) = number? > 0;
+        }
+        Ok(settings)
+    }
+
+    fn write(mut self, table: &Table) -> Result<()> {
+        let counts = Self::COUNTS.map(|count| *count(&mut self));
+        let switches = Self::SWITCHES.map(|switch| usize::from(*switch(&mut self)));
+        let mut numbers = (1..).zip(counts.into_iter().chain(switches));
+        numbers.try_for_each(|(index, number)| table.raw_seti(index, number))
+    }
+}
+
+fn add_functions(cjson: &Functions) -> Result<()> {
     cjson.add("encode", |callee, args| {
         callee.0.create_string(encode::encode(callee.0, &only(callee, args)?, settings())?)
     })?;

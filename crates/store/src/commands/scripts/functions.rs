@@ -50,6 +50,7 @@ pub fn fcall(db: &mut Db, mut args: Args, out: &mut Out, is_write: bool) -> Outc
     let sha = owner(db, catalog(db).libraries(), name)?.ok_or(fail(NOT_FOUND))?.sha;
     parse_int(args.clone().bytes()).ok_or(fail("ERR Bad number of keys provided"))?;
     let args = arguments(args)?;
+    db.interpreter.note_call(sha, !std::mem::replace(&mut db.has_called_function, true));
     with_engine(db, |engine, db| {
         if !engine.has_library(sha) {
             let library = owner(db, catalog(db).libraries(), name)?;

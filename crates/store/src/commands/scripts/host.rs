@@ -1,11 +1,12 @@
 //! What a running script may do to its shard, and how its work is counted.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tidemark_command::permit::Rule;
 use tidemark_command::reply::Item;
-use tidemark_command::{Command, CommandError, Keys, Route, slot_of, words_of};
+use tidemark_command::{Command, CommandError, Keys, Route, Sha, slot_of, words_of};
 use tidemark_script::{Engine, Failure, Host, Refused};
 
 use super::Arguments;
@@ -36,16 +37,37 @@ impl From<Refusal> for Failure {
 /// A Lua engine that stores can share, so that a worker has one heap and not one for each shard. It is
 /// made for the first script. What is compiled in it is only a cache, and is found by its hash.
 #[derive(Clone, Default)]
-pub struct Interpreter(Arc<Mutex<Option<Engine>>>);
+pub struct Interpreter {
+    engine: Arc<Mutex<Option<Engine>>>,
+    /// The libraries whose functions the latest request that called any has called.
+    called: Arc<Mutex<BTreeSet<Sha>>>,
+}
 
 impl Interpreter {
     fn lock(&self) -> MutexGuard<'_, Option<Engine>> {
-        self.0.lock().expect("a panic ends the process")
+        self.engine.lock().expect("a panic ends the process")
     }
 
     /// A library that is loaded again starts with fresh variables.
-    pub(super) fn forget_libraries(&self) {
+    pub(crate) fn forget_libraries(&self) {
         self.lock().iter_mut().for_each(Engine::forget_libraries);
+    }
+
+    pub(super) fn note_call(&self, library: Sha, is_first_of_request: bool) {
+        let mut called = self.called.lock().expect("a panic ends the process");
+        if is_first_of_request {
+            called.retain(|&it| it == library);
+        }
+        called.insert(library);
+    }
+
+    /// Their variables cannot be undone with the request, so the libraries that it called start afresh.
+    #[cold]
+    pub(crate) fn undo_calls(&self) {
+        if let Some(engine) = &mut *self.lock() {
+            let called = self.called.lock().expect("a panic ends the process");
+            called.iter().for_each(|&library| engine.forget_library(library));
+        }
     }
 
     pub(super) fn forget(&self) {
