@@ -241,6 +241,11 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 314 | [The demo trades by chains, and the examples are killed](314-trades-and-kills.md) |
 | 330 | [A read that depends on another shard takes a new part](330-a-read-takes-a-part.md) |
 | 331 | [Two zones for a commit, unless the leader retires the other](331-two-zones-for-a-commit.md) |
+| 360 | [A permit and sources beside a script](360-the-annex.md) |
+| 361 | [Rules that hold](361-rules-that-hold.md) |
+| 362 | [The supervisor follows passwords, users and certificates](362-the-supervisor-follows-the-files.md) |
+| 363 | [Patching Lua](363-patching-lua.md) |
+| 364 | [A command that kills its worker](364-a-command-that-kills-its-worker.md) |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # B107. Four kinds of Lua script give other replies than in Redis
 
-**Open.** The independent check of real applications found it on 3dcb6e1e.
+The independent check of real applications found it on 3dcb6e1e.
 
 **How it shows.** Scripts that run on Redis and Valkey fail half-way here, or store other numbers.
 
@@ -14,4 +14,6 @@ Triggers and causes, with no fault, in crates/script/src:
 
 **Cause.** Each kind has its own, given above.
 
-**Test.** `B107_lua_differs_from_redis.py` in `tests/bugs/cases`.
+**Fix.** A table that is too sparse and has a key of 2^31 or more is an object. Each `cjson.new()` has its own settings. A lack of memory is learnt from Lua's allocator, and not from an error's text. `rawget` looks through a read-only view.
+
+**Test.** `uncommon_scripts_give_what_they_do_in_redis`, and `B107_lua_differs_from_redis.py` in `tests/bugs/cases`.

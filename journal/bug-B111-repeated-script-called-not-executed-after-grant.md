@@ -1,6 +1,6 @@
 # B111. A repeated script that ran is called "not executed" if its user has gained a right
 
-**Open.** The independent check of users, Lua and other guards found it on 3dcb6e1e.
+The independent check of users, Lua and other guards found it on 3dcb6e1e.
 
 **How it shows.** A repeated SESSION DO of a script that has run gets BADTOKEN, "not executed", if its user was given one more right meanwhile.
 
@@ -10,4 +10,6 @@ Trigger: a stock client resends a DO whose reply it lost, and an operator has ju
 
 **Cause.** The receipt's fingerprint (`claim_of`, worker/src/shard/execute.rs) covers the permit that the gateway adds to a script.
 
-**Test.** `B111_a_repeated_script_is_called_not_executed_after_a_grant.py` in `tests/bugs/cases`.
+**Fix.** A token's fingerprint leaves out the annex, where the permit now is ([360](360-the-annex.md)).
+
+**Test.** `a_repeated_script_gives_its_first_reply_though_its_users_rights_have_changed`, and `B111_a_repeated_script_is_called_not_executed_after_a_grant.py` in `tests/bugs/cases`.

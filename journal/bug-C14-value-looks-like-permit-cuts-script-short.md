@@ -1,6 +1,6 @@
 # C14. A script's argument can be taken for a user's permit, and cut the script short
 
-**Open.** The independent check of users, Lua and other guards found it on 3dcb6e1e.
+The independent check of users, Lua and other guards found it on 3dcb6e1e.
 
 **How it shows.** A value that a script is given last can vanish, and forbid the script's commands: a player's gift note skips the debit.
 
@@ -10,4 +10,6 @@ Trigger: the `default` user, which every native client is, passes a player's tex
 
 **Cause.** A named user's rights travel as a marked last argument (command/src/permit.rs). Gateways add one only for named users, but `arguments` (store/src/commands/scripts/mod.rs) takes any last argument with the mark for one.
 
-**Test.** `C14_a_value_that_looks_like_a_permit_cuts_a_script_short.py` in `tests/bugs/cases`.
+**Fix.** The permit travels in the request's annex, outside the arguments ([360](360-the-annex.md)).
+
+**Test.** `no_argument_of_a_script_is_taken_for_a_permit`, and `C14_a_value_that_looks_like_a_permit_cuts_a_script_short.py` in `tests/bugs/cases`.

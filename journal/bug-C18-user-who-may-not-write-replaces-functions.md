@@ -1,6 +1,6 @@
 # C18. A user who may not write can replace any function
 
-**Open.** The independent check of users, Lua and other guards found it on 3dcb6e1e.
+The independent check of users, Lua and other guards found it on 3dcb6e1e.
 
 **How it shows.** A user with `+@all -@write` can delete or replace every function, and so has others write to any key for it.
 
@@ -10,4 +10,6 @@ Trigger: the usual read-only user, `%R~stats:* +@all -@write -@dangerous`. No fa
 
 **Cause.** `Call::is_in` (gateway/src/users/rules.rs) leaves whatever is in @scripting out of @write.
 
-**Test.** `C18_a_user_who_may_not_write_replaces_functions.py` in `tests/bugs/cases`.
+**Fix.** The categories are compared with Valkey 9.1's, row by row ([361](361-rules-that-hold.md)).
+
+**Test.** `every_command_is_in_the_categories_that_valkey_has_it_in`, `a_rule_is_refused_or_forbids_what_it_names`, and `C18_a_user_who_may_not_write_replaces_functions.py` in `tests/bugs/cases`.

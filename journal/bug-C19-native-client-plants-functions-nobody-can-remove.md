@@ -1,6 +1,6 @@
 # C19. With only the password, a native client plants a function that nobody can remove
 
-**Open.** The independent check of users, Lua and other guards found it on 3dcb6e1e.
+The independent check of users, Lua and other guards found it on 3dcb6e1e.
 
 **How it shows.** With only the password, the C library plants a function on a shard that no FUNCTION LOAD, FLUSH or restart removes, and no LIST shows.
 
@@ -10,4 +10,6 @@ Trigger: `tidemark_transaction` in a numbered database, with FUNCTION ADOPT of a
 
 **Cause.** Only gateways keep ADOPT from clients. `function` (store/src/commands/scripts/functions.rs) runs it for any link, and `route_in` (command/src/command.rs) does not look inside a numbered database's transaction. Every later ADOPT is then older, and says OK.
 
-**Test.** `C19_a_native_client_plants_functions_that_nobody_can_remove.py` in `tests/bugs/cases`.
+**Fix.** A worker takes `FUNCTION` and `SCRIPT` only from peers, also inside a transaction or a run. A catalog whose version no clock could give counts as the oldest, so the next change removes one that was planted.
+
+**Test.** `only_a_peer_may_manage_code`, `no_catalog_has_a_version_that_later_ones_cannot_pass`, and `C19_a_native_client_plants_functions_that_nobody_can_remove.py` in `tests/bugs/cases`.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B105.
 """Promise: "Each thread of a gateway remembers the last 500 scripts that it was sent, up to 4 MiB, so `EVALSHA` finds them on the same
 connection" (docs/commands.md, Lua). ioredis's `defineCommand`, and so BullMQ, send `EVAL` once and `EVALSHA` ever after, also in
 `MULTI`.

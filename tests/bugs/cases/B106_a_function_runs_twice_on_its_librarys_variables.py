@@ -1,4 +1,3 @@
-# Expected to fail: open bug B106.
 """One FCALL with a reply of over 64 KiB runs two or three times, and its library's variables keep every run.
 
 Promise: P76 and P37, a function is one operation, and takes effect once at most. P49: in Redis the calls below count 1, 2, 3, 4.

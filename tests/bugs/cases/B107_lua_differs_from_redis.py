@@ -1,4 +1,3 @@
-# Expected to fail: open bug B107.
 """Scripts that run on Redis and Valkey fail half-way here, or store other numbers.
 
 Promise: scripts are Lua 5.1 with cjson, "as in Redis", P49.

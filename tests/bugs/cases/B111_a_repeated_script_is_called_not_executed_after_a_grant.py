@@ -1,4 +1,3 @@
-# Expected to fail: open bug B111.
 """A repeated SESSION DO of a script that has run gets BADTOKEN, "not executed", if its user was given one more right meanwhile.
 
 Promise: P26, a DO that a client repeats gives its original reply. P29, a command that got BADTOKEN has no effect. The guide makes an

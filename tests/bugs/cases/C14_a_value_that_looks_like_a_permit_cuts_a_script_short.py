@@ -1,4 +1,3 @@
-# Expected to fail: open bug C14.
 """A value that a script is given last can vanish, and forbid the script's commands: a player's gift note skips the debit.
 
 Promise: P49 and P70, any bytes are a value, as in Redis. `default` has every right.

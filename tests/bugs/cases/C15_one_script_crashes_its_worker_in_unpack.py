@@ -1,4 +1,3 @@
-# Expected to fail: open bug C15.
 """One read-only script of 500 bytes kills its worker with SIGSEGV, again and again, and other clients' writes fail.
 
 Promise: P48 (nothing that a client sends costs a rollback or harms another client), P21.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug C16.
 """A script of 88 bytes escapes the limit on work: its worker hangs until it is killed, and other clients' writes fail.
 
 Promise: a script that does too much work is undone and refused. P48, nothing that a client sends costs a rollback or

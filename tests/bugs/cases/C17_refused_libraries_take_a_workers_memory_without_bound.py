@@ -1,4 +1,3 @@
-# Expected to fail: open bug C17.
 """Each refused FUNCTION LOAD of 150 bytes takes 64 MiB of a worker, outside `max_memory` and Lua's own limits, and keeps it.
 
 Promise: P45: Lua keeps 8 MiB outside the memory limit between scripts. P48: nothing that a client sends harms

@@ -1,4 +1,3 @@
-# Expected to fail: open bug C18.
 """A user with `+@all -@write` can delete or replace every function, and so has others write to any key for it.
 
 Promise: each rule works as in Redis's `aclfile`. P86, a named user can do only what its rules allow.

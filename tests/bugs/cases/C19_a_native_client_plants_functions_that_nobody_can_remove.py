@@ -1,4 +1,3 @@
-# Expected to fail: open bug C19.
 """With only the password, the C library plants a function on a shard that no FUNCTION LOAD, FLUSH or restart removes, and no LIST shows.
 
 Promise: P77, a library whose load is answered is on every shard. P65, the password cannot pose as a peer: FUNCTION ADOPT is the

@@ -1,4 +1,3 @@
-# Expected to fail: open bug C20.
 """A user runs a command that its rules forbid by name, by sending the byte 0x7F in place of the name's underscore.
 
 Promise: P86, a named user can do only what its rules allow, on any port.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug C21.
 """Some rules are accepted, and then do not forbid what they name: with `-select|2`, `SELECT 02` opens database 2.
 
 Promise: P86, a named user can do only what its rules allow. Each rule works as in Redis, and a mistake is refused.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug C22.
 """While the users' file has a mistake, a gateway that its supervisor restarts knows no named user. While a password's file has one, it
 takes the password that was revoked since the node started, and refuses the present one.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug C22.
 """After the password has been changed with no restart, a gateway that crashes sometimes takes the old one again as it starts, and refuses
 the new one. A connection that logs in then keeps every right.
 

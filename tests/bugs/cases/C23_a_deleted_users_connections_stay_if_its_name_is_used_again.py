@@ -1,4 +1,3 @@
-# Expected to fail: open bug C23.
 """After ACL DELUSER, whoever had the leaked password stays logged in at the workers' ports, if the user is made anew at once.
 
 Promise: all of a node's ports follow a change within a second, and a deleted user's connections close.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug C24.
 """A deleted user can still log in and write at the workers' ports, for as long as other users are being added.
 
 Promise: all of a node's ports follow a change within a second, and a deleted user's connections close.

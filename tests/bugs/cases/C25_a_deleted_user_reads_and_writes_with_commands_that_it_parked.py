@@ -1,4 +1,3 @@
-# Expected to fail: open bug C25.
 """A deleted user reads a value that was written 20 s after ACL DELUSER, and then overwrites it.
 
 Promise: all of a node's ports follow a change within a second, and a deleted user's connections close. P86.

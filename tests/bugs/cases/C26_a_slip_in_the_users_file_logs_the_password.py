@@ -1,4 +1,3 @@
-# Expected to fail: open bug C26.
 """A slip in the users' file puts the user's password in the log, once for every process of the node.
 
 Promise: P66, secrets are in no argument or log.

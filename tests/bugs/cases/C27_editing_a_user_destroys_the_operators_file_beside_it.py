@@ -1,4 +1,3 @@
-# Expected to fail: open bug C27.
 """ACL SETUSER destroys an operator's `users.new`, and leaves the users' file, with its passwords, readable by everyone.
 
 Promise: no command overwrites the only copy of anything unasked. P66, secrets are their owner's alone.

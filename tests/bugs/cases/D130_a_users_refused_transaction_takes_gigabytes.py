@@ -1,4 +1,3 @@
-# Expected to fail: open bug D130.
 """One command of 7 MB from a named user, with a bad token, takes a worker to 2 GiB under a limit of 64 MiB.
 
 Promise: a transaction may have 56 MiB, and past that comes an error. P67, each limit costs other clients nothing.

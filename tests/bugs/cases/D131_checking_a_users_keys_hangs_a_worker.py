@@ -1,4 +1,3 @@
-# Expected to fail: open bug D131.
 """Checking one command's keys against its user's rules holds a worker until it is killed, though the command is then refused.
 
 Promise: P48, nothing that a client sends costs a rollback or harms another client. P67: a command may have 64 MiB.

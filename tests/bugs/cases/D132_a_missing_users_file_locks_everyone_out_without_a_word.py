@@ -1,4 +1,3 @@
-# Expected to fail: open bug D132.
 """If the users' file is away for two seconds, every named user is disconnected and refused, and nothing is logged.
 
 Promise: a mistake in the users' file stops a node from starting; on a running node it is logged, and changes nothing.

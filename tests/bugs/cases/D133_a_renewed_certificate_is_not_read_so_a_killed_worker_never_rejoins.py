@@ -1,4 +1,3 @@
-# Expected to fail: open bug D133.
 """A certificate that was renewed in time is never read. Once the old one expires, a killed worker costs a rollback and never rejoins.
 
 Promise: P50, P20; P64 as well, since `status`, /health and /metrics say that the serving cluster has no leader.

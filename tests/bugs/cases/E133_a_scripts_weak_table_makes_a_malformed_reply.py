@@ -1,4 +1,3 @@
-# Expected to fail: open bug E133.
 """A script can make its shard write a malformed reply. The gateway drops the connection, and does so again for every RETRY.
 
 Promise: P25, RETRY gets a result, ROLLBACK, INDOUBT or BADTOKEN. P49.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E135.
 """A user's script is refused a subcommand that the user may run, and so stops half-way. Some SORTs and GEORADIUSes are refused too.
 
 Promise: P86 and the guide, "A script has its user's rights". Each rule works as in Redis. Redis 7.0 and Valkey run all of these.

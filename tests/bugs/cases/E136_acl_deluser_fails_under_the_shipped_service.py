@@ -1,4 +1,3 @@
-# Expected to fail: open bug E136.
 """Under deploy/tidemark.service, `ACL DELUSER` and `ACL SETUSER` always fail, and the user stays.
 
 Trigger: plain use. The users' file lies beside the config and the other secrets, in /etc/tidemark, owned by the service's user.
