@@ -227,6 +227,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 327 | [Trying to break the parallel load, the permit and the fence](327-breaking-the-parallel-load.md) |
 | 328 | [Changed and removed tests](328-changed-and-removed-tests.md) |
 | 370 | [A chain is checked before its first step](370-checking-a-chain-first.md) |
+| 371 | [No shard and no clock is trusted for the functions](371-the-newest-functions.md) |
 | 297 | [Mirrors by default](297-mirrors-by-default.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
 | 350 | [Forward, and redirect only a client that asks](350-forwarding.md) |

@@ -1,13 +1,11 @@
 # E139. A second restore keeps the first backup's scripts
 
-**Open.** The independent check of the operator's tools found it on 3dcb6e1e.
+The independent check of the operator's tools found it on 3dcb6e1e.
 
-**How it shows.** A restore that takes over from an interrupted one leaves the first backup's loaded scripts in the cluster.
+**How it showed.** A restore was interrupted, and run again with another backup. A script that only the first had still ran.
 
-Promise: "A rerun, with any backup, first deletes what it wrote". P60, all or nothing.
+**Cause.** The rerun deleted keys and functions, but no scripts.
 
-Trigger: a restore is interrupted, and is run again with another backup.
+**Fix.** It deletes those too, in the one function that empties shards for either kind of restore.
 
-**Cause.** `Target::claim` (crates/node/src/backup/target.rs) sends `FUNCTION FLUSH` and `FLUSHALL`, but no `SCRIPT FLUSH`.
-
-**Test.** `E139_a_second_restore_keeps_the_first_backups_scripts.py` in `tests/bugs/cases`.
+**Test.** This bug's case.

@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use tidemark_dpr::NodeId;
 use tidemark_node::admin::{Admin, runs};
-use tidemark_node::backup::{lost_shards, start_empty};
+use tidemark_node::backup::{lost_shards, share_code, start_empty};
 use tidemark_proto::{Risk, Stage};
 
 use crate::confirm::confirm;
@@ -79,6 +79,10 @@ pub fn run(what: What) -> anyhow::Result<()> {
 fn accept_lost_shards(options: &Options) -> anyhow::Result<()> {
     let cluster = options.target.cluster()?;
     let lost = lost_shards(&Admin::new(&cluster).status().context(NOT_OFFERED)?);
+    if lost.is_empty() && share_code(&cluster)? {
+        println!("No shard is lost. Those that lacked scripts or functions now have them.");
+        return Ok(());
+    }
     ensure!(!lost.is_empty(), NOT_OFFERED);
     let names = runs(&lost);
     println!("Shards {names} will start again with no keys.\n\n{SHARDS_GO_BACK}");

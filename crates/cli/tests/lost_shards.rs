@@ -44,6 +44,7 @@ fn without_shard_0(flags: &str) -> Cluster {
     run(&cluster, &format!("backup {}/old", cluster.scratch().display())).unwrap();
     count_by_chain(&cluster);
     redis::cmd("FUNCTION").arg("LOAD").arg(LIBRARY).exec(&mut durable(&cluster).0).unwrap();
+    durable(&cluster).call::<()>("SCRIPT LOAD return(8)").unwrap();
     let nothing = run(&cluster, "accept lost-shards --yes").unwrap_err();
     assert!(nothing.contains("nothing to accept"), "{nothing}");
     cluster.stop();
@@ -65,6 +66,8 @@ fn without_shard_0(flags: &str) -> Cluster {
 fn assert_goes_on(mut cluster: Cluster, first: u64) {
     cluster.wait_until_healthy();
     assert_eq!(durable(&cluster).call(&format!("FCALL seven 1 {}", key_on(0, SHARDS))), Ok(7));
+    let eight = format!("EVALSHA ac755094c6f49e2db217979cda1c2f2456002853 1 {}", key_on(0, SHARDS));
+    assert_eq!(durable(&cluster).call(&eight), Ok(8));
     count_by_chain(&cluster);
     cluster.crash();
     cluster.start(FLAGS);

@@ -74,6 +74,29 @@ fn open_data_directory(release: &str) {
     assert_eq!(cluster.connect().counters(4), counts);
 }
 
+#[test]
+fn chains_that_began_without_a_check_are_finished_from_a_log_and_from_a_backup() {
+    let (mut cluster, restored) = (unpack("open-chains"), Cluster::up("--shards 3"));
+    let restore = restored.command("restore").arg(cluster.scratch().join("backup")).output();
+    assert!(restore.unwrap().status.success());
+    cluster.start("--workers 3");
+    for cluster in [&cluster, &restored] {
+        common::eventually("every chain to end", || {
+            let keys = [
+                "{b}plain",
+                "{a}plain",
+                "{b}refused",
+                "{a}refused",
+                "{b}failed",
+                "{b}half",
+                "{a}half",
+            ];
+            let get = |key| cluster.connect().call(&format!("INCRBY {key} 0")).ok();
+            keys.map(get) == [70, 30, 100, 0, 70, 15, 15].map(Some)
+        });
+    }
+}
+
 /// A sorted set that was once large keeps `-0`, as in Redis. 496776a was the first to record which were.
 fn assert_knows_which_sets_were_large(client: &mut Client) {
     for era in ["snapshot", "log"] {

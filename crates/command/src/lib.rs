@@ -8,6 +8,7 @@
 pub mod annex;
 pub mod args;
 mod blocking;
+pub mod catalog;
 pub mod chain;
 mod command;
 mod database;

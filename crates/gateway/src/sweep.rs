@@ -8,6 +8,7 @@
 //! each gives its own shards' statistics.
 
 use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_command::catalog::Catalog;
 use tidemark_command::encode_command;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_dpr::{Session, ShardId, Time};
@@ -42,12 +43,27 @@ pub struct Sweep {
     issued_before: u64,
 }
 
+#[derive(Default)]
+struct FunctionChange {
+    command: Vec<u8>,
+    /// A cluster client repeats it at every worker.
+    may_repeat: bool,
+}
+
 enum Goal {
     Size(i64),
     /// The same change on each shard, with the same reply.
     Write,
-    /// A change to the functions. Shard 0 makes it, and so orders all such changes. A cluster client
-    /// repeats it at every worker.
+    /// A change to the functions first finds the newest that any shard has.
+    FindFunctions {
+        change: FunctionChange,
+        version: u64,
+        /// Those functions, unless they are shard 0's.
+        newer: Option<Vec<u8>>,
+    },
+    /// Shard 0 is given them.
+    CatchUp(FunctionChange),
+    /// It makes the change, and so orders all such changes.
     ChangeFunctions {
         may_repeat: bool,
     },
@@ -90,7 +106,9 @@ impl Sweep {
                     command.clear();
                     encode_command(&mut command, &[args[0], args[1], b"\0again", args[2]]);
                 }
-                (Goal::ChangeFunctions { may_repeat }, all())
+                let change = FunctionChange { command: std::mem::take(&mut command), may_repeat };
+                encode_command(&mut command, &[b"FUNCTION", b"EXPORT"]);
+                (Goal::FindFunctions { change, version: 0, newer: None }, all())
             }
             b"SCRIPT" if changes_code(args[1]) => {
                 if args[1].eq_ignore_ascii_case(b"FLUSH") {
@@ -162,7 +180,7 @@ impl Sweep {
     pub fn held_bytes(&self) -> usize {
         match &self.goal {
             Goal::Keys { encoded, .. } => self.command.capacity() + encoded.capacity(),
-            _ => self.command.capacity(),
+            _ => self.command.capacity() + self.awaited_change().map_or(0, |it| it.command.len()),
         }
     }
 
@@ -173,10 +191,30 @@ impl Sweep {
     fn is_write(&self) -> bool {
         use Goal::{AdoptFunctions, ChangeFunctions, ExportFunctions, Write};
         matches!(self.goal, Write | ChangeFunctions { .. } | ExportFunctions(_) | AdoptFunctions(_))
+            || self.awaited_change().is_some()
+    }
+
+    /// The change that it will make once shard 0 has the newest functions.
+    fn awaited_change(&self) -> Option<&FunctionChange> {
+        match &self.goal {
+            Goal::FindFunctions { change, .. } | Goal::CatchUp(change) => Some(change),
+            _ => None,
+        }
+    }
+
+    fn set_command(&mut self, words: &[&[u8]]) {
+        self.command.clear();
+        encode_command(&mut self.command, words);
+    }
+
+    fn begin_change(&mut self, FunctionChange { command, may_repeat }: FunctionChange) {
+        (self.goal, self.command, self.visited) =
+            (Goal::ChangeFunctions { may_repeat }, command, 0);
     }
 
     fn has_written(&self) -> bool {
-        (self.is_write() && self.visited > 0) || matches!(self.goal, Goal::ExportFunctions(_))
+        (self.is_write() && self.visited > 0 && self.awaited_change().is_none())
+            || matches!(self.goal, Goal::ExportFunctions(_))
     }
 
     /// Those that it has yet to visit, in order.
@@ -191,6 +229,28 @@ impl Sweep {
         let is_last = self.visited == self.route.len();
         let (mut reader, mut whole) = (Reader::new(reply), Vec::new());
         match (&mut self.goal, reader.next()?) {
+            (Goal::FindFunctions { change, version, newer }, Item::Bulk(functions)) => {
+                if Catalog(functions).version() > *version {
+                    *version = Catalog(functions).version();
+                    *newer = (self.visited > 1).then(|| functions.to_vec());
+                }
+                if !is_last {
+                    let known = version.to_string();
+                    self.set_command(&[b"FUNCTION", b"EXPORT", known.as_bytes()]);
+                } else if let Some(newer) = newer.take() {
+                    (self.goal, self.visited) = (Goal::CatchUp(std::mem::take(change)), 0);
+                    self.set_command(&[b"FUNCTION", b"ADOPT", &newer]);
+                } else {
+                    let change = std::mem::take(change);
+                    self.begin_change(change);
+                }
+                return Ok(None);
+            }
+            (Goal::CatchUp(change), Item::Status(_)) => {
+                let change = std::mem::take(change);
+                self.begin_change(change);
+                return Ok(None);
+            }
             // Even one that failed is followed by the rest, since it may repeat one that was cut short.
             (&mut Goal::ChangeFunctions { may_repeat }, item) => {
                 match item {
@@ -200,15 +260,13 @@ impl Sweep {
                     _ => whole = reply.to_vec(),
                 }
                 (self.goal, self.visited) = (Goal::ExportFunctions(whole), 0);
-                self.command.clear();
-                encode_command(&mut self.command, &[b"FUNCTION", b"EXPORT"]);
+                self.set_command(&[b"FUNCTION", b"EXPORT"]);
                 return Ok(None);
             }
             (Goal::ExportFunctions(outcome), Item::Bulk(functions)) => {
                 whole = std::mem::take(outcome);
                 self.goal = Goal::AdoptFunctions(whole.clone());
-                self.command.clear();
-                encode_command(&mut self.command, &[b"FUNCTION", b"ADOPT", functions]);
+                self.set_command(&[b"FUNCTION", b"ADOPT", functions]);
             }
             (Goal::AskFirst, _) | (_, Item::Error(_)) | (Goal::RandomKey, Item::Bulk(_)) => {
                 return Ok(Some(reply.to_vec()));

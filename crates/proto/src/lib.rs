@@ -12,6 +12,7 @@ pub mod copy;
 mod copy_quorum;
 mod eras;
 mod frame;
+mod functions;
 mod join;
 mod leb128;
 mod links;
@@ -49,6 +50,7 @@ pub use frame::{
     Encoded, Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Message, Outcome,
     Pieces, Reply, ReplyLimit, Request, RequestFrame, TokenClaim, whole_frames,
 };
+pub use functions::{FunctionsHeld, FunctionsOffer};
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};

@@ -12,10 +12,10 @@ use tidemark_dpr::{
 
 use crate::{
     Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed,
-    FromMirror, Job, Join, KeptOffer, LastReports, Listen, LogCheck, Lost, Message, NewStream,
-    Outline, ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision,
-    Risk, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId,
-    WorkerId,
+    FromMirror, FunctionsHeld, FunctionsOffer, Job, Join, KeptOffer, LastReports, Listen, LogCheck,
+    Lost, Message, NewStream, Outline, ProgressReport, Published, Readings, RenewalRequest,
+    RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps, StopMirror, Survey, Term,
+    ToMirror, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -117,6 +117,9 @@ pub enum WorkerToWorker {
     /// From a worker that drives chains, after `JobsFor`, to one that runs their steps.
     Steps(Steps),
     StepResults(StepResults),
+    /// After `JobsFor`.
+    FunctionsOffer(FunctionsOffer),
+    FunctionsHeld(FunctionsHeld),
 }
 
 /// From a worker, unless it says otherwise.

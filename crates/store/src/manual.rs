@@ -80,7 +80,8 @@ operation: it commits or rolls back whole.
   Between scripts, each worker keeps up to 8 MiB for Lua outside that limit.
 - `SCRIPT LOAD` and `FUNCTION LOAD` visit every shard in turn, and on the fast port too they are answered only once
   committed. What they load is in backups, and outlives restarts and `FLUSHALL`. Neither takes a token, or is allowed
-  in a transaction. After `INDOUBT`, `ROLLBACK` or a broken connection, send it again: until then shards may differ.
+  in a transaction. After `INDOUBT`, `ROLLBACK` or a broken connection, send it again. Until then a script may be
+  missing from some shards. A change to the functions reaches all of them within seconds, or none.
 - Loaded scripts may take 8 MiB in all, and so may functions. A worker with less than 2 GiB free allows
   a 256th of what is free, and at least 128 KiB.
 - `EVAL` stores nothing. Each thread of a gateway remembers the last 500 scripts that it was sent, up to 4 MiB, so

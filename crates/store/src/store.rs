@@ -2,6 +2,7 @@
 
 use arrayvec::ArrayVec;
 use bumpalo::Bump;
+use tidemark_command::catalog::Catalog;
 use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::{WallTime, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -221,6 +222,10 @@ impl Store {
                 Db::new(keyspace, changes, dice, interpreter, &Hint::NONE, now, Limits::NONE);
             db.in_database(command.database(), |db| command.keys().for_each(|it| _ = db.key(it)));
         }
+    }
+
+    pub fn functions(&self) -> Catalog<'_> {
+        crate::commands::catalog_in(&self.keyspace)
     }
 
     pub(crate) fn seed(&self) -> u64 {

@@ -11,6 +11,7 @@
 //! | --- | --- |
 //! | [`Requests`] | The hot path, which keeps to a `budget` and ends in a [`shard`] |
 //! | [`Chains`] | Drives the chains that began here, and runs the steps of others |
+//! | [`Functions`] | Finishes a change to the Lua functions that has reached only some shards |
 //! | [`Ownership`] | Follows the view: loads, commits, rolls back and releases shards, and keeps the [`tail`] |
 //! | [`Replication`], [`ReplicaHost`] | Carry the logs to the disks. All that blocks is in [`disk`] |
 //! | [`Feeder`], [`MirrorHost`] | Stream the tail to another machine, and be that machine for others |
@@ -29,6 +30,7 @@ mod config;
 mod context;
 mod copies;
 mod disk;
+mod functions;
 pub mod import;
 mod load_meter;
 mod loads;
@@ -72,6 +74,7 @@ use self::context::{CHORES_EVERY, Context, Timer, Visitor};
 use self::copies::{Compactor, ReplicaHost, Replication, Scrubber, Space};
 use self::disk::Done;
 pub use self::disk::{DiskDone, DiskJob, DiskTask, Disks, Finished, ShardDisk};
+use self::functions::Functions;
 pub use self::log_checks::LogReader;
 use self::mirrors::{Feeder, MirrorHost};
 use self::ownership::Ownership;
@@ -105,6 +108,7 @@ pub struct Worker {
     cx: Context,
     requests: Requests,
     chains: Chains,
+    functions: Functions,
     ownership: Ownership,
     replication: Replication,
     host: ReplicaHost,
@@ -133,6 +137,7 @@ impl Worker {
         Worker {
             requests: Requests::new(&config.tuning),
             chains: Chains::default(),
+            functions: Functions::default(),
             ownership: Ownership::default(),
             replication: Replication::default(),
             host: ReplicaHost::new(&config.on_disk),
@@ -534,6 +539,7 @@ impl Worker {
             cx.garbage.extend(std::iter::from_fn(|| shard.store.take_garbage()));
         }
         self.chains.do_chores(cx, now.time);
+        self.functions.do_chores(cx, now);
         self.space.review(cx, now.time, &mut self.requests.budget);
         self.compactor.plan(cx, now.time, &mut self.space);
         self.scrubber.scrub(cx, now.time);

@@ -10,7 +10,7 @@ use tidemark_proto::{
 };
 
 use super::context::{Context, Timer, Visitor};
-use super::{Worker, mirrors, ownership, requests};
+use super::{Worker, functions, mirrors, ownership, requests};
 
 impl Worker {
     /// Forgets a link, whether it broke or must be broken.
@@ -20,6 +20,7 @@ impl Worker {
         self.subscribers.remove(link);
         self.early_hellos.remove(&link);
         self.witness.forget(link);
+        self.functions.forget(link);
         self.chains.handle_closed(&mut self.cx, now, link);
         self.publisher.forget(&self.cx.audience, link);
         self.requests.waiters.forget_link(&mut self.cx, link);
@@ -66,6 +67,8 @@ impl Worker {
             self.replication.handle_ack(&mut self.cx, now, link, shard, ack);
         } else if let Some(WorkerToWorker::StepResults(results)) = message.decode() {
             self.chains.handle_results(&mut self.cx, now, link, results);
+        } else if let Some(WorkerToWorker::FunctionsHeld(held)) = message.decode() {
+            self.functions.handle_held(&mut self.cx, link, held);
         } else if let Some(answer) = message.decode() {
             self.handle_from_mirror(now, link, answer);
         } else if let Some(notices) = Notice::all_in(message) {
@@ -186,6 +189,11 @@ impl Worker {
             {
                 cx.set_visitor(link, Visitor { owner_in: Some(cluster), ..visitor });
             }
+            WorkerToWorker::FunctionsOffer(offer)
+                if cx.view.as_ref().is_some_and(|view| Some(view.cluster) == visitor.owner_in) =>
+            {
+                functions::handle_offer(cx, clocks, link, offer);
+            }
             WorkerToWorker::Steps(steps)
                 if cx.view.as_ref().is_some_and(|view| Some(view.cluster) == visitor.owner_in) =>
             {
@@ -199,6 +207,8 @@ impl Worker {
             WorkerToWorker::JobsFor(..)
             | WorkerToWorker::Ack(..)
             | WorkerToWorker::Steps(_)
+            | WorkerToWorker::FunctionsOffer(_)
+            | WorkerToWorker::FunctionsHeld(_)
             | WorkerToWorker::StepResults(_) => self.close(now, link),
         }
     }

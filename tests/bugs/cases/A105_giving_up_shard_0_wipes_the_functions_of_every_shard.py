@@ -1,4 +1,3 @@
-# Expected to fail: open bug A105.
 """`accept lost-shards` for shard 0 can delete every library of functions from the sound shards too, and still says `Accepted`.
 
 Promise: "The other shards keep their later writes", and the command's own words, "The other shards keep all that they have".

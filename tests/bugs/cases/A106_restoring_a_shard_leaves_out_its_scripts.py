@@ -1,4 +1,3 @@
-# Expected to fail: open bug A106.
 """`restore --shards` does not give a lost shard its loaded scripts, though the backup and every other shard have them.
 If that was shard 0, every later backup then restores with no scripts at all.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B115.
 """After an interrupted restore has been run again, a confirmed `FUNCTION LOAD` does not reach the shards of a node whose clock was ahead.
 
 Promise: P77, a load "is answered only once committed", and shards differ only after an error. P35, P1 holds whatever the clocks say.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E139.
 """A restore that takes over from an interrupted one leaves the first backup's loaded scripts in the cluster.
 
 Promise: "A rerun, with any backup, first deletes what it wrote". P60, all or nothing.

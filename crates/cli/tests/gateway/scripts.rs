@@ -1,7 +1,13 @@
 //! Lua scripts and streams, on real processes.
 
-use tidemark_command::Sha;
+use std::time::Duration;
+
+use tidemark_client::{Call, Mode, Options, Reactor};
+use tidemark_command::{Sha, encode_command};
+use tidemark_dpr::{NodeId, SessionId, ShardId};
 use tidemark_gateway::Port::{Durable, Fast, Session};
+use tidemark_node::up;
+use tidemark_proto::Trust;
 
 use crate::TWO_NODES;
 use crate::common::{Cluster, Running, eventually};
@@ -110,4 +116,30 @@ fn a_workers_shards_share_one_heap_for_lua() {
     assert_eq!(raw.call(&format!("EVAL {kib} 1 b")), "$-1");
     raw.call(&format!("EVAL return(#'{}') 1 a", "x".repeat(1_000_000)));
     assert_eq!(raw.call(&format!("EVAL {kib} 1 b")), ":1");
+}
+
+#[test]
+fn a_load_that_has_reached_only_one_shard_reaches_the_others_without_its_gateway() {
+    for (first, tag) in [(0, "{b}"), (1, "{a}")] {
+        let cluster = Cluster::up(TWO_NODES);
+        let mut commands = Vec::new();
+        encode_command(&mut commands, &[b"FUNCTION", b"LOAD", LIBRARY.as_bytes()]);
+
+        // This plays a gateway that dies after its first visit.
+        let config = up::open(&cluster.dir()).unwrap();
+        let (seeds, security) = (config.seeds(NodeId(0)), config.security());
+        let options = Options { seeds, source_ip: None, security };
+        let mut peer = Reactor::<()>::connecting_as(Trust::Peer, &options).unwrap();
+        peer.wait_for_view(Duration::from_secs(60)).unwrap();
+        let (now, shard) = (peer.now(), ShardId(first));
+        let call =
+            Call { shard, commands: &commands, operations: 1, mode: Mode::Native, deadline: None };
+        peer.core().submit(now, tidemark_dpr::Session::new(SessionId(1)), call, ());
+        let call_on = |tag| Raw::on(&cluster, 0, Durable).call(&format!("FCALL seven 1 {tag}"));
+        eventually("the first visit", || {
+            peer.turn(Some(Duration::from_millis(10))).unwrap();
+            call_on(tag) == ":7"
+        });
+        eventually("every shard to have it", || ["{a}", "{b}"].map(call_on) == [":7"; 2]);
+    }
 }

@@ -71,6 +71,7 @@ impl Conversation {
         let subcommand = args.get(1).copied().unwrap_or_default();
         match (Keyword::of(args[0]).bytes(), Keyword::of(subcommand).bytes()) {
             (b"FUNCTION", b"EXPORT" | b"ADOPT") => Err(Refusal::subcommand("FUNCTION", subcommand)),
+            (b"SCRIPT", b"EXPORT" | b"ADOPT") => Err(Refusal::subcommand("SCRIPT", subcommand)),
             _ if self.port == Port::Session => self.start_data(turn, args),
             (b"FUNCTION" | b"SCRIPT", _) if changes_code(subcommand) => {
                 self.start_plain_load(turn, args)

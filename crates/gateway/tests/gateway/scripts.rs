@@ -5,13 +5,14 @@ use tidemark_gateway::{ConnectionId, Port};
 
 use crate::rig::Rig;
 
-/// Has a change made on shard 0, exported from there, and adopted by shard 1, one after another.
+/// Has both shards asked for their functions, and then a change made on shard 0, exported from there,
+/// and adopted by shard 1.
 fn load_on_the_fast_port(rig: &mut Rig) -> ConnectionId {
     let (id, reply) = (rig.connect_to(Port::Fast), Reply::Bulk(b"shop".into()));
     rig.send(id, "FUNCTION LOAD code; FCALL f 1 {a}");
     assert_eq!(rig.requests(), [["function"]]);
     rig.serve_all(|_| Some(&reply));
-    assert_eq!((rig.ran, rig.hear(id)), (3, String::new()));
+    assert_eq!((rig.ran, rig.hear(id)), (5, String::new()));
     id
 }
 
@@ -42,4 +43,5 @@ fn no_client_gives_shards_their_functions_itself() {
     let mut rig = Rig::new();
     let id = rig.connect_to(Port::Fast);
     assert_eq!(rig.say_codes(id, "FUNCTION ADOPT x; function export"), "-ERR -ERR");
+    assert_eq!(rig.say_codes(id, "SCRIPT ADOPT x; SCRIPT EXPORT"), "-ERR -ERR");
 }

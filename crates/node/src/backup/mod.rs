@@ -14,6 +14,7 @@
 //! shards again. The fifth time, it fails.
 
 mod chains;
+mod code;
 mod files;
 mod net;
 mod restore;
@@ -28,7 +29,7 @@ use tidemark_dpr::ShardId;
 
 pub use self::files::Manifest;
 pub use self::restore::restore;
-pub use self::shards::{lost_shards, restore_shards, start_empty};
+pub use self::shards::{lost_shards, restore_shards, share_code, start_empty};
 pub use self::take::take;
 
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +60,7 @@ pub enum BackupError {
     NoSuchShard(ShardId, usize),
     #[error("that backup was taken without shard {0}; use an earlier one")]
     LeftOut(ShardId),
-    #[error("the shards serve, but may lack the functions ({0}); load each library again")]
+    #[error("the shards serve, but may lack scripts and functions ({0}); run this again")]
     NoFunctions(String),
     #[error("the backup was interrupted: {0}")]
     Interrupted(String),

@@ -7,9 +7,11 @@
 
 use std::path::Path;
 
+use tidemark_command::Database;
 use tidemark_dpr::ShardId;
 use tidemark_proto::{RestoreId, RestoreStep};
 
+use super::code::Code;
 use super::target::{Stop, Target};
 use super::{BackupError, Manifest};
 use crate::Cluster;
@@ -39,20 +41,21 @@ pub fn restore(
     if !target.claim().map_err(BackupError::partial)? {
         return Err(BackupError::ClusterInUse);
     }
-    // Every shard has the functions, and the first has the newest.
-    let first = ShardId::all(manifest.shards.len()).find(|it| !manifest.left_out.contains(it));
-    let mut chains = Vec::new();
+    let (mut chains, mut code) = (Vec::new(), Code::default());
     for shard in ShardId::all(manifest.shards.len()) {
-        let (store, receipts) = manifest.load(dir, shard).map_err(BackupError::partial)?;
+        let (mut store, receipts) = manifest.load(dir, shard).map_err(BackupError::partial)?;
         chains.push(receipts);
+        code.add_from(&mut store).map_err(BackupError::partial)?;
         keys += store.len();
         store
             .export()
-            .try_for_each(|key| target.write(key, Some(shard) == first))
+            .filter(|key| key.database() != Database::SCRIPTS)
+            .try_for_each(|key| target.write(key))
             .and_then(|()| target.flush())
             .map_err(BackupError::partial)?;
         progress(shard.index() + 1, manifest.shards.len());
     }
+    code.restore(&mut target).map_err(BackupError::partial)?;
     super::chains::settle(&chains, &mut target).map_err(BackupError::partial)?;
     target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::partial)?;
     Ok(keys)

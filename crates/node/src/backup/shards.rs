@@ -13,7 +13,8 @@ use tidemark_command::{Database, SLOTS, shard_of};
 use tidemark_dpr::ShardId;
 use tidemark_proto::{ClusterStatus, RestoreId, RestoreStep, Risk};
 
-use super::target::Target;
+use super::code::Code;
+use super::target::{Stop, Target};
 use super::{BackupError, Manifest};
 use crate::Cluster;
 use crate::admin::{Admin, runs};
@@ -33,8 +34,34 @@ pub fn lost_shards(status: &ClusterStatus) -> Vec<ShardId> {
 pub fn start_empty(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupError> {
     give_up(cluster, shards)?;
     let mut target = Target::connect(cluster, None)?;
-    let shared = target.share_functions(shards).and_then(|_| target.commit());
+    let shared = give_others_code(&mut target, shards).and_then(|()| target.commit());
     shared.map_err(|stop| BackupError::NoFunctions(stop.to_string()))
+}
+
+/// Finishes a [`start_empty`] that was interrupted once its shards served. Returns whether any shard
+/// lacked a script or a function.
+pub fn share_code(cluster: &Cluster) -> Result<bool, BackupError> {
+    let serving = status(cluster)?.shards.into_iter().filter(|it| it.serves());
+    let serving: Vec<_> = serving.map(|it| it.shard).collect();
+    if serving.is_empty() {
+        return Ok(false);
+    }
+    let mut target = Target::connect(cluster, None)?;
+    let mut share = || {
+        let was_needed = target.restore().is_none()
+            && Code::of(&mut target, &serving)?.give(&mut target, &serving)?;
+        target.commit().map(|()| was_needed)
+    };
+    share().map_err(|stop| BackupError::NoFunctions(stop.to_string()))
+}
+
+/// Gives these shards the scripts and functions of all that serve. It waits for one other at least.
+fn give_others_code(target: &mut Target, shards: &[ShardId]) -> Result<(), Stop> {
+    let mut sources = target.serving_shards();
+    if sources.iter().all(|it| shards.contains(it)) {
+        sources.extend(target.all_shards().into_iter().find(|it| !shards.contains(it)));
+    }
+    Code::of(target, &sources)?.give(target, shards).map(drop)
 }
 
 /// Replaces the keys of these shards, lost or not, with those that the backup has for their slots.
@@ -74,20 +101,24 @@ pub fn restore_shards(
     target.step(RestoreStep::CloseFor(in_order)).map_err(BackupError::partial)?;
     give_up(cluster, shards).map_err(BackupError::partial)?;
     target.empty(shards).map_err(BackupError::partial)?;
-    let has_functions = target.share_functions(shards).map_err(BackupError::partial)?;
-    let mut keys = 0;
+    let (mut keys, mut code) = (0, Code::default());
     for (&file, done) in files.iter().zip(1..) {
-        let (store, _) = manifest.load(dir, file).map_err(BackupError::partial)?;
+        let (mut store, _) = manifest.load(dir, file).map_err(BackupError::partial)?;
+        code.add_from(&mut store).map_err(BackupError::partial)?;
         for key in store.export() {
-            let is_code = key.database() == Database::SCRIPTS;
-            if if is_code { !has_functions } else { is_wanted(key.slot()) } {
-                keys += usize::from(!is_code);
-                target.write(key, file == ShardId(0)).map_err(BackupError::partial)?;
+            if key.database() != Database::SCRIPTS && is_wanted(key.slot()) {
+                keys += 1;
+                target.write(key).map_err(BackupError::partial)?;
             }
         }
         target.flush().map_err(BackupError::partial)?;
         progress(done, files.len());
     }
+    let given = match chosen.len() == count {
+        true => code.restore(&mut target),
+        false => give_others_code(&mut target, shards),
+    };
+    given.map_err(BackupError::partial)?;
     target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::partial)?;
     Ok(keys)
 }

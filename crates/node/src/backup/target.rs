@@ -79,8 +79,7 @@ impl Target {
     pub fn claim(&mut self) -> Result<bool, Stop> {
         self.step(RestoreStep::Close)?;
         if self.restore().is_some_and(|restore| restore.is_filling) {
-            self.on_every_shard(&[b"FUNCTION", b"FLUSH"])?;
-            return self.on_every_shard(&[b"FLUSHALL"]).map(|_| true);
+            return self.empty(&self.all_shards()).map(|()| true);
         }
         let is_empty = self.is_empty()?;
         // It may be empty only by a deletion that a rollback could still undo.
@@ -135,30 +134,24 @@ impl Target {
         ShardId::all(self.shards).map(|shard| self.run(shard, &commands)).collect()
     }
 
-    /// Deletes the keys of these shards. If they are all, the functions go too.
+    /// Deletes the keys of these shards. If they are all, the scripts go too, and the functions are to be replaced.
     pub fn empty(&mut self, shards: &[ShardId]) -> Result<(), Stop> {
         if shards.len() == self.shards {
-            self.on_every_shard(&[b"FUNCTION", b"FLUSH"])?;
+            self.on_every_shard(&[b"SCRIPT", b"FLUSH"])?;
         }
         shards.iter().try_for_each(|&shard| self.call(shard, &[b"FLUSHALL"]).map(drop))
     }
 
-    /// Gives these shards the functions of another. Returns false if there is no other.
-    pub fn share_functions(&mut self, shards: &[ShardId]) -> Result<bool, Stop> {
-        let layout = &self.reactor.core().view().expect("it connected with one").layout;
-        let mut others = ShardId::all(self.shards).filter(|it| !shards.contains(it)).peekable();
-        let Some(&first) = others.peek() else { return Ok(false) };
-        let source = others.find(|&it| layout.route(it).is_some()).unwrap_or(first);
-        let Reply::Bulk(functions) = self.call(source, &[b"FUNCTION", b"EXPORT"])? else {
-            return Err(Malformed.into());
-        };
-        for &shard in shards {
-            self.call(shard, &[b"FUNCTION", b"ADOPT", &functions])?;
-        }
-        Ok(true)
+    pub fn all_shards(&self) -> Vec<ShardId> {
+        ShardId::all(self.shards).collect()
     }
 
-    fn call(&mut self, shard: ShardId, words: &[&[u8]]) -> Result<Reply, Stop> {
+    pub fn serving_shards(&mut self) -> Vec<ShardId> {
+        let layout = &self.reactor.core().view().expect("it connected with one").layout;
+        ShardId::all(self.shards).filter(|&shard| layout.route(shard).is_some()).collect()
+    }
+
+    pub fn call(&mut self, shard: ShardId, words: &[&[u8]]) -> Result<Reply, Stop> {
         let mut command = Vec::new();
         encode_command(&mut command, words);
         match Reply::decode(&self.run(shard, &command)?.replies)?.0 {
@@ -167,19 +160,9 @@ impl Target {
         }
     }
 
-    /// Takes a key of one of the backup's shards. Every shard gets the scripts and functions of the one
-    /// that `has_code`.
-    pub fn write(&mut self, key: ExportedKey, has_code: bool) -> Result<(), Stop> {
-        match (key.database(), has_code) {
-            (Database::SCRIPTS, true) => {
-                ShardId::all(self.shards).try_for_each(|shard| self.write_to(shard, key.again()))
-            }
-            (Database::SCRIPTS, _) => Ok(()),
-            _ => self.write_to(shard_of(key.slot(), self.shards), key),
-        }
-    }
-
-    fn write_to(&mut self, shard: ShardId, mut key: ExportedKey) -> Result<(), Stop> {
+    /// Takes a key of one of the backup's shards.
+    pub fn write(&mut self, mut key: ExportedKey) -> Result<(), Stop> {
+        let shard = shard_of(key.slot(), self.shards);
         let mut is_written = false;
         while !is_written {
             let batch = self.batches.entry(shard).or_default();

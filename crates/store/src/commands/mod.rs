@@ -41,7 +41,7 @@ use tidemark_command::reply::Item;
 use tidemark_command::{Access, Args, Command, Database, Keys, SPECS, Spec};
 
 use self::out::{Done, Out};
-pub use self::scripts::Interpreter;
+pub use self::scripts::{Interpreter, catalog_in};
 pub use self::streams::waiting;
 use crate::data::MAX_STRING_BYTES;
 use crate::db::Db;

@@ -14,6 +14,8 @@ mod throttle;
 
 use std::time::Duration;
 
+use tidemark_command::catalog::Catalog;
+use tidemark_command::{Command, encode_command};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
     Checkpoint, Edge, Epoch, Losses, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId, Sweep,
@@ -355,6 +357,14 @@ impl Shard {
             | self.receipts.sweep(sweep, count);
         self.note_changes(now.time);
         has_more
+    }
+
+    pub fn adopt_functions(&mut self, now: Now, catalog: Catalog) {
+        let mut encoded = Vec::new();
+        encode_command(&mut encoded, &[b"FUNCTION", b"ADOPT", catalog.0]);
+        let (command, _) = Command::parse(&encoded).expect("that is a command");
+        self.store.execute(command, now.wall, &mut self.changes, &mut Vec::new());
+        self.note_changes(now.time);
     }
 
     /// Makes sure that changes made outside any request are sealed on time.

@@ -1,10 +1,10 @@
 //! Libraries of Lua functions, which are kept in the [`Catalog`].
 
+use tidemark_command::catalog::{Catalog, Library};
 use tidemark_command::reply::Item;
 use tidemark_command::{Args, SHOWN_BYTES, Sha, parse_int, shown};
 use tidemark_script::{Failure, Function, library_name};
 
-use super::catalog::{Catalog, Library};
 use super::host::{Caller, with_engine};
 use super::{
     MAX_ROOM_BYTES, NOT_BUSY, arguments, change, check_room, kept, may_write, sha_of, text_of,
@@ -79,6 +79,10 @@ pub fn function(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     // A gateway sends these two, and lets no client do so. Nor does a worker.
     match (args.clone().bytes(), args.clone().nth(1)) {
         (b"EXPORT", None) => Ok(out.bulk(catalog(db).0)),
+        (b"EXPORT", Some(known)) => {
+            let is_newer = parse_int(known) < Some(catalog(db).version() as i64);
+            Ok(out.bulk(if is_newer { catalog(db).0 } else { &[] }))
+        }
         (b"ADOPT", Some(other)) if other.len() <= MAX_ROOM_BYTES => {
             // It is not refused for memory, or shards would differ.
             if Catalog(other).version() > catalog(db).version() {
@@ -126,7 +130,7 @@ fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     }
     let functions = functions.join(" ");
     libraries.push(Library { name, functions: functions.as_bytes(), sha, code });
-    let new = Catalog(&old).next(libraries, db.now_ms);
+    let new = Catalog(&old).next(libraries);
     if new.len() > old.len() {
         check_room(db, new.len(), "functions", "delete a library, or raise max-memory")?;
     }
@@ -141,14 +145,14 @@ fn delete(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if others.len() == old.libraries().count() {
         return Err(fail("ERR Library not found"));
     }
-    set_catalog(db, &old.next(others, db.now_ms))?;
+    set_catalog(db, &old.next(others))?;
     Ok(out.ok())
 }
 
 fn flush(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     check_flush_mode(args)
         .map_err(|_| fail("ERR FUNCTION FLUSH only supports SYNC|ASYNC option"))?;
-    set_catalog(db, &catalog(db).next(Vec::new(), db.now_ms))?;
+    set_catalog(db, &catalog(db).next(Vec::new()))?;
     Ok(out.ok())
 }
 

@@ -4,10 +4,10 @@
 //! Every shard keeps what has been loaded as keys of [`Database::SCRIPTS`], so it is logged, rolled
 //! back and moved with its data. A script's key is its hash. `EVAL` stores nothing.
 
-mod catalog;
 mod functions;
 mod host;
 
+use tidemark_command::catalog::Catalog;
 use tidemark_command::{Args, Database, Keys, Sha};
 use tidemark_script::{Engine, Failure, Flags};
 
@@ -19,6 +19,7 @@ use super::{Fail, Family, Out, Outcome, fail, read, write};
 use crate::data::{Entry, Scalar, Value};
 use crate::db::Db;
 use crate::effect::Effect;
+use crate::keyspace::Keyspace;
 use crate::limits::{Refusal, cost};
 
 pub const FAMILY: Family = Family {
@@ -87,6 +88,17 @@ fn check_room(db: &Db, bytes: usize, what: &str, remedy: &str) -> Result<(), Fai
 fn kept<'d>(db: &'d Db, name: &[u8]) -> Option<&'d Entry> {
     db.count(cost::LOOKUP + cost::reading(name.len()));
     db.scripts().and_then(|table| table.get(table.key(name)))
+}
+
+pub fn catalog_in(keyspace: &Keyspace) -> Catalog<'_> {
+    let scripts = keyspace.databases().find(|it| it.0 == Database::SCRIPTS);
+    let entry = scripts.and_then(|(_, table, _)| table.get(table.key(functions::CATALOG_KEY)));
+    Catalog(entry.map_or(&[], text_of))
+}
+
+fn loaded<'d>(db: &'d Db) -> Result<impl Iterator<Item = &'d Entry>, Refusal> {
+    db.charge(db.scripts().map_or(0, |table| table.len() * cost::step(table.spread())))?;
+    Ok(db.scripts().into_iter().flat_map(|table| table.iter()).filter(|it| is_script(it.key())))
 }
 
 fn is_script(key: &[u8]) -> bool {
@@ -186,7 +198,19 @@ fn script(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
         Subcommand("flush", -2, "[ASYNC|SYNC]", flush),
         Subcommand("kill", 2, "", |_, _, _| Err(NOT_BUSY)),
     ];
-    subcommand::run("script", SUBCOMMANDS, db, args, out)
+    // Only a restore sends these two.
+    match (args.clone().bytes(), args.clone().nth(1)) {
+        (b"EXPORT", None) => {
+            let done = out.array(loaded(db)?.count());
+            loaded(db)?.for_each(|script| _ = out.bulk(text_of(script)));
+            Ok(done)
+        }
+        (b"ADOPT", Some(source)) => {
+            change(db, &sha_of(db, source)?.0, Effect::Put(Scalar::Bytes(source), None))?;
+            Ok(out.ok())
+        }
+        _ => subcommand::run("script", SUBCOMMANDS, db, args, out),
+    }
 }
 
 fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -194,9 +218,7 @@ fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let sha = sha_of(db, source)?;
     if kept(db, &sha.0).is_none() {
         with_engine(db, |engine, db| engine.add_script(sha, source, &mut Caller::idle(db)))?;
-        db.charge(db.scripts().map_or(0, |table| table.len() * cost::step(table.spread())))?;
-        let all = db.scripts().into_iter().flat_map(|table| table.iter());
-        let bytes: usize = all.filter(|it| is_script(it.key())).map(Entry::memory_bytes).sum();
+        let bytes: usize = loaded(db)?.map(Entry::memory_bytes).sum();
         let remedy = "pass values in ARGV and not in a script's text, and run SCRIPT FLUSH";
         check_room(db, bytes + source.len(), "scripts", remedy)?;
         change(db, &sha.0, Effect::Put(Scalar::Bytes(source), None))?;

@@ -30,6 +30,7 @@ mod planted {
         a_failure_with_no_receipt_is_caught: "chains: a failure leaves no receipt",
         a_pay_back_with_no_receipt_is_caught: "chains: a pay-back leaves no receipt",
         a_missing_pay_back_is_caught: "chains: pay nothing back",
+        a_check_that_finds_nothing_is_caught: "chains: every check passes",
         a_record_that_is_not_logged_is_caught: "chains: log no record",
         a_chain_that_is_not_resumed_is_caught: "chains: resume none",
         a_driver_that_ignores_rollbacks_is_caught: "chains: a driver ignores rollbacks",

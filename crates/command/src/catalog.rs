@@ -1,15 +1,16 @@
 //! The *catalog*: every library of functions, as one value with a version. This is on disk.
 //!
-//! Every shard has a copy. A gateway makes each change on shard 0, which orders the changes and gives
-//! each catalog a higher version than the last. It then `EXPORT`s the catalog from there, and has the
-//! other shards `ADOPT` it, which they do only if it is newer than their own. So they end alike
-//! however changes race, and any change repairs one that was cut short.
+//! Every shard has a copy, and `ADOPT`s another only if that has a higher version. A gateway first has
+//! every shard `EXPORT` its own, and gives shard 0 the newest, since that shard may have lost its data.
+//! It makes the change there, which orders all changes, and has the other shards adopt the result. So
+//! they end alike however changes race. If the gateway dies, the workers finish the job.
 //!
 //! It is encoded as a command's words are: the version, and then four words for each [`Library`].
 
-use tidemark_command::{CommandWriter, Sha, words_of};
+use crate::{CommandWriter, Sha, words_of};
 
-/// No clock gives a higher one. It was forged, and counts as the oldest, so that any change removes it.
+/// Up to 0.2.0 a version was a time, and no clock gives a higher one. It was forged,
+/// and counts as the oldest, so that any change removes it.
 const MAX_VERSION: u64 = 1 << 46;
 
 #[derive(Clone, Copy)]
@@ -54,13 +55,12 @@ impl<'a> Catalog<'a> {
         self.libraries().filter(|library| library.name != name).collect()
     }
 
-    /// The catalog that follows this one. Its version is at least the time, so that it is the newest
-    /// even if shard 0 has lost its data.
-    pub fn next(self, mut libraries: Vec<Library>, now_ms: i64) -> Vec<u8> {
+    /// The catalog that follows this one.
+    pub fn next(self, mut libraries: Vec<Library>) -> Vec<u8> {
         libraries.sort_by_key(|library| library.name);
         let mut encoded = Vec::new();
         let mut writer = CommandWriter::new(&mut encoded);
-        writer.push(&self.version().saturating_add(1).max(now_ms as u64).to_le_bytes());
+        writer.push(&(self.version() + 1).to_le_bytes());
         for Library { name, functions, sha, code } in libraries {
             [name, functions, &sha.0, code].into_iter().for_each(|word| writer.push(word));
         }
