@@ -242,6 +242,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 314 | [The demo trades by chains, and the examples are killed](314-trades-and-kills.md) |
 | 330 | [A read that depends on another shard takes a new part](330-a-read-takes-a-part.md) |
 | 331 | [Two zones for a commit, unless the leader retires the other](331-two-zones-for-a-commit.md) |
+| 335 | [Cases for the open bugs](335-cases-for-open-bugs.md) |
 | 360 | [A permit and sources beside a script](360-the-annex.md) |
 | 361 | [Rules that hold](361-rules-that-hold.md) |
 | 362 | [The supervisor follows passwords, users and certificates](362-the-supervisor-follows-the-files.md) |
@@ -653,6 +654,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | D163 | [`FLUSHDB`s beside many watches hang a worker](bug-D163-flushdb-beside-many-watches-hangs-worker.md) |
 | D164 | [One client's pattern stops every `PUBLISH`](bug-D164-one-pattern-stops-every-publish.md) |
 | D165 | [BullMQ fails every job once it must trim 100,000](bug-D165-bullmq-fails-every-job-once-it-must.md) |
+| D166 | [After two dead machines were replaced under new ids, the next failover takes 15 s](bug-D166-dead-ids-on-record-make-next-failover.md) |
+| D167 | [Of two nodes, the sound one's shards never serve again once the store's machine is lost](bug-D167-sound-nodes-shards-never-serve-again-once.md) |
+| D168 | [With one copy, one damaged shard makes `rewind` refuse, so the sound shards never serve](bug-D168-one-damaged-shard-makes-rewind-refuse.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
@@ -785,4 +789,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | E157 | [Four appends of one byte can pass the memory limit by 31 MiB](bug-E157-small-appends-take-worker-far-past-max.md) |
 | E158 | [Checking one large chain holds a worker for seconds](bug-E158-checking-one-chain-holds-worker-for-seconds.md) |
 | E159 | [`LREM` and `SPOP` within the stated bounds are refused as too much work](bug-E159-commands-within-stated-bounds-too-much-work.md) |
+| E160 | [A long command on a surviving machine is rolled back with a lost one](bug-E160-long-command-on-survivor-rolled-back.md) |
+| E163 | [A token that is kept alive by renewals is ended as idle, and never told of its loss](bug-E163-renewed-token-expires-and-never-told.md) |
+| E164 | [One native client's broken link makes the cluster unhealthy, or empties a sound node](bug-E164-game-servers-broken-link-empties-sound-node.md) |
+| E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
+| E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |

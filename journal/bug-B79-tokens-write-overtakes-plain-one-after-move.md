@@ -2,7 +2,7 @@
 
 The independent check of recorded histories found it on 3dcb6e1e.
 
-**How it shows.** Promise: and with it P85. docs/clients.md: "A command with a token and one without never overtake each other". The contract: "A pipeline keeps its order on one slot through a move, if the client waits for all the replies and then resends in order what was redirected."
+**How it shows.** Promise: P85. docs/clients.md: "A command with a token and one without never overtake each other". The contract: "A pipeline keeps its order on one slot through a move, if the client waits for all the replies and then resends in order what was redirected."
 
 A node is drained and given its shards again, as in a restart. Meanwhile a connection to its worker's durable port gets one MOVED. Once the cluster is healthy again, that connection sends, in one piece and to the right worker: SET gold 100, and SESSION DO token INCRBY gold 30. It does all that the contract asks. The SET is redirected, the INCRBY runs at once, and the SET then overwrites it. Both are confirmed, and the purse holds 100.
 

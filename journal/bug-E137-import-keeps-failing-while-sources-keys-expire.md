@@ -4,7 +4,7 @@ The independent check of the operator's tools found it on 3dcb6e1e.
 
 **How it shows.** `import` seldom exits with 0 for a Redis whose keys keep expiring, although no client uses it. The more keys, the more seldom.
 
-Promise: and the steps under "Import from Redis": stop the clients, run it with `--overwrite`, and "move the clients once it exits with 0". The application is down meanwhile.
+Promise: the steps under "Import from Redis": stop the clients, run it with `--overwrite`, and "move the clients once it exits with 0". The application is down meanwhile.
 
 Trigger: plain use. The source holds sessions or a cache, with deadlines that are spread over time.
 

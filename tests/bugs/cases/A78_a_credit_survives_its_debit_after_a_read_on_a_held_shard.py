@@ -23,6 +23,7 @@ from rig.slots import key_on
 
 SHARDS, X, B, C, LEADER = 7, 1, 5, 6, 0  # shard n is on node n
 ann, price, bob = key_on(X, SHARDS, "ann"), key_on(B, SHARDS, "price"), key_on(C, SHARDS, "bob")
+misplaced = []  # Fleets in which a late node changed the layout.
 
 
 def trade(name):
@@ -32,7 +33,9 @@ def trade(name):
     shards = fleet.status()["shards"]
     copies = set(shards[X]["copies"]) - {X}
     if [shard["node"] for shard in shards] != list(range(SHARDS)) or copies & {LEADER, B, C, shards[X]["mirror"]}:
-        no_scene("the layout is not the expected one")
+        misplaced.append(name)
+        fleet.kill()
+        return None
     worker, doomed = fleet.pids(B, "worker"), [pid for node in copies for pid in fleet.processes(node)]
     other, player = durable(C), Client(FAST, address(B))
     assert other.many([("SET", ann, 100), ("SET", price, 30), ("SET", bob, 0)]) == ["OK"] * 3
@@ -80,6 +83,8 @@ for attempt in range(8):
     outcomes += filter(None, [trade(f"fleet-{attempt}")])
     if len(outcomes) == 4 or any(outcome[:2] == (100, 30) for outcome in outcomes):
         break
+if len(misplaced) == 8:
+    no_scene("the layout was never the expected one")
 if not outcomes and CONTROL:
     no_scene("the trade never got through")
 finish(

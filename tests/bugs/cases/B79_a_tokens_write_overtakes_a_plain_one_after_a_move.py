@@ -1,4 +1,4 @@
-"""Promise: and with it P85. docs/clients.md: "A command with a token and one without never overtake each other". The contract: "A pipeline
+"""Promise: P85. docs/clients.md: "A command with a token and one without never overtake each other". The contract: "A pipeline
 keeps its order on one slot through a move, if the client waits for all the replies and then resends in order what was redirected."
 
 A node is drained and given its shards again, as in a restart. Meanwhile a connection to its worker's durable port gets one MOVED. Once

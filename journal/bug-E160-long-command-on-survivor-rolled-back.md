@@ -1,0 +1,11 @@
+# E160. A long command on a surviving machine is rolled back with a lost one
+
+**Open.** An independent tester found it on real processes. The cause is from reading.
+
+**How it shows.** P88, P89: when a machine is lost, the other machines' operations are not, and a session that never used it is told of no rollback.
+
+Three machines, default settings. Machine X is killed. Half a second later a session runs one legal write of about 0.4 s (a script) on machine B. It is answered, and then rolled back, with whatever else B answered in that turn. X's mirror lives and makes its offer.
+
+**Cause.** The leader waits a fixed 250 ms for the survivors' flush (coordinator/src/leader/rollback.rs, FLUSH_TIMEOUT), though one request may take half a second. A survivor that is late is rolled back with the dead, and its held shards are failed and loaded again.
+
+**Test.** `E160_a_long_command_on_a_survivor_is_rolled_back_with_a_lost_machine.py` in `tests/bugs/cases`.
