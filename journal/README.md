@@ -233,6 +233,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 350 | [Forward, and redirect only a client that asks](350-forwarding.md) |
 | 351 | [One master answers for the whole cluster](351-the-senior-master.md) |
 | 352 | [A gateway that was paused or cut off](352-gaps.md) |
+| 390 | [A blocking command has no deadline, and puts back what nobody received](390-a-blocking-command-has-no-deadline.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
 | 306 | [Loading a shard in parts](306-loading-in-parts.md) |
 | 307 | [One rule for giving up on a worker](307-one-rule-for-giving-up.md) |
@@ -354,6 +355,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A105 | [Giving up shard 0 can wipe the functions of every shard](bug-A105-giving-up-shard-0-wipes-functions.md) |
 | A106 | [Restoring a shard leaves out its scripts](bug-A106-restoring-shard-leaves-out-scripts.md) |
 | A108 | [`import` without `--overwrite` deletes keys that others write meanwhile](bug-A108-import-deletes-others-writes.md) |
+| A107 | [A short stall makes redis-py repeat a blocking pop, and lose a job](bug-A107-short-stall-loses-popped-job.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -795,3 +797,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |
+| E161 | [A token expires while its own blocking command waits](bug-E161-token-expires-while-its-command-waits.md) |

@@ -117,7 +117,7 @@ pub enum Failure {
     /// Only for a request with a limit on its replies. For a token, it says nothing of other attempts.
     #[error("the replies would pass their limit; it did not run")]
     TooLong(Box<Returned>),
-    /// Only for a blocking request. Unless it is empty, this is the command to send from now on.
+    /// Only for a blocking request. Unless it is empty, this is a [`Pinned`](tidemark_proto::Pinned).
     #[error("there was nothing to take; it did not run")]
     Blocked(Box<[u8]>),
     #[error("{0}")]

@@ -66,9 +66,12 @@ impl<T> Core<T> {
             let has_no_token = matches!(&pending.goal, Goal::Run(run) if run.kind.is_ours());
             if has_no_token && is_unwanted(pending.tag()) {
                 pending.deadline = Some(now.time);
+                self.withdraw_look(key);
             }
-            self.deadlines.insert(pending.deadline.expect("it was among the deadlines"), key);
+            self.deadlines
+                .insert(self.table[key].deadline.expect("it was among the deadlines"), key);
         }
+        self.apply_withdrawals();
         self.tick(now);
     }
 }

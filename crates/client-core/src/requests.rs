@@ -501,6 +501,9 @@ impl<T> Core<T> {
 
     /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
     pub(super) fn expire(&mut self, now: Time, key: Key) -> Option<ShardId> {
+        if self.extends_look(now, key) {
+            return None;
+        }
         let Pending { goal, place, deadline, .. } = &mut self.table[key];
         if let (Some(overdue), Goal::Run(run)) = (&mut self.overdue, goal)
             && (run.is_doubtful() || matches!(place, Place::InFlight(..)))

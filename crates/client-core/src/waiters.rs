@@ -4,12 +4,17 @@
 //! the client only says when to look again: the worker has said so, or may have forgotten the waiter.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use tidemark_dpr::ShardId;
+use tidemark_command::Command;
+use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::{BlockingHead, Intent, Link, TrustedToWorker, WaiterId};
 
-use super::table::Key;
+use super::table::{Goal, Key, Kind, Pending, Place};
 use super::{Core, Failure};
+
+/// How much longer a look that is in doubt is given, each time that its deadline passes.
+const EXTENSION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Waiters {
@@ -77,6 +82,30 @@ impl<T> Core<T> {
                 commands[..head.len()].copy_from_slice(&head);
             }
         }
+    }
+
+    /// [Withdraws](Self::withdraw) this request, if it is a look.
+    pub(super) fn withdraw_look(&mut self, key: Key) {
+        let head = BlockingHead::split(self.table.with_commands(key).1);
+        self.waiters.withdrawn.extend(head.map(|(head, _)| head.waiter));
+    }
+
+    /// Keeps a look from timing out while it may have taken something. Without a token, only its slot
+    /// leads to its receipt. Returns whether it did.
+    #[cold]
+    pub(super) fn extends_look(&mut self, now: Time, key: Key) -> bool {
+        let (Pending { goal, place, deadline, .. }, commands) = self.table.with_commands(key);
+        let (Goal::Run(run), Some((_, command))) = (goal, BlockingHead::split(commands)) else {
+            return false;
+        };
+        let may_have_taken = run.kind == Kind::Native
+            && (run.is_doubtful() || matches!(place, Place::InFlight(..)))
+            && Command::parse(command).is_ok_and(|(command, _)| command.is_write());
+        if may_have_taken {
+            self.deadlines.remove(deadline.replace(now + EXTENSION).expect("it has passed"), key);
+            self.deadlines.insert(now + EXTENSION, key);
+        }
+        may_have_taken
     }
 
     /// Takes the outcome `Blocked` and its body.

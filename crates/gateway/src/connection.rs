@@ -162,8 +162,11 @@ impl Connection {
     ) {
         self.resume_silence(turn);
         match &mut self.abandoned_requests {
-            Some(requests) => *requests -= 1,
-            None => self.conversation.complete(turn, purpose, session, result),
+            // What was popped must be put back even then.
+            Some(requests) if !matches!(purpose, Purpose::Look(_) | Purpose::LookCommit) => {
+                *requests -= 1
+            }
+            _ => self.conversation.complete(turn, purpose, session, result),
         }
         self.pause_silence(turn);
         if self.conversation.is_broken {
@@ -203,6 +206,9 @@ impl Connection {
         }
         self.begin_turn(turn);
         self.conversation.release_confirmed(turn);
+        if !self.conversation.leftovers.is_empty() {
+            self.conversation.leftovers.tend(turn);
+        }
         if self.conversation.stopping.is_some() {
             self.begin_stopping_turn(turn.now.time);
         }
@@ -255,12 +261,13 @@ impl Connection {
     /// One whose command waits for data has asked for its silence.
     #[inline]
     fn is_owed(&self) -> bool {
-        (!self.conversation.is_idle() || !self.is_starved) && !self.waits_for_data()
+        let is_busy = !self.conversation.is_idle() || self.conversation.blocked.is_some();
+        (is_busy || !self.is_starved) && !self.waits_for_data()
     }
 
     #[inline]
     fn waits_for_data(&self) -> bool {
-        self.conversation.blocked.as_ref().is_some_and(|blocked| blocked.is_between_looks())
+        self.conversation.blocked.as_ref().is_some_and(|blocked| blocked.has_waited())
     }
 
     #[inline]
@@ -386,7 +393,8 @@ impl Connection {
         let conversation = &self.conversation;
         let requests = || conversation.requests() + self.abandoned_requests.unwrap_or(0);
         let has_sent_all = || conversation.is_idle() && conversation.output.bytes().is_empty();
-        conversation.is_over && has_sent_all() && requests() == 0 && conversation.blocked.is_none()
+        let has_looks = || conversation.blocked.is_some() || !conversation.leftovers.is_empty();
+        conversation.is_over && has_sent_all() && requests() == 0 && !has_looks()
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -404,6 +412,7 @@ impl Connection {
             plain.alarm(),
             *stranger_until,
             self.conversation.blocked_alarm(),
+            self.conversation.leftovers.alarm(),
             self.conversation.stopping.as_ref().and_then(|stopping| stopping.alarm()),
         ];
         alarms.into_iter().flatten().min()

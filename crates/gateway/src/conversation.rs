@@ -14,7 +14,7 @@ use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::{Session, Time};
 
 pub use self::pending::{Dispatch, Pending};
-use super::blocking::Blocked;
+use super::blocking::{Blocked, Leftovers};
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::cluster::ClusterClient;
@@ -71,6 +71,7 @@ pub struct Conversation {
     pub watched: Option<Box<Watched>>,
     /// Set while its one unanswered command may wait for data.
     pub blocked: Option<Box<Blocked>>,
+    pub leftovers: Leftovers,
     /// Set while it has subscriptions, or is about to be told that it has none.
     pub subscriber: Option<Box<Subscriber>>,
     pub refused_setups: RefusedSetups,
@@ -137,6 +138,7 @@ impl Conversation {
             watched: None,
             subscriber: None,
             blocked: None,
+            leftovers: Leftovers::default(),
             refused_setups: RefusedSetups::default(),
             confirming: None,
             has_finished_chain: false,
@@ -183,7 +185,7 @@ impl Conversation {
         self.outbox.is_empty() && self.plain.is_empty() && self.withheld.is_empty()
     }
 
-    /// How many completions the client still owes it.
+    /// How many completions the client still owes it, apart from those of looks.
     #[inline]
     pub fn requests(&self) -> usize {
         self.outbox.running() + self.plain.requests()
@@ -368,6 +370,8 @@ impl Conversation {
                 + self.blocked.as_ref().map_or(0, |it| it.held_bytes()),
             replies: self.output.bytes().len()
                 + self.withheld.held_bytes()
+                + self.blocked.as_ref().map_or(0, |it| it.reply_bytes())
+                + self.leftovers.held_bytes()
                 + self.subscriber.as_ref().map_or(0, |it| it.held_bytes()),
         };
         own + self.outbox.holdings() + self.plain.holdings()

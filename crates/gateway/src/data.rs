@@ -287,7 +287,7 @@ impl Conversation {
     pub fn submit_last_run(&mut self, turn: &mut Turn, run: Run) {
         let Run { shard, has_write, .. } = run;
         self.submit_run(turn, run);
-        if has_write && self.may_resend && self.blocked.is_none() {
+        if has_write && self.may_resend {
             turn.core.expect_wait(shard);
         }
     }
@@ -308,7 +308,6 @@ impl Conversation {
                 self.withhold(turn, run.sent, run.deadline);
                 self.relay(&replies, run.sent);
             }
-            Err(Failure::Blocked(_)) => {}
             Err(Failure::Invalid(_) | Failure::OutOfMemory | Failure::TooLong(_))
                 if run.sent > 1 =>
             {

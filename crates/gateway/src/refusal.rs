@@ -64,9 +64,10 @@ pub enum Refusal {
     NothingToAwait,
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
-    /// It is never sent, since the command goes on waiting.
-    #[error("TRYAGAIN there was nothing to take")]
-    Blocked,
+    #[error(
+        "UNBLOCKED a rollback undid the change that $ stood for; read again from an id that you have seen"
+    )]
+    LostPin,
     #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]
     NoRoom,
     #[error("TRYAGAIN the gateway is stopping; the command was not executed")]
@@ -178,8 +179,7 @@ impl Refusal {
             Failure::Expired => BadToken::Expired.into(),
             Failure::OtherHistory => BadToken::OtherHistory.into(),
             Failure::Stale => Refusal::Superseded,
-            Failure::NotRun | Failure::Deferred => Refusal::NotRun,
-            Failure::Blocked(_) => Refusal::Blocked,
+            Failure::NotRun | Failure::Deferred | Failure::Blocked(_) => Refusal::NotRun,
             Failure::TooLong(_) => Refusal::NoRoom,
             Failure::InDoubt => Refusal::InDoubt,
             Failure::OutOfMemory => Refusal::OutOfMemory,

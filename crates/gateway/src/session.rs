@@ -248,7 +248,12 @@ impl Conversation {
         token: &mut Result<Token, Refusal>,
         too_late: Refusal,
     ) -> bool {
-        match token.as_ref().map(|it| turn.core.token_age(turn.now, it.made, Duration::ZERO)) {
+        let age = token.as_ref().map(|it| turn.core.token_age(turn.now, it.made, Duration::ZERO));
+        let held = self.blocked.as_mut().and_then(|blocked| blocked.token.as_mut());
+        held.into_iter().for_each(|held| held.has_expired = age == Ok(TokenAge::Expired));
+        match age {
+            // It was good when its command came, and has not been idle since.
+            _ if self.blocked.is_some() => {}
             Ok(TokenAge::Expired) => *token = Err(BadToken::Expired.into()),
             Ok(TokenAge::InDoubt) => {
                 *token = Err(too_late);
@@ -379,6 +384,14 @@ impl Conversation {
         token_call: TokenCall,
         result: Result<Answer, Failure>,
     ) {
+        if self.blocked.is_some()
+            && self.outlasts_token_look(turn, (session.worldline(), token_call.shard), &result)
+        {
+            if let Err(Failure::Blocked(_)) = result {
+                self.renew_held_token(turn, &mut session, token_call.basis);
+            }
+            return;
+        }
         match result {
             Ok(answer) => {
                 // A retry is answered only once it is committed, and the session port has no such wait.
@@ -386,12 +399,11 @@ impl Conversation {
                 if let Some(edge) =
                     answer.at.filter(|_| is_awaitable && token_call.writes.is_some())
                 {
-                    self.plain.note_token_write(turn, session.worldline(), edge);
+                    self.plain.note_write(turn, session.worldline(), edge);
                 }
                 self.begin_token_reply(turn, &mut session, token_call.writes, token_call.basis);
                 self.relay(&answer.replies, 1);
             }
-            Err(Failure::Blocked(_)) => {}
             Err(failure) => {
                 if matches!(failure, Failure::NotRun | Failure::InDoubt) {
                     self.plain.timeouts.note(turn, Some(token_call.shard));
@@ -403,6 +415,16 @@ impl Conversation {
                 };
                 self.reply().error(refusal(failure));
             }
+        }
+    }
+
+    /// A shard would soon refuse the stamp of a token that has expired. It has just said that the
+    /// command has not run, and no other attempt can start any more, so a new token can take over.
+    #[cold]
+    fn renew_held_token(&mut self, turn: &Turn, session: &mut Session, basis: Basis) {
+        let held = self.blocked.as_mut().and_then(|blocked| blocked.token.as_mut());
+        if let Some(held) = held.filter(|held| held.has_expired) {
+            make_token(turn, session, None, basis, |text| held.text = text.to_vec());
         }
     }
 
@@ -565,13 +587,24 @@ fn unfit_to_make_token(turn: &Turn) -> Option<Result<Step, Refusal>> {
     (!turn.core.may_make_token(turn.now)).then(outcome)
 }
 
-/// Catching up first keeps the token short, and carries what this gateway knows to the next.
 fn write_token(
     turn: &Turn,
     session: &mut Session,
     receipt: Option<(ShardId, u64)>,
-    mut basis: Basis,
+    basis: Basis,
     out: &mut Writer,
+) {
+    make_token(turn, session, receipt, basis, |text| _ = out.bulk(text));
+}
+
+/// Catching up first keeps the token short, and carries what this gateway knows to the next.
+#[inline]
+fn make_token(
+    turn: &Turn,
+    session: &mut Session,
+    receipt: Option<(ShardId, u64)>,
+    mut basis: Basis,
+    reader: impl FnOnce(&[u8]),
 ) {
     let view = turn.view();
     basis.point = turn.core.furthest(Some(basis.point));
@@ -581,7 +614,5 @@ fn write_token(
     turn.core.age_for_token(turn.now, session);
     let (stamp_and_date, key) =
         ((turn.core.stamp(), turn.core.token_date(turn.now)), &view.token_key);
-    Token::encode_for(session, receipt, stamp_and_date, basis, key, turn.now, |text| {
-        _ = out.bulk(text)
-    });
+    Token::encode_for(session, receipt, stamp_and_date, basis, key, turn.now, reader);
 }

@@ -7,8 +7,7 @@
 //! The last bytes of its replies are held back until a [`Pause`] shows that end.
 //! A client that goes on sending without them has no pipelines, and repeats only unanswered commands.
 //!
-//! A command that waits for data has its connection closed. If its pipeline has written, it is
-//! first answered as if its time were up, or with an error if it has no limit.
+//! A command that waits for data has its connection closed. If its pipeline has written, it first gets an error.
 //!
 //! A client with no token may still run writes twice: if it leaves its replies unread until the gateway
 //! exits, pauses for 250 ms within a pipeline, or writes one in pieces of under 1 KiB.
@@ -25,7 +24,7 @@ pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Some clients act on a reply before its line ends have come, and an empty string has two of those.
 pub const HELD_BYTES: usize = 4;
 /// What is left of a pipeline after this long is refused, so that all of it is answered in time.
-const RUN_TIMEOUT: Duration = Duration::from_secs(5);
+pub const RUN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A pause this long ends a pipeline. It outlasts the resending of a lost packet.
 const PAUSE: Duration = Duration::from_millis(250);
 /// The same within a command or a transaction, which then never runs.

@@ -3,7 +3,7 @@
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time};
-use tidemark_proto::View;
+use tidemark_proto::{View, WaiterId};
 
 use super::cluster::Home;
 use super::data::Run;
@@ -111,4 +111,8 @@ pub enum Purpose {
     Batch(BatchId),
     /// A commit that a plain command waits for.
     Watch,
+    /// A blocking command's request without a token, or the one that puts back what it took.
+    Look(WaiterId),
+    /// The commit of one of those.
+    LookCommit,
 }

@@ -4,6 +4,7 @@
 //! *waiter*, and says when to send the command again.
 
 use serde::{Deserialize, Serialize};
+use tidemark_dpr::Version;
 
 /// Marks a blocking request. No command starts with these bytes, with or without a database prefix.
 const MARK: [u8; 2] = [0, 0xb0];
@@ -16,7 +17,7 @@ pub struct WaiterId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Intent {
     Wait,
-    /// Its time is up, so with nothing to take it replies nil.
+    /// Its time is up, so it replies nil if its keys have nothing, for it or for an earlier waiter.
     Finish,
     /// Its client has left. It takes nothing, and only settles what became of earlier attempts.
     Withdraw,
@@ -41,5 +42,25 @@ impl BlockingHead {
         let (&intent, command) = rest.split_first()?;
         let intent = *[Intent::Wait, Intent::Finish, Intent::Withdraw].get(usize::from(intent))?;
         Some((BlockingHead { waiter: WaiterId(u64::from_le_bytes(*id)), intent }, command))
+    }
+}
+
+/// The body of `Blocked` for a command that means "newer than now".
+pub struct Pinned<'a> {
+    /// One that will mean the same later, unless a rollback undoes `last_change`.
+    pub command: &'a [u8],
+    /// The newest uncommitted version that changed its keys, or else version 0.
+    pub last_change: Version,
+}
+
+impl Pinned<'_> {
+    /// Ends a body whose command has been written.
+    pub fn finish(last_change: Version, out: &mut Vec<u8>) {
+        out.extend(last_change.0.to_le_bytes());
+    }
+
+    pub fn decode(body: &[u8]) -> Option<Pinned<'_>> {
+        let (command, version) = body.split_last_chunk()?;
+        Some(Pinned { command, last_change: Version(u64::from_le_bytes(*version)) })
     }
 }

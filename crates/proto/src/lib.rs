@@ -37,7 +37,7 @@ mod view;
 mod zones;
 
 pub use backup::{BackupAsk, BackupPart, RestoreStep};
-pub use blocking::{BlockingHead, Intent, WaiterId};
+pub use blocking::{BlockingHead, Intent, Pinned, WaiterId};
 pub use bundle::{Bundle, RelayChannel, RelayChannels};
 pub use chains::{
     ChainClosed, ChainCounts, ChainRequest, CheckRequest, HoldRelease, ONE_CHAIN_CLAIM,

@@ -1,7 +1,7 @@
 //! A request whose commands have been parsed and checked, as a shard is given it.
 
 use tidemark_command::{Command, CommandError, Route, shard_of};
-use tidemark_dpr::{ClientId, ShardId};
+use tidemark_dpr::{ClientId, ShardId, Version};
 use tidemark_proto::{Intent, Link, RequestFrame};
 
 /// Every command gets a reply, if only an error, and one frame must hold them all.
@@ -26,8 +26,13 @@ pub(crate) struct Run<'a> {
 pub(crate) struct Blocking {
     /// Whether it may look for something to take.
     pub has_turn: bool,
+    /// It is the waiter that would be woken for what it will find, so that is promised to nobody before it.
     pub is_woken: bool,
+    /// It lacks its turn only because earlier waiters have yet to take theirs.
+    pub is_behind: bool,
     pub intent: Intent,
+    /// For a read, as [`Shard::last_change`](crate::shard::Shard::last_change) gives it.
+    pub last_change: Version,
 }
 
 impl<'a> Run<'a> {

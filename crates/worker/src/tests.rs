@@ -29,6 +29,7 @@ mod scripts;
 #[expect(clippy::disallowed_types, reason = "a tail outlives its process in a real file")]
 mod tails;
 mod uplink;
+mod waiters;
 mod window;
 
 const SHARD: ShardId = ShardId(0);

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A99.
 """Promise: "A blocking pop gives each element to one client" (P79). Without a token one is lost only "if its client or gateway dies between
 the pop and the reply", and a blocking command's wait "counts toward no timeout of the gateway's" (docs/clients.md, Blocking commands).
 

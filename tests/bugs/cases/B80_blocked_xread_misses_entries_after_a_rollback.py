@@ -1,4 +1,3 @@
-# Expected to fail: open bug B80.
 """Promise: "If an operation survives, so does every operation whose effect it observed", "the surviving operations on each key are
 linearizable", and a result on the durable port "is committed, with all that it saw" (docs/contract.md, Promises 3, 6 and 7; P3, P19,
 P36).

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B80.
 """An XREAD BLOCK with `$` that waits through a rollback silently skips committed entries, and sees half of a transaction.
 
 Promise: P36, an answer on the durable port "is committed, with all that it saw"; P3; P19, the surviving operations on a key are

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B81.
 """Breaks P16. docs/clients.md: a blocking command's "wait counts toward no timeout of the gateway's", and in a clean stop "a blocked
 command's connection is closed". Restarting a node may cost time, but never a right answer.
 

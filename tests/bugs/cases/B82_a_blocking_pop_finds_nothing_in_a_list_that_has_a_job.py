@@ -1,4 +1,3 @@
-# Expected to fail: open bug B82.
 """Breaks P19, P16. The contract: "The surviving operations on each key are linearizable." Pausing a node may cost time, but never
 a right answer. docs/clients.md: others wait for a woken waiter "unless it is silent for 250 ms".
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B83.
 """Promise: "Waiters are served in the order in which they reached the shard" (docs/clients.md, Blocking commands), as in Redis (P49).
 
 Trigger: no fault. One client waits in `BLPOP high 0`. Later another waits in `BLPOP high low 0`. One transaction pushes a job to each

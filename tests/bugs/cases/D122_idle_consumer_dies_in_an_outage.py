@@ -1,4 +1,3 @@
-# Expected to fail: open bug D122.
 """A fault of over 3 s ends an idle `BLPOP jobs 0` with INDOUBT, upon which rq's and Celery's workers exit for good.
 
 Promise: no timeout of the gateway's ends a blocked command's wait, waiters queue again, rq works unmodified.

@@ -225,7 +225,7 @@ impl Conversation {
         let RanAt { shard, part, .. } = at;
         self.has_sent_data = true;
         if call.is_write {
-            self.plain.note_token_write(turn, worldline, at);
+            self.plain.note_write(turn, worldline, at);
         }
         if let Some(token) = token {
             let writes: Option<ShardId> = call.is_write.then_some(shard);

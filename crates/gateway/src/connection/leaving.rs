@@ -42,7 +42,7 @@ impl Connection {
 
     pub(super) fn presence(&self) -> Presence {
         match self.wants_input() {
-            _ if self.sightings.has_hung_up => Presence::Gone,
+            _ if self.sightings.has_hung_up || self.is_abandoned() => Presence::Gone,
             true => Presence::There,
             false => Presence::Unknown,
         }

@@ -112,13 +112,12 @@ impl Conversation {
         session: Session,
         result: Result<Answer, Failure>,
     ) {
-        if let (Err(Failure::Blocked(command)), Some(blocked)) = (&result, &mut self.blocked) {
-            blocked.wait(turn.now.time, command);
-        }
         match purpose {
             Purpose::Place(place) => self.resume(turn, place, session, result),
             Purpose::Batch(batch) => self.plain.complete(turn, batch, session.worldline(), result),
             Purpose::Watch => self.plain.end_watch(),
+            Purpose::Look(waiter) => self.complete_look(turn.now.time, waiter, session, result),
+            Purpose::LookCommit => self.leftovers.end_watch(),
         }
     }
 

@@ -15,7 +15,6 @@ use tidemark_client_core::{Answer, Call, Failure, Mode, OnDeferral, Replies};
 use tidemark_command::reply::Reader;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Frontier, RanAt, Seq, Session, SessionId, ShardId, Time, WorldLine};
-use tidemark_proto::BlockingHead;
 
 use super::queue::{EntryId, Part, Queue, State};
 use crate::access::revoked;
@@ -103,8 +102,6 @@ struct Batch {
 }
 
 pub struct Lanes {
-    /// Set while the only command is one that may wait for data.
-    pub blocking: Option<BlockingHead>,
     is_durable: bool,
     /// Unless it `needs_review`, every lane and reply is of this world-line or is committed.
     worldline: WorldLine,
@@ -125,7 +122,6 @@ pub struct Lanes {
 impl Lanes {
     pub fn new(is_durable: bool) -> Lanes {
         Lanes {
-            blocking: None,
             is_durable,
             worldline: WorldLine::default(),
             needs_review: false,
@@ -240,9 +236,6 @@ impl Lanes {
         let latest = leader.due.max(earliest) + turn.config.op_timeout / BATCH_SPREAD_DIVISOR;
         let (mut id, mut parts, mut has_write, mut reply_bytes) = (first, 0, false, 0);
         turn.scratch.clear();
-        if let Some(head) = self.blocking {
-            turn.scratch.extend(head.to_bytes());
-        }
         let deadline = loop {
             turn.scratch.extend_from_slice(queue.bytes_of(id));
             let part = queue.part(id);

@@ -18,7 +18,7 @@ mod queue;
 mod split;
 mod wait;
 
-pub use lanes::BatchId;
+pub use lanes::{BatchId, session_after};
 pub use pipeline::Pipeline;
 use split::Split;
 use tidemark_command::{Command, CrossSlot};

@@ -10,7 +10,6 @@ use tidemark_command::Command;
 use tidemark_command::reply::{Malformed, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{RanAt, ShardId, Time, WorldLine};
-use tidemark_proto::BlockingHead;
 
 use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, State};
@@ -142,10 +141,6 @@ impl Pipeline {
         }
     }
 
-    pub fn set_blocking(&mut self, head: Option<BlockingHead>) {
-        self.lanes.blocking = head;
-    }
-
     pub fn push_wait(&mut self, wait: Wait, protocol: Protocol) {
         self.queue.push(Kind::Wait(wait), protocol, &[]);
     }
@@ -191,9 +186,9 @@ impl Pipeline {
         self.lanes.complete(turn, &mut self.queue, id, worldline, result, front);
     }
 
-    /// Has later waits cover a token's write, which ran at `edge` in `worldline`.
+    /// Has later waits cover a write that took another path, and ran at `edge` in `worldline`.
     #[inline]
-    pub fn note_token_write(&mut self, turn: &Turn, worldline: WorldLine, edge: RanAt) {
+    pub fn note_write(&mut self, turn: &Turn, worldline: WorldLine, edge: RanAt) {
         self.writes.note_in(worldline, edge, &turn.view().frontier);
     }
 
@@ -382,7 +377,6 @@ impl Pipeline {
     fn answer_part(&mut self, turn: &Turn, part: Part, out: &mut Writer) -> Result<(), Malformed> {
         match self.outcome(&part) {
             Ok(reply) => out.value(&mut Reader::new(reply))?,
-            Err(Refusal::Blocked) => {}
             Err(refusal) => self.refuse(refusal, &part, out),
         }
         self.retire(turn, part, true);

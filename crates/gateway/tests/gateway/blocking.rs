@@ -1,8 +1,11 @@
 //! Commands that wait for data: their deadlines, clients that leave, and a clean stop.
 
-use tidemark_command::Reply;
+use std::time::Duration;
+
+use tidemark_command::{Reply, encode_command};
+use tidemark_dpr::Version;
 use tidemark_gateway::{ConnectionId, Port};
-use tidemark_proto::{BlockingHead, Intent, Outcome};
+use tidemark_proto::{BlockingHead, Intent, Outcome, Pinned};
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 use crate::stopping::pause;
@@ -50,17 +53,187 @@ fn the_wait_counts_toward_no_deadline_of_its_pipeline() {
     });
 }
 
+fn pass_in_touch(rig: &mut Rig, ms: u64) {
+    for _ in 0..ms / 250 {
+        rig.pass_ms(250);
+        rig.confirm();
+    }
+}
+
+fn words(line: &str) -> Reply {
+    Reply::Array(line.split(' ').map(|word| Reply::Bulk(word.into())).collect())
+}
+
+fn encoded(line: &str) -> Vec<u8> {
+    let mut command = Vec::new();
+    encode_command(&mut command, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+    command
+}
+
 #[test]
-fn a_look_that_gets_no_answer_is_in_doubt_after_the_usual_timeout() {
+fn a_look_that_gets_no_answer_is_pursued_until_it_has_one() {
     on_each_port(|rig, id| {
         rig.send(id, "BLPOP q 0");
         find_nothing(rig);
-        rig.pass_ms(LOOK_EVERY_MS);
-        rig.pass_ms(OP_TIMEOUT_MS - 1);
-        assert_eq!(rig.hear(id), "");
-        rig.pass_ms(2);
-        assert_eq!(rig.hear_codes(id), "-INDOUBT");
-        assert_eq!(rig.say(id, "PING"), "+PONG");
+        pass_in_touch(rig, 10 * OP_TIMEOUT_MS);
+        assert_eq!((rig.hear(id), rig.requests().len()), (String::new(), 1));
+        finish(rig);
+        assert_eq!(rig.say(id, "PING"), ":1 +PONG");
+    });
+}
+
+#[test]
+fn a_waiting_command_outlasts_an_outage_even_past_its_own_time() {
+    for command in
+        ["BLPOP {a} 0", "BRPOP {a} 1", "BLMOVE {a} {a} LEFT LEFT 1", "XREAD BLOCK 0 STREAMS {a} 1"]
+    {
+        for has_token in [false, true] {
+            on_each_port(|rig, id| {
+                let prefix = format!("SESSION DO {} ", rig.new_token(id));
+                rig.send(id, &format!("{}{command}", if has_token { &prefix } else { "" }));
+                find_nothing(rig);
+                rig.set_second_shard_serving(false);
+                pass_in_touch(rig, 10 * OP_TIMEOUT_MS);
+                assert_eq!((rig.hear(id), rig.requests().len()), (String::new(), 0), "{command}");
+                rig.set_second_shard_serving(true);
+                finish(rig);
+                assert!(rig.hear(id).ends_with(":1"), "{command}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_popped_element_is_held_through_a_stall_and_popped_again_after_a_rollback() {
+    for port in [Port::Session, Port::Durable] {
+        let rig = &mut Rig::new();
+        let id = rig.connect_stock(port);
+        rig.send(id, "BLPOP q 1");
+        rig.serve();
+        pass_in_touch(rig, 10 * OP_TIMEOUT_MS);
+        rig.roll_back();
+        rig.confirm();
+        assert_eq!((rig.hear(id), rig.requests()), (String::new(), vec![vec!["blpop"]]));
+        finish(rig);
+        assert_eq!(rig.hear(id), ":1");
+    }
+}
+
+#[test]
+fn what_was_popped_for_a_client_that_has_left_is_put_back() {
+    let many = |all| Reply::Array(vec![Reply::Bulk("q".into()), all]);
+    let member = Reply::Array(vec![Reply::Bulk("m".into()), Reply::Double(1.5)]);
+    let cases = [
+        ("BLPOP q 4", words("q a"), "lpush q a"),
+        ("BRPOP q 0", words("q a"), "rpush q a"),
+        ("BLMPOP 0 2 {q}p q left COUNT 2", many(words("a b")), "lpush q b a"),
+        ("BLMPOP 0 1 q RIGHT COUNT 2", many(words("a b")), "rpush q b a"),
+        ("BZMPOP 0 1 q MIN", many(Reply::Array(vec![member])), "zadd q nx 1.5e0 m"),
+    ];
+    for (pop, reply, push) in cases {
+        for (port, is_reset) in
+            [(Port::Session, false), (Port::Durable, false), (Port::Durable, true)]
+        {
+            let rig = &mut Rig::new();
+            let id = rig.connect_stock(port);
+            rig.send(id, pop);
+            rig.respond(Outcome::Ran(Version(1)), &reply);
+            if is_reset {
+                rig.gateway.handle_reset(id)
+            } else {
+                rig.gateway.handle_end(id)
+            }
+            rig.settle();
+            assert_eq!(rig.last_request(), encoded(push), "{pop}");
+            assert!(!rig.gateway.is_finished(id));
+            finish(rig);
+            assert!(rig.gateway.is_finished(id));
+        }
+    }
+}
+
+#[test]
+fn an_element_is_put_back_again_only_if_a_rollback_spares_its_pop() {
+    for is_spared in [false, true] {
+        let rig = &mut Rig::new();
+        let id = rig.connect_stock(Port::Durable);
+        rig.send(id, "BLPOP q 0");
+        rig.respond(Outcome::Ran(Version(1)), &words("q a"));
+        rig.gateway.handle_end(id);
+        rig.settle();
+        if is_spared {
+            rig.commit();
+        }
+        rig.serve();
+        rig.roll_back();
+        rig.confirm();
+        assert_eq!(
+            (rig.requests().len(), rig.gateway.is_finished(id)),
+            (is_spared.into(), !is_spared)
+        );
+    }
+}
+
+#[test]
+fn a_command_that_is_unsafe_to_repeat_ends_within_a_second_of_its_own_time() {
+    for port in [Port::Session, Port::Durable] {
+        for commands in ["INCR n; BLPOP q 4", "BLMOVE q q LEFT LEFT 4"] {
+            let (rig, follows_write) = (&mut Rig::new(), commands.starts_with("INCR"));
+            let id = rig.connect_stock(port);
+            rig.send(id, commands);
+            if follows_write {
+                finish(rig);
+                assert_eq!(rig.hear(id), ":1");
+            }
+            find_nothing(rig);
+            pass_in_touch(rig, 3750);
+            rig.respond(Outcome::Ran(Version(2)), &words("q a"));
+            pass_in_touch(rig, 750);
+            assert_eq!(rig.hear(id), "");
+            rig.pass_ms(300);
+            assert_eq!(rig.hear_codes(id), "-INDOUBT");
+            assert_eq!(rig.requests() == [["lpush"]], follows_write);
+        }
+    }
+}
+
+#[test]
+fn a_reader_is_told_if_a_rollback_takes_what_its_dollar_stood_for() {
+    for (has_token, is_spared) in [(false, false), (false, true), (true, false), (true, true)] {
+        on_each_port(|rig, id| {
+            let prefix = format!("SESSION DO {} ", rig.new_token(id));
+            rig.send(
+                id,
+                &format!("{}XREAD BLOCK 0 STREAMS s $", if has_token { &prefix } else { "" }),
+            );
+            let mut body = encoded("xread BLOCK 0 STREAMS s 3-0");
+            Pinned::finish(Version(1), &mut body);
+            rig.respond(Outcome::Blocked { was_first: true }, &Reply::Bulk(body));
+            if is_spared {
+                rig.commit();
+            }
+            rig.roll_back();
+            rig.confirm();
+            assert_eq!(rig.hear_codes(id), if is_spared { "" } else { "-UNBLOCKED" });
+        });
+    }
+}
+
+#[test]
+fn a_token_does_not_expire_while_its_command_waits() {
+    on_each_port(|rig, id| {
+        rig.set_session_ttl(Duration::from_secs(5));
+        let token = rig.new_token(id);
+        rig.send(id, &format!("SESSION DO {token} BLPOP q 0"));
+        for look in 1..200 {
+            find_nothing(rig);
+            rig.confirm_uptime(look * LOOK_EVERY_MS);
+            pass_in_touch(rig, LOOK_EVERY_MS + 250);
+            assert_eq!(rig.hear(id), "");
+        }
+        finish(rig);
+        assert!(rig.hear(id).ends_with(":1"));
+        assert_eq!(rig.say_codes(id, &format!("SESSION DO {token} BLPOP q 0")), "-BADTOKEN");
     });
 }
 
@@ -119,19 +292,16 @@ fn a_stop_closes_a_waiting_connection_unless_a_write_would_then_be_sent_again() 
         rig.stop_gateway();
         assert!(rig.requests().is_empty() && rig.gateway.is_finished(id));
     });
-    for (timeout, reply) in [(0, "-INDOUBT"), (60, ":1")] {
+    for timeout in [0, 60] {
         on_each_port(|rig, id| {
             rig.send(id, &format!("INCR n; BLPOP q {timeout}"));
             finish(rig);
             find_nothing(rig);
             assert_eq!(rig.hear(id), ":1");
             rig.stop_gateway();
-            if timeout > 0 {
-                assert_eq!(intent(rig), Intent::Finish);
-                finish(rig);
-            }
+            assert!(rig.requests().is_empty());
             pause(rig, 250);
-            assert_eq!(rig.hear_codes(id), reply);
+            assert_eq!(rig.hear_codes(id), "-INDOUBT");
             assert!(rig.gateway.is_finished(id));
         });
     }

@@ -195,6 +195,9 @@ impl Rig {
         let mut reply = Vec::new();
         request.reply(&mut reply, |out| {
             if let Outcome::Blocked { .. } = outcome {
+                if let Reply::Bulk(body) = each {
+                    out.extend(body);
+                }
                 return outcome;
             }
             let start = out.len();

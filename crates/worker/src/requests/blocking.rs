@@ -1,12 +1,12 @@
 //! A request whose one command may wait for data.
 
 use tidemark_command::{Command, MAX_WAIT_BYTES};
-use tidemark_dpr::{ClientId, Now};
+use tidemark_dpr::{ClientId, Now, Version};
 use tidemark_proto::{BlockingHead, Frames, Intent, Link, Outcome, RequestFrame};
 use tidemark_store::Want;
 
 use super::gather::reject;
-use super::waiters::Waiter;
+use super::waiters::{Standing, Waiter};
 use super::{Batch, Requests};
 use crate::budget::Budget;
 use crate::context::Context;
@@ -32,16 +32,25 @@ impl Requests {
         if Budget::is_long_to_read(bytes) && !self.budget.allows_long() {
             return frame.reply(cx.links.out(link), |_| Outcome::Deferred);
         }
-        let (shard, mut wants) = (cx.shards.get(id).expect("it is loaded"), Want::all_of(command));
-        let is_woken = self.waiters.is_woken(name);
-        let has_turn = match self.waiters.has_spare(shard, &wants, now) {
+        self.waiters.hear_from(cx, link);
+        let (shard, mut wants) =
+            (cx.shards.get_mut(id).expect("it is loaded"), Want::all_of(command));
+        let standing = self.waiters.standing(shard, name, wants.iter(), now);
+        let has_turn = match standing {
             _ if intent == Intent::Withdraw => false,
-            Some(has_spare) => has_spare || is_woken == Some(true),
+            Standing::First | Standing::Spare => true,
+            Standing::Behind => false,
             // A newcomer runs so that its arguments and its keys' types are checked.
-            None => is_woken.is_none(),
+            Standing::Empty => !self.waiters.has(name),
         };
         let mut run = Run::of(command);
-        run.blocking = Some(Blocking { has_turn, is_woken: is_woken == Some(true), intent });
+        run.blocking = Some(Blocking {
+            has_turn,
+            is_woken: standing == Standing::First,
+            is_behind: standing == Standing::Behind,
+            intent,
+            last_change: if run.is_write { Version(0) } else { shard.last_change(&run) },
+        });
         batch.push(Pending { link, client, frame, run }, &shard.store);
         let start = cx.links.out(link).len();
         self.execute(cx, now, batch);

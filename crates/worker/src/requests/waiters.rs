@@ -4,8 +4,8 @@
 //! *wakes* it, and its gateway sends the command again. So nothing is ever taken for a client that has
 //! gone, or whose gateway has, and a pop is an ordinary operation with an ordinary receipt.
 //!
-//! Waiters that take what they find are woken one at a time, oldest first. A newcomer may pass them
-//! only if there is enough for everyone.
+//! Waiters that take what they find are woken one at a time, oldest first. Nobody may pass them at
+//! any key, unless it has enough for everyone.
 //!
 //! The store sets one element aside for each waiter, so a request that would remove it is undone
 //! and deferred. That ends once the waiter has been silent for a while, or the request has waited
@@ -49,6 +49,17 @@ pub(super) struct Waiter {
     pub woken_until: Option<Time>,
 }
 
+/// Where a command stands at the keys that it would take from. Of several, the last here counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// None of its keys has anything.
+    Empty,
+    /// There is more than the waiters need.
+    Spare,
+    First,
+    Behind,
+}
+
 #[derive(Default)]
 pub(crate) struct Waiters {
     waiters: BTreeMap<Arrival, Waiter>,
@@ -62,6 +73,8 @@ pub(crate) struct Waiters {
     bytes: usize,
     /// Keys whose first waiter may have changed.
     to_review: BTreeSet<(ShardId, KeyId)>,
+    /// Keys whose first waiter is behind another at some other key.
+    held_up: BTreeSet<(ShardId, KeyId)>,
     /// When each wake-up times out, soonest first.
     wakes: VecDeque<(Time, Arrival)>,
     silent_links: BTreeSet<Link>,
@@ -74,23 +87,38 @@ impl Waiters {
         self.waiters.is_empty()
     }
 
-    /// `None` if there is no such waiter.
-    pub(super) fn is_woken(&self, name: Name) -> Option<bool> {
-        self.by_name.get(&name).map(|arrival| self.waiters[arrival].woken_until.is_some())
+    pub(super) fn has(&self, name: Name) -> bool {
+        self.by_name.contains_key(&name)
     }
 
-    /// Whether the first of these keys that has anything has more than its waiters need.
-    pub(super) fn has_spare(&self, shard: &Shard, wants: &[Want], now: Now) -> Option<bool> {
-        let want = wants.iter().find(|want| shard.store.supply(want, now.wall, 1) > 0)?;
-        let queues = self.queues.get(&(shard.id, shard.store.key_id(want)));
-        let ahead = queues.and_then(|it| it.get(want)).filter(|_| takes(want));
-        let ahead = ahead.map_or(0, BTreeSet::len);
-        Some(shard.store.supply(want, now.wall, MAX_COUNTED.min(ahead + 1)) > ahead)
+    /// A pop takes from the first of its keys that has anything, and a read of streams from all.
+    pub(super) fn standing<'a>(
+        &self,
+        shard: &Shard,
+        name: Name,
+        wants: impl Iterator<Item = &'a Want>,
+        now: Now,
+    ) -> Standing {
+        let mut worst = Standing::Empty;
+        for want in wants.filter(|want| shard.store.supply(want, now.wall, 1) > 0) {
+            let queues = self.queues.get(&(shard.id, shard.store.key_id(want)));
+            let has_more_than = |count: usize| {
+                shard.store.supply(want, now.wall, MAX_COUNTED.min(count + 1)) > count
+            };
+            worst = worst.max(match queues.and_then(|it| it.get(want)).filter(|_| takes(want)) {
+                Some(queue) if queue.first() == self.by_name.get(&name) => Standing::First,
+                Some(queue) if !has_more_than(queue.len()) => Standing::Behind,
+                _ => Standing::Spare,
+            });
+            if matches!(want.wanted, Wanted::Element | Wanted::Member) {
+                break;
+            }
+        }
+        worst
     }
 
     /// Remembers a command that has been answered `Blocked`. One that was waiting keeps its place.
     pub(super) fn add(&mut self, cx: &mut Context, waiter: Waiter) {
-        self.hear_from(cx, waiter.link);
         self.forget_moved_shards(cx);
         self.arrivals += 1;
         let known = self.by_name.get(&waiter.name).copied();
@@ -133,6 +161,7 @@ impl Waiters {
                 self.to_review.extend(changed.into_iter().map(|key| (id, key)));
             }
         }
+        self.to_review.append(&mut self.held_up);
         while let Some((shard, key)) = self.to_review.pop_first() {
             self.review_key(cx, now, shard, key);
         }
@@ -148,6 +177,7 @@ impl Waiters {
                     reached("worker: passes over a waiter that does not answer");
                     self.silent_links.insert(link);
                     self.set_link_queued(cx, link, false);
+                    self.try_other_links(cx, now, arrival);
                 }
                 None => {}
             }
@@ -155,27 +185,52 @@ impl Waiters {
         }
     }
 
+    /// A paused gateway has a link for each thread. So that those do not time out in turn, wakes one
+    /// waiter of each link that shares a queue with this silent one.
+    fn try_other_links(&mut self, cx: &mut Context, now: Time, silent: Arrival) {
+        let Waiter { shard, wants, .. } = &self.waiters[&silent];
+        let queues =
+            wants.iter().filter_map(|(key, want)| self.queues.get(&(*shard, *key))?.get(want));
+        let mut firsts = BTreeMap::new();
+        for arrival in queues.flatten() {
+            firsts.entry(self.waiters[arrival].link).or_insert(*arrival);
+        }
+        firsts.into_values().for_each(|arrival| self.wake(cx, now, arrival));
+    }
+
+    fn wake(&mut self, cx: &mut Context, now: Time, arrival: Arrival) {
+        let waiter = self.waiters.get_mut(&arrival).expect("it is queued");
+        if waiter.woken_until.is_none() {
+            waiter.woken_until = Some(now + WAKE_TIMEOUT);
+            self.wakes.push_back((now + WAKE_TIMEOUT, arrival));
+            cx.links.send(waiter.link, &WorkerToClient::Wake(waiter.name.1));
+        }
+    }
+
     fn review_key(&mut self, cx: &mut Context, now: Now, id: ShardId, key: KeyId) {
         let Some(queues) = self.queues.get(&(id, key)) else { return };
-        let store = &cx.shards.get(id).expect("its queues go with it").store;
-        let mut readers = Vec::new();
+        let shard = cx.shards.get(id).expect("its queues go with it");
+        let (mut readers, mut takers) = (Vec::new(), Vec::new());
         for (want, queue) in queues.iter().filter(|_| !planted("wake nobody")) {
-            match (store.supply(want, now.wall, 1) > 0, takes(want)) {
+            match (shard.store.supply(want, now.wall, 1) > 0, takes(want)) {
                 // The rest wait for later entries still.
                 (false, false) => break,
                 (false, true) => {}
                 (true, false) => readers.extend(queue),
                 (true, true) => {
                     let first = *queue.first().expect("an empty queue is dropped");
-                    let waiter = self.waiters.get_mut(&first).expect("it is queued");
-                    if waiter.woken_until.is_none() {
-                        waiter.woken_until = Some(now.time + WAKE_TIMEOUT);
-                        self.wakes.push_back((now.time + WAKE_TIMEOUT, first));
-                        cx.links.send(waiter.link, &WorkerToClient::Wake(waiter.name.1));
+                    let Waiter { name, wants, woken_until: None, .. } = &self.waiters[&first]
+                    else {
+                        continue;
+                    };
+                    match self.standing(shard, *name, wants.iter().map(|it| &it.1), now) {
+                        Standing::Behind => _ = self.held_up.insert((id, key)),
+                        _ => takers.push(first),
                     }
                 }
             }
         }
+        takers.into_iter().for_each(|arrival| self.wake(cx, now.time, arrival));
         // They need no place, since what they have come for stays.
         for arrival in readers {
             if let Some(waiter) = self.waiters.get(&arrival) {
@@ -209,7 +264,7 @@ impl Waiters {
         }
     }
 
-    fn hear_from(&mut self, cx: &mut Context, link: Link) {
+    pub(super) fn hear_from(&mut self, cx: &mut Context, link: Link) {
         if self.silent_links.remove(&link) {
             self.set_link_queued(cx, link, true);
         }

@@ -3,7 +3,7 @@
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Attempt, Now};
-use tidemark_proto::{Intent, Outcome};
+use tidemark_proto::{Intent, Outcome, Pinned};
 use tidemark_store::Hint;
 
 use super::Shard;
@@ -22,7 +22,7 @@ impl Shard {
         &mut self,
         now: Now,
         (pending, hint): (&Pending, &Hint),
-        Blocking { has_turn, is_woken, intent }: Blocking,
+        Blocking { has_turn, is_woken, is_behind, intent, last_change }: Blocking,
         budget: &mut Budget,
         out: &mut Vec<u8>,
     ) -> Option<Outcome> {
@@ -38,7 +38,7 @@ impl Shard {
                 Some(Item::Error(GROUP_GONE))
             }
             Ok(Item::Nil | Item::NilArray) | Err(_) => {
-                (intent == Intent::Finish).then_some(Item::NilArray)
+                (intent == Intent::Finish && !is_behind).then_some(Item::NilArray)
             }
             Ok(_) => return None,
         };
@@ -55,6 +55,9 @@ impl Shard {
             self.refuse_run(now.time, claim, RunRefusal::Blocked, out);
         }
         self.store.pin(run.first, now.wall, out);
+        if out.len() > start {
+            Pinned::finish(last_change, out);
+        }
         Some(self.not_run(now.time, claim, Outcome::Blocked { was_first }))
     }
 }

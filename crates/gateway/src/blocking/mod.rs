@@ -1,0 +1,265 @@
+//! Commands that may wait for data.
+//!
+//! One starts only when its connection has nothing else unanswered, and nothing starts behind it. It is
+//! then a series of [looks](look). One that finds nothing, or cannot reach its shard, or is rolled back,
+//! has not run and has no reply. No look starts unless the client is seen to be there.
+//!
+//! The command has no deadline, so it outlasts any outage for as long as its client does. If the client
+//! leaves first, what was popped for it is [put back](put_back), so it may safely ask again.
+//!
+//! Asking again is not safe if the pipeline has written, or a look has taken what cannot be put back.
+//! Only then does the command fail, soon after its own timeout and before its client's.
+
+mod look;
+mod put_back;
+
+use std::time::Duration;
+
+use tidemark_command::{Database, MAX_WAIT_BYTES, Timeout};
+use tidemark_dpr::Time;
+use tidemark_proto::{BlockingHead, Intent};
+
+use self::look::{Fate, Look, Ran};
+pub use self::put_back::Leftovers;
+use super::conversation::Conversation;
+use super::data::encode;
+use super::intake::Shed;
+use super::refusal::Refusal;
+use super::stopping::RUN_TIMEOUT;
+use super::turn::{Step, Turn};
+
+/// How often it looks without being woken. That finds a link which has silently broken.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The same once its time is up, while all that there is to take is meant for earlier waiters.
+const LAST_LOOK_EVERY: Duration = Duration::from_millis(10);
+/// Clients are told to allow a second more than they ask a command to wait.
+const MAX_OVERRUN: Duration = Duration::from_millis(750);
+
+pub struct Blocked {
+    pub head: BlockingHead,
+    command: Vec<u8>,
+    is_write: bool,
+    pub token: Option<HeldToken>,
+    until: Option<Time>,
+    /// When an ordinary command would have been answered, unless its client has proved more patient.
+    due: Option<Time>,
+    /// Set once the gateway is stopping: when the command ends, whatever has become of its look.
+    stops_at: Option<Time>,
+    /// Its pipeline has written, and would be sent again if the connection closed.
+    follows_write: bool,
+    /// Its first look has come to nothing.
+    has_waited: bool,
+    /// Since the latest look began.
+    is_woken: bool,
+    /// The last change to its streams when each `$` was given an id, until that is committed.
+    pinned_at: Option<Ran>,
+    /// The size that a shard has reported for its reply.
+    reply_bytes: usize,
+    state: State,
+}
+
+#[derive(Clone)]
+pub struct HeldToken {
+    is_retry: bool,
+    pub text: Vec<u8>,
+    /// It had expired when the latest look began, so nobody else can have used it since.
+    pub has_expired: bool,
+}
+
+enum State {
+    Starting {
+        offer_at: Time,
+    },
+    Looking(Look),
+    /// The look is an ordinary token call, in the outbox.
+    LookingWithToken {
+        due: Time,
+    },
+    Waiting {
+        until: Time,
+    },
+    /// It looks in its next turn, unless more input comes first. So the socket is polled once more
+    /// after the wake-up, and read to its end, where a close would be.
+    Checking,
+}
+
+enum Progress {
+    /// For an event, or its alarm.
+    Waits,
+    NeedsTurn,
+    Done,
+}
+
+/// What a connection knows of its client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    There,
+    /// There is no room to read all that it has sent, so its close would not be seen.
+    Unknown,
+    Gone,
+}
+
+impl Blocked {
+    pub fn wake(&mut self) {
+        self.is_woken = true;
+    }
+
+    pub fn note_input(&mut self) {
+        if let State::Checking = self.state {
+            self.state = State::Waiting { until: Time(0) };
+        }
+    }
+
+    /// Whether its silence is now the client's own choice.
+    pub fn has_waited(&self) -> bool {
+        self.has_waited
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.command.capacity()
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        if let State::Looking(look) = &self.state { look.reply_bytes() } else { 0 }
+    }
+
+    /// When it must have been answered, if ever.
+    fn last_moment(&self) -> Option<Time> {
+        let has_taken_for_good = matches!(&self.state, State::Looking(look)
+            if self.is_write && look.has_found() && !put_back::is_pop(&self.command));
+        let limit = self.client_limit().filter(|_| self.follows_write || has_taken_for_good);
+        limit.into_iter().chain(self.stops_at).min()
+    }
+
+    /// Soon after this, its client may give up and send it again.
+    fn client_limit(&self) -> Option<Time> {
+        Some(self.due?.max(self.until? + MAX_OVERRUN))
+    }
+
+    /// Whether a rollback has taken an entry that a `$` stood for. Its id may then be used again.
+    fn has_lost_pin(&mut self, turn: &Turn) -> bool {
+        let fate = self.pinned_at.map(|ran| ran.fate(turn));
+        self.pinned_at.take_if(|_| fate == Some(Fate::Committed));
+        matches!(fate, Some(Fate::Lost | Fate::Forgotten))
+    }
+}
+
+impl Conversation {
+    pub fn start_blocking(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        self.block(turn, None, args)?.map_or_else(|| self.data_command(turn, args), Ok)
+    }
+
+    /// Takes a command that may wait. Gives `None` for one that goes the usual way, as a token's look does.
+    #[cold]
+    pub fn block(
+        &mut self,
+        turn: &mut Turn,
+        token: Option<(bool, &[u8])>,
+        args: &[&[u8]],
+    ) -> Result<Option<Step>, Refusal> {
+        let mut command = Vec::new();
+        let parsed = encode(&mut command, Database::SHARDED, args)?;
+        let is_write = parsed.is_write();
+        let is_too_late = token.is_none() && is_write && turn.may_be_given_up;
+        let until = match parsed.timeout().filter(|_| self.blocked.is_none() && !is_too_late) {
+            None => return Ok(None),
+            Some(_) if parsed.wait_bytes() > MAX_WAIT_BYTES => {
+                return Err(Refusal::other("too many keys to wait for; use at most about 30,000"));
+            }
+            Some(_) if !self.is_idle() => return Ok(Some(Step::Later)),
+            Some(Timeout::After(limit)) => Some(turn.now.time + limit),
+            Some(Timeout::Never) => None,
+        };
+        let hold = |(is_retry, text): (_, &[u8])| HeldToken {
+            is_retry,
+            text: text.to_vec(),
+            has_expired: false,
+        };
+        self.blocked = Some(Box::new(Blocked {
+            head: BlockingHead { waiter: turn.core.add_waiter(turn.id.0), intent: Intent::Wait },
+            command,
+            is_write,
+            token: token.map(hold),
+            until,
+            due: Some(turn.deadline.min(self.last_moment(turn, true))),
+            stops_at: None,
+            follows_write: self.resend_limit(turn, true).is_some(),
+            has_waited: false,
+            is_woken: false,
+            pinned_at: None,
+            reply_bytes: 0,
+            state: State::Starting { offer_at: turn.now.time },
+        }));
+        Ok(Some(Step::Taken))
+    }
+
+    /// Takes the blocked command as far as it can go. Returns whether it needs the next turn too.
+    #[cold]
+    pub fn tend_blocked(&mut self, turn: &mut Turn, client: Presence) -> bool {
+        let progress = self.advance_blocked(turn, client);
+        if let Progress::Done = progress {
+            let Blocked { head, command, state, .. } = *self.blocked.take().expect("it was there");
+            if let State::Looking(look) = state {
+                turn.core.withdraw(head.waiter);
+                self.leftovers.add(turn, self.database, command, look);
+            }
+            turn.core.remove_waiter(head.waiter);
+            self.file_reply(turn);
+        }
+        matches!(progress, Progress::NeedsTurn)
+    }
+
+    fn advance_blocked(&mut self, turn: &mut Turn, client: Presence) -> Progress {
+        let (now, is_idle) = (turn.now.time, self.is_idle());
+        let blocked = self.blocked.as_mut().expect("the caller checked");
+        if self.stopping.is_some() {
+            blocked.stops_at.get_or_insert(now + turn.config.op_timeout.min(RUN_TIMEOUT));
+        }
+        let (is_gone, is_stopping) = (client == Presence::Gone, blocked.stops_at.is_some());
+        let is_ending = is_gone || self.is_over || (is_stopping && blocked.has_waited);
+        if is_ending && blocked.head.intent != Intent::Withdraw {
+            blocked.head.intent = Intent::Withdraw;
+            if let State::Looking(_) | State::LookingWithToken { .. } = blocked.state {
+                turn.core.withdraw(blocked.head.waiter);
+            }
+        }
+        let is_late = blocked.last_moment().is_some_and(|at| at <= now);
+        let must_answer = is_stopping && blocked.follows_write;
+        let has_lost_pin = blocked.has_lost_pin(turn);
+        let shed = if blocked.token.is_some() { Shed::Token } else { Shed::RepeatedWrite };
+        match blocked.state {
+            State::LookingWithToken { .. } if !is_idle => return Progress::Waits,
+            State::LookingWithToken { .. } => {}
+            // As in Redis, it gets no reply, and nothing behind it runs.
+            _ if is_gone => self.is_over = true,
+            _ if has_lost_pin => _ = self.refuse(Refusal::LostPin),
+            State::Looking(_) => return self.settle_look(turn),
+            _ if is_ending && must_answer => self.refuse_shed(turn, shed),
+            _ if is_ending => self.is_over = true,
+            State::Starting { .. } if is_late && blocked.has_waited => self.give_up_blocked(),
+            State::Starting { .. } => return self.look(turn),
+            State::Waiting { until } if now < until && !blocked.is_woken => return Progress::Waits,
+            State::Waiting { .. } if is_late => self.give_up_blocked(),
+            State::Waiting { .. } => {
+                blocked.state = State::Checking;
+                return Progress::NeedsTurn;
+            }
+            State::Checking if client == Presence::Unknown => self.refuse_shed(turn, shed),
+            State::Checking => return self.look(turn),
+        }
+        Progress::Done
+    }
+
+    /// When a blocking command next needs a turn, even if nothing happens.
+    #[inline]
+    pub fn blocked_alarm(&self) -> Option<Time> {
+        let blocked = self.blocked.as_ref().filter(|_| self.is_idle())?;
+        match blocked.state {
+            State::Looking(_) => blocked.last_moment(),
+            State::Starting { offer_at: at } | State::Waiting { until: at } if !self.is_over => {
+                Some(at)
+            }
+            _ => Some(Time(0)),
+        }
+    }
+}
