@@ -13,6 +13,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <type_traits>
 #include <unordered_map>
 #include <utility>
@@ -35,7 +36,7 @@ struct Reply {
 
     Reply() = default;
     explicit Reply(const tidemark_reply &from) : type(from.type), integer(from.integer), real(from.real) {
-        if (type == TIDEMARK_BYTES) bytes.assign(from.bytes, from.length);
+        if (type == TIDEMARK_BYTES || type == TIDEMARK_ERROR) bytes.assign(from.bytes, from.length);
         if (type != TIDEMARK_ARRAY) return;
         for (size_t at = 0; at < from.length; at++) elements.emplace_back(from.elements[at]);
     }
@@ -58,7 +59,10 @@ struct NeedsRepairError : Error { using Error::Error; };
 struct CommandError : Error {
     using Error::Error;
     /// `INSUFFICIENT`, `WRONGTYPE`, `ERR` and so on.
-    std::string code() const { return std::string(what(), std::string_view(what()).find(' ')); }
+    std::string code() const {
+        std::string text = what();
+        return text.substr(0, text.find(' '));
+    }
 };
 
 struct InDoubtError : Error {
@@ -150,20 +154,68 @@ template <class Handle, tidemark_status (*release)(Handle)> struct Owned {
     ~Owned() { if (handle.id) release(handle); }
 };
 
+/// Numbers each call of an action, in steps of 2.
+using Holder = uint64_t;
+constexpr Holder NOBODY = 0, IN_CALL = 1;
+
 struct SessionState : Owned<tidemark_session, tidemark_session_free> {
-    std::atomic<bool> is_busy{false};
+    /// The action that alone may use the session, plus `IN_CALL` during a call.
+    std::atomic<Holder> holder{NOBODY};
+    std::atomic<Holder> last_holder{NOBODY};
+    /// The thread that is in `run`, and how many queues' callbacks it was in when that began.
+    std::atomic<std::thread::id> runner{std::thread::id()};
+    int runner_depth = 0;
+};
+
+/// Counts the queues' callbacks that this thread is in.
+struct InCallback {
+    static inline thread_local int depth = 0;
+    InCallback() { depth++; }
+    ~InCallback() { depth--; }
 };
 
 /// Lasts from the start of a call until its reply has been copied, which another call would overwrite.
 class Use {
   public:
-    explicit Use(std::shared_ptr<SessionState> state) : state_(std::move(state)) {
+    Use(std::shared_ptr<SessionState> state, Holder holder) : state_(std::move(state)) {
         if (!state_) throw Error(TIDEMARK_BAD_HANDLE, "the session has been moved from");
-        if (state_->is_busy.exchange(true)) throw Error(TIDEMARK_BUSY, "a session runs one call at a time");
+        // An action may have captured the session that it runs on.
+        if (holder == NOBODY && state_->runner.load() == std::this_thread::get_id() && state_->runner_depth == InCallback::depth)
+            holder = state_->last_holder;
+        if (!state_->holder.compare_exchange_strong(holder, holder | IN_CALL))
+            throw Error(TIDEMARK_BUSY, "a session runs one call at a time");
     }
     Use(Use &&) = default;
-    ~Use() { if (state_) state_->is_busy = false; }
+    ~Use() { if (state_) state_->holder &= ~IN_CALL; }
     operator tidemark_session() const { return state_->handle; }
+
+  private:
+    std::shared_ptr<SessionState> state_;
+};
+
+/// Keeps a session for an action, and abandons that unless it has ended.
+class Hold {
+  public:
+    Hold(std::shared_ptr<SessionState> state, Holder caller) : state_(std::move(state)) {
+        Use use(state_, caller);
+        check(tidemark_begin_action(use));
+        state_->runner_depth = InCallback::depth;
+        state_->runner = std::this_thread::get_id();
+        pass_on();
+    }
+    Hold(const Hold &) = delete;
+    ~Hold() {
+        tidemark_abandon_action(state_->handle);
+        state_->runner = std::thread::id();
+        state_->holder &= IN_CALL;
+    }
+
+    /// Takes the session from its holder, and returns the next.
+    Holder pass_on() {
+        Holder next = state_->last_holder += 2;
+        state_->holder += next - (state_->holder & ~IN_CALL);
+        return next;
+    }
 
   private:
     std::shared_ptr<SessionState> state_;
@@ -183,34 +235,36 @@ class Session {
     template <class... Args> Reply execute(const Args &...args) { return execute(command(args...)); }
 
     Reply execute(const Command &command) {
-        detail::Use use(state_);
+        detail::Use use(state_, holder_);
         const tidemark_reply *reply;
         detail::check(tidemark_execute(use, detail::view(command).data(), command.size(), &reply), use);
         return Reply(*reply);
     }
 
     std::vector<Reply> chain(const std::vector<Command> &commands) {
-        detail::Use use(state_);
+        detail::Use use(state_, holder_);
         const tidemark_reply *reply;
         detail::check(tidemark_chain(use, detail::CommandsView(commands).commands.data(), commands.size(), &reply), use);
         return Reply(*reply).elements;
     }
 
     std::vector<Reply> transaction(const std::vector<Command> &commands) {
-        detail::Use use(state_);
+        detail::Use use(state_, holder_);
         const tidemark_reply *reply;
         detail::check(tidemark_transaction(use, detail::CommandsView(commands).commands.data(), commands.size(), &reply), use);
         return Reply(*reply).elements;
     }
 
-    /// Calls `action(*this)` between `tidemark_begin_action` and `tidemark_end_action`, as often as that
-    /// asks. Returns or throws what the action did, once that is committed.
+    /// Calls `action(session)` between `tidemark_begin_action` and `tidemark_end_action`, as often as that
+    /// asks. Returns or throws what the action did, once that is committed. Its argument is good until it
+    /// returns. Meanwhile this object refuses other threads, and queues' callbacks.
     template <class Action> auto run(Action action) {
-        call(tidemark_begin_action);
-        for (;;) {
-            std::packaged_task<decltype(action(*this))(Session &)> attempt(std::ref(action));
-            attempt(*this);
-            detail::Use use(state_);
+        detail::Hold hold(state_, holder_);
+        for (auto state = state_;;) {
+            Session held(state, hold.pass_on());
+            std::packaged_task<decltype(action(held))(Session &)> attempt(std::ref(action));
+            attempt(held);
+            detail::Use use(state, hold.pass_on());
             tidemark_status status = tidemark_end_action(use);
             if (status == TIDEMARK_AGAIN) continue;
             detail::check(status, use);
@@ -220,7 +274,7 @@ class Session {
 
     /// Is empty if no command is in doubt.
     std::optional<Reply> resolve() {
-        detail::Use use(state_);
+        detail::Use use(state_, holder_);
         const tidemark_reply *reply;
         tidemark_status status = tidemark_resolve(use, &reply);
         if (status == TIDEMARK_NOTHING) return {};
@@ -242,9 +296,10 @@ class Session {
     friend class Client;
     friend class Queue;
     Session() = default;
+    Session(std::shared_ptr<detail::SessionState> state, detail::Holder holder) : state_(std::move(state)), holder_(holder) {}
 
     template <class Function, class... Args> void call(Function function, Args... args) {
-        detail::Use use(state_);
+        detail::Use use(state_, holder_);
         detail::check(function(use, args...), use);
     }
 
@@ -255,6 +310,7 @@ class Session {
     }
 
     std::shared_ptr<detail::SessionState> state_ = std::make_shared<detail::SessionState>();
+    detail::Holder holder_ = detail::NOBODY;
 };
 
 /// A connection to a whole cluster. Threads may share it, and its sessions may outlive it.
@@ -334,6 +390,7 @@ class Queue {
             }
             // The session is free again by the time that its callback runs.
             Callback done = std::move(started_.extract(next.tag).mapped().second);
+            detail::InCallback in_callback;
             done(completion);
         }
         return taken;
@@ -343,7 +400,7 @@ class Queue {
     template <class Function, class... Args>
     void start(Session &session, Callback done, Function function, Args... args) {
         if (!done) throw Error(TIDEMARK_BAD_ARGUMENT, "the callback is empty");
-        detail::Use use(session.state_);
+        detail::Use use(session.state_, session.holder_);
         detail::check(function(owned_.handle, use, args..., ++last_tag_));
         started_.try_emplace(last_tag_, std::move(use), std::move(done));
     }

@@ -35,7 +35,7 @@ namespace Tidemark
 
     public sealed class CommandException : TidemarkException
     {
-        internal CommandException(Status status) : base(status) { }
+        internal CommandException(Status status, string message = null) : base(status, message) { }
         /// <summary>INSUFFICIENT, WRONGTYPE, ERR and so on.</summary>
         public string Code => Message.Split(' ')[0];
     }
@@ -119,25 +119,44 @@ namespace Tidemark
     /// <summary>
     /// One player's commands, in order. Each member is the C function of the same name. An argument is a
     /// string, a byte[] or a number. A reply is null, a long, a double, a byte[], or an object[] of those.
+    /// In an object[], a command that failed has a CommandException.
     /// </summary>
     public sealed class Session : IDisposable
     {
-        readonly ulong handle;
-        readonly object gate = new object();
-        bool isBusy, isDisposed;
-        // The outcome of a command whose thread was aborted before it had that. It awaits a Resolve.
-        Outcome unseen;
+        // What a session shares with the objects that Run gives to its action. It is also their lock.
+        sealed class Shared
+        {
+            public bool IsBusy, IsDisposed;
+            // The outcome of a command whose thread was aborted before it had that. It awaits a Resolve.
+            public Outcome Unseen;
+            // During Run: the object that may make calls, Run's thread, and how many polls that was in.
+            public Session Holder;
+            public Thread Runner;
+            public int RunnerDepth;
+        }
 
-        internal Session(ulong handle) => this.handle = handle;
-        ~Session() => Dispose();
+        readonly ulong handle;
+        readonly Shared shared;
+        // The object that owns the handle.
+        readonly Session owner;
+
+        internal Session(ulong handle, Session owner = null)
+        {
+            this.handle = handle;
+            this.owner = owner ?? this;
+            shared = owner?.shared ?? new Shared();
+            if (owner != null) GC.SuppressFinalize(this);
+        }
+
+        ~Session() { if (owner == this && shared != null) Dispose(); }
 
         /// <summary>A call that is under way goes on.</summary>
         public void Dispose()
         {
-            lock (gate)
+            lock (shared)
             {
-                isDisposed = true;
-                if (!isBusy) Native.tidemark_session_free(handle);
+                shared.IsDisposed = true;
+                if (!shared.IsBusy) Native.tidemark_session_free(handle);
             }
         }
 
@@ -168,20 +187,53 @@ namespace Tidemark
         /// <summary>
         /// Calls the action between `tidemark_begin_action` and `tidemark_end_action`, as often as that asks.
         /// Returns or throws what the action did, once that is committed.
+        /// Its argument is good until it returns. Meanwhile this object refuses other threads, and code that a Poll resumes.
         /// </summary>
         public T Run<T>(Func<Session, T> action)
         {
-            UseResolved(it => Checked(Native.tidemark_begin_action(it), 0));
-            while (true)
+            bool hasBegun = false;
+            try
             {
-                T result;
-                try { result = action(this); }
-                catch { if (EndAction()) throw; continue; }
-                if (EndAction()) return result;
+                UseResolved(it => { BeginAction(); return hasBegun = true; });
+                while (true)
+                {
+                    T result;
+                    try { result = action(NextHolder()); }
+                    catch (Exception error) when (!(error is ThreadAbortException)) { if (NextHolder().EndAction()) throw; continue; }
+                    if (NextHolder().EndAction()) return result;
+                }
+            }
+            finally
+            {
+                if (hasBegun) LeaveAction();
             }
         }
 
         public void Run(Action<Session> action) => Run(it => { action(it); return 0; });
+
+        void BeginAction()
+        {
+            Native.Check(Native.tidemark_begin_action(handle));
+            shared.Runner = Thread.CurrentThread;
+            shared.RunnerDepth = CompletionQueue.Depth;
+            NextHolder();
+        }
+
+        Session NextHolder()
+        {
+            lock (shared) return shared.Holder = new Session(handle, owner);
+        }
+
+        void LeaveAction()
+        {
+            Native.tidemark_abandon_action(handle);
+            lock (shared) shared.Holder = null;
+        }
+
+        // An action may have captured the session that it runs on.
+        bool MayCall => owner != this
+            ? shared.Holder == this
+            : shared.Holder == null || (shared.Runner == Thread.CurrentThread && shared.RunnerDepth == CompletionQueue.Depth);
 
         bool EndAction() => Use(it =>
         {
@@ -190,7 +242,7 @@ namespace Tidemark
         });
 
         /// <summary>If no command is in doubt, it throws with the status Nothing.</summary>
-        public object Resolve() => Deliver(it => unseen ?? new Outcome(Native.tidemark_resolve(it, out var reply), it, reply));
+        public object Resolve() => Deliver(it => shared.Unseen ?? new Outcome(Native.tidemark_resolve(it, out var reply), it, reply));
         public void WaitCommitted() => UseResolved(it => Checked(Native.tidemark_wait_committed(it), 0));
         public void Acknowledge() => Use(it => Checked(Native.tidemark_acknowledge(it), 0));
         // This is `Options.TimeoutMs` for one session, and is off unless that is set. See there for
@@ -220,42 +272,42 @@ namespace Tidemark
             Outcome outcome = null;
             try
             {
-                Use(it => unseen = (outcome = call(it)).MayHaveRun ? outcome : null);
-                Interlocked.CompareExchange(ref unseen, null, outcome);
+                Use(it => shared.Unseen = (outcome = call(it)).MayHaveRun ? outcome : null);
+                Interlocked.CompareExchange(ref shared.Unseen, null, outcome);
                 return outcome.Error == null ? outcome.Reply : throw outcome.Error;
             }
             catch (ThreadAbortException)
             {
-                if (outcome != null && outcome.MayHaveRun) unseen = outcome;
+                if (outcome != null && outcome.MayHaveRun) shared.Unseen = outcome;
                 throw;
             }
         }
 
         internal void CheckSeen()
         {
-            if (unseen != null) throw new UnresolvedException(Status.Unresolved, "an earlier command was aborted and may have run; call Resolve for its outcome");
+            if (shared.Unseen != null) throw new UnresolvedException(Status.Unresolved, "an earlier command was aborted and may have run; call Resolve for its outcome");
         }
 
-        internal Outcome TakeUnseen() => Interlocked.Exchange(ref unseen, null);
+        internal Outcome TakeUnseen() => Interlocked.Exchange(ref shared.Unseen, null);
 
         // A call lasts until its reply has been copied, which another call or Dispose would overwrite.
         internal ulong Enter()
         {
-            lock (gate)
+            lock (shared)
             {
-                if (isDisposed) throw new TidemarkException(Status.BadHandle, "the session has been disposed of");
-                if (isBusy) throw new TidemarkException(Status.Busy, "a session runs one call at a time");
-                isBusy = true;
+                if (shared.IsDisposed) throw new TidemarkException(Status.BadHandle, "the session has been disposed of");
+                if (shared.IsBusy || !MayCall) throw new TidemarkException(Status.Busy, "a session runs one call at a time");
+                shared.IsBusy = true;
                 return handle;
             }
         }
 
         internal void Leave()
         {
-            lock (gate)
+            lock (shared)
             {
-                isBusy = false;
-                if (isDisposed) Dispose();
+                shared.IsBusy = false;
+                if (shared.IsDisposed) Dispose();
             }
         }
     }
@@ -286,10 +338,15 @@ namespace Tidemark
             public Task<object> Complete(Outcome outcome)
             {
                 Session.Leave();
-                if (outcome.Error == null) SetResult(outcome.Reply); else SetException(outcome.Error);
+                Depth++;
+                try { if (outcome.Error == null) SetResult(outcome.Reply); else SetException(outcome.Error); }
+                finally { Depth--; }
                 return Task;
             }
         }
+
+        // How many completions this thread is running the continuations of.
+        [ThreadStatic] internal static int Depth;
 
         readonly ulong handle;
         readonly Dictionary<ulong, Call> started = new Dictionary<ulong, Call>();
@@ -381,7 +438,7 @@ namespace Tidemark
         internal struct Rollback { public long Worldline, Kept; public IntPtr Lost; }
         internal struct Completion { public ulong Tag, Session; public Status Status; public IntPtr Reply; }
 #pragma warning restore 649
-        internal enum Kind { Nil, Integer, Double, Bytes, Array }
+        internal enum Kind { Nil, Integer, Double, Bytes, Array, Error }
 
         const string Library = "tidemark";
         const UnmanagedType Text = UnmanagedType.LPUTF8Str;
@@ -397,6 +454,7 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_transaction(ulong session, Command[] commands, UIntPtr count, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_begin_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_end_action(ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_abandon_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_wait_committed(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_resolve(ulong session, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_get_rollback(ulong session, out Rollback rollback);
@@ -521,6 +579,8 @@ namespace Tidemark
                     var bytes = new byte[(int)reply.Length];
                     Marshal.Copy(reply.Bytes, bytes, 0, bytes.Length);
                     return bytes;
+                case Kind.Error:
+                    return new CommandException(Status.CommandError, Marshal.PtrToStringUTF8(reply.Bytes, (int)reply.Length));
                 case Kind.Array:
                     var elements = new object[(int)reply.Length];
                     for (int at = 0; at < elements.Length; at++) elements[at] = Copy(reply.Elements + at * Marshal.SizeOf<Reply>());

@@ -14,13 +14,18 @@ the driver overwrites them once the call has returned. The answer is a line of `
     trade S PAYER PAYEE AMOUNT            calls the language's example
     transact S KEY OTHER                  increments both in one transaction; gives the second reply
     act S FROM TO AMOUNT                  runs a DEBIT and an INCRBY as one action; gives the first reply
+    begin S                               starts `run`, whose action waits to be told its commands
+    step S ARG…                           has the action send one
+    end S                                 has it return. True if `run` does, false if it is called again
+    cancel S                              cancels, interrupts or aborts `run`, or drops its log
     crowd SESSIONS COUNT                  at once, session i runs `INCR n:i` COUNT times, and waits
                                           for commit after every 100; gives all of their replies
     fork S                                a child runs `INCR n` on S; then the child, on its own
                                           session, and the parent, on S, each count to 200 at once.
                                           Gives the first answer, and whether each counted right
 
-The kinds of error are those of the table in `clients/README.md`. `command` has a `code`, `in doubt`
+The kinds of error are those of the table in `clients/README.md`, and `busy` for a second call.
+An error among a transaction's replies is the value `{"failed": code}`. `command` has a `code`, `in doubt`
 has `is_final`, and `rollback` has `kept` and `lost`, a list of `[number, arguments or null]`. In a
 library that uses gateways, `in doubt` and `unresolved` have the name of the `command` in question.
 """
@@ -104,6 +109,9 @@ class Session:
 
     def execute(self, *command: Any) -> Any:
         return _from_hex(self("execute", *_to_hex(command)))
+
+    def step(self, *command: Any) -> Any:
+        return _from_hex(self("step", *_to_hex(command)))
 
     def abandon(self, after_us: int, *command: Any) -> Any:
         return _from_hex(self("abandon", after_us, *_to_hex(command)))

@@ -11,6 +11,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+import actions
 import scenarios
 
 HERE = Path(__file__).resolve().parent
@@ -22,41 +23,42 @@ NATIVE_BUILD = Path(os.environ.get("NATIVE_BUILD", ROOT / "target/debug/clients"
 # Each library's driver, its trade example, and its traits. One with `gateways` goes through them
 # with tokens, and with `routes` it skips them where it can.
 # The others talk to the workers, and take the patience as each call's timeout.
+# With `holding`, `run` must refuse other callers: in Rust the compiler does, and in C all are the action's.
 LIBRARIES = {
     "python": (
         [sys.executable, HERE / "drivers/driver.py", "blocking"],
         [sys.executable, ROOT / "examples/trade.py"],
-        {"gateways", "routes", "fork", "pipelining"},
+        {"gateways", "routes", "fork", "pipelining", "holding", "cancelling"},
     ),
     "asyncio": (
         [sys.executable, HERE / "drivers/driver.py", "asyncio"],
         [sys.executable, ROOT / "examples/trade.py"],
-        {"gateways", "routes", "fork", "pipelining"},
+        {"gateways", "routes", "fork", "pipelining", "holding", "cancelling"},
     ),
     "typescript": (
         ["node", NODE_BUILD / "clients/scenarios/drivers/driver.mjs"],
         ["node", NODE_BUILD / "examples/trade.mjs"],
-        {"gateways", "routes", "pipelining"},
+        {"gateways", "routes", "pipelining", "holding"},
     ),
     "rust": (
         [RUST_EXAMPLES / "scenario-driver"],
         [RUST_EXAMPLES / "trade"],
-        {"fork", "pipelining"},
+        {"fork", "pipelining", "cancelling"},
     ),
     "c": (
         [NATIVE_BUILD / "driver-c"],
         [NATIVE_BUILD / "trade-c"],
-        {"fork", "pipelining", "queue", "resuming at once"},
+        {"fork", "pipelining", "queue", "resuming at once", "cancelling"},
     ),
     "cpp": (
         [NATIVE_BUILD / "driver-cpp"],
         [NATIVE_BUILD / "trade-cpp"],
-        {"fork", "pipelining", "resuming at once"},
+        {"fork", "pipelining", "resuming at once", "holding"},
     ),
     "csharp": (
         ["mono", NATIVE_BUILD / "driver.exe"],
         ["mono", NATIVE_BUILD / "trade.exe"],
-        {"pipelining", "resuming at once"},
+        {"pipelining", "resuming at once", "holding", "cancelling"},
     ),
 }
 
@@ -66,5 +68,5 @@ if __name__ == "__main__":
         subprocess.run(["cc", "-shared", "-fPIC", "-o", preload, HERE / "redirect.c"], check=True)
         for name, (command, example, traits) in LIBRARIES.items():
             settings = {"command": command, "example": example, "traits": traits}
-            globals()[name] = type(name, (scenarios.Scenarios,), {**settings, "preload": preload})
+            globals()[name] = type(name, (actions.Actions, scenarios.Scenarios), {**settings, "preload": preload})
         unittest.main()

@@ -426,6 +426,24 @@ class Scenarios(unittest.TestCase):
             ann("transact", "n", "{elsewhere}")
         self.assertEqual((ann("issued"), ann.execute("GET", "n")), (1, b"2"))
 
+    def test_a_command_that_fails_in_a_transaction_gives_an_error_and_not_a_value(self):
+        ann = self.start()
+        ann.execute("RPUSH", "list{a}", 1)
+        self.assertEqual(ann("transact", "n{a}", "list{a}"), {"failed": "WRONGTYPE"})
+
+    def test_a_scripts_error_is_its_own_whatever_it_says(self):
+        ann = self.start(patience_ms=5000)
+        texts = ["SOLDOUT", "WRONGPASS for this lobby", "NOAUTH no", "LOADING a map", "ERR invalid password", "MOVED away"]
+        texts += ["MOVED 1 a:1", "ASK later", "TRYAGAIN no", "INDOUBT no", "BADTOKEN no", "ROLLBACK worldline=2 kept=0 issued=1"]
+        for number, text in enumerate(texts, 1):
+            with self.fails("command", code=text.split()[0]):
+                ann.execute("EVAL", "return {err = ARGV[1]}", 1, "lobby", text)
+            self.assertEqual(ann("issued"), number)
+
+    def test_a_session_can_ask_the_time(self):
+        seconds, _ = self.start().execute("TIME")
+        self.assertAlmostEqual(int(seconds), time.time(), delta=120)
+
     @needs("gateways")
     def test_the_end_of_a_transaction_is_refused_and_not_sent(self):
         ann = self.start(patience_ms=200)

@@ -8,10 +8,10 @@ was in before, and goes on from there.
 from copy import deepcopy
 from typing import Any, NamedTuple
 
-from redis import ResponseError
+from redis import RedisError, ResponseError
 
 from ._commands import Conversion
-from ._errors import Command, InDoubtError, RollbackError, UnavailableError
+from ._errors import BadTokenError, Command, InDoubtError, RollbackError, TidemarkError, UnavailableError, UnresolvedError
 from ._gateways import copy_of
 from ._protocol import Outcome, SessionState, Steps
 
@@ -24,7 +24,9 @@ DIVERGED = (
 
 class Entry(NamedTuple):
     command: Command
-    result: Any
+    # As the protocol gave it, or the refusal. A copy of a converted reply would not do: that of a
+    # set may iterate in another order.
+    reply: Any
     # A command that was refused has none.
     number: int | None
 
@@ -32,22 +34,30 @@ class Entry(NamedTuple):
 class ActionLog:
     def __init__(self, state: SessionState):
         self._state = state
-        self._start = state.progress.issued
+        self._start = 0
         self._entries: list[Entry] = []
         # How many of them this run of the action has reached.
         self._reached = 0
+        # What this run of the action was given. No other may send commands.
+        self.sender: object = None
+
+    def begin(self) -> Steps[None]:
+        """Leaves to the caller whatever the session had to tell before the action."""
+        yield from self._state.check_ready(timeout_s=None)
+        self._start = self._state.progress.issued
 
     def execute(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
         command, before = copy_of(command), self._state.progress.issued
         if self._reached < len(self._entries):
-            entry = self._entries[self._reached]
-            if entry.command != command:
+            logged, reply, number = self._entries[self._reached]
+            if logged != command:
                 raise ResponseError(DIVERGED)
-            outcome = Outcome(self._state.progress, deepcopy(entry.result))
+            result = self._state.result_of(command, deepcopy(reply), conversion) if number else reply
+            outcome = Outcome(self._state.progress, result)
         else:
             outcome = yield from self._send(command, conversion)
             number = outcome.progress.issued if outcome.progress.issued > before else None
-            self._entries.append(Entry(command, deepcopy(outcome.result), number))
+            self._entries.append(Entry(command, outcome.raw_reply if number else outcome.result, number))
         self._reached += 1
         return outcome
 
@@ -57,17 +67,32 @@ class ActionLog:
         if self._reached < len(self._entries):
             raise ResponseError(DIVERGED)
         try:
+            return (yield from self._commit_or_rewind())
+        except RollbackError:
+            raise
+        # These say that the wait had no effect, which is not so of the action.
+        except UnresolvedError as error:
+            raise InDoubtError(error.earlier) from error
+        except (TidemarkError, RedisError) as error:
+            ran = [entry.command for entry in self._entries if entry.number]
+            if not (ran or self._state.progress.in_doubt):
+                raise
+            raise InDoubtError(self._state.progress.in_doubt or ran[-1], is_final=True) from error
+
+    def _commit_or_rewind(self) -> Steps[bool]:
+        self._state.note_action_ended()
+        try:
             return (yield from self._state.wait_committed(None))
         except RollbackError as rollback:
             numbers = enumerate((entry.number for entry in self._entries), 1)
             ends = [end for end, number in numbers if number and number <= rollback.kept]
             if self._start + len(ends) != rollback.kept:
-                raise  # It has taken earlier work, or kept a command that went round this log.
+                raise  # It has taken earlier work.
         del self._entries[max(ends, default=0) :]
         self._reached = 0
         while True:
             try:
-                yield from self._state.acknowledge()
+                yield from self._state.acknowledge(is_action=True)
                 return False
             except UnavailableError:
                 if self._state.is_closed:
@@ -75,14 +100,14 @@ class ActionLog:
                 yield PAUSE_S
 
     def _send(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
-        attempt = self._state.execute(command, conversion)
+        attempt = self._state.execute(command, conversion, is_action=True)
         while True:
             try:
                 return (yield from attempt)
-            except ResponseError as refusal:
+            except (RedisError, BadTokenError) as refusal:
                 return Outcome(self._state.progress, refusal)
             except UnavailableError:
-                attempt = self._state.execute(command, conversion)
+                attempt = self._state.execute(command, conversion, is_action=True)
             except InDoubtError as doubt:
                 if doubt.is_final or self._state.is_closed:
                     raise

@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import redis
 
-from ._action import ActionLog
+from ._action import PAUSE_S, ActionLog
 from ._commands import Commands, Conversion
 from ._errors import Command, TidemarkError
 from ._gateways import (
@@ -22,7 +22,8 @@ from ._gateways import (
     copy_of,
     failure,
 )
-from ._protocol import ONE_AT_A_TIME, BaseSession, Batch, Outcome, Progress, Steps, T
+from ._protocol import Outcome, Progress, Steps, T
+from ._session import ONE_AT_A_TIME, BaseSession, Batch
 
 # Requests are written this much at a time, and then their replies are read. The kernel takes that
 # much without waiting, so a gateway that waits for us to read cannot be one that we wait for.
@@ -226,17 +227,27 @@ class Session(BaseSession):
         If a rollback takes some, this acknowledges it and calls `action` again. The commands that
         were kept then give their earlier replies, and do not run twice. So it must send the same
         commands whenever it gets the same replies, and send them through its argument.
+
+        The session refuses every other call meanwhile. If this is abandoned after a rollback, the
+        next call raises a RollbackError with the lost commands that it had not done again.
         """
         log = ActionLog(self._state)
-        while True:
-            try:
-                result = action(Action(self, log))
-            except Exception:
-                if self._drive(log.finish()):
-                    raise
-            else:
-                if self._drive(log.finish()):
-                    return result
+        self._calls[log] = None
+        try:
+            self._check_alone()
+            self._drive(log.begin(), log)
+            while True:
+                try:
+                    log.sender = sender = Action(self, log)
+                    result = action(sender)
+                except Exception:
+                    if self._finish(log):
+                        raise
+                else:
+                    if self._finish(log):
+                        return result
+        finally:
+            del self._calls[log]
 
     def acknowledge(self) -> None:
         """Accepts the loss that a RollbackError told of. Numbering goes on from what was kept."""
@@ -260,10 +271,16 @@ class Session(BaseSession):
         self._batch = batch
         self._check_alone()
 
-    def _drive(self, steps: Steps[T]) -> T:
-        self._calls[steps] = None
+    def _finish(self, log: ActionLog) -> bool:
+        log.sender = None
+        while self._is_sending_for(log):  # The action has left a command to another thread.
+            time.sleep(PAUSE_S)
+        return self._drive(log.finish(), log)
+
+    def _drive(self, steps: Steps[T], log: ActionLog | None = None) -> T:
+        self._calls[steps] = log
         try:
-            self._check_alone()
+            self._check_alone(log)
             step = next(steps)
             while True:
                 step = steps.send(self._client._perform(step))
@@ -337,5 +354,6 @@ class Action(Commands):
         return self._execute(command, None)
 
     def _execute(self, command: Command, conversion: Conversion | None) -> Any:
-        outcome = self._session._drive(self._log.execute(command, conversion))
+        self._session._check_sender(self._log, self)
+        outcome = self._session._drive(self._log.execute(command, conversion), self._log)
         return self._session._state.deliver(outcome)

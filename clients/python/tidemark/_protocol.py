@@ -11,13 +11,13 @@ import re
 import time
 from collections.abc import Generator, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from copy import deepcopy
 from typing import Any, NamedTuple, TypeVar
 
 from redis import exceptions
 from redis.client import EMPTY_RESPONSE
 
-from ._commands import Commands, Conversion
+from ._commands import Conversion
 from ._errors import (
     BadTokenError,
     Command,
@@ -61,7 +61,7 @@ WAIT_GRACE_S = 1.5
 FALLBACK_S = 3.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 
-ONE_AT_A_TIME = "a session runs one call at a time"
+_LOSS_TO_TELL = "an abandoned action has lost commands; wait for commit to learn which"
 
 _ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
 # Refusals that depend on nothing but the command, so that no attempt at it can have run. A token's
@@ -76,6 +76,23 @@ _NEVER_RUNS_THERE = re.compile(
 )
 
 
+class Unfinished(NamedTuple):
+    """What a rollback took from an action, and the action has yet to do again.
+
+    `run` acknowledges a loss for the application, since it means to make that good. The session
+    keeps this meanwhile, so that it can still tell of the loss if the action is abandoned.
+    """
+
+    worldline: int
+    commands: tuple[Command, ...]
+
+    def without(self, redone: Command) -> "Unfinished | None":
+        left = list(self.commands)
+        if redone in left:
+            left.remove(redone)
+        return Unfinished(self.worldline, tuple(left)) if left else None
+
+
 class Progress(NamedTuple):
     token: str = ""
     issued: int = 0
@@ -88,6 +105,7 @@ class Progress(NamedTuple):
     ended: str | None = None
     # The reply or error of operation `issued`, unless that ran before a resume or a rollback.
     last_result: tuple[Any] | None = None
+    unfinished: Unfinished | None = None
 
 
 class Outcome(NamedTuple):
@@ -95,6 +113,8 @@ class Outcome(NamedTuple):
 
     progress: Progress
     result: Any
+    # For an action's log: a copy of the reply before it was converted.
+    raw_reply: Any = None
 
 
 class Refusals:
@@ -132,6 +152,7 @@ class SessionState:
         self._used_at_s = time.monotonic()
         # How to convert the reply to the latest command, also if `resolve` gives it.
         self._conversion: Conversion | None = None
+        self._keeps_raw_reply = False
         # The worker of the latest command, which is also the first to be asked about the session.
         self._worker: Worker | None = None
 
@@ -150,8 +171,10 @@ class SessionState:
         # The first call will hear of it again. Until that has raised it, it cannot be acknowledged.
         self.progress = self.progress._replace(rolled_back_to=None)
 
-    def execute(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
+    def execute(self, command: Command, conversion: Conversion | None, is_action: bool = False) -> Steps[Outcome]:
         self._check_usable()
+        if self.progress.unfinished and not is_action:
+            yield from self.check_ready(self._patience_s)
         if conversion and EMPTY_RESPONSE in conversion.options:  # `mget([])` needs no answer.
             return Outcome(self.progress, conversion.options[EMPTY_RESPONSE])
         self.sending = command = copy_of(command)
@@ -168,6 +191,7 @@ class SessionState:
         yield from self._trim()
 
         before, result, self._conversion = self.progress, None, conversion
+        self._keeps_raw_reply = is_action
         self._commands[before.issued + 1] = command, len(packed)
         self._command_bytes += len(packed)
         if self._worker:
@@ -234,7 +258,7 @@ class SessionState:
     def deliver(self, outcome: Outcome) -> Any:
         """Ends the doubt. A signal's handler can still raise before the caller has stored the
         result, so the same assignment counts the operation and keeps its result."""
-        progress, result = outcome
+        progress, result, _ = outcome
         is_error = isinstance(result, Exception)
         self.progress = progress
         if is_error:
@@ -257,22 +281,48 @@ class SessionState:
                 yield FIRST_PAUSE_S
             if time.monotonic() >= deadline:
                 break
+        self._tell_unfinished()
         return self.progress.committed == self.progress.issued
 
-    def acknowledge(self) -> Steps[None]:
+    def check_ready(self, timeout_s: float | None) -> Steps[None]:
+        """Raises whatever the application must hear before the session's next command."""
+        self._check_usable()
+        if self.progress.unfinished:
+            yield from self.wait_committed(timeout_s)
+            raise UnavailableError(_LOSS_TO_TELL)
+
+    def note_action_ended(self) -> None:
+        """A run of an action that has reached its end replaces the earlier ones."""
+        if self.progress.rolled_back_to is None and self.progress.in_doubt is None:
+            self.progress = self.progress._replace(unfinished=None)
+
+    def acknowledge(self, is_action: bool = False) -> Steps[None]:
         self._check_alive()
         self.sending = None
         worldline, kept = self.progress.rolled_back_to, self.progress.committed
         if worldline is not None:
+            lost = tuple(it.command for it in self._rollback(worldline).lost if is_action and it.command)
             token = yield from self._ask("ACK", worldline, self.progress.token)
-            self.progress = Progress(token.decode(), kept, kept)
+            self.progress = Progress(token.decode(), kept, kept, unfinished=Unfinished(worldline, lost) if lost else None)
 
     def token(self) -> str:
         self._check_alive()
         progress = self.progress
         if progress.in_doubt is not None:
             raise UnresolvedError(progress.in_doubt)
+        if progress.unfinished:  # No token can carry that loss.
+            self._tell_unfinished()
+            self._check_usable()
+            raise UnavailableError(_LOSS_TO_TELL)
         return progress.token
+
+    def _tell_unfinished(self) -> None:
+        """A rollback says that all before its loss is committed, so it is not told until then."""
+        progress = self.progress
+        if progress.unfinished and progress.committed == progress.issued:
+            worldline = progress.rolled_back_to or progress.unfinished.worldline
+            self.progress = progress._replace(rolled_back_to=worldline)
+            raise self._rollback(worldline)
 
     def _route(self, command: Command) -> Steps[int | None]:
         """Chooses the worker to send the command to, if any. Returns the command's slot."""
@@ -401,28 +451,28 @@ class SessionState:
             raise SessionEndedError("the client is closed")
 
     def _answered(self, command: Command, reply: list[Any], is_committed: bool) -> Outcome:
-        token, result = reply
-        issued = self.progress.issued + 1
+        token, raw_reply = reply
+        issued, unfinished = self.progress.issued + 1, self.progress.unfinished
         committed = issued if is_committed or _is_chain(command) else self.progress.committed
-        is_error = isinstance(result, Exception)
-        result = CommandError(text_of(result)) if is_error else self._converted(command, result)
-        if _is_chain(command) and not is_error and any(isinstance(it, Exception) for it in result):
-            replies = [CommandError(text_of(r)) if isinstance(r, Exception) else r for r in result]
-            result = NeedsRepairError(replies)
-        return Outcome(Progress(token.decode(), issued, committed, last_result=(result,)), result)
+        logged = deepcopy(raw_reply) if self._keeps_raw_reply else None
+        try:
+            result = self.result_of(command, raw_reply, self._conversion)
+        except (TypeError, ValueError, ArithmeticError):
+            # A conversion that fails, as a caller's `score_cast_func` may, leaves the command in doubt.
+            # `resolve` then gives the reply unconverted.
+            self._conversion = None
+            raise
+        unfinished = unfinished and unfinished.without(command)
+        return Outcome(Progress(token.decode(), issued, committed, last_result=(result,), unfinished=unfinished), result, logged)
 
-    def _converted(self, command: Command, result: Any) -> Any:
-        result = self._gateways.decode(result)
-        # A conversion that fails, as a caller's `score_cast_func` may, leaves the command in doubt.
-        # `resolve` then gives the reply unconverted.
-        conversion = self._conversion
-        if conversion is not None:
-            try:
-                result = self._gateways.convert(result, conversion)
-            except (TypeError, ValueError, ArithmeticError):
-                self._conversion = None
-                raise
-        return result
+    def result_of(self, command: Command, reply: Any, conversion: Conversion | None) -> Any:
+        """What the caller of a command that ran is given, or the error to raise."""
+        if isinstance(reply, Exception):
+            return CommandError(text_of(reply))
+        result = self._gateways.decode(reply)
+        if _is_chain(command) and any(isinstance(it, Exception) for it in result):
+            return NeedsRepairError([CommandError(text_of(it)) if isinstance(it, Exception) else it for it in result])
+        return result if conversion is None else self._gateways.convert(result, conversion)
 
     def _learn(self, committed: int) -> None:
         self.progress = self.progress._replace(committed=committed)
@@ -433,12 +483,14 @@ class SessionState:
         kept, issued = self.progress.committed, self.progress.issued
         commands = {n: command for n, (command, _) in self._commands.items()}
         lost = [Operation(n, commands.get(n)) for n in range(kept + 1, issued + 1)]
+        if unfinished := self.progress.unfinished:
+            lost += [Operation(*it) for it in enumerate(unfinished.commands, issued + 1)]
         return RollbackError(worldline, kept, lost)
 
     def _translate(self, error: Exception) -> Exception:
         if found := _ROLLBACK.match(str(error)):
             worldline, kept, issued = map(int, found.groups())
-            self.progress = Progress(self.progress.token, issued, kept, rolled_back_to=worldline)
+            self.progress = Progress(self.progress.token, issued, kept, rolled_back_to=worldline, unfinished=self.progress.unfinished)
             return self._rollback(worldline)
         return BadTokenError(str(error)) if _code(error) == "BADTOKEN" else error
 
@@ -456,69 +508,3 @@ def _code(error: Exception) -> str | None:
 def _may_do_better(error: Exception) -> bool:
     """Whether another gateway, or a later attempt, may be answered."""
     return isinstance(error, (NotSent, NoAnswer)) or _code(error) in ("TRYAGAIN", "INDOUBT")
-
-
-@dataclass
-class Batch:
-    """Calls of many sessions that run together. One assignment frees them all."""
-
-    is_running: bool
-
-
-class BaseSession(Commands):
-    """What a session knows without asking."""
-
-    def __init__(self, gateways: Gateways, patience_s: float):
-        self._state = SessionState(gateways, patience_s)
-        # The calls under way. A second is refused, since queueing it would let a
-        # credit run behind a debit that then failed. Unlike taking and releasing a lock, adding
-        # and deleting an entry calls nothing, so a signal's handler cannot run half-way.
-        self._calls: dict[Steps[Any], None] = {}
-        self._batch = Batch(is_running=False)
-
-    def _count_calls(self) -> int:
-        return len(self._calls) + self._batch.is_running
-
-    def _check_alone(self) -> None:
-        if self._count_calls() > 1:
-            raise TidemarkError(ONE_AT_A_TIME)
-
-    @property
-    def token(self) -> str:
-        """All that another process needs to `resume` this session. It changes with each call.
-
-        There is none while a command is in flight or in doubt: that raises UnresolvedError.
-        """
-        if self._count_calls():
-            # Between two attempts a command is not in doubt, but it is about to be sent again.
-            command = self._state.progress.in_doubt or self._state.sending
-            raise UnresolvedError(command) if command else TidemarkError(ONE_AT_A_TIME)
-        return self._state.token()
-
-    @property
-    def issued(self) -> int:
-        """The number of the last operation that was answered."""
-        return self._state.progress.issued
-
-    @property
-    def committed(self) -> int:
-        """Operations 1..committed are known to be committed. More may be."""
-        return self._state.progress.committed
-
-    @property
-    def in_doubt(self) -> Command | None:
-        """The command that `resolve` would finish."""
-        return self._state.progress.in_doubt
-
-    def last_result(self) -> Any:
-        """Returns or raises again what the command numbered `issued` gave.
-
-        A signal's handler can raise as a call returns, before its caller has stored the result.
-        Nothing is then in doubt, and `issued` has gone up.
-        """
-        if self._state.progress.last_result is None:
-            raise TidemarkError("no command has been answered since the last resume or rollback")
-        [result] = self._state.progress.last_result
-        if isinstance(result, Exception):
-            raise result
-        return result

@@ -7,12 +7,13 @@ from typing import Any, Literal
 
 import redis.asyncio
 
-from ._action import ActionLog
+from ._action import PAUSE_S, ActionLog
 from ._commands import Commands, Conversion
 from ._errors import Command
 from ._gateways import Gateways, NotSent, Request
 from ._pipeline import Pipelines
-from ._protocol import BaseSession, Steps, T
+from ._protocol import Steps, T
+from ._session import BaseSession
 
 
 class Client:
@@ -100,17 +101,27 @@ class Session(BaseSession):
         If a rollback takes some, this acknowledges it and calls `action` again. The commands that
         were kept then give their earlier replies, and do not run twice. So it must send the same
         commands whenever it gets the same replies, and send them through its argument.
+
+        The session refuses every other call meanwhile. If this is abandoned after a rollback, the
+        next call raises a RollbackError with the lost commands that it had not done again.
         """
         log = ActionLog(self._state)
-        while True:
-            try:
-                result = await action(Action(self, log))
-            except Exception:
-                if await self._drive(log.finish()):
-                    raise
-            else:
-                if await self._drive(log.finish()):
-                    return result
+        self._calls[log] = None
+        try:
+            self._check_alone()
+            await self._drive(log.begin(), log)
+            while True:
+                try:
+                    log.sender = sender = Action(self, log)
+                    result = await action(sender)
+                except Exception:
+                    if await self._finish(log):
+                        raise
+                else:
+                    if await self._finish(log):
+                        return result
+        finally:
+            del self._calls[log]
 
     async def acknowledge(self) -> None:
         """Accepts the loss that a RollbackError told of. Numbering goes on from what was kept."""
@@ -123,10 +134,16 @@ class Session(BaseSession):
     async def _execute(self, command: Command, conversion: Conversion | None) -> Any:
         return self._state.deliver(await self._drive(self._state.execute(command, conversion)))
 
-    async def _drive(self, steps: Steps[T]) -> T:
-        self._calls[steps] = None
+    async def _finish(self, log: ActionLog) -> bool:
+        log.sender = None
+        while self._is_sending_for(log):  # The action has left a command to another task.
+            await asyncio.sleep(PAUSE_S)
+        return await self._drive(log.finish(), log)
+
+    async def _drive(self, steps: Steps[T], log: ActionLog | None = None) -> T:
+        self._calls[steps] = log
         try:
-            self._check_alone()
+            self._check_alone(log)
             step = next(steps)
             while True:
                 step = steps.send(await self._client._perform(step))
@@ -148,5 +165,6 @@ class Action(Commands):
         return await self._execute(command, None)
 
     async def _execute(self, command: Command, conversion: Conversion | None) -> Any:
-        outcome = await self._session._drive(self._log.execute(command, conversion))
+        self._session._check_sender(self._log, self)
+        outcome = await self._session._drive(self._log.execute(command, conversion), self._log)
         return self._session._state.deliver(outcome)

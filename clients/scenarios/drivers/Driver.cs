@@ -6,17 +6,45 @@ using System.Collections.Generic;
 using System.Diagnostics;
 using System.Globalization;
 using System.Linq;
+using System.Threading;
 using System.Threading.Tasks;
 using Tidemark;
 
+// A Run whose action only waits, so that the runner can send its commands.
+class Steered
+{
+    public volatile Session Action;
+    public readonly Thread Thread;
+    Exception error;
+
+    public Steered(Session session)
+    {
+        Thread = new Thread(() =>
+        {
+            try { session.Run(held => { for (Action = held; Action != null;) Thread.Sleep(1); }); }
+            catch (TidemarkException it) { error = it; }
+        });
+        Thread.Start();
+    }
+
+    public bool HasEnded()
+    {
+        while (Action == null)
+            if (Thread.Join(1)) return error == null ? true : throw error;
+        return false;
+    }
+}
+
 static class Driver
 {
+    static Steered steered;
     static Client client;
     static readonly Dictionary<string, Session> sessions = new Dictionary<string, Session>();
 
     static string Json(object value)
     {
         if (value is string text) return $"\"{text}\"";
+        if (value is CommandException failed) return "{\"failed\": " + Json(failed.Code) + "}";
         if (value is byte[] bytes) return Json(string.Concat(bytes.Select(it => it.ToString("x2"))));
         if (value is IEnumerable items) return $"[{string.Join(",", items.Cast<object>().Select(Json))}]";
         return value == null ? "null" : Convert.ToString(value, CultureInfo.InvariantCulture).ToLowerInvariant();
@@ -36,6 +64,7 @@ static class Driver
             error is SessionEndedException ? "ended" :
             error is NeedsRepairException ? "needs repair" :
             error is TaskCanceledException ? "abandoned" :
+            (error as TidemarkException)?.Status == Status.Busy ? "busy" :
             (error as TidemarkException)?.Status == Status.Nothing ? "nothing" : error.GetType().Name);
     }
 
@@ -108,6 +137,10 @@ static class Driver
                     action.Execute("INCRBY", words[3], words[4]);
                     return left;
                 });
+            case "begin": return (steered = new Steered(session)).HasEnded();
+            case "step": return WithBuffers(words.Skip(2), steered.Action.Execute);
+            case "end": steered.Action = null; return steered.HasEnded();
+            case "cancel": steered.Thread.Abort(); steered.Thread.Join(); return null;
             case "acknowledge": session.Acknowledge(); return null;
             case "token": return session.Token();
             case "issued": return session.Issued;

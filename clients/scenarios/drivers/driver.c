@@ -27,6 +27,7 @@ static void print_reply(FILE *out, const tidemark_reply *reply) {
     if (reply->type == TIDEMARK_NIL) fputs("null", out);
     if (reply->type == TIDEMARK_INTEGER) fprintf(out, "%" PRId64, reply->integer);
     if (reply->type == TIDEMARK_DOUBLE) fprintf(out, "%.17g", reply->real);
+    if (reply->type == TIDEMARK_ERROR) fprintf(out, "{\"failed\": \"%.*s\"}", (int)strcspn(reply->bytes, " "), reply->bytes);
     if (reply->type != TIDEMARK_BYTES && reply->type != TIDEMARK_ARRAY) return;
     fputc(reply->elements ? '[' : '"', out);
     for (size_t at = 0; at < reply->length; at++) {
@@ -40,7 +41,7 @@ static void print_reply(FILE *out, const tidemark_reply *reply) {
 static void print_error(FILE *out, int status, tidemark_session session) {
     static const char *const kinds[ABANDONED + 1] = {
         "", "command", "refused", "unavailable", "rollback", "in doubt", "in doubt", "unresolved",
-        "bad token", "ended", "nothing", [TIDEMARK_NEEDS_REPAIR] = "needs repair", [ABANDONED] = "abandoned"};
+        "bad token", "ended", "nothing", "busy", [TIDEMARK_NEEDS_REPAIR] = "needs repair", [ABANDONED] = "abandoned"};
     const char *message = tidemark_message();
     fprintf(out, "{\"error\": \"%s\", \"status\": %d, \"is_final\": %s, \"code\": \"%.*s\"",
             kinds[status] ? kinds[status] : "other", status, status == TIDEMARK_IN_DOUBT_FINAL ? "true" : "false",
@@ -93,6 +94,20 @@ static int execute(FILE *out, tidemark_session session, char **words, const char
     }
     if (done.status == TIDEMARK_OK) print_reply(out, done.reply);
     return done.status;
+}
+
+// As a frame loop would. Once the action has acknowledged a rollback, none may be listed.
+static int end_action(FILE *out, tidemark_session session) {
+    tidemark_queue queue;
+    tidemark_completion done;
+    tidemark_rollback rollback;
+    tidemark_queue_new(&queue);
+    tidemark_start_end_action(queue, session, 0);
+    while (tidemark_next(queue, &done) != TIDEMARK_OK) tidemark_poll(queue, 1000, NULL);
+    tidemark_queue_free(queue);
+    if (done.status != TIDEMARK_OK && done.status != TIDEMARK_AGAIN) return done.status;
+    fputs(done.status == TIDEMARK_OK ? "true" : "false", out);
+    return tidemark_get_rollback(session, &rollback) == TIDEMARK_OK ? TIDEMARK_ROLLBACK : TIDEMARK_OK;
 }
 
 static void start_increment(tidemark_queue queue, tidemark_session session, int player) {
@@ -163,9 +178,12 @@ static int obey(FILE *out, char **words) {
     tidemark_session *session = named(words[1]);
     if (!strcmp(verb, "open"))
         return words[2] ? tidemark_resume(client, words[2], session) : tidemark_session_new(client, session);
-    if (!strcmp(verb, "execute")) return execute(out, *session, words + 2, NULL);
+    if (!strcmp(verb, "execute") || !strcmp(verb, "step")) return execute(out, *session, words + 2, NULL);
     if (!strcmp(verb, "abandon")) return execute(out, *session, words + 3, words[2]);
     if (!strcmp(verb, "acknowledge")) return tidemark_acknowledge(*session);
+    if (!strcmp(verb, "begin")) return tidemark_begin_action(*session);
+    if (!strcmp(verb, "cancel")) return tidemark_abandon_action(*session);
+    if (!strcmp(verb, "end")) return end_action(out, *session);
     if (!strcmp(verb, "fork")) return fork_and_count(out, *session);
 
     tidemark_status status;

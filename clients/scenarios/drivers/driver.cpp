@@ -36,6 +36,7 @@ static string json(const Reply &reply) {
     case TIDEMARK_INTEGER: return to_string(reply.integer);
     case TIDEMARK_DOUBLE: return command(reply.real)[0];
     case TIDEMARK_BYTES: return hex(reply.bytes);
+    case TIDEMARK_ERROR: return R"({"failed": ")" + reply.bytes.substr(0, reply.bytes.find(' ')) + "\"}";
     case TIDEMARK_ARRAY: return list(reply.elements, json);
     default: return "null";
     }
@@ -70,6 +71,7 @@ static string attempt(const std::function<string()> &call) {
     catch (const BadTokenError &) { return error("bad token"); }
     catch (const SessionEndedError &) { return error("ended"); }
     catch (const NeedsRepairError &) { return error("needs repair"); }
+    catch (const Error &it) { return error(it.status == TIDEMARK_BUSY ? "busy" : "other"); }
     catch (const std::bad_optional_access &) { return error("nothing"); }
     catch (const char *kind) { return error(kind); }
 }
@@ -82,6 +84,27 @@ static string abandon(Session &session, const Words &words) {
     while (!done && std::chrono::steady_clock::now() < deadline) queue.poll();
     return done ? json(done->get()) : throw "abandoned";
 }
+
+// A `run` whose action only waits, so that the runner can send its commands.
+static struct {
+    std::atomic<Session *> action;
+    std::future<void> run;
+
+    string begin(Session &session) {
+        run = std::async(std::launch::async, [&] {
+            session.run([&](Session &held) {
+                for (action = &held; action;) usleep(1000);
+            });
+        });
+        return has_ended();
+    }
+
+    string has_ended() {
+        while (!action)
+            if (run.wait_for(std::chrono::milliseconds(1)) == std::future_status::ready) return run.get(), "true";
+        return "false";
+    }
+} steered;
 
 struct Player {
     Session session;
@@ -151,6 +174,9 @@ static string obey(const Words &words) {
         int64_t left = action.execute("DEBIT", words[2], words[4]).integer;
         return action.execute("INCRBY", words[3], words[4]), left;
     }));
+    if (verb == "begin") return steered.begin(session);
+    if (verb == "step") return json(steered.action.load()->execute(from_hex(words, 2)));
+    if (verb == "end") return steered.action = nullptr, steered.has_ended();
     if (verb == "acknowledge") return session.acknowledge(), "null";
     if (verb == "token") return '"' + session.token() + '"';
     if (verb == "issued") return to_string(session.issued());

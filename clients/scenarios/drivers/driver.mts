@@ -4,7 +4,7 @@ import { createInterface } from "node:readline";
 import { setImmediate as nextTurn } from "node:timers/promises";
 
 import { trade } from "../../../examples/trade.mjs";
-import { Client, type Command, type Session } from "../../typescript/src/index.js";
+import { type Action, Client, type Command, type Session } from "../../typescript/src/index.js";
 
 const KINDS: Record<string, string> = {
   Abandoned: "abandoned",
@@ -24,13 +24,36 @@ const sessions = new Map<string, Session>();
 /** A promise cannot be cancelled. Whoever stops waiting for one resolves it by waiting again. */
 const abandoned = new Map<Session, Promise<unknown>>();
 
+/** A `run` whose action only waits, so that the runner can send its commands. */
+class Steered {
+  action!: Action;
+  #goOn?: () => void;
+  #called?: (hasEnded: false) => void;
+  #run?: Promise<boolean>;
+
+  constructor(private readonly session: Session) {}
+
+  advance(): Promise<boolean> {
+    const called = new Promise<boolean>((it) => (this.#called = it));
+    this.#goOn?.();
+    this.#run ??= this.session.run((action) => {
+      this.action = action;
+      this.#called!(false);
+      return new Promise((it) => (this.#goOn = () => it(true)));
+    });
+    return Promise.race([called, this.#run]);
+  }
+}
+let steered: Steered;
+
 function toJson(value: unknown): string {
+  if (value instanceof Error) return JSON.stringify({ failed: value.message.split(" ")[0] });
   if (Array.isArray(value)) return `[${value.map(toJson)}]`;
   if (typeof value === "string") return toJson(Buffer.from(value));
   return Buffer.isBuffer(value) ? `"${value.toString("hex")}"` : `${value ?? null}`;
 }
 
-function execute(session: Session, words: string[]): Promise<unknown> {
+function execute(session: Action, words: string[]): Promise<unknown> {
   const buffers = words.map((word) => Buffer.from(word.slice(1), "hex"));
   const reply = session.execute(...([`${buffers[0]}`, ...buffers.slice(1)] as Command));
   buffers.forEach((buffer) => buffer.fill(0));
@@ -92,6 +115,12 @@ async function obey([verb, first, ...rest]: string[]): Promise<unknown> {
         await action.incrby(rest[1], rest[2]);
         return left;
       });
+    case "begin":
+      return (steered = new Steered(session)).advance();
+    case "step":
+      return execute(steered.action, rest);
+    case "end":
+      return steered.advance();
     case "crowd":
       return Promise.all(Array.from({ length: Number(first) }, (_, i) => play(i, Number(rest[0]))));
   }

@@ -4,6 +4,7 @@ import asyncio
 import inspect
 import json
 import os
+import queue
 import runpy
 import signal
 import sys
@@ -20,7 +21,7 @@ IS_ASYNC = sys.argv[1] == "asyncio"
 MAX_THREADS = 8
 trade = runpy.run_path(str(Path(__file__).parents[3] / "examples/trade.py"))["trade"]
 loop = asyncio.new_event_loop()
-client, sessions = None, {}
+client, sessions, steered = None, {}, None
 
 KINDS = {
     "Abandoned": "abandoned",
@@ -53,7 +54,46 @@ class Blocking:
         return lambda *args: loop.run_until_complete(found(*args))
 
 
+class SteeredThread:
+    """A `run` whose action only waits, so that the runner can send its commands."""
+
+    def __init__(self, session: tidemark.Session):
+        self._orders, self._events = queue.Queue(), queue.Queue()
+        ThreadPoolExecutor(1).submit(session.run, self._wait).add_done_callback(self._events.put)
+
+    def _wait(self, action: tidemark.Action) -> None:
+        self.action = action
+        self._events.put(None)
+        if self._orders.get() == "cancel":
+            raise KeyboardInterrupt
+
+    def advance(self, order: str) -> bool:
+        if order != "begin":
+            self._orders.put(order)
+        ended = self._events.get()
+        return ended is not None and (order == "cancel" or ended.result() is None)
+
+
+class SteeredTask:
+    def __init__(self, session: tidemark.asyncio.Session):
+        self._task = loop.create_task(session.run(self._wait))
+
+    async def _wait(self, action: tidemark.asyncio.Action) -> None:
+        self.action, self._order = Blocking(action), loop.create_future()
+        self._called.set_result(None)
+        await self._order
+
+    def advance(self, order: str) -> bool:
+        self._called = loop.create_future()
+        if order != "begin":
+            self._task.cancel() if order == "cancel" else self._order.set_result(None)
+        loop.run_until_complete(asyncio.wait([self._task, self._called], return_when=asyncio.FIRST_COMPLETED))
+        return self._task.done() and (order == "cancel" or self._task.result() is None)
+
+
 def to_hex(value):
+    if isinstance(value, Exception):
+        return {"failed": str(value).partition(" ")[0]}
     if isinstance(value, dict):
         value = [item for pair in value.items() for item in pair]
     if isinstance(value, (list, tuple)):
@@ -68,6 +108,7 @@ def attempt(call, *args):
         return {"ok": call(*args)}
     except Exception as error:
         kind = "refused" if isinstance(error, redis.RedisError) else KINDS.get(type(error).__name__)
+        kind = "busy" if "one call at a time" in str(error) else kind
         fields = {name: getattr(error, name, None) for name in ("code", "kept", "is_final")}
         command = getattr(error, "command", None) or getattr(error, "earlier", None)
         fields["command"] = command and to_hex(command[0])
@@ -168,7 +209,7 @@ def pay_async(payer, payee, amount):
 
 
 def obey(verb, *words):
-    global client
+    global client, steered
     session = sessions.get(words[0])
     match verb, *words:
         case "connect", patience_ms, timeout_ms, *urls:
@@ -192,9 +233,16 @@ def obey(verb, *words):
             return trade(session, payer, payee, int(amount))
         case "transact", _, key, other:
             replies = session.transaction(("INCR", key), ("INCR", other))
-            return (loop.run_until_complete(replies) if IS_ASYNC else replies)[1]
+            return to_hex((loop.run_until_complete(replies) if IS_ASYNC else replies)[1])
         case "act", _, payer, payee, amount:
             return session.run((pay_async if IS_ASYNC else pay)(payer, payee, amount))
+        case "begin", _:
+            steered = (SteeredTask if IS_ASYNC else SteeredThread)(session.inner)
+            steered.advance(verb)
+        case "step", _, *args:
+            return with_buffers(steered.action.execute, args)
+        case "end" | "cancel", _:
+            return steered.advance(verb)
         case "crowd", size, count:
             return crowd(int(size), int(count))
         case "fork", _:

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use pollster::block_on;
 use serde_json::{Value, json};
-use tidemark_client::{Client, Config, Error, ErrorKind, Reply, Rollback, Session};
+use tidemark_client::{ActionLog, Client, Config, Error, ErrorKind, Reply, Rollback, Session};
 
 #[derive(Default)]
 struct Driver {
@@ -19,6 +19,7 @@ struct Driver {
     client: Option<Client>,
     sessions: HashMap<String, Session>,
     rollback: Option<Rollback>,
+    action: Option<ActionLog>,
 }
 
 fn from_hex(word: &&str) -> Vec<u8> {
@@ -38,6 +39,7 @@ fn to_json(reply: Reply) -> Value {
         Reply::Status(text) => hex(text.as_bytes()),
         Reply::Array(items) | Reply::Set(items) => items.into_iter().map(to_json).collect(),
         Reply::Map(pairs) => pairs.into_iter().flat_map(<[_; 2]>::from).map(to_json).collect(),
+        Reply::Error(text) => json!({"failed": text.split(' ').next()}),
         _ => Value::Null,
     }
 }
@@ -180,6 +182,17 @@ impl Driver {
                     action.execute(("INCRBY", payee, amount)).await.map(|_| left)
                 });
                 left.await?.into()
+            }
+            (["begin" | "cancel", _], _, Some(session)) => {
+                self.action = (words[0] == "begin").then(|| ActionLog::new(session));
+                Value::Null
+            }
+            (["step", _, args @ ..], _, Some(session)) => {
+                let args: Vec<_> = args.iter().map(from_hex).collect();
+                to_json(self.action.as_mut().unwrap().on(session).execute(args).await?)
+            }
+            (["end", _], _, Some(session)) => {
+                self.action.as_mut().unwrap().on(session).finish().await?.into()
             }
             (["crowd", size, count], Some(client), _) => {
                 let spawn = |player| {

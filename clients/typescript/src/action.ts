@@ -24,8 +24,13 @@ const DIVERGED =
 /** A session's commands, as `Session.run` gives them to an action. They wait out outages. */
 export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "chain" | "transaction">;
 
-interface Sender {
+/** The calls of a session that `run` holds. */
+export interface HeldSession {
   send(call: Call): Promise<unknown>;
+  resolve(): Promise<unknown>;
+  /** Waits for the commit of a run of the action that has reached its end. */
+  commit(): Promise<boolean>;
+  acknowledge(): Promise<void>;
   isClosed(): boolean;
 }
 
@@ -36,19 +41,29 @@ interface Entry {
   number?: number;
 }
 
-export async function runAction<T>(session: Session, sender: Sender, body: (action: Action) => Promise<T>) {
-  const log = new ActionLog(session, sender);
-  const action: Record<string, unknown> = {
-    execute: (...command: Command) => log.execute({ command, asBuffers: false }),
-    executeBuffer: (...command: Command) => log.execute({ command, asBuffers: true }),
-    chain: (...commands: Command[]) => log.execute(wholeOf("CHAIN", commands)),
-    transaction: (...commands: Command[]) => log.execute(wholeOf("TRANSACTION", commands)),
-  };
-  for (const [name, make] of methods()) action[name] = async (...args: unknown[]) => log.execute(make(args));
+export async function runAction<T>(session: Session, held: HeldSession, body: (action: Action) => Promise<T>) {
+  const log = new ActionLog(session, held);
   for (;;) {
-    const result = await settle(() => body(action as unknown as Action));
+    let hasEnded = false;
+    const action = actionOf(async (call) => {
+      if (hasEnded) throw new TidemarkError("the action has ended, and can send no more commands");
+      return log.execute(call);
+    });
+    const result = await settle(() => body(action));
+    hasEnded = true;
     if (await log.finish()) return unwrap(result);
   }
+}
+
+function actionOf(execute: (call: Call) => Promise<unknown>): Action {
+  const action: Record<string, unknown> = {
+    execute: (...command: Command) => execute({ command, asBuffers: false }),
+    executeBuffer: (...command: Command) => execute({ command, asBuffers: true }),
+    chain: (...commands: Command[]) => execute(wholeOf("CHAIN", commands)),
+    transaction: (...commands: Command[]) => execute(wholeOf("TRANSACTION", commands)),
+  };
+  for (const [name, make] of methods()) action[name] = async (...args: unknown[]) => execute(make(args));
+  return action as unknown as Action;
 }
 
 class ActionLog {
@@ -56,22 +71,21 @@ class ActionLog {
   readonly #entries: Entry[] = [];
   /** How many of them this run of the action has reached. */
   #reached = 0;
-  #isSending = false;
+  #sending?: Promise<PromiseSettledResult<unknown>>;
 
   constructor(
     private readonly session: Session,
-    private readonly sender: Sender,
+    private readonly held: HeldSession,
   ) {
     this.#start = session.issued;
   }
 
   async execute(call: Call): Promise<unknown> {
-    if (this.#isSending) throw new TidemarkError("a session runs one call at a time");
+    if (this.#sending) throw new TidemarkError("a session runs one call at a time");
     const [command, before] = [copyOf(call.command), this.session.issued];
     if (this.#reached === this.#entries.length) {
-      this.#isSending = true;
-      const result = await settle(() => this.#send({ ...call, command }));
-      this.#isSending = false;
+      const result = await (this.#sending = settle(() => this.#send({ ...call, command })));
+      this.#sending = undefined;
       const { issued } = this.session;
       this.#entries.push({ command, result, number: issued > before ? issued : undefined });
     }
@@ -84,22 +98,33 @@ class ActionLog {
    * acknowledged and the action must run again.
    */
   async finish(): Promise<boolean> {
+    await this.#sending; // The action may not have waited for its last command.
     if (this.#reached < this.#entries.length) throw new ReplyError(DIVERGED);
     try {
-      return await this.session.waitCommitted();
+      return await this.#commitOrRewind();
+    } catch (cause) {
+      // Any other error says that the wait had no effect, which is not so of the action.
+      const last = this.session.inDoubt ?? this.#entries.filter(({ number }) => number).at(-1)?.command;
+      throw last && !(cause instanceof RollbackError) ? new InDoubtError(last, { cause }, true) : cause;
+    }
+  }
+
+  async #commitOrRewind(): Promise<boolean> {
+    try {
+      return await this.held.commit();
     } catch (error) {
       if (!(error instanceof RollbackError)) throw error;
       const ends = this.#entries.flatMap(({ number }, at) => (number && number <= error.kept ? [at + 1] : []));
-      // Otherwise it has taken earlier work, or kept a command that went round this log.
+      // Otherwise it has taken earlier work.
       if (this.#start + ends.length !== error.kept) throw error;
       [this.#entries.length, this.#reached] = [ends.at(-1) ?? 0, 0];
     }
     for (; ; await sleep(PAUSE_MS)) {
       try {
-        await this.session.acknowledge();
+        await this.held.acknowledge();
         return false;
       } catch (error) {
-        if (!(error instanceof UnavailableError) || this.sender.isClosed()) throw error;
+        if (!(error instanceof UnavailableError) || this.held.isClosed()) throw error;
       }
     }
   }
@@ -107,10 +132,10 @@ class ActionLog {
   async #send(call: Call): Promise<unknown> {
     for (let isInDoubt = false; ; await sleep(PAUSE_MS)) {
       try {
-        return await (isInDoubt ? this.session.resolve() : this.sender.send(call));
+        return await (isInDoubt ? this.held.resolve() : this.held.send(call));
       } catch (error) {
         isInDoubt = error instanceof InDoubtError && !error.isFinal;
-        if (!(isInDoubt || error instanceof UnavailableError) || this.sender.isClosed()) throw error;
+        if (!(isInDoubt || error instanceof UnavailableError) || this.held.isClosed()) throw error;
       }
     }
   }

@@ -1,10 +1,11 @@
 /** One player's operations, in order, by the session rules of `clients/README.md`. */
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 
 import { ReplyError } from "ioredis";
 
-import { type Action, runAction } from "./action.js";
+import { type Action, type HeldSession, runAction } from "./action.js";
 import { type Call, type Commands, methods, wholeOf } from "./commands.js";
 import {
   type Argument,
@@ -21,6 +22,7 @@ import {
   UnresolvedError,
 } from "./errors.js";
 import type { Gateways } from "./gateways.js";
+import { type Failure, NEVER_RUNS, NEVER_RUNS_THERE, Refusals } from "./refusals.js";
 import type { Worker } from "./routes.js";
 import { type Result, within } from "./server.js";
 import { copyOf, decode, packedBytes } from "./values.js";
@@ -43,43 +45,8 @@ const LONGEST_PAUSE_MS = 500;
 /** A gateway's limits on one request. */
 const MAX_REQUEST_BYTES = 64 << 20;
 const MAX_REQUEST_ARGUMENTS = 1 << 20;
-/**
- * Refusals that depend on nothing but the command, so that no attempt at it can have run. A token's
- * command runs on one slot in every version.
- */
-const NEVER_RUNS = /^(CROSSSLOT |ERR a cluster-wide command|ERR the transaction is too large)/;
-/** Those that depend on the gateway's version too, so that another may have run the command. */
-const NEVER_RUNS_THERE = new RegExp(
-  "^ERR (unknown command (?!'SESSION')|wrong number of arguments" +
-    "|a session runs only|\\S+ is not supported" +
-    "|a chain|'\\S+' (is not allowed in|must come before) a chain|.*none of the chain ran$)",
-  "i",
-);
-
-type Failure = Exclude<Result, { kind: "reply" }>;
-
-/**
- * The gateways that have refused one call. One may have a wrong clock or an older version, so no
- * gateway is believed alone, however often it is asked.
- */
-class Refusals {
-  readonly byGateway = new Map<number, Failure>();
-
-  constructor(private readonly gatewayCount: number) {}
-
-  get areUnanimous(): boolean {
-    return this.byGateway.size === this.gatewayCount;
-  }
-
-  /**
-   * The refusal, if most gateways have called the token bad, or all have refused and one did.
-   * Ask only once the others have had all of the call's time to answer.
-   */
-  get badToken(): Failure | undefined {
-    const bad = [...this.byGateway.values()].filter(({ code }) => code === "BADTOKEN");
-    return this.areUnanimous || 2 * bad.length > this.gatewayCount ? bad[0] : undefined;
-  }
-}
+const ONE_AT_A_TIME = "a session runs one call at a time";
+const LOSS_TO_TELL = "an abandoned action has lost commands; wait for commit to learn which";
 
 type Counting = "DEBIT" | "HDEBIT" | "INCRBY" | "HINCRBY" | "INCR" | "DECR" | "DECRBY";
 /** A reply for each command. As elsewhere, an integer beyond 2⁵³ comes as a bigint. */
@@ -113,9 +80,15 @@ export class Session {
   #inDoubt?: Call;
   /** The world-line to acknowledge. Operations committed+1..issued are lost. */
   #rolledBackTo?: number;
+  /**
+   * What a rollback took from an action, and the action has yet to do again. `run` has acknowledged
+   * that loss, so the session must tell of it if `run` stops short.
+   */
+  #unfinished = { worldline: 0, commands: [] as Command[] };
   /** Why the session is over. */
   #ended?: string;
   #isInUse = false;
+  #isActing = false;
   /** The worker of the latest command, which is also the first to be asked about the session. */
   #worker?: Worker;
 
@@ -139,7 +112,12 @@ export class Session {
    */
   get token(): string {
     this.#checkResolved();
-    return this.#token;
+    if (this.#isActing) throw new TidemarkError(ONE_AT_A_TIME);
+    if (this.#unfinished.commands.length === 0) return this.#token;
+    // No token can carry that loss.
+    this.#checkUsable();
+    this.#tellUnfinished();
+    throw new UnavailableError(LOSS_TO_TELL);
   }
 
   /** The number of the last operation that was answered. */
@@ -194,44 +172,38 @@ export class Session {
    * If a rollback takes some, this acknowledges it and calls `action` again. The commands that were
    * kept then give their earlier replies, and do not run twice. So it must send the same commands
    * whenever it gets the same replies, and send them through its argument.
+   * The session refuses every other call meanwhile.
    */
   run<T>(action: (action: Action) => Promise<T>): Promise<T> {
-    const send = (call: Call) => this.#exclusively(() => this.#execute(call));
-    return runAction(this, { send, isClosed: () => this.gateways.isClosed }, action);
+    const held: HeldSession = {
+      send: (call) => this.#execute(call),
+      resolve: () => this.#resolve(this.#inDoubt!),
+      commit: () => {
+        // This run of the action replaces the earlier ones.
+        if (this.#rolledBackTo === undefined) this.#unfinished.commands = [];
+        return this.#waitCommitted(Infinity);
+      },
+      acknowledge: () => this.#acknowledge(),
+      isClosed: () => this.gateways.isClosed,
+    };
+    return this.#exclusively(async () => {
+      this.#checkUsable();
+      if (this.#unfinished.commands.length > 0) await this.#waitCommitted(Infinity);
+      this.#isActing = true;
+      return runAction(this, held, action).finally(() => (this.#isActing = false));
+    });
   }
 
   // A timeout bounds the wait. It is off so that a return means that the work is committed. Give
   // one if the caller can go on without that. No journal entry covers it, and no gain was measured.
   /** Returns whether everything so far was committed in time. */
   waitCommitted(timeoutMs = Infinity): Promise<boolean> {
-    return this.#exclusively(async () => {
-      this.#checkUsable();
-      const deadline = performance.now() + timeoutMs;
-      while (this.#committed < this.#issued) {
-        const leftMs = Math.max(0, Math.ceil(deadline - performance.now()));
-        const wait = ["WAIT", Math.min(leftMs, WAIT_SLICE_MS), this.#token];
-        try {
-          this.#learn(Number(await this.#ask(wait, Math.min(leftMs, this.patienceMs), deadline)));
-        } catch (error) {
-          if (!(error instanceof UnavailableError) || this.gateways.isClosed) throw error;
-          await sleep(FIRST_PAUSE_MS);
-        }
-        if (performance.now() >= deadline) break;
-      }
-      return this.#committed === this.#issued;
-    });
+    return this.#exclusively(() => this.#waitCommitted(timeoutMs));
   }
 
   /** Accepts the loss that a RollbackError told of. Numbering goes on from what was kept. */
   acknowledge(): Promise<void> {
-    return this.#exclusively(async () => {
-      if (this.#rolledBackTo === undefined) return;
-      this.#token = String(await this.#ask(["ACK", this.#rolledBackTo, this.#token]));
-      this.#issued = this.#committed;
-      this.#uncommitted.clear();
-      this.#uncommittedBytes = 0;
-      this.#rolledBackTo = undefined;
-    });
+    return this.#exclusively(() => this.#acknowledge());
   }
 
   /** Finishes the command that an InDoubtError told of, as its `execute` would have. */
@@ -243,9 +215,49 @@ export class Session {
     });
   }
 
+  async #waitCommitted(timeoutMs: number): Promise<boolean> {
+    this.#checkUsable();
+    const deadline = performance.now() + timeoutMs;
+    while (this.#committed < this.#issued) {
+      const leftMs = Math.max(0, Math.ceil(deadline - performance.now()));
+      const wait = ["WAIT", Math.min(leftMs, WAIT_SLICE_MS), this.#token];
+      try {
+        this.#learn(Number(await this.#ask(wait, Math.min(leftMs, this.patienceMs), deadline)));
+      } catch (error) {
+        if (!(error instanceof UnavailableError) || this.gateways.isClosed) throw error;
+        await sleep(FIRST_PAUSE_MS);
+      }
+      if (performance.now() >= deadline) break;
+    }
+    this.#tellUnfinished();
+    return this.#committed === this.#issued;
+  }
+
+  /** A rollback says that all before its loss is committed, so it is not told until then. */
+  #tellUnfinished(): void {
+    const { worldline, commands } = this.#unfinished;
+    if (commands.length === 0 || this.#committed < this.#issued) return;
+    throw this.#rollback((this.#rolledBackTo = worldline));
+  }
+
+  async #acknowledge(): Promise<void> {
+    if (this.#rolledBackTo === undefined) return;
+    const { worldline, lost } = this.#rollback(this.#rolledBackTo);
+    this.#token = String(await this.#ask(["ACK", worldline, this.#token]));
+    this.#unfinished = { worldline, commands: this.#isActing ? lost.map((it) => it.command!) : [] };
+    this.#issued = this.#committed;
+    this.#uncommitted.clear();
+    this.#uncommittedBytes = 0;
+    this.#rolledBackTo = undefined;
+  }
+
   async #execute(given: Call): Promise<unknown> {
     const call = { command: copyOf(given.command), asBuffers: given.asBuffers, convert: given.convert };
     this.#checkUsable();
+    if (this.#unfinished.commands.length > 0 && !this.#isActing) {
+      await this.#waitCommitted(this.patienceMs);
+      throw new UnavailableError(LOSS_TO_TELL);
+    }
     // A gateway would take it for the end of a repeat, and doubt it for ever.
     if (/^exec$/i.test(`${call.command[0]}`)) {
       throw new ReplyError("ERR a session runs only data commands");
@@ -439,6 +451,8 @@ export class Session {
     const [token, result] = reply as [Buffer, unknown];
     this.#token = token.toString();
     this.#inDoubt = undefined;
+    const redone = this.#unfinished.commands.findIndex((it) => isDeepStrictEqual(it, command));
+    if (redone >= 0) this.#unfinished.commands.splice(redone, 1);
     if (++this.#issued > this.#committed) {
       this.#uncommitted.set(this.#issued, command);
       this.#uncommittedBytes += packedBytes(command);
@@ -467,6 +481,9 @@ export class Session {
     for (let number = this.#committed + 1; number <= this.#issued; number++) {
       const command = this.#uncommitted.get(number);
       lost.push({ number, command: command && copyOf(command) });
+    }
+    for (const command of this.#unfinished.commands) {
+      lost.push({ number: this.#committed + lost.length + 1, command: copyOf(command) });
     }
     return new RollbackError(worldline, this.#committed, lost);
   }

@@ -228,7 +228,7 @@ pub unsafe extern "C" fn tidemark_chain(
 }
 
 /// Runs commands whose keys share a slot as one operation, like `MULTI` and `EXEC`. The reply has each
-/// command's. A command's own error is among them, and does not stop the others.
+/// command's. A command's own error is among them as a `TIDEMARK_ERROR`, and does not stop the others.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidemark_transaction(
     session: tidemark_session,
@@ -241,7 +241,9 @@ pub unsafe extern "C" fn tidemark_transaction(
 }
 
 /// Begins an action: commands that are seen through to their commit, whatever a rollback takes.
-/// Until it ends, commands and chains wait out outages, whatever the timeout.
+/// Until it ends, commands and chains wait out outages, whatever the timeout. Every command that the
+/// session is given meanwhile is the action's, so keep other code from it. `tidemark_acknowledge` and
+/// `tidemark_token` get `TIDEMARK_BUSY`.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_begin_action(session: tidemark_session) -> tidemark_status {
     status_of(|| {
@@ -262,6 +264,14 @@ pub extern "C" fn tidemark_begin_action(session: tidemark_session) -> tidemark_s
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_end_action(session: tidemark_session) -> tidemark_status {
     block(lease(session.id), Call::EndAction, None)
+}
+
+/// Gives up the action, if there is one, even during a call. It does not wait, and undoes nothing.
+/// If a rollback took commands that the action has not done again, the session's next calls get
+/// `TIDEMARK_ROLLBACK` for those.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidemark_abandon_action(session: tidemark_session) -> tidemark_status {
+    status_of(|| handles::get::<Slot>(session.id).map(|slot| slot.abandon_action()))
 }
 
 /// Waits until every command so far is committed, and so will survive any failure.
@@ -302,6 +312,7 @@ pub extern "C" fn tidemark_get_rollback(
 pub extern "C" fn tidemark_acknowledge(session: tidemark_session) -> tidemark_status {
     status_of(|| {
         let state = &mut *lease(session.id)?;
+        state.check_no_action()?;
         if let Some(rollback) = &state.rollback {
             block_on(state.session.acknowledge(rollback)).map_err(explain)?;
             state.rollback = None;
@@ -321,6 +332,7 @@ pub extern "C" fn tidemark_token(
     status_of(|| {
         let out = output(token, null())?;
         let mut lease = lease(session.id)?;
+        lease.check_no_action()?;
         lease.check_seen().map_err(explain)?;
         let token = block_on(lease.session.token()).map_err(explain)?;
         let token = lease.token.insert(Arc::new(CString::new(token).expect("a token is base64")));
@@ -420,6 +432,17 @@ pub extern "C" fn tidemark_start_wait_committed(
     tag: u64,
 ) -> tidemark_status {
     start(queue, lease(session.id), Call::WaitCommitted, tag)
+}
+
+/// Starts `tidemark_end_action`, in the same way. If its completion is never taken, the action is
+/// abandoned.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidemark_start_end_action(
+    queue: tidemark_queue,
+    session: tidemark_session,
+    tag: u64,
+) -> tidemark_status {
+    start(queue, lease(session.id), Call::EndAction, tag)
 }
 
 /// Starts `tidemark_resolve`, in the same way.

@@ -132,11 +132,14 @@ impl Queue {
 }
 
 /// A command that was running, or that may have run and was not collected, is left for a resolve.
+/// An action whose end was not collected is abandoned.
 impl Drop for Queue {
     fn drop(&mut self) {
         for Finished { mut lease, outcome, .. } in self.finished.drain(..) {
             if outcome.is_told_once() {
                 lease.unseen = Some(outcome);
+            } else if let Outcome::Again = outcome {
+                lease.action = None;
             }
         }
     }

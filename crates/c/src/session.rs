@@ -4,6 +4,8 @@ use std::any::Any;
 use std::cell::Cell;
 use std::ffi::CString;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -33,7 +35,17 @@ fn writable(reply: &mut Arc<Reply>) -> &mut Reply {
     Arc::get_mut(reply).expect("it is not shared")
 }
 
-pub struct Slot(Mutex<Option<Box<State>>>);
+pub struct Slot {
+    state: Mutex<Option<Box<State>>>,
+    /// The next call drops the action. So one can be abandoned even while a call has the state.
+    is_action_abandoned: AtomicBool,
+}
+
+impl Slot {
+    pub fn abandon_action(&self) {
+        self.is_action_abandoned.store(true, Relaxed);
+    }
+}
 
 pub struct State {
     pub session: Session,
@@ -90,19 +102,25 @@ pub fn open(session: Session, timeout: Option<Duration>) -> u64 {
     let (command, chain, action, unseen, rollback, token, reply, lost) = Default::default();
     let state =
         State { session, timeout, command, chain, action, unseen, rollback, token, reply, lost };
-    handles::insert(Arc::new(Slot(Mutex::new(Some(Box::new(state))))))
+    let state = Mutex::new(Some(Box::new(state)));
+    handles::insert(Arc::new(Slot { state, is_action_abandoned: AtomicBool::new(false) }))
 }
 
 pub fn lease(id: u64) -> Checked<Lease> {
     let slot = handles::get::<Slot>(id)?;
-    let state = lock(&slot.0).take();
-    let state = state.ok_or_else(|| fail(TIDEMARK_BUSY, "a session runs one call at a time"))?;
+    let state = lock(&slot.state).take();
+    let mut state =
+        state.ok_or_else(|| fail(TIDEMARK_BUSY, "a session runs one call at a time"))?;
+    if slot.is_action_abandoned.load(Relaxed) {
+        slot.is_action_abandoned.store(false, Relaxed);
+        state.action = None;
+    }
     Ok(Lease { id, slot, state: Some(state) })
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        *lock(&self.slot.0) = self.state.take();
+        *lock(&self.slot.state) = self.state.take();
     }
 }
 
@@ -125,6 +143,12 @@ impl State {
         self.unseen.as_ref().map_or(Ok(()), |_| Err(Error::Unresolved))
     }
 
+    /// For the calls that would take a loss or the session itself from under an action.
+    pub fn check_no_action(&self) -> Checked {
+        let busy = "an action has the session; end it or abandon it first";
+        self.action.as_ref().map_or(Ok(()), |_| Err(fail(TIDEMARK_BUSY, busy)))
+    }
+
     pub async fn perform(&mut self, call: Call) -> Outcome {
         let attempt = async {
             if let Call::Resolve = call {
@@ -136,7 +160,8 @@ impl State {
             }
             // Whatever comes of this call, only a rollback of the action leaves it open.
             let ending = self.action.take_if(|_| matches!(call, Call::EndAction));
-            self.check_seen()?;
+            let has_sent = ending.as_ref().is_some_and(|log| !log.is_empty());
+            self.check_seen().map_err(|it| if has_sent { Error::TimedOut } else { it })?;
             if let Some(timeout) = self.timeout {
                 self.session.within(timeout);
             }
@@ -144,7 +169,7 @@ impl State {
                 if log.on(&mut self.session).finish().await? {
                     return Ok(Outcome::Committed);
                 }
-                self.action = Some(log);
+                (self.action, self.rollback) = (Some(log), None);
                 return Ok(Outcome::Again);
             }
             let (session, command) = (&mut self.session, &self.command);
@@ -156,6 +181,10 @@ impl State {
                 (Call::Chain, Some(chain), None) => session.chain_encoded(&chain).await,
                 (Call::Chain, Some(chain), Some(log)) => {
                     Box::pin(log.on(session).chain(&chain).encoded()).await
+                }
+                (_, _, Some(log)) => {
+                    let waited = Box::pin(log.on(session).wait_committed()).await;
+                    return waited.map(|()| Outcome::Committed);
                 }
                 _ => return session.wait_committed().await.map(|()| Outcome::Committed),
             };

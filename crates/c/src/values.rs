@@ -41,6 +41,8 @@ pub enum tidemark_type {
     TIDEMARK_BYTES = 3,
     /// Pairs, such as a hash's fields and values, are laid end to end.
     TIDEMARK_ARRAY = 4,
+    /// An error inside an array, as of a transaction's command that failed. `bytes` has its text.
+    TIDEMARK_ERROR = 5,
 }
 
 /// A reply belongs to its session. It is good until that is freed or given another command, wait
@@ -240,7 +242,10 @@ impl Reply {
                 }
                 ReplyItem::Double(real) => tidemark_reply { r#type: TIDEMARK_DOUBLE, real, ..NIL },
                 ReplyItem::Bulk(value) => bytes(value),
-                ReplyItem::Status(text) | ReplyItem::Error(text) => bytes(text.as_bytes()),
+                ReplyItem::Status(text) => bytes(text.as_bytes()),
+                ReplyItem::Error(text) => {
+                    tidemark_reply { r#type: TIDEMARK_ERROR, ..bytes(text.as_bytes()) }
+                }
                 array => {
                     let (elements, length) =
                         (self.nodes.as_ptr().wrapping_add(free), array.children());

@@ -889,3 +889,27 @@ fn a_session_stays_in_its_database_when_it_is_resumed() {
     });
     assert!(client.session_in(16).is_err());
 }
+
+#[test]
+fn a_transaction_in_any_database_refuses_a_command_that_spans_the_cluster() {
+    let (_cluster, client) = Cluster::with_client();
+    for database in [0, 3] {
+        let mut session = client.session_in(database).unwrap();
+        for command in [&[&b"FLUSHALL"[..]][..], &[b"FUNCTION", b"FLUSH"]] {
+            let outcome = block_on(session.transaction(&[command, &[b"INCR", b"season"]]));
+            assert!(matches!(outcome, Err(Error::Invalid(_))), "{outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn equal_replies_give_tables_that_an_action_can_loop_over_again() {
+    let (_cluster, client) = Cluster::with_client();
+    let mut session = client.session();
+    block_on(session.execute(("SADD", "guild", Vec::from_iter(0..50u32)))).unwrap();
+    let mut members = || {
+        let read = session.execute(("SMEMBERS", "guild")).to::<std::collections::HashSet<u32>>();
+        Vec::from_iter(block_on(read).unwrap())
+    };
+    assert_eq!(members(), members());
+}

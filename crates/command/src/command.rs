@@ -324,8 +324,13 @@ impl<'a> Command<'a> {
                 Ok(Route::Slot(slot_of(self.args().next().unwrap_or_default())))
             }
             (Keys::Everything, _) | (_, None) => self.route_many(),
+            (Keys::Nested, _) if self.nests_a_cluster_wide_command() => Err(CrossSlot),
             (_, Some(slot)) => Ok(Route::Slot(slot)),
         }
+    }
+
+    fn nests_a_cluster_wide_command(self) -> bool {
+        self.nested().any(|inner| inner.spec.keys == Keys::Everything)
     }
 
     fn route_many(self) -> Result<Route, CrossSlot> {

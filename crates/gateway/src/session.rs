@@ -535,9 +535,10 @@ fn encode_token_call(
             return Err(Refusal::WatchedWithToken);
         }
         (Some(transaction), _) => transaction.encode(turn.scratch, database)?,
-        (None, None | Some(Verb::Ping | Verb::Echo | Verb::Blocking | Verb::Publish)) => {
-            encode(turn.scratch, database, args)?
-        }
+        (
+            None,
+            None | Some(Verb::Ping | Verb::Echo | Verb::Time | Verb::Blocking | Verb::Publish),
+        ) => encode(turn.scratch, database, args)?,
         // A stock client repeats only what was unanswered, so the whole may have run before.
         (None, Some(Verb::Exec)) if args.len() == 1 => return Err(Refusal::InDoubt),
         (None, Some(_)) => return Err(Refusal::other("a session runs only data commands")),

@@ -7,7 +7,8 @@
 use tidemark_command::{CommandWriter, Reply};
 
 use super::replies::{Pending, Typed};
-use super::{Args, Chain, Error, Session};
+use super::unfinished::Unfinished;
+use super::{Args, Chain, Error, ErrorKind, Session};
 use crate::Replies;
 
 const DIVERGED: &str = "ERR the action did not repeat the commands that a rollback had kept; \
@@ -21,6 +22,8 @@ impl Session {
     /// `action` must send the same commands whenever it gets the same replies, so draw ids and read
     /// clocks before it. A rollback that took earlier work too is the caller's to acknowledge. Nobody
     /// finishes an action whose future is dropped or whose process dies, so make a trade a [`Chain`].
+    /// If it is dropped after a rollback, the session fails with [`Error::Rollback`] until that is
+    /// acknowledged, and lists the lost commands that the action had not done again.
     ///
     /// ```no_run
     /// # use tidemark_client::{Error, Session};
@@ -48,12 +51,17 @@ impl Session {
 }
 
 /// What an action has sent so far, and what came of it. [`Session::run`] keeps one by itself.
+/// Dropping it abandons the action.
 pub struct ActionLog {
     /// How many operations the session had before.
     start: u64,
     entries: Vec<Entry>,
     /// How many of them this run of the action has reached.
     reached: usize,
+    /// Whether the session had a loss before, which is not the action's to acknowledge.
+    follows_loss: bool,
+    /// Whether the session could make a call before. If so, any doubt is the action's own.
+    was_usable: bool,
 }
 
 struct Entry {
@@ -65,11 +73,40 @@ struct Entry {
 
 impl ActionLog {
     pub fn new(session: &Session) -> ActionLog {
-        ActionLog { start: session.issued(), entries: Vec::new(), reached: 0 }
+        ActionLog {
+            start: session.issued(),
+            entries: Vec::new(),
+            reached: 0,
+            follows_loss: session.has_loss(),
+            was_usable: session.check_current().is_ok(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     pub fn on<'a>(&'a mut self, session: &'a mut Session) -> Action<'a> {
         Action { session, log: self }
+    }
+
+    /// Marks the session's next call as this action's. It must be polled at once.
+    fn own<'a>(&self, session: &'a mut Session) -> &'a mut Session {
+        if let Some(unfinished) = &mut session.unfinished {
+            unfinished.is_redoing = !self.follows_loss;
+        }
+        session
+    }
+
+    /// What to say when the wait for commit fails. "Not sent" is true only of the wait.
+    fn explain(&self, error: Error) -> Error {
+        let is_final = |error: &Error| error.kind() == ErrorKind::InDoubt { is_final: true };
+        let may_stand = |it: &Entry| it.number.is_some() || it.result.as_ref().is_err_and(is_final);
+        match error {
+            Error::Unresolved if self.was_usable => Error::TimedOut,
+            _ if self.entries.iter().any(may_stand) => Error::InDoubt,
+            error => error,
+        }
     }
 }
 
@@ -96,6 +133,11 @@ impl Action<'_> {
         )
     }
 
+    /// As [`Session::wait_committed`].
+    pub async fn wait_committed(&mut self) -> Result<(), Error> {
+        self.log.own(self.session).wait_committed().await
+    }
+
     async fn send(&mut self, request: Vec<u8>, chain: Option<&Chain>) -> Result<Replies, Error> {
         let Action { session, log } = self;
         if let Some(entry) = log.entries.get(log.reached) {
@@ -108,10 +150,10 @@ impl Action<'_> {
         let before = session.issued();
         let result = loop {
             let mut result = match chain {
-                Some(chain) => session.chain_encoded(chain).await,
+                Some(chain) => log.own(session).chain_encoded(chain).await,
                 None => {
                     let words: Vec<_> = tidemark_command::words_of(&request).collect();
-                    session.command_encoded(words).await
+                    log.own(session).command_encoded(words).await
                 }
             };
             if result == Err(Error::TimedOut) {
@@ -134,20 +176,27 @@ impl Action<'_> {
         if log.reached < log.entries.len() {
             return Err(Error::Invalid(DIVERGED.into()));
         }
+        if !log.follows_loss && session.check_current().is_ok() {
+            // This run of the action has reached its end, so it replaces the earlier ones.
+            session.unfinished = None;
+        }
         let rollback = loop {
-            match session.wait_committed().await {
+            match log.own(session).wait_committed().await {
                 Err(Error::Unavailable) => {}
                 Err(Error::Rollback(rollback)) => break rollback,
-                outcome => return outcome.map(|()| true),
+                outcome => return outcome.map(|()| true).map_err(|error| log.explain(error)),
             }
         };
         let is_kept = |entry: &Entry| entry.number.is_some_and(|number| number <= rollback.kept);
         // Otherwise it has taken earlier work, or kept a command that went round this log.
-        if log.start + log.entries.iter().filter(|it| is_kept(it)).count() as u64 != rollback.kept {
+        let logged = log.start + log.entries.iter().filter(|it| is_kept(it)).count() as u64;
+        if log.follows_loss || logged != rollback.kept {
             return Err(Error::Rollback(rollback));
         }
         log.entries.truncate(log.entries.iter().rposition(is_kept).map_or(0, |last| last + 1));
         log.reached = 0;
-        session.acknowledge(&rollback).await.map(|()| false)
+        session.acknowledge(&rollback).await.map_err(|error| log.explain(error))?;
+        session.unfinished = Some(Box::new(Unfinished::new(rollback.lost)));
+        Ok(false)
     }
 }

@@ -16,6 +16,7 @@ mod replies;
 mod search;
 mod session;
 mod uncommitted;
+mod unfinished;
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;

@@ -1,10 +1,12 @@
 //! Replies as the caller's types. They are read straight from the bytes that the shard sent, so
 //! only a result that owns memory allocates any.
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::hash::{BuildHasher, Hash};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::marker::PhantomData;
 use std::pin::Pin;
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -199,24 +201,39 @@ fn open(reply: &mut Reader) -> Option<usize> {
         .then(|| item.children())
 }
 
+/// Equal replies must give tables that iterate in the same order, or an action that loops over one
+/// would not repeat its commands after a rollback. Each new `RandomState` would have other keys.
+fn same_hasher<S: Default + 'static>() -> S {
+    static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    let mut hasher = S::default();
+    if let Some(random) = (&mut hasher as &mut dyn Any).downcast_mut::<RandomState>() {
+        random.clone_from(&KEYS);
+    }
+    hasher
+}
+
 macro_rules! collections {
-    ($([$($generics:tt)+] $type:ty: $element:ty),+ $(,)?) => {$(
+    ($([$($generics:tt)+] $type:ty: $element:ty = $empty:expr),+ $(,)?) => {$(
         impl<$($generics)+> FromReply for $type {
             fn read(reply: &mut Reader) -> Option<Self> {
-                let mut left = open(reply)?;
-                let next = || (left > 0).then(|| <$element>::read_element(reply, &mut left));
-                std::iter::from_fn(next).collect()
+                let (mut left, mut all): (_, Self) = (open(reply)?, $empty);
+                while left > 0 {
+                    all.extend([<$element>::read_element(reply, &mut left)?]);
+                }
+                Some(all)
             }
         }
     )+};
 }
 
 collections! {
-    [T: FromReply] Vec<T>: T,
-    [T: FromReply + Ord] BTreeSet<T>: T,
-    [T: FromReply + Eq + Hash, S: BuildHasher + Default] HashSet<T, S>: T,
-    [K: FromReply + Ord, V: FromReply] BTreeMap<K, V>: (K, V),
-    [K: FromReply + Eq + Hash, V: FromReply, S: BuildHasher + Default] HashMap<K, V, S>: (K, V),
+    [T: FromReply] Vec<T>: T = Vec::new(),
+    [T: FromReply + Ord] BTreeSet<T>: T = BTreeSet::new(),
+    [T: FromReply + Eq + Hash, S: BuildHasher + Default + 'static]
+        HashSet<T, S>: T = HashSet::with_hasher(same_hasher()),
+    [K: FromReply + Ord, V: FromReply] BTreeMap<K, V>: (K, V) = BTreeMap::new(),
+    [K: FromReply + Eq + Hash, V: FromReply, S: BuildHasher + Default + 'static]
+        HashMap<K, V, S>: (K, V) = HashMap::with_hasher(same_hasher()),
 }
 
 macro_rules! tuples {

@@ -16,7 +16,8 @@ use super::job::{Awaits, Job, Outcome, Timeout};
 use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
 use super::uncommitted::{LogSet, Owner};
-use super::{Args, Chain, Error, Rollback, is_surely_good, read_token};
+use super::unfinished::Unfinished;
+use super::{Args, Chain, Error, Operation, Rollback, is_surely_good, read_token};
 use crate::{Failure, Lent, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
@@ -35,7 +36,8 @@ thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 /// Any future may be dropped, by a timeout for instance. A command that has been polled goes on
 /// regardless. The session then refuses everything with [`Error::Unresolved`] until
 /// [`resolve`](Self::resolve) has given the outcome, so a credit cannot follow a debit whose result
-/// nobody saw. Dropping any other future leaves the session as it was.
+/// nobody saw. [`run`](Self::run) says what dropping its future leaves. Dropping any other
+/// leaves the session as it was.
 pub struct Session {
     pool: Arc<Pool>,
     state: Lent,
@@ -54,6 +56,8 @@ pub struct Session {
     /// The loss that it has been told of, and has not acknowledged. Its next call may go to a
     /// driver that has not heard of that rollback yet.
     loss: Option<Box<Rollback>>,
+    /// A loss that an action has acknowledged, and has not made good.
+    pub(super) unfinished: Option<Box<Unfinished>>,
     timeout: Timeout,
     next_timeout: Timeout,
     ended: Option<Box<Error>>,
@@ -101,6 +105,7 @@ impl Session {
             unresolved,
             driver,
             loss,
+            unfinished: None,
             timeout,
             next_timeout: timeout,
             ended,
@@ -180,10 +185,13 @@ impl Session {
         &mut self,
         submit: impl FnOnce(&mut Self, Timeout, &Waker) -> Result<(), Error>,
     ) -> Result<Replies, Error> {
-        let mut timeout = self.take_timeout();
+        let (mut timeout, must_tell) = (self.take_timeout(), self.must_tell_unfinished());
         self.check_current()?;
         if self.unjudged_token.is_some() {
             timeout = Box::pin(self.judge_token(timeout)).await?;
+        }
+        if must_tell {
+            return Err(Box::pin(self.tell_unfinished(timeout)).await);
         }
         // This is ready at once. Nothing borrows the command across it, which would need `Sync`.
         let (mut submit, session) = (Some(submit), &mut *self);
@@ -264,10 +272,50 @@ impl Session {
 
     /// Waits until every operation so far is committed, and so will survive any failure.
     pub async fn wait_committed(&mut self) -> Result<(), Error> {
-        let timeout = self.take_timeout();
+        let (timeout, must_tell) = (self.take_timeout(), self.must_tell_unfinished());
         self.check_current()?;
         let timeout = self.judge_token(timeout).await?;
+        if must_tell {
+            return Err(Box::pin(self.tell_unfinished(timeout)).await);
+        }
         self.wait(Awaits::Commit, timeout).await
+    }
+
+    /// Whether it has lost operations, and the application has not accepted that.
+    pub(super) fn has_loss(&self) -> bool {
+        !self.left_undone().is_empty() || self.loss.as_ref().is_some_and(|it| it.kept < it.issued)
+    }
+
+    fn left_undone(&self) -> Vec<Operation> {
+        self.unfinished.as_ref().map(|it| it.remainder(self.issued())).unwrap_or_default()
+    }
+
+    /// Whether the call that is beginning follows an action that was abandoned with a loss.
+    #[inline]
+    fn must_tell_unfinished(&mut self) -> bool {
+        let Some(unfinished) = &mut self.unfinished else { return false };
+        if std::mem::take(&mut unfinished.is_redoing) {
+            return false;
+        }
+        if self.left_undone().is_empty() {
+            self.unfinished = None;
+        }
+        self.unfinished.is_some()
+    }
+
+    /// A rollback says that all before its loss is committed, so this waits for that first.
+    async fn tell_unfinished(&mut self, timeout: Timeout) -> Error {
+        let waited = self.wait(Awaits::Commit, timeout).await;
+        waited.err().unwrap_or_else(|| self.lose(self.worldline(), self.issued(), Vec::new()))
+    }
+
+    /// Notes a loss of all after `kept`, and of whatever an action has left undone.
+    fn lose(&mut self, worldline: WorldLine, kept: u64, mut lost: Vec<Operation>) -> Error {
+        let undone = self.left_undone();
+        let issued = self.issued() + undone.len() as u64;
+        lost.extend(undone);
+        let loss = self.loss.insert(Box::new(Rollback { worldline, kept, issued, lost }));
+        Error::Rollback(Rollback::clone(loss))
     }
 
     /// Judges any unjudged token by a view that has all that anyone has been told.
@@ -313,6 +361,7 @@ impl Session {
             let id = self.state.session.id();
             self.state.session =
                 tidemark_dpr::Session::restore(id, loss.worldline, loss.kept, [], Time(0));
+            self.unfinished = None;
             self.forget_lost();
             return Ok(());
         }
@@ -357,8 +406,16 @@ impl Session {
     ///
     /// The session has been idle for as long as the client has not heard from the cluster. After more
     /// than the session TTL of that, this fails with [`Error::Unavailable`], and the session stays here.
+    /// It also stays while it has the loss of an abandoned action to tell, which no token can carry.
     pub async fn token(&mut self) -> Result<String, Error> {
         self.check_usable()?;
+        if self.must_tell_unfinished() {
+            self.check_current()?;
+            if self.known_committed() < self.issued() {
+                return Err(Error::Unavailable);
+            }
+            return Err(self.lose(self.worldline(), self.issued(), Vec::new()));
+        }
         // A new one would have this view's era and date, and so be good whatever the old one was.
         if let Some((token, _)) = self.unjudged_token.as_deref().cloned() {
             self.end(Error::Exported);
@@ -404,6 +461,9 @@ impl Session {
 
     #[inline]
     fn submit_encoded(&mut self, shard: ShardId, command: &[u8], timeout: Timeout, waker: &Waker) {
+        if let Some(unfinished) = &mut self.unfinished {
+            unfinished.note_sending(self.state.session.issued() + 1, command);
+        }
         let job = Job { shard: Some(shard), timeout, owner: self.owner, awaits: Awaits::Commit };
         self.unresolved = self.pool.submit(&mut self.state, job, command, waker);
         if let Some(Ticket { driver, .. }) = self.unresolved {
@@ -468,7 +528,7 @@ impl Session {
     }
 
     #[inline]
-    fn check_current(&self) -> Result<(), Error> {
+    pub(super) fn check_current(&self) -> Result<(), Error> {
         self.check_usable()?;
         self.loss.as_ref().map_or(Ok(()), |loss| Err(Error::Rollback(Rollback::clone(loss))))
     }
@@ -496,8 +556,7 @@ impl Session {
                 if (lost.len() as u64) < issued - kept.max(self.inherited) {
                     return self.end(BadToken::OtherHistory.into());
                 }
-                let loss = self.loss.insert(Box::new(Rollback { worldline, kept, issued, lost }));
-                Error::Rollback(Rollback::clone(loss))
+                self.lose(worldline, kept, lost)
             }
             Failure::Expired => Error::Expired,
             Failure::OtherHistory => self.end(BadToken::OtherHistory.into()),
