@@ -477,6 +477,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B114 | [`import` does not compare streams' idle times](bug-B114-import-does-not-compare-streams-idle-times.md) |
 | B115 | [After a second restore, a loaded function misses a node whose clock is ahead](bug-B115-functions-loaded-after-second-restore-miss-node.md) |
 | B116 | [GLIDE loses its `WATCH` if it lists the slots again after a move](bug-B116-client-lists-slots-again-loses-watch.md) |
+| B117 | [Cancelling `run` after a rollback hides the loss](bug-B117-cancelled-run-hides-its-rollback.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -798,3 +799,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |
 | E161 | [A token expires while its own blocking command waits](bug-E161-token-expires-while-its-command-waits.md) |
+| E162 | [In a stall, a Python batch takes its timeout once for every 300 calls](bug-E162-python-batch-takes-its-timeout-for-each-burst.md) |

@@ -1,13 +1,13 @@
 # B102. `run` says "not sent" of a debit that is committed
 
-**Open.** The independent check of the client libraries found it on 3dcb6e1e.
+The independent check of the client libraries found it on 3dcb6e1e.
 
-**How it shows.** If an action's command ends in a final doubt, `run` raises *ended*, which means "was not sent". Its debit is committed.
+**How it showed.** A debit ended in a final doubt and was committed. `run` raised *ended*, which means "not sent".
 
-Promises: P68 ("not run" is said only when it is known), if a session expires in doubt, the doubt is final.
+**Cause.** The error of the wait for commit replaced the action's. That error is true only of the wait.
 
-Trigger: a game server hears no reply for longer than `session_ttl`, here 2 s, while an action's debit is under way. A caller that follows the table of errors starts a new session and runs the action again, and so debits twice.
+**Fix.** In every library, if any command of the action may stand and the wait fails, `run` ends in a final doubt. If the action left a command unresolved, the doubt is not final.
 
-**Cause.** After the action raises InDoubtError, `finish` still waits for the commit (_action.py), and that call's SessionEndedError takes its place. action.ts and api/action.rs do the same.
+**Tests.** `B102_run_says_not_sent_of_a_debit_in_final_doubt.py` in `tests/bugs/cases`. `test_a_run_that_cannot_learn_what_it_kept_ends_in_a_final_doubt` in `clients/scenarios/actions.py`.
 
-**Test.** `B102_run_says_not_sent_of_a_debit_in_final_doubt.py` in `tests/bugs/cases`.
+**Cost.** None.

@@ -1,13 +1,13 @@
 # D126. C++'s `code()` aborts on an error of one word
 
-**Open.** The independent check of the client libraries found it on 3dcb6e1e.
+The independent check of the client libraries found it on 3dcb6e1e.
 
-**How it shows.** In C++, asking a CommandError for its `code()` aborts the process if the error is one word.
+**How it showed.** A script returned `{err='SOLDOUT'}`, and C++'s `code()` threw inside the handler.
 
-Promise: every library has each listed kind of error and field.
+**Cause.** It passed `npos` as a length.
 
-Trigger: plain use, with no fault. A script returns `{err = 'SOLDOUT'}`, and the caller's handler for CommandError reads the code.
+**Fix.** It uses `substr`.
 
-**Cause.** `tidemark.hpp` gives `find(' ')` to `std::string(pointer, length)`. With no space that length is `npos`, so std::length_error is thrown from inside the handler. Python, TypeScript and C# give "SOLDOUT".
+**Tests.** `D126_cpp_command_errors_code_aborts_on_a_one_word_error.py` in `tests/bugs/cases`. The scenario `test_a_scripts_error_is_its_own_whatever_it_says`.
 
-**Test.** `D126_cpp_command_errors_code_aborts_on_a_one_word_error.py` in `tests/bugs/cases`.
+**Cost.** None.

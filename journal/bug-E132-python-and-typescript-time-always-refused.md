@@ -1,13 +1,13 @@
 # E132. `time()` is always refused in Python and TypeScript
 
-**Open.** The independent check of the client libraries found it on 3dcb6e1e.
+The independent check of the client libraries found it on 3dcb6e1e.
 
-**How it shows.** `session.time()` exists in Python and TypeScript, and is always refused.
+**How it showed.** `time()` was always refused in Python and TypeScript.
 
-Promises: a method for each command that a session can run, with redis-py's replies. TIME works in the native libraries.
+**Cause.** The gateway let `PING` and `ECHO` take a token, and left out `TIME`.
 
-Trigger: plain use, with no fault.
+**Fix.** `TIME` takes one too.
 
-**Cause.** `crates/gateway/src/session.rs` lets PING and ECHO take a token, and leaves out TIME.
+**Tests.** `E132_python_and_typescript_time_is_always_refused.py` in `tests/bugs/cases`. The scenario `test_a_session_can_ask_the_time`.
 
-**Test.** `E132_python_and_typescript_time_is_always_refused.py` in `tests/bugs/cases`.
+**Cost.** None.

@@ -56,6 +56,8 @@ typedef enum tidemark_type {
     TIDEMARK_BYTES = 3,
     // Pairs, such as a hash's fields and values, are laid end to end.
     TIDEMARK_ARRAY = 4,
+    // An error inside an array, as of a transaction's command that failed. `bytes` has its text.
+    TIDEMARK_ERROR = 5,
 } tidemark_type;
 
 // Zero or null is the default for each.
@@ -182,14 +184,16 @@ enum tidemark_status tidemark_chain(struct tidemark_session session,
                                     const struct tidemark_reply **reply);
 
 // Runs commands whose keys share a slot as one operation, like `MULTI` and `EXEC`. The reply has each
-// command's. A command's own error is among them, and does not stop the others.
+// command's. A command's own error is among them as a `TIDEMARK_ERROR`, and does not stop the others.
 enum tidemark_status tidemark_transaction(struct tidemark_session session,
                                           const struct tidemark_command *commands,
                                           size_t count,
                                           const struct tidemark_reply **reply);
 
 // Begins an action: commands that are seen through to their commit, whatever a rollback takes.
-// Until it ends, commands and chains wait out outages, whatever the timeout.
+// Until it ends, commands and chains wait out outages, whatever the timeout. Every command that the
+// session is given meanwhile is the action's, so keep other code from it. `tidemark_acknowledge` and
+// `tidemark_token` get `TIDEMARK_BUSY`.
 enum tidemark_status tidemark_begin_action(struct tidemark_session session);
 
 // Waits until the action is committed, and ends it. `TIDEMARK_AGAIN` means that a rollback took some
@@ -198,6 +202,11 @@ enum tidemark_status tidemark_begin_action(struct tidemark_session session);
 // same commands whenever it gets the same replies. A rollback that took earlier work too is
 // `TIDEMARK_ROLLBACK`. Nobody finishes an action whose process dies, so make a trade a chain.
 enum tidemark_status tidemark_end_action(struct tidemark_session session);
+
+// Gives up the action, if there is one, even during a call. It does not wait, and undoes nothing.
+// If a rollback took commands that the action has not done again, the session's next calls get
+// `TIDEMARK_ROLLBACK` for those.
+enum tidemark_status tidemark_abandon_action(struct tidemark_session session);
 
 // Waits until every command so far is committed, and so will survive any failure.
 enum tidemark_status tidemark_wait_committed(struct tidemark_session session);
@@ -256,6 +265,12 @@ enum tidemark_status tidemark_start_transaction(struct tidemark_queue queue,
 enum tidemark_status tidemark_start_wait_committed(struct tidemark_queue queue,
                                                    struct tidemark_session session,
                                                    uint64_t tag);
+
+// Starts `tidemark_end_action`, in the same way. If its completion is never taken, the action is
+// abandoned.
+enum tidemark_status tidemark_start_end_action(struct tidemark_queue queue,
+                                               struct tidemark_session session,
+                                               uint64_t tag);
 
 // Starts `tidemark_resolve`, in the same way.
 enum tidemark_status tidemark_start_resolve(struct tidemark_queue queue,

@@ -24,7 +24,11 @@ class Actions:
 
     def lose(self, session: Session, *commands: list[bytes]) -> None:
         """Has the action's commands answered, and then taken by a rollback."""
-        self.cluster.await_shard("gold:{a}")
+        # A first request may need the coordinator.
+        bob = Session(self.driver, "bob")
+        if "routes" in self.traits:
+            self.find_route(bob, "gold:{a}", 1)
+        bob.execute("GET", "gold:{a}")
         worker = self.cluster.pid("worker", 1)
         # The coordinator dies without reading what it was offered, so none of that is committed.
         coordinator = self.cluster.pid("coordinator", 0)

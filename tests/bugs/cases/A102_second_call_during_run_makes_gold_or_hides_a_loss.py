@@ -1,4 +1,3 @@
-# Expected to fail: open bug A102.
 """A second call on a session is not refused while `run` is under way. After a rollback, work that was lost is confirmed.
 
 Promises: "A second call on a session is refused", "`run` returns once all is committed", P1, P4 and P8.

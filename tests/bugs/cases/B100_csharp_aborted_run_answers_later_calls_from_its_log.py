@@ -1,4 +1,3 @@
-# Expected to fail: open bug B100.
 """After a C# thread is aborted in `Run`, the session's next command can get an old reply, and not run. A wait then confirms it.
 
 Promises: a C# thread may be aborted at any moment, P69 (a reply goes to the call that asked), P4, P1.

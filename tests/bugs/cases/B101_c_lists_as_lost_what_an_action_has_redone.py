@@ -1,4 +1,3 @@
-# Expected to fail: open bug B101.
 """After an action has come through a rollback, `tidemark_get_rollback` still lists its commands as lost. They are committed.
 
 Promises: `run` acknowledges the rollback, P69 and P4 (told exactly, until it is acknowledged). With no rollback that awaits

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B102.
 """If an action's command ends in a final doubt, `run` raises *ended*, which means "was not sent". Its debit is committed.
 
 Promises: P68 ("not run" is said only when it is known), if a session expires in doubt, the doubt is final.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B103.
 """In C, C++ and C#, a command that fails inside a transaction looks just like one that succeeded with a value.
 
 Promises: "a command's own error is among its replies", P70 (values are exact).

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B104.
 """A native session in a numbered database may put FLUSHALL in a transaction. It says OK and commits, but empties only one shard.
 
 Promises: P42 (a confirmed FLUSHALL has removed every earlier key of every database), a session cannot run a command that

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B99.
 """After a rollback, Python's `run` refuses an action that loops over `smembers`, and leaves it half done. Gold is lost.
 
 Promises: "Kept commands give their earlier replies ... The rest run anew", only an action that sends other commands

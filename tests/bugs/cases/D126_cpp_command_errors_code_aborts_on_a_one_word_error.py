@@ -1,4 +1,3 @@
-# Expected to fail: open bug D126.
 """In C++, asking a CommandError for its `code()` aborts the process if the error is one word.
 
 Promise: every library has each listed kind of error and field.

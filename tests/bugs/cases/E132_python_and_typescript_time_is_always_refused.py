@@ -1,4 +1,3 @@
-# Expected to fail: open bug E132.
 """`session.time()` exists in Python and TypeScript, and is always refused.
 
 Promises: a method for each command that a session can run, with redis-py's replies. TIME works in the native libraries.
