@@ -249,6 +249,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 362 | [The supervisor follows passwords, users and certificates](362-the-supervisor-follows-the-files.md) |
 | 363 | [Patching Lua](363-patching-lua.md) |
 | 364 | [A command that kills its worker](364-a-command-that-kills-its-worker.md) |
+| 380 | [`run` owns its session, and the session owns the loss](380-run-owns-its-session.md) |
 
 ## Bugs
 

@@ -3,20 +3,23 @@
 import os
 import signal
 from contextlib import suppress
+from typing import Any
 
-from cluster import paused
 from driver import Failed, Session
-from scenarios import PATIENT, needs
+from scenarios import Scenarios, needs
 
 DEBIT, CREDIT, FEE = [b"DEBIT", b"gold:{b}", b"30"], [b"INCRBY", b"gold:{a}", b"25"], [b"INCRBY", b"gold:{a}", b"5"]
 TRADE = [DEBIT, CREDIT, FEE]
+CALLS: list[list[Any]] = [["act", "gold:{b}", "n", 1], ["wait"], ["transact", "n", "n"], ["trade", "b", "a", 1], ["token"]]
+# Nothing is committed in a scenario's time, unless somebody waits for it.
+COMMITS_ON_REQUEST = ("--checkpoint-ms", "60000", "--max-loss-ms", "600000", "--lease-ms", "60000", "--on-crash", "rollback")
 
 
-class Actions:
-    """A part of `Scenarios`, which `run.py` joins to it."""
-
+class WithActions(Scenarios):
     def begin_with_a_committed_debit(self) -> Session:
-        ann = self.start_trading(*PATIENT)
+        # With no other server to turn to, a library makes no retry, which would wait for commit.
+        self.reaches_cluster_ports = False
+        ann = self.start_trading(*COMMITS_ON_REQUEST, urls=lambda urls: urls[:1])
         ann("begin")
         self.assertEqual(ann.step(*DEBIT), 70)
         self.cluster.commit(("GET", "gold:{b}"))
@@ -24,26 +27,18 @@ class Actions:
 
     def lose(self, session: Session, *commands: list[bytes]) -> None:
         """Has the action's commands answered, and then taken by a rollback."""
-        # A first request may need the coordinator.
-        bob = Session(self.driver, "bob")
-        if "routes" in self.traits:
-            self.find_route(bob, "gold:{a}", 1)
-        bob.execute("GET", "gold:{a}")
         worker = self.cluster.pid("worker", 1)
-        # The coordinator dies without reading what it was offered, so none of that is committed.
-        coordinator = self.cluster.pid("coordinator", 0)
-        with paused(self.cluster.supervisor.pid), paused(coordinator):
-            for command in commands:
-                session.step(*command)
-            for pid in (worker, coordinator):
-                os.kill(pid, signal.SIGKILL)
+        self.cluster.commit(("INCR", "{a}"), ("INCR", "{b}"))
+        for command in commands:
+            session.step(*command)
+        os.kill(worker, signal.SIGKILL)
         self.cluster.await_shard("gold:{a}")
 
     def assert_told_until_acknowledged(self, session: Session, kept: int) -> None:
         lost = [list(it) for it in enumerate(TRADE[kept:], kept + 1)]
         with self.fails("rollback", "unavailable"):
             session("token")
-        for call in [("act", "gold:{b}", "gold:{a}", 1), ("wait",), ("trade", "b", "a", 1), ("token",)]:
+        for call in CALLS:
             with self.fails("rollback", kept=kept, lost=lost):
                 session(*call)
         session("acknowledge")
@@ -57,7 +52,7 @@ class Actions:
         ann = self.begin_with_a_committed_debit()
 
         def assert_held() -> None:
-            for call in [("transact", "n", "n"), ("wait",), ("acknowledge",), ("resolve",), ("token",), ("act", "gold:{b}", "n", 1)]:
+            for call in [*CALLS, ["acknowledge"], ["resolve"]]:
                 with self.fails("busy", "unresolved"):
                     ann(*call)
 

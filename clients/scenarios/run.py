@@ -12,7 +12,6 @@ import unittest
 from pathlib import Path
 
 import actions
-import scenarios
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -68,5 +67,5 @@ if __name__ == "__main__":
         subprocess.run(["cc", "-shared", "-fPIC", "-o", preload, HERE / "redirect.c"], check=True)
         for name, (command, example, traits) in LIBRARIES.items():
             settings = {"command": command, "example": example, "traits": traits}
-            globals()[name] = type(name, (actions.Actions, scenarios.Scenarios), {**settings, "preload": preload})
+            globals()[name] = type(name, (actions.WithActions,), {**settings, "preload": preload})
         unittest.main()

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 import unittest
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import wraps
 from typing import Any
@@ -27,7 +27,7 @@ EXPIRED = b"-BADTOKEN the token has expired\r\n"
 PASSWORD = "the-password-of-this-cluster"
 
 
-def needs(trait: str):
+def needs(trait: str) -> Callable[[Callable[[Any], None]], Callable[[Any], None]]:
     """Marks a scenario that cannot arise in a library without the trait.
 
     In one that needs gateways, the workers' cluster ports are out of the library's reach.
