@@ -250,6 +250,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 363 | [Patching Lua](363-patching-lua.md) |
 | 364 | [A command that kills its worker](364-a-command-that-kills-its-worker.md) |
 | 380 | [`run` owns its session, and the session owns the loss](380-run-owns-its-session.md) |
+| 381 | [Python's clients do their own I/O](381-pythons-own-io.md) |
 
 ## Bugs
 

@@ -19,7 +19,7 @@ class WithActions(Scenarios):
     def begin_with_a_committed_debit(self) -> Session:
         # With no other server to turn to, a library makes no retry, which would wait for commit.
         self.reaches_cluster_ports = False
-        ann = self.start_trading(*COMMITS_ON_REQUEST, urls=lambda urls: urls[:1])
+        ann = self.start_trading(*COMMITS_ON_REQUEST, patience_ms=600_000, timeout_ms=60_000, urls=lambda urls: urls[:1])
         ann("begin")
         self.assertEqual(ann.step(*DEBIT), 70)
         self.cluster.commit(("GET", "gold:{b}"))

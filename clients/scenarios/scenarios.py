@@ -316,6 +316,23 @@ class Scenarios(unittest.TestCase):
     def test_no_session_waits_out_its_timeout_for_a_silent_gateway(self):
         self.outlast_a_silent_machine(self.start(timeout_ms=600_000))
 
+    @needs("gateways")
+    def test_nor_does_one_with_little_patience(self):
+        ann = self.start(timeout_ms=600_000, patience_ms=3000)
+        with self.proxy.rule("", hold_request=True, node=0):
+            self.assertEqual(ann.execute("INCR", "n"), 1)
+        with self.proxy.rule("", hold_request=True), self.fails("in doubt", "unavailable"):
+            ann.execute("INCR", "n")
+
+    @needs("gateways")
+    def test_a_blocking_command_may_wait_for_longer_than_any_timeout(self):
+        ann = self.start(timeout_ms=2000, patience_ms=2000)
+        self.assertIsNone(ann.execute("XREAD", "BLOCK", 3000, "STREAMS", "events", "$"))
+        ann.start("BLPOP", "jobs", 0)
+        time.sleep(5)
+        self.cluster.commit(("RPUSH", "jobs", "mail"))
+        self.assertEqual(self.driver.finish(), [b"jobs".hex(), b"mail".hex()])
+
     # Gateways that fail, and retries that are refused
 
     @needs("gateways")

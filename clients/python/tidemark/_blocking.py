@@ -1,33 +1,19 @@
 """The blocking client."""
 
 import math
-import os
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import Any, Literal
 
 import redis
 
 from ._action import PAUSE_S, ActionLog
 from ._commands import Commands, Conversion
+from ._connections import Connections
 from ._errors import Command, TidemarkError
-from ._gateways import (
-    SUSPECT_AFTER_S,
-    Gateways,
-    NoAnswer,
-    NotSent,
-    Request,
-    Server,
-    aside,
-    copy_of,
-    failure,
-)
+from ._gateways import Gateways, Request, copy_of
 from ._protocol import Outcome, Progress, Steps, T
 from ._session import ONE_AT_A_TIME, BaseSession, Batch
-
-# Requests are written this much at a time, and then their replies are read. The kernel takes that
-# much without waiting, so a gateway that waits for us to read cannot be one that we wait for.
-MAX_BURST_BYTES = 32 << 10
 
 
 class Client:
@@ -47,9 +33,7 @@ class Client:
     def __init__(self, *urls: str, patience_s: float = 30.0, direct: bool = True, **options: Any):
         self._gateways = Gateways(redis.ConnectionPool, urls, options, direct)
         self._patience_s = patience_s
-        # By process, server and `is_aside`. A connection is here only while it is owed no reply: a call takes
-        # it out, and puts it back only after reading. A call that ends early drops it.
-        self._idle: dict[tuple[int, Server, bool], list[redis.Connection]] = {}
+        self._connections = Connections(self._gateways)
 
     def session(self) -> "Session":
         session = Session(self)
@@ -86,10 +70,7 @@ class Client:
 
     def close(self) -> None:
         self._gateways.close()
-        idle, self._idle = self._idle, {}
-        for connections in idle.values():
-            for connection in connections:
-                connection.disconnect()  # In a child, this leaves the parent's end open.
+        self._connections.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -104,101 +85,19 @@ class Client:
 
     def _perform_all(self, steps: dict["Call", Request | float]) -> dict["Call", Any]:
         results: dict[Call, Any] = dict.fromkeys(steps)
-        calls: dict[tuple[Server, bool], list[Call]] = {}
+        groups: dict[object, dict[Call, Request]] = {}
         for call, step in steps.items():
             if isinstance(step, Request):
-                calls.setdefault((step.server, step.is_aside), []).append(call)
-        replies: dict[tuple[Server, bool], list[Any]] = {it: [] for it in calls}
-        # Every server is written to before any is waited for.
-        going = [self._converse([steps[c] for c in calls[it]], replies[it]) for it in calls]
-        while going:
-            going = [conversation for conversation in going if next(conversation, False)]
-        for it, due in calls.items():
-            results.update(zip(due, replies[it]))
+                kind = step.server, step.is_aside, step.has_fallback, step.timeout_s < math.inf
+                groups.setdefault(call if step.blocks_s else kind, {})[call] = step
+        replies = self._connections.exchange([list(group.values()) for group in groups.values()])
+        for group, own in zip(groups.values(), replies):
+            results.update(zip(group, own))
         self._perform(max((it for it in steps.values() if not isinstance(it, Request)), default=0))
         return results
 
     def _exchange(self, request: Request) -> list[Any]:
-        results: list[Any] = []
-        for _ in self._converse([request], results):
-            pass
-        return results
-
-    def _converse(self, requests: list[Any], results: list[Any]) -> Iterator[bool]:
-        """Sends each request once, on one connection, and adds what came of each to `results`.
-        It yields after each write."""
-        server, _, _, timeout_s, has_fallback, is_aside = requests[0]
-        for request in requests[1:]:
-            timeout_s = max(timeout_s, request.timeout_s)
-            has_fallback &= request.has_fallback
-        idle = self._idle.setdefault((os.getpid(), server, is_aside), [])
-        sent, connection = 0, None
-        shorter = self._gateways.shorter_timeouts(server, timeout_s)
-        try:
-            connection = self._take(idle)
-            # One that is made with shorter timeouts is of no use to other calls.
-            is_kept = connection is not None or not shorter or is_aside
-            if connection is None:
-                if has_fallback:
-                    self._check_answers(server)
-                connection = self._gateways.new_connection(server, **shorter)
-                connection.connect()
-            while sent < len(requests):
-                burst = bytearray(requests[sent].packed)
-                sent += 1
-                while sent < len(requests) and len(burst) + len(requests[sent].packed) <= MAX_BURST_BYTES:
-                    burst += requests[sent].packed
-                    sent += 1
-                connection.send_packed_command([burst])
-                yield True
-                while len(results) < sent:
-                    if has_fallback and not connection.can_read(SUSPECT_AFTER_S):
-                        self._await_suspect(connection, server, timeout_s)
-                    elif shorter and not connection.can_read(timeout_s):
-                        raise redis.TimeoutError(f"no reply within {timeout_s} s")
-                    try:
-                        results.append(connection.read_response(disable_decoding=True))
-                    except redis.ResponseError as error:
-                        results.append(error)
-        except redis.RedisError as error:
-            if connection is not None:
-                connection.disconnect()
-            results += [failure(NoAnswer, error)] * (sent - len(results))
-            results += [failure(NotSent, error)] * (len(requests) - sent)
-            return
-        if is_kept:
-            idle.append(connection)
-        else:
-            connection.disconnect()
-
-    def _await_suspect(self, connection: redis.Connection, server: Server, timeout_s: float) -> None:
-        """Waits for a slow reply for as long as its server answers others."""
-        timeout_s = min(timeout_s, self._gateways.timeout_s(server) or math.inf)
-        deadline = time.monotonic() + timeout_s - SUSPECT_AFTER_S
-        while (left_s := deadline - time.monotonic()) > 0:
-            self._check_answers(server)
-            if connection.can_read(min(left_s, SUSPECT_AFTER_S)):
-                return
-        raise redis.TimeoutError(f"no reply within {timeout_s} s")
-
-    def _check_answers(self, server: Server) -> None:
-        [result] = self._exchange(aside(server))
-        if isinstance(result, (NotSent, NoAnswer)):
-            raise result.__cause__
-
-    def _take(self, idle: list[redis.Connection]) -> redis.Connection | None:
-        while True:
-            try:
-                connection = idle.pop()
-            except IndexError:
-                return None
-            # One that the gateway has closed would put a command in doubt for nothing.
-            try:
-                if not connection.can_read():
-                    return connection
-            except redis.ConnectionError:
-                pass
-            connection.disconnect()
+        return self._connections.exchange([[request]])[0]
 
 
 class Session(BaseSession):

@@ -34,15 +34,6 @@ Server = int | Worker
 # redis-py's settings that decide the shape of a typed command's reply.
 _REPLY_SETTINGS = ("protocol", "legacy_responses")
 
-# The codes that redis-py leaves in an error's text. Before version 8, it records no code.
-_KEPT_CODES = ("ROLLBACK", "INDOUBT", "BADTOKEN", "INSUFFICIENT", "WRONGTYPE")
-_REMOVED_CODES = {
-    exceptions.TryAgainError: "TRYAGAIN",
-    exceptions.ClusterCrossSlotError: "CROSSSLOT",
-    exceptions.OutOfMemoryError: "OOM",
-    exceptions.MovedError: "MOVED",
-}
-
 
 class Request(NamedTuple):
     """Bytes to send once, to one server. The result is a reply, or an error as a value."""
@@ -57,6 +48,8 @@ class Request(NamedTuple):
     has_fallback: bool = False
     # The client's own question, which neither holds up nor uses up a connection of the sessions'.
     is_aside: bool = False
+    # How long its command may block, beyond any timeout. Such a request has a connection to itself.
+    blocks_s: float = 0.0
 
 
 def aside(server: Server, packed: bytes = b"*1\r\n$4\r\nPING\r\n") -> Request:
@@ -75,15 +68,6 @@ def failure(kind: type[Exception], cause: BaseException) -> Exception:
     error = kind(str(cause) or type(cause).__name__)
     error.__cause__ = cause
     return error
-
-
-def text_of(error: Exception) -> str:
-    """A reply's error as the gateway wrote it, beginning with its code."""
-    text = str(error)
-    first = text.partition(" ")[0]
-    code = getattr(error, "status_code", None) or _REMOVED_CODES.get(type(error))
-    code = code or (first if first in _KEPT_CODES else "ERR")
-    return text if code == first else f"{code} {text}"
 
 
 def _greet_worker(set_up: Callable[[Any], Any], connection: Any) -> None:

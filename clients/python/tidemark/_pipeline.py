@@ -14,6 +14,7 @@ from typing import Any
 import redis
 
 from ._gateways import SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from ._replies import Replies
 
 # Replies come in order, so new requests avoid a connection whose oldest has waited this long.
 STALLED_AFTER_S = 0.05
@@ -21,6 +22,7 @@ STALLED_AFTER_S = 0.05
 MAX_CONNECTIONS = 16
 # Workers are many, and are sent no command that waits.
 MAX_WORKER_CONNECTIONS = 4
+READ_BYTES = 64 << 10
 
 
 class Pipeline:
@@ -32,6 +34,7 @@ class Pipeline:
     def __init__(self, gateways: Gateways, server: Server, ping: Callable[[], asyncio.Future[Any]] | None):
         self._loop = asyncio.get_running_loop()
         self._timeout_s = gateways.timeout_s(server) or math.inf
+        self._blocks_s = 0.0
         self._ping = ping
         self._connection = gateways.new_connection(server, socket_timeout=None)
         # When each request was made, and who waits for it. The last few are also in `_unsent`.
@@ -45,8 +48,14 @@ class Pipeline:
     def waited_s(self) -> float:
         return self._loop.time() - self._owed[0][0] if self._owed else 0.0
 
-    def send(self, packed: bytes) -> asyncio.Future[Any]:
+    def is_idle(self) -> bool:
+        return self.is_open and not self._owed
+
+    def send(self, packed: bytes, blocks_s: float) -> asyncio.Future[Any]:
         result = self._loop.create_future()
+        self._blocks_s = blocks_s
+        if blocks_s:
+            result.add_done_callback(self._end_if_cancelled)
         self._owed.append((self._loop.time(), result))
         self._unsent.append(packed)
         self._has_unsent.set()
@@ -67,12 +76,17 @@ class Pipeline:
         if self.task is not asyncio.current_task(self._loop):
             self.task.cancel()
 
+    def _end_if_cancelled(self, result: asyncio.Future[Any]) -> None:
+        """Otherwise the command would go on waiting, and take an element that nobody asks for."""
+        if result.cancelled():
+            self.fail(asyncio.CancelledError())
+
     def _watch(self) -> None:
         self._timer = None
         if not self._owed:
             return
         waited_s = self.waited_s()
-        left_s = self._timeout_s - waited_s
+        left_s = self._timeout_s + self._blocks_s - waited_s
         if left_s <= 0:
             return self.fail(redis.TimeoutError(f"no reply within {self._timeout_s} s"))
         if self._ping:
@@ -94,16 +108,14 @@ class Pipeline:
             await asyncio.sleep(0)
             await self._connection.connect()
             writer = self._loop.create_task(self._write())
+            replies, stream = Replies(), self._connection._reader
             while self.is_open:
-                try:
-                    reply = await self._connection.read_response(disable_decoding=True)
-                except redis.ResponseError as error:
-                    reply = error
-                if len(self._owed) == len(self._unsent):
-                    raise redis.ConnectionError(f"the server said, unasked: {reply}")
-                _, result = self._owed.popleft()
-                if not result.done():
-                    result.set_result(reply)
+                for reply in replies.read(await stream.read(READ_BYTES)):
+                    if len(self._owed) == len(self._unsent):
+                        raise redis.ConnectionError(f"the server said, unasked: {reply}")
+                    _, result = self._owed.popleft()
+                    if not result.done():
+                        result.set_result(reply)
         except (Exception, asyncio.CancelledError) as error:
             self.fail(error)
         finally:
@@ -133,7 +145,7 @@ class Pipelines:
 
     def __init__(self, gateways: Gateways):
         self._gateways = gateways
-        self._groups: dict[tuple[Server, bool, bool, bool], list[Pipeline]] = {}
+        self._groups: dict[tuple[Server, bool, bool, bool, bool], list[Pipeline]] = {}
         self._pongs: dict[Server, asyncio.Future[Any]] = {}
 
     def _ping(self, server: Server) -> asyncio.Future[Any]:
@@ -143,16 +155,28 @@ class Pipelines:
         return self._pongs[server]
 
     def send(self, request: Request) -> asyncio.Future[Any]:
-        server, _, may_wait, _, has_fallback, is_aside = request
-        group = self._groups.setdefault((server, may_wait, has_fallback, is_aside), [])
+        server, _, may_wait, _, has_fallback, is_aside, blocks_s = request
+        group = self._groups.setdefault((server, may_wait, has_fallback, is_aside, blocks_s > 0), [])
         # Quick requests keep to one connection while it moves, so that many share each write.
         is_moving = group and not may_wait and group[0].is_open and group[0].waited_s() <= STALLED_AFTER_S
-        best = group[0] if is_moving else self._least_held_up(group, request)
-        result = best.send(request.packed)
+        if blocks_s:
+            best = self._unshared(group, server)
+        else:
+            best = group[0] if is_moving else self._least_held_up(group, request)
+        result = best.send(request.packed, blocks_s)
         if request.timeout_s < math.inf:
             timer = result.get_loop().call_later(request.timeout_s, _give_up, result)
             result.add_done_callback(lambda _: timer.cancel())
         return result
+
+    def _unshared(self, group: list[Pipeline], server: Server) -> Pipeline:
+        idle = [pipeline for pipeline in group if pipeline.is_idle()]
+        for spare in idle[MAX_CONNECTIONS:]:
+            spare.fail(redis.ConnectionError("the connection is not needed"))
+        group[:] = (pipeline for pipeline in group if pipeline.is_open)
+        if not idle:
+            group.append(Pipeline(self._gateways, server, partial(self._ping, server)))
+        return idle[0] if idle else group[-1]
 
     def _least_held_up(self, group: list[Pipeline], request: Request) -> Pipeline:
         most = MAX_CONNECTIONS if isinstance(request.server, int) else MAX_WORKER_CONNECTIONS

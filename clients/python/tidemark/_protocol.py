@@ -36,13 +36,13 @@ from ._gateways import (
     MAX_REQUEST_BYTES,
     Gateways,
     NoAnswer,
-    NotSent,
     Request,
     aside,
     copy_of,
-    text_of,
 )
-from ._routes import LIST_SLOTS, Worker
+from ._refusals import NEVER_RUNS, NEVER_RUNS_THERE, Refusals, code_of, may_do_better
+from ._replies import text_of
+from ._routes import LIST_SLOTS, Worker, blocking_time_s
 
 T = TypeVar("T")
 Steps = Generator[Request | float, Any, T]
@@ -57,23 +57,11 @@ RENEW_AFTER_S = 20.0
 WAIT_SLICE_S = 1.0
 # A gateway may take a second past a wait's time to confirm its figure. After this, it is given up.
 WAIT_GRACE_S = 1.5
-# With less patience left than this, a call has no time to find a gateway silent and try another.
-FALLBACK_S = 3.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 
 _LOSS_TO_TELL = "an abandoned action has lost commands; wait for commit to learn which"
 
 _ROLLBACK = re.compile(r"ROLLBACK worldline=(\d+) kept=(\d+) issued=(\d+)")
-# Refusals that depend on nothing but the command, so that no attempt at it can have run. A token's
-# command runs on one slot in every version.
-_NEVER_RUNS = re.compile(r"CROSSSLOT |ERR a cluster-wide command|ERR the transaction is too large")
-# Those that depend on the gateway's version too, so that another may have run the command.
-_NEVER_RUNS_THERE = re.compile(
-    r"ERR (unknown command (?!'SESSION')|wrong number of arguments"
-    r"|a session runs only|\S+ is not supported"
-    r"|a chain|'\S+' (is not allowed in|must come before) a chain|.*none of the chain ran$)",
-    re.IGNORECASE,
-)
 
 
 class Unfinished(NamedTuple):
@@ -115,25 +103,6 @@ class Outcome(NamedTuple):
     result: Any
     # For an action's log: a copy of the reply before it was converted.
     raw_reply: Any = None
-
-
-class Refusals:
-    """The gateways that have refused one call. One may have a wrong clock or an older version, so
-    no gateway is believed alone, however often it is asked."""
-
-    def __init__(self, gateway_count: int):
-        self._gateway_count = gateway_count
-        self.by_gateway: dict[int, Exception] = {}
-
-    def are_unanimous(self) -> bool:
-        return len(self.by_gateway) == self._gateway_count
-
-    def bad_token(self) -> Exception | None:
-        """The refusal, if most gateways have called the token bad, or all have refused and one did.
-        Ask only once the others have had all of the call's time to answer."""
-        bad = [error for error in self.by_gateway.values() if _code(error) == "BADTOKEN"]
-        is_believed = self.are_unanimous() or 2 * len(bad) > self._gateway_count
-        return bad[0] if bad and is_believed else None
 
 
 class SessionState:
@@ -199,26 +168,27 @@ class SessionState:
             result = yield Request(self._worker, packed, False, math.inf, True)
             if self._is_workers_answer(result):
                 return self._answered(command, result, is_committed=False)
-            if isinstance(result, NoAnswer) or _code(result) == "INDOUBT":
+            if isinstance(result, NoAnswer) or code_of(result) == "INDOUBT":
                 return (yield from self.resolve())
             self.progress = before
-            if _code(result) == "MOVED" and text_of(result).startswith(f"MOVED {slot} "):
+            if code_of(result) == "MOVED" and text_of(result).startswith(f"MOVED {slot} "):
                 self._gateways.routes.forget(slot)
-        refusals = Refusals(self._gateways.count)
+        refusals, blocks_s = Refusals(self._gateways.count), blocking_time_s(command)
         for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals):
             yield pause_s
             self.progress = before._replace(in_doubt=command)
             may_wait = pause_s > 0 or _is_chain(command)
-            result = yield Request(gateway, packed, may_wait, has_fallback=has_fallback)
+            result = yield Request(gateway, packed, may_wait, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s)
+            refusals.note_silence(gateway, result)
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=False)
-            if isinstance(result, NoAnswer) or _code(result) == "INDOUBT":
+            if isinstance(result, NoAnswer) or code_of(result) == "INDOUBT":
                 self._pass_over(gateway)
                 return (yield from self.resolve())
             self.progress = before
-            if _code(result) == "BADTOKEN":
+            if code_of(result) == "BADTOKEN":
                 refusals.by_gateway[gateway] = result
-            elif not _may_do_better(result):
+            elif not may_do_better(result):
                 raise self._translate(result)
         if refusal := refusals.bad_token():
             raise self._translate(refusal)
@@ -233,19 +203,20 @@ class SessionState:
         # From here on only an answer to a retry counts. A deferred call that holds an earlier answer
         # can tell, because the session's progress is no longer the object that it left.
         self.progress = self.progress._replace()
-        result, refusals = None, Refusals(self._gateways.count)
+        result, refusals, blocks_s = None, Refusals(self._gateways.count), blocking_time_s(command)
         for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals):
             yield pause_s
-            result = yield Request(gateway, packed, may_wait=True, has_fallback=has_fallback)
+            result = yield Request(gateway, packed, may_wait=True, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s)
+            refusals.note_silence(gateway, result)
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=True)
-            code = _code(result)
+            code = code_of(result)
             if code == "ROLLBACK":
                 raise self._translate(result)
-            if code and _NEVER_RUNS.match(text_of(result)):
+            if code and NEVER_RUNS.match(text_of(result)):
                 return Outcome(self.progress._replace(in_doubt=None), result)
             # Any other error is about this attempt, and the first may have run all the same.
-            if code == "BADTOKEN" or (code and _NEVER_RUNS_THERE.match(text_of(result))):
+            if code == "BADTOKEN" or (code and NEVER_RUNS_THERE.match(text_of(result))):
                 refusals.by_gateway[gateway] = result
         if refusal := refusals.bad_token():
             doubt = InDoubtError(command, is_final=True)
@@ -343,7 +314,7 @@ class SessionState:
             self._worker.note_answer()
             return True
         worker, self._worker = self._worker, None
-        if _code(result) in (None, "BADTOKEN", "NOAUTH"):
+        if code_of(result) in (None, "BADTOKEN", "NOAUTH"):
             worker.note_failure()
         return False
 
@@ -388,17 +359,17 @@ class SessionState:
             result = yield Request(self._worker, packed, True, timeout_s, has_fallback=True)
             if self._is_workers_answer(result):
                 return result
-            if time.monotonic() >= deadline + WAIT_GRACE_S:
-                raise UnavailableError(f"no worker answered SESSION {args[0]}") from result
         for pause_s, gateway, has_fallback in self._attempts(patience_s, refusals):
             yield pause_s
-            timeout_s = max(0.0, deadline - time.monotonic()) + WAIT_GRACE_S
+            if (timeout_s := deadline + WAIT_GRACE_S - time.monotonic()) <= 0:
+                break
             result = yield Request(gateway, packed, args[0] != "NEW", timeout_s, has_fallback or is_optional)
+            refusals.note_silence(gateway, result)
             if not isinstance(result, Exception):
                 return result
-            if _code(result) == "BADTOKEN":
+            if code_of(result) == "BADTOKEN":
                 refusals.by_gateway[gateway] = result
-            elif not _may_do_better(result):
+            elif not may_do_better(result):
                 raise self._translate(result)
             # Opening a session reports a wrong password at once. Later calls wait for a fix.
             is_opening = args[0] in ("NEW", "INFO")
@@ -411,16 +382,17 @@ class SessionState:
         raise UnavailableError(f"no gateway answered SESSION {args[0]}: {result}") from result
 
     def _attempts(self, patience_s: float, refusals: Refusals) -> Iterator[tuple[float, int, bool]]:
-        """How long to sleep before each attempt, where to send it, and whether an untried gateway
-        would follow, until patience runs out or every gateway has refused. After a gateway's first
+        """How long to sleep before each attempt, where to send it, and whether to leave a gateway
+        that is silent, until patience runs out or every gateway has refused. After a gateway's first
         refusal, the next is always asked."""
         deadline = time.monotonic() + patience_s
         pause_s, gateway = 0.0, self._gateways.preferred
-        untried = self._gateways.count
         while not self._gateways.is_closed:
             refused_before = len(refusals.by_gateway)
-            untried -= 1
-            yield pause_s, gateway, untried > 0 and time.monotonic() + FALLBACK_S < deadline
+            # One that seems silent may only be slow. It is waited for if no other is better, and there is time.
+            has_other = len(refusals.silent - {gateway}) < self._gateways.count - 1
+            lacks_time = patience_s > 0 and time.monotonic() + (self._gateways.timeout_s(gateway) or math.inf) > deadline
+            yield pause_s, gateway, has_other or lacks_time
             gateway = self._pass_over(gateway)
             pause_s = min(max(2 * pause_s, FIRST_PAUSE_S), LONGEST_PAUSE_S)
             is_new_refusal = len(refusals.by_gateway) > refused_before
@@ -492,19 +464,8 @@ class SessionState:
             worldline, kept, issued = map(int, found.groups())
             self.progress = Progress(self.progress.token, issued, kept, rolled_back_to=worldline, unfinished=self.progress.unfinished)
             return self._rollback(worldline)
-        return BadTokenError(str(error)) if _code(error) == "BADTOKEN" else error
+        return BadTokenError(str(error)) if code_of(error) == "BADTOKEN" else error
 
 
 def _is_chain(command: Command) -> bool:
     return isinstance(command[0], (str, bytes)) and command[0].upper() in ("CHAIN", b"CHAIN")
-
-
-def _code(error: Exception) -> str | None:
-    """The first word of a gateway's error, or None if no gateway answered."""
-    is_reply = isinstance(error, exceptions.ResponseError)
-    return text_of(error).partition(" ")[0] if is_reply else None
-
-
-def _may_do_better(error: Exception) -> bool:
-    """Whether another gateway, or a later attempt, may be answered."""
-    return isinstance(error, (NotSent, NoAnswer)) or _code(error) in ("TRYAGAIN", "INDOUBT")

@@ -6,6 +6,7 @@ tried in the background.
 """
 
 import errno
+import math
 import socket
 import time
 from binascii import crc_hqx
@@ -25,10 +26,34 @@ _KEY_AT = {
     **dict.fromkeys(b"ZDIFF ZINTER ZINTERCARD ZMPOP ZUNION".split(), 2),
     **dict.fromkeys(b"EVAL EVAL_RO EVALSHA EVALSHA_RO FCALL FCALL_RO TRANSACTION".split(), 3),
 }
+# Where a blocking command's timeout is, in seconds. A stream's is an option, in milliseconds.
+_TIMEOUT_AT = {**dict.fromkeys(b"BLMOVE BLPOP BRPOP BRPOPLPUSH BZPOPMAX BZPOPMIN".split(), -1), b"BLMPOP": 1, b"BZMPOP": 1}
+_STREAM_READS = (b"XREAD", b"XREADGROUP")
 # These wait, so a shortcut gains nothing, and they would hold up the commands behind them.
-_WAITING = frozenset(
-    b"BLMOVE BLMPOP BLPOP BRPOP BRPOPLPUSH BZMPOP BZPOPMAX BZPOPMIN CHAIN XREAD XREADGROUP".split()
-)
+_WAITING = frozenset([*_TIMEOUT_AT, *_STREAM_READS, b"CHAIN"])
+
+
+def blocking_time_s(command: Command) -> float:
+    """How long the command may wait for its keys."""
+    name = _word(command[0])
+    if name in _TIMEOUT_AT:
+        return _timeout_at(command, _TIMEOUT_AT[name])
+    time_s, at = 0.0, 1
+    while name in _STREAM_READS and at < len(command) and (option := _word(command[at])) != b"STREAMS":
+        time_s = _timeout_at(command, at + 1) / 1000 if option == b"BLOCK" else time_s
+        at += 3 if option == b"GROUP" else 1
+    return time_s
+
+
+def _word(argument: Any) -> bytes:
+    return (argument if isinstance(argument, bytes) else str(argument).encode()).upper()
+
+
+def _timeout_at(command: Command, at: int) -> float:
+    try:
+        return max(0.0, float(command[at]) or math.inf)
+    except (IndexError, ValueError, OverflowError):
+        return 0.0  # The gateway will say what is wrong.
 
 
 def _key_at(name: bytes) -> int | None:

@@ -30,6 +30,8 @@ export class Gateways {
   readonly routes?: Routes;
   /** Whether the application asked for every integer as a string. */
   readonly stringNumbers: boolean;
+  /** How long a request waits for its reply. */
+  readonly timeoutMs: number;
   /** The gateway to try first. */
   preferred = 0;
   isClosed = false;
@@ -53,6 +55,7 @@ export class Gateways {
       throw new TidemarkError("give every gateway's URL the same database");
     }
     this.stringNumbers = Boolean(all[0].stringNumbers);
+    this.timeoutMs = all[0].commandTimeout || Infinity;
     this.#gateways = all.map((it) => new Server({ ...it, ...REQUIRED }));
     // A numbered database is on one shard, whatever its keys, and cluster ports have only 0.
     if (direct && !all[0].db && !all[0].path) this.routes = new Routes(this.#gateways);
@@ -63,7 +66,8 @@ export class Gateways {
   }
 
   /** Sends a `SESSION` command once, as `Server.send` does. */
-  send(index: number, args: Argument[], mayWait: boolean, hasFallback: boolean): Promise<Result> {
+  send(index: number, args: Argument[], mayWait: boolean, hasFallback: boolean, blocksMs = 0): Promise<Result> {
+    if (blocksMs > 0) return this.#gateways[index].sendBlocking(args, blocksMs);
     return this.#gateways[index].send(args, mayWait, hasFallback);
   }
 

@@ -23,8 +23,20 @@ export type Failure = Exclude<Result, { kind: "reply" }>;
  */
 export class Refusals {
   readonly byGateway = new Map<number, Failure>();
+  /** Those that did not answer its latest attempt there at all. */
+  readonly #silent = new Set<number>();
 
   constructor(private readonly gatewayCount: number) {}
+
+  noteSilence(gateway: number, { kind }: Result): void {
+    if (kind === "not sent" || kind === "no answer") this.#silent.add(gateway);
+    else this.#silent.delete(gateway);
+  }
+
+  /** Whether any other gateway may answer. */
+  hasOtherThan(gateway: number): boolean {
+    return this.#silent.size - Number(this.#silent.has(gateway)) < this.gatewayCount - 1;
+  }
 
   get areUnanimous(): boolean {
     return this.byGateway.size === this.gatewayCount;

@@ -14,15 +14,34 @@ const FIRST_PAUSE_MS = 1000;
 const LONGEST_PAUSE_MS = 60_000;
 
 const each = (names: string, at: number) => names.split(" ").map((name) => [name, at] as const);
+/** Where a blocking command's timeout is, in seconds. A stream's is an option, in milliseconds. */
+const TIMEOUT_AT = new Map([...each("BLMOVE BLPOP BRPOP BRPOPLPUSH BZPOPMAX BZPOPMIN", -1), ...each("BLMPOP BZMPOP", 1)]);
 /** Where a command's first key is, unless that is right after its name. */
 const KEY_AT = new Map([
   ...each("BITOP LMPOP MEMORY MSETEX OBJECT SINTERCARD XGROUP XINFO", 2),
   ...each("ZDIFF ZINTER ZINTERCARD ZMPOP ZUNION", 2),
   ...each("EVAL EVAL_RO EVALSHA EVALSHA_RO FCALL FCALL_RO TRANSACTION", 3),
   // These wait, so a shortcut gains nothing, and they would hold up the commands behind them.
-  ...each("BLMOVE BLMPOP BLPOP BRPOP BRPOPLPUSH BZMPOP BZPOPMAX BZPOPMIN", Infinity),
+  ...each([...TIMEOUT_AT.keys()].join(" "), Infinity),
   ...each("CHAIN XREAD XREADGROUP", Infinity),
 ]);
+
+/** How long the command may wait for its keys. If its timeout is bad, the gateway will say so. */
+export function blockingTimeMs(command: Command): number {
+  const wordAt = (at: number) => {
+    const word = command.at(at);
+    return `${word instanceof Uint8Array ? Buffer.from(word) : word}`.toUpperCase();
+  };
+  const timeoutAt = (at: number) => (Number(wordAt(at)) === 0 ? Infinity : Math.max(0, Number(wordAt(at)) || 0));
+  const name = wordAt(0);
+  if (TIMEOUT_AT.has(name)) return 1000 * timeoutAt(TIMEOUT_AT.get(name)!);
+  if (name !== "XREAD" && name !== "XREADGROUP") return 0;
+  let timeMs = 0;
+  for (let at = 1; at < command.length && wordAt(at) !== "STREAMS"; at += wordAt(at) === "GROUP" ? 3 : 1) {
+    if (wordAt(at) === "BLOCK") timeMs = timeoutAt(at + 1);
+  }
+  return timeMs;
+}
 
 /** CRC-16/XMODEM of each byte. */
 const CRC = Uint16Array.from({ length: 256 }, (_, byte) => {

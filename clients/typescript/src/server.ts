@@ -65,6 +65,10 @@ class Pipeline {
     );
   }
 
+  get isIdle(): boolean {
+    return this.isOpen && this.#owed.length === 0;
+  }
+
   get waitedMs(): number {
     return this.#owed.length > 0 ? performance.now() - this.#owed[0] : 0;
   }
@@ -126,6 +130,8 @@ class Pipeline {
 export class Server {
   /** By whether their requests may wait, and whether those have a fallback. */
   readonly #groups: Pipeline[][] = [[], [], [], []];
+  /** For blocking commands, which have one each. */
+  #unshared: Pipeline[] = [];
   #aside?: Pipeline;
   #pong?: Promise<Result>;
   #isClosed = false;
@@ -166,6 +172,20 @@ export class Server {
     return within(ASIDE_TIMEOUT_MS, this.#aside.send(name, args));
   }
 
+  /** Sends a `SESSION` command that may block for that long, beyond the usual timeout. */
+  async sendBlocking(args: Argument[], blocksMs: number): Promise<Result> {
+    if (this.#isClosed) return { kind: "not sent", error: new Error("the client is closed") };
+    const idle = this.#unshared.filter((it) => it.isIdle);
+    for (const spare of idle.slice(MAX_CONNECTIONS)) spare.close();
+    this.#unshared = this.#unshared.filter((it) => it.isOpen);
+    const { commandTimeout, ...untimed } = this.options;
+    const pipeline = idle[0] ?? new Pipeline(untimed, this.isWorker, () => this.ping());
+    if (idle.length === 0) this.#unshared.push(pipeline);
+    const result = await within(blocksMs + (commandTimeout || Infinity), pipeline.send("SESSION", args));
+    if (result.kind === "no answer") pipeline.close();
+    return result;
+  }
+
   /** One at a time. */
   ping(): Promise<Result> {
     return (this.#pong ??= this.askAside("PING").finally(() => (this.#pong = undefined)));
@@ -173,7 +193,7 @@ export class Server {
 
   close(): void {
     this.#isClosed = true;
-    for (const pipeline of [...this.#groups.flat(), this.#aside]) pipeline?.close();
+    for (const pipeline of [...this.#groups.flat(), ...this.#unshared, this.#aside]) pipeline?.close();
   }
 }
 

@@ -23,7 +23,7 @@ import {
 } from "./errors.js";
 import type { Gateways } from "./gateways.js";
 import { type Failure, NEVER_RUNS, NEVER_RUNS_THERE, Refusals } from "./refusals.js";
-import type { Worker } from "./routes.js";
+import { type Worker, blockingTimeMs } from "./routes.js";
 import { type Result, within } from "./server.js";
 import { copyOf, decode, packedBytes } from "./values.js";
 
@@ -38,8 +38,6 @@ const RENEW_AFTER_MS = 20_000;
 const WAIT_SLICE_MS = 1000;
 /** A gateway may take a second past a wait's time to confirm its figure. Then it is given up. */
 const WAIT_GRACE_MS = 1500;
-/** With less patience left than this, a call has no time to find a gateway silent and try another. */
-const FALLBACK_MS = 3000;
 const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 500;
 /** A gateway's limits on one request. */
@@ -305,7 +303,8 @@ export class Session {
     const refusals = new Refusals(this.gateways.count);
     for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals)) {
       const mayWait = cause !== undefined || isChain(command);
-      const result: Result = await this.gateways.send(gateway, args, mayWait, hasFallback);
+      const result: Result = await this.gateways.send(gateway, args, mayWait, hasFallback, blockingTimeMs(command));
+      refusals.noteSilence(gateway, result);
       if (result.kind === "reply") return result;
       if (result.kind === "no answer" || result.code === "INDOUBT") {
         this.gateways.passOver(gateway);
@@ -324,7 +323,8 @@ export class Session {
     const refusals = new Refusals(this.gateways.count);
     for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals)) {
       const args = ["RETRY", this.#token, ...call.command];
-      const result = await this.gateways.send(gateway, args, true, hasFallback);
+      const result = await this.gateways.send(gateway, args, true, hasFallback, blockingTimeMs(call.command));
+      refusals.noteSilence(gateway, result);
       if (result.kind === "reply") {
         // A retry is answered only once it is committed.
         this.#learn(this.#issued + 1);
@@ -392,6 +392,7 @@ export class Session {
     for await (const [gateway, hasFallback] of this.#attempts(patienceMs, refusals)) {
       const sent = this.gateways.send(gateway, args, args[0] !== "NEW", hasFallback || isOptional);
       const result = await within(timeoutMs(), sent);
+      refusals.noteSilence(gateway, result);
       if (result.kind === "reply") return result.reply;
       if (result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
       else if (!mayDoBetter(result)) throw this.#translate(result);
@@ -409,14 +410,16 @@ export class Session {
   /**
    * Yields each gateway in turn, after ever longer pauses, until patience runs out or every gateway
    * has refused. After a gateway's first refusal, the next is always asked. With each, it says
-   * whether an untried one would follow.
+   * whether to leave it if it is silent.
    */
   async *#attempts(patienceMs: number, refusals: Refusals): AsyncGenerator<[number, boolean]> {
     const deadline = performance.now() + patienceMs;
-    let [gateway, untried] = [this.gateways.preferred, this.gateways.count];
+    let gateway = this.gateways.preferred;
     for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const refusedBefore = refusals.byGateway.size;
-      yield [gateway, --untried > 0 && performance.now() + FALLBACK_MS < deadline];
+      // One that seems silent may only be slow. It is waited for if no other is better, and there is time.
+      const lacksTime = patienceMs > 0 && performance.now() + this.gateways.timeoutMs > deadline;
+      yield [gateway, refusals.hasOtherThan(gateway) || lacksTime];
       gateway = this.gateways.passOver(gateway);
       const isNewRefusal = refusals.byGateway.size > refusedBefore;
       const isLate = performance.now() + pauseMs >= deadline;

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D125.
 """With no fault, a script's own error leaves a Python session in doubt for ever, and `run` never returns.
 
 Promises: a command that "ran, failed and took a number" raises CommandError, and the session goes on.

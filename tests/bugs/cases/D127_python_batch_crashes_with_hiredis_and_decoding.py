@@ -1,4 +1,3 @@
-# Expected to fail: open bug D127.
 """With redis-py 6 or 7, hiredis and `decode_responses=True`, `client.run` raises AttributeError after its writes have run.
 
 Promises: each deferred call "returns or raises as the plain call would". The library declares `redis>=6`.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D128.
 """When one machine loses power, Python's `client.run` stalls all its players for 1.25 s for each of that machine's workers.
 
 Promise: the library leaves a silent server in about 1.25 s, and goes on by retries. The README: a batch "returns when

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D129.
 """Python's blocking client keeps more connections after each hiccup of a worker, until the game server can open nothing.
 
 Promises: clients/python/README.md ("The blocking client has a connection for each thread that is in a call").

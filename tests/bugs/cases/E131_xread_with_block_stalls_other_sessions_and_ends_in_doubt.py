@@ -1,4 +1,3 @@
-# Expected to fail: open bug E131.
 """With no fault, one session's `xread(block=...)` stalls other players for 10 s, and then ends in doubt itself.
 
 Promises: P70 (an option that cannot be honoured is refused), redis-py's arguments, blocking commands work with tokens.

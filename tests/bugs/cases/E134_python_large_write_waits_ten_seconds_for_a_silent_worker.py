@@ -1,4 +1,3 @@
-# Expected to fail: open bug E134.
 """Python's blocking client waits 10 s for a silent worker if its command is large, such as a saved game of 200 KB.
 
 Promise: it leaves a silent server in about 1.25 s.

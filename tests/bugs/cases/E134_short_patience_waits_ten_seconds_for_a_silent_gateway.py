@@ -1,4 +1,3 @@
-# Expected to fail: open bug E134.
 """In Python and TypeScript, a call with a patience of 3 s or less waits 10 s for a silent gateway, though the others are sound.
 
 Promises: they leave a silent server in about 1.25 s. Their READMEs: "A call gives up after `patience_s`", or `patienceMs`.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E162.
 """In a stall, Python's `client.run` takes its calls' timeout once for every 300 or so of them: waits of 0.5 s take half a minute.
 
 Promises: P234 (a wait gives up at its timeout plus 1.5 s), P236 (a deferred call ends as the plain call would).
