@@ -35,4 +35,17 @@ int main(int, char **argv) {
     });
     while (queue.pending() > 0) queue.poll(1s);
     assert(echoed == "hello" && session.issued() == 1);
+
+    Session other = client.session();
+    session.run([&](Session &action) {
+        assert(session.execute("PING").bytes == "PONG");
+        assert(status_of([&] { action.acknowledge(); }) == TIDEMARK_BUSY);
+        assert(status_of([&] { action.run([](Session &) {}); }) == TIDEMARK_BUSY);
+        queue.execute(other, command("PING"), [&](const Completion &) {
+            assert(status_of([&] { session.execute("PING"); }) == TIDEMARK_BUSY);
+        });
+        while (queue.pending() > 0) queue.poll(1s);
+        action.execute("PING");
+    });
+    assert(session.issued() == 3);
 }

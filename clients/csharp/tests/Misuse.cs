@@ -6,6 +6,7 @@ using System.IO;
 using System.Runtime.InteropServices;
 using System.Text;
 using System.Threading;
+using System.Threading.Tasks;
 using Tidemark;
 
 static class Misuse
@@ -65,6 +66,26 @@ static class Misuse
         }
     }
 
+    static void RunAdmitsOnlyItsAction(Session session, Session other)
+    {
+        var ended = session.Run(action =>
+        {
+            session.Execute("PING");
+            Gives(Status.Busy, action.Acknowledge);
+            Gives(Status.Busy, () => action.Run(inner => 0));
+            using (var queue = new CompletionQueue())
+            {
+                var handler = queue.Execute(other, "PING").ContinueWith(
+                    done => Gives(Status.Busy, () => session.Execute("PING")), TaskContinuationOptions.ExecuteSynchronously);
+                while (queue.Pending > 0) queue.Poll(1000);
+                handler.Wait();
+            }
+            action.Execute("PING");
+            return action;
+        });
+        Gives(Status.Busy, () => ended.Execute("PING"));
+    }
+
     static void Main(string[] args)
     {
         Gives(Status.BadArgument, () => new Client(null));
@@ -94,6 +115,7 @@ static class Misuse
         }
 
         AnAbortedCommandIsInDoubtUntilItIsResolved(session, int.Parse(args[2]));
+        RunAdmitsOnlyItsAction(session, client.Session());
 
         var queue = new CompletionQueue();
         var echo = queue.Execute(session, "ECHO", "épée");

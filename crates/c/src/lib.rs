@@ -334,7 +334,7 @@ pub extern "C" fn tidemark_token(
         let mut lease = lease(session.id)?;
         lease.check_no_action()?;
         lease.check_seen().map_err(explain)?;
-        let token = block_on(lease.session.token()).map_err(explain)?;
+        let token = block_on(lease.session.token()).map_err(|error| lease.tell(error))?;
         let token = lease.token.insert(Arc::new(CString::new(token).expect("a token is base64")));
         *out = token.as_ptr();
         keep_for_thread(Some(token.clone()));

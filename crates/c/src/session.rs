@@ -14,7 +14,7 @@ use tidemark_client::{
 };
 
 use crate::handles::{self, lock};
-use crate::status::tidemark_status::*;
+use crate::status::tidemark_status::{self, *};
 use crate::status::{Checked, explain, fail};
 use crate::values::{Command, Reply, tidemark_reply};
 
@@ -213,13 +213,16 @@ impl State {
                 Err(fail(TIDEMARK_AGAIN, "a rollback took some of the action; run it again"))
             }
             Outcome::NothingInDoubt => Err(fail(TIDEMARK_NOTHING, "no command is in doubt")),
-            Outcome::Failed(error) => {
-                if let Error::Rollback(rollback) = &*error {
-                    self.rollback = Some(Box::new(rollback.clone()));
-                }
-                Err(explain(*error))
-            }
+            Outcome::Failed(error) => Err(self.tell(*error)),
         }
+    }
+
+    /// Gives an error to the caller, who may then ask about a rollback and acknowledge it.
+    pub fn tell(&mut self, error: Error) -> tidemark_status {
+        if let Error::Rollback(rollback) = &error {
+            self.rollback = Some(Box::new(rollback.clone()));
+        }
+        explain(error)
     }
 
     /// An array with an element for each lost number: its command, or nil if that is not known.
