@@ -12,6 +12,11 @@ so a batch's waits added up, a large write went unwatched, and nothing was read 
 
 redis-py still does URLs, TLS, passwords and conversions. We depend on two private names of its connections, `_sock` and `_reader`. Replies are read by
 hiredis if it is installed, and otherwise by fifty lines of our own. Connecting blocks, so a short-lived thread does it, and a new connection costs up to 1 ms more.
+Over TLS and without hiredis, a single blocking call took 74 to 80 µs of processor time, against 63. A call in a batch took about 28 µs, as before.
+That was two runs each, on a busy machine.
+
+A wrong guess: with a shard down, 6,000 commands took 15 s, and we blamed a limit on each connection's requests. Sixteen connections took 15 s too, and ten commands 12 s.
+A batch moves in rounds, and the call that lists the slots falls one round behind. So it can take twice a plain call's time, whatever its size.
 
 ## When to leave a silent gateway
 
