@@ -28,6 +28,14 @@ const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // One return would call the hook for each tail call before it, of which there may be billions.
     ("ldo.c", "(L->hookmask & LUA_MASKRET) && L->ci->tailcalls--", "0"),
+    // A finalizer that found the stack full would never free what an error holds outside the heap.
+    (
+        "lgc.c",
+        "luaD_call(L, L->top - 2, 0);",
+        "{ unsigned short depth = L->nCcalls; \
+           if (L->ci == L->end_ci && 2 * L->size_ci > LUAI_MAXCALLS) luaD_reallocCI(L, L->size_ci + 1); \
+           L->nCcalls = 0; luaD_call(L, L->top - 2, 0); L->nCcalls = depth; }",
+    ),
     // A script can raise the same text, so the error itself does not show a lack of memory.
     (
         "lmem.c",

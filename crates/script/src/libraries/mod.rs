@@ -65,11 +65,13 @@ pub fn open(lua: &Lua) -> Result<Table> {
     native.add("charge", |_, work: f64| charge(work as usize))?;
     native.add("heap_bytes", |Callee(lua, _), ()| Ok(lua.used_memory()))?;
     native.add("caught", caught)?;
-    native.add("note_line", |Callee(lua, _), error: Value| {
+    // It handles errors. If it were charged for, a stopped script would call it until the stack was full.
+    let note_line = stack::create_function(lua, |lua, error: Value| {
         let line = context::position(lua).map(|(_, line)| line);
         context::with(|context| context.run.error_line = line);
         Ok(error)
     })?;
+    native.table.raw_set("note_line", note_line)?;
     native.add("loadstring", |callee, code: Value| {
         Ok(match engine::compile(callee.0, engine::LOADED, &callee.string(1, code)?.as_bytes())? {
             Ok(function) => (Some(function), None),

@@ -108,3 +108,17 @@ fn uncommon_scripts_give_what_they_do_in_redis() {
         assert_eq!(eval(script), bulk(reply));
     }
 }
+
+/// A finalizer that could not be called would never free what an error holds outside Lua's heap.
+#[test]
+fn finalizers_run_even_where_the_stack_is_full() {
+    for descend in ["local _, n = pcall(down, depth + 1)", "local n = down(depth + 1)"] {
+        let script = format!(
+            "local deepest, last = 0 local function down(depth) \
+               if depth == last then for _ = 1, 1e5 do local _ = {{}} end return 7 end \
+               deepest = depth {descend} return n end \
+             local result for _ = 1, 2 do result = select(2, pcall(down, 1)) last = deepest end return result"
+        );
+        assert_eq!(eval(&script), Reply::Int(7), "{descend}");
+    }
+}
