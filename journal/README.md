@@ -251,6 +251,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 364 | [A command that kills its worker](364-a-command-that-kills-its-worker.md) |
 | 380 | [`run` owns its session, and the session owns the loss](380-run-owns-its-session.md) |
 | 381 | [Python's clients do their own I/O](381-pythons-own-io.md) |
+| 340 | [Former witnesses must go on refusing an old store](340-former-witnesses.md) |
+| 341 | [Evidence of later commits is never destroyed](341-two-histories.md) |
 
 ## Bugs
 

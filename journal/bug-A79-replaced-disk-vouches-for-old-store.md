@@ -1,6 +1,6 @@
 # A79. If one machine returns from a snapshot after a blackout, a replaced disk can vouch for it, and the whole cluster silently goes back
 
-**Open.** The independent check of the leader and its witnesses found it on 3dcb6e1e, and so did that of old stores and former witnesses.
+**Fixed.** The independent check of the leader and its witnesses found it on 3dcb6e1e, and so did that of old stores and former witnesses.
 
 **How it shows.** When one machine goes back to a snapshot, a machine whose disk was replaced long before vouches for it, and the whole cluster silently goes back too.
 
@@ -14,4 +14,8 @@ Trigger: ten machines with two copies and no etcd.
 
 **Cause.** A stop in turn leaves two witnesses, and the snapshot's record names those. The replaced machine is no longer one of the nine witnesses, so it is refilled with shards but never given the record, and reports none for ever. `Quorum::vouches` (witnesses/quorum.rs) takes that for the one disk that may have failed, and so believes the other. The claim passes before any other node is asked (standby/claim.rs, ASK_EVERY_NODE_AFTER), and ignores the newer marks in their joins (`has_heard_more`, standby/mod.rs). Its new term then outranks the true record, and leader/histories.rs questions joining nodes only under a single witness.
 
-**Test.** `A79_a_replaced_disk_vouches_for_an_old_store_and_commits_are_silently_lost.py`, `A79_a_former_witness_with_an_old_disk_vouches_for_an_old_store.py`, `A79_former_witnesses_that_were_once_away_vouch_for_an_old_store.py` in `tests/bugs/cases`.
+**Fix.** Every node accepts the record after each start and each change of witnesses, and `healthy` waits for the first (`leader/bystanders.rs`). An empty disk no longer excuses a suspect ([340](340-former-witnesses.md)).
+
+**Test.** The simulator's `former_witnesses_whose_disks_were_replaced_in_turn_do_not_vouch_for_an_old_store`. Also `A79_a_replaced_disk_vouches_for_an_old_store_and_commits_are_silently_lost.py`, `A79_a_former_witness_with_an_old_disk_vouches_for_an_old_store.py`, `A79_former_witnesses_that_were_once_away_vouch_for_an_old_store.py` in `tests/bugs/cases`.
+
+**Cost.** One record is written for each start of a node.

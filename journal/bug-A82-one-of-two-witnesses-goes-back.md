@@ -1,6 +1,6 @@
 # A82. One of two witnesses goes back with etcd, and the other's confirmed write is dropped
 
-**Open.** The independent check of the leader and its witnesses found it on 3dcb6e1e.
+**Fixed.** The independent check of the leader and its witnesses found it on 3dcb6e1e.
 
 **How it shows.** With two machines, one copy and etcd, restoring the machine that has etcd silently drops a confirmed write from the other machine's sound disk.
 
@@ -10,4 +10,8 @@ Trigger: machine 0 runs node 0 and a one-member etcd, and is snapshotted. A writ
 
 **Cause.** With one copy, either of two witnesses may accept a commit alone (`Quorum::needed`, witnesses/quorum.rs). alone.rs forbids that for the machine with the store, but only if the store is embedded: `other_nodes` takes any etcd to be on other disks.
 
-**Test.** `A82_one_of_two_witnesses_goes_back_with_etcd_and_the_others_write_is_lost.py` in `tests/bugs/cases`.
+**Fix.** Both of a pair accept each change, with etcd too ([340](340-former-witnesses.md)).
+
+**Test.** The simulator's `on_an_operators_word_the_leader_of_two_nodes_goes_on_without_the_other_until_it_restarts`. Also `A82_one_of_two_witnesses_goes_back_with_etcd_and_the_others_write_is_lost.py` in `tests/bugs/cases`.
+
+**Cost.** With one copy and etcd, two nodes stop while either is down, until `tidemark accept one-witness`.

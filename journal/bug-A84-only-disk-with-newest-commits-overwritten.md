@@ -1,6 +1,6 @@
 # A84. The only disk with the newest commits is refilled from an older history
 
-**Open.** The independent check of the documented limits found it on 3dcb6e1e.
+**Fixed.** The independent check of the documented limits found it on 3dcb6e1e.
 
 **How it shows.** Promise: "No command or repair deletes or overwrites the only copy of anything unless it was asked to", and an old store is repaired or the cluster refuses to serve and says why (P54).
 
@@ -8,4 +8,8 @@ Trigger: three nodes, two copies, no etcd. Snapshots are taken while node 2 is d
 
 **Cause.** `pass_fence`, crates/coordinator/src/leader/placement/mod.rs, raises a shard's epoch past a copy's, which lets the owner overwrite it.
 
-**Test.** `A84_the_only_disk_with_the_newest_commits_is_overwritten.py` in `tests/bugs/cases`.
+**Fix.** That node is not admitted, and nothing is served until an operator chooses a history ([341](341-two-histories.md)). Only then does `pass_fence` let it be refilled.
+
+**Test.** `a_rewind_from_its_record_keeps_the_commits_of_a_disk_that_was_left_out_of_a_snapshot`, and the test after it. Also `A84_the_only_disk_with_the_newest_commits_is_overwritten.py` in `tests/bugs/cases`.
+
+**Cost.** Going back on purpose with only some disks takes `tidemark accept lost-commits`.

@@ -1,6 +1,6 @@
 # A86. `accept no-etcd` overwrites etcd's newer record
 
-**Open.** The independent check of the documented limits found it on 3dcb6e1e.
+**Fixed.** The independent check of the documented limits found it on 3dcb6e1e.
 
 **How it shows.** Promise: "No command or repair deletes or overwrites the only copy of anything unless it was asked to". "If all disks go back to one snapshot, the cluster serves that snapshot, unless etcd has a later record" (contract, Limits).
 
@@ -8,4 +8,6 @@ Trigger: three nodes, two copies. All start from a snapshot by mistake, while et
 
 **Cause.** A leader that did without etcd writes its own record over etcd's, without comparing the two.
 
-**Test.** `A86_accept_no_etcd_overwrites_etcds_newer_record.py` in `tests/bugs/cases`.
+**Fix.** A leader writes over etcd's record only if its own has the last commit which that names. Otherwise it steps down, and `status` shows both sides ([341](341-two-histories.md)).
+
+**Test.** The simulator's `a_leader_that_did_without_etcd_does_not_overwrite_its_later_commits`. Also `A86_accept_no_etcd_overwrites_etcds_newer_record.py` in `tests/bugs/cases`.

@@ -1,6 +1,6 @@
 # A87. `rewind` with a clone's config rewinds the running original
 
-**Open.** The independent check of the documented limits found it on 3dcb6e1e.
+**Fixed.** The independent check of the documented limits found it on 3dcb6e1e.
 
 **How it shows.** Promise: committed is for ever (P1, P18), and `rewind` refuses while a node runs.
 
@@ -8,4 +8,8 @@ Trigger: as in A87_a_clones_rewind_rewrites_the_running_originals_record.py, but
 
 **Cause.** `is_running`, crates/node/src/admin/rewind.rs, dials only the addresses in the given config, and not those in the record.
 
+**Fix.** With etcd, `rewind` refuses a record that shows the cluster at other addresses, unless this machine has one of its disks that is no copy. It also refuses if the store moves within a second, or a node on record answers.
+
 **Test.** `A87_a_clones_rewind_loses_a_busy_originals_commits.py`, `A87_a_clones_rewind_rewrites_the_running_originals_record.py` in `tests/bugs/cases`.
+
+**Cost.** A rewind with etcd takes a second longer.

@@ -10,23 +10,29 @@ The rules that it checks:
 4. A disk is *named* if it has the recorded id and at least that count. It is *on record* if, besides, the record
    does not call it *new*.
 5. A check needs answers from more than half of the witnesses. A disk that is not on record counts as empty.
-   At least half must be left when the empty ones are struck out, or else one suspect. It is also enough
-   that all have answered, and none is empty.
-6. A change is announced once a majority of disks on record have accepted it, or else every node has.
+   At least half must be left when the empty ones and one suspect are struck out. If every node of the record has
+   answered, only the one or the other is struck out, and it is also enough that no witness is empty.
+6. A change is announced once a majority of disks on record have accepted it, or else every witness has.
 7. A leader gives any other disk a fresh id once that has accepted its record. One change calls the disk new,
    and the next puts it on record.
+8. A change of witnesses, and a check of that record, need both the old group and the new.
+9. A node that is no witness accepts the record after each start, which `healthy` waits for, and after each change of
+   witnesses, which a removal waits for.
+10. A record names the last change that its writer knew to be announced. Any record that outranks it must have that
+    change, or the cluster would stop for an operator.
 
 A scenario is a list of events, which happen in that order, at any point among the protocol's steps. Any disk may
 be out of reach for any time. The store is not trusted: every swap succeeds, and a claim may read any record that
 a coordinator last wrote. In every state, a claim that hears each node's latest disk must be able to pass.
 
-Left out: clocks and leases, changes to the set of nodes, the shards' logs, the several workers of a node, and
-the smaller quorum of two nodes with one copy. A check is one step here. Its two askings are what make it seem so, and the simulator tests those.
+Left out: clocks and leases, the shards' logs, the several workers of a node, and an operator's leave for one witness to
+go on alone. A check is one step here. Its two askings are what make it seem so, and the simulator tests those.
 """
 
 import sys
 from collections import deque
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import combinations
 from multiprocessing import Pool
 from typing import NamedTuple, TypeVar
@@ -36,12 +42,16 @@ T = TypeVar("T")
 # commit     the leader writes a change
 # claim      one more coordinator may claim from now on
 # healthy    nothing happens until each node's latest disk is on record, and that has been announced
-# level      the same, and each of those disks has accepted that record
+# level      the same, and each witness's disk has accepted that record
 # restart N  node N starts again
 # copy N     its disk is copied to the shelf
 # blank N    its disk goes to the shelf, and it starts with an empty one
 # twin N     another machine starts with its id and an empty disk, while the first runs on
 # back N     it starts with the oldest of its disks on the shelf
+# with G of N  at first the witnesses are G, and the record has the nodes N. Otherwise both are all of them
+# witnesses G  the leader changes them to G
+# add N        the leader adds those nodes
+# remove N     it drains and removes that node, and an empty machine answers for it from then on
 REPLACED = "twin 2, healthy, commit, blank 0"
 REPLACED_AND_RESTARTED = "blank 2, claim, healthy, commit, back 2, blank 0"
 BACK_TOGETHER = "blank 1, healthy, blank 2, healthy, commit, claim, back 1, back 2"
@@ -51,6 +61,11 @@ SAME_START = "copy 2, commit, claim, back 2"
 RIVALS = "claim, commit, twin 2, commit"
 TWO_STARTS = "restart 2, claim, restart 2, blank 1"
 OF_FOUR = "blank 3, healthy, commit, back 3, blank 0"
+TWIN_OF_FOUR = "twin 3, healthy, commit, blank 0"
+FORMER_REPLACED = "with 01 of 01, copy 0, add 2, witnesses 02, level, blank 1, healthy, commit, back 0"
+ID_USED_AGAIN = "with 01 of 012, copy 0, witnesses 02, remove 1, commit, back 0"
+REMOVED_EARLY = "with 012 of 012, copy 0, add 3, witnesses 03, remove 2, back 0"
+ONE_OF_A_PAIR = "copy 0, commit, back 0"
 
 SCENARIOS = [
     (3, REPLACED),
@@ -64,6 +79,14 @@ SCENARIOS = [
     (3, "blank 2, claim, commit, back 2"),
     (2, "claim, commit, blank 1, healthy, commit, back 1"),
     (4, OF_FOUR),
+    (4, TWIN_OF_FOUR),
+    (3, FORMER_REPLACED),
+    (3, ID_USED_AGAIN),
+    (4, REMOVED_EARLY),
+    (2, ONE_OF_A_PAIR),
+    (3, "with 01 of 012, copy 0, claim, witnesses 02, remove 1, commit, back 0"),
+    (3, "with 01 of 012, copy 0, copy 1, claim, witnesses 02, level, back 1, healthy, commit, back 0"),
+    (4, "with 01 of 0123, copy 0, witnesses 023, level, blank 1, healthy, commit, back 0"),
 ]
 # Each must be caught in the scenario given.
 FLAWS = [
@@ -72,18 +95,27 @@ FLAWS = [
     ("another disk is only suspect", 3, REPLACED_AND_RESTARTED),
     ("another disk's vote counts", 3, RIVALS),
     ("a new disk is on record at once", 3, REPLACED_AND_RESTARTED),
-    ("half of the others may let a disk in", 4, OF_FOUR),
+    ("half of the others may let a disk in", 4, TWIN_OF_FOUR),
     ("starts are not counted", 3, COPIES_TOGETHER),
     ("a disk counts its own starts", 3, COPIES_RESTARTED),
     ("a check strikes out no suspect", 3, SAME_START),
     ("a suspect accepts records", 3, SAME_START),
     ("no promises", 3, RIVALS),
+    ("only witnesses are given the record", 3, FORMER_REPLACED),
+    ("healthy waits only for the witnesses", 3, FORMER_REPLACED),
+    ("a check hears only the witnesses", 3, ID_USED_AGAIN),
+    ("half may accept", 2, ONE_OF_A_PAIR),
     # These are safe, but stop.
+    ("any record is evidence", 3, "claim, commit"),
     ("record a start before its stamp", 3, TWO_STARTS),
     ("every node is not enough", 2, "blank 1"),
     # No rule can tell a majority that goes back within one start from a snapshot of every disk.
     ("", 3, "copy 1, copy 2, commit, back 1, back 2"),
+    # Nor a machine that goes back to when it was the whole cluster.
+    ("", 2, "with 0 of 0, copy 0, add 1, witnesses 01, commit, back 0"),
 ]
+
+Nodes = frozenset[int]
 
 
 class Stamp(NamedTuple):
@@ -101,6 +133,10 @@ class Record(NamedTuple):
     # A letter for each change and a digit for each claim. The protocol sees only its length.
     history: str
     names: tuple[Name, ...]
+    # The witnesses come last, after the former ones if this change replaced them.
+    groups: tuple[Nodes, ...]
+    nodes: Nodes
+    known_announced: str
 
 
 class Disk(NamedTuple):
@@ -151,6 +187,18 @@ def latest(state: State, node: int) -> int:
     return max(own, key=lambda at: state.disks[at].start or 0)
 
 
+def nodes_in(digits: str) -> Nodes:
+    return frozenset(map(int, digits))
+
+
+def is_witness(disk: Disk, record: Record) -> bool:
+    return any(disk.node in group for group in record.groups)
+
+
+def knows_witnesses(disk: Disk, record: Record) -> bool:
+    return disk.record is not None and disk.record.groups == record.groups
+
+
 def is_named(disk: Disk, record: Record) -> bool:
     named = record.names[disk.node].stamp
     return disk.stamp is not None and disk.stamp.id == named.id and disk.stamp.starts >= named.starts
@@ -163,10 +211,17 @@ def is_on_record(disk: Disk, record: Record) -> bool:
 class Model:
     def __init__(self, flaw: str, size: int, scenario: str) -> None:
         self.flaw, self.size, self.events = flaw, size, scenario.split(", ")
-        self.majority = size // 2 + 1
+        self.first_group = self.first_nodes = frozenset(range(size))
+        if self.events[0].startswith("with"):
+            self.first_group, self.first_nodes = map(nodes_in, self.events.pop(0).split()[1::2])
+        self.passes_check = lru_cache(1 << 16)(self.judge_check)
 
-    def passes_check(self, disks: list[Disk], record: Record) -> bool:
-        """Rule 5. The disks are of different nodes."""
+    def judge_check(self, disks: tuple[Disk, ...], record: Record) -> bool:
+        """Rules 5 and 8. The disks are of different nodes."""
+        has_every_node = record.nodes <= {disk.node for disk in disks} or self.flaw == "a check hears only the witnesses"
+        return all(self.vouch([it for it in disks if it.node in group], len(group), record, has_every_node) for group in record.groups)
+
+    def vouch(self, disks: list[Disk], size: int, record: Record, has_every_node: bool) -> bool:
         empty = suspects = 0
         for disk in disks:
             is_other = not is_on_record(disk, record) and self.flaw != "a check knows a witness only by its node"
@@ -174,23 +229,28 @@ class Model:
                 empty += 1
             elif (disk.is_suspect or is_other) and self.flaw != "a check strikes out no suspect":
                 suspects = 1
-        left = len(disks) - max(empty, suspects)
-        are_all_here = len(disks) == self.size and not empty
-        return are_all_here or (len(disks) >= self.majority and left > self.size - self.majority)
+        left = len(disks) - (max(empty, suspects) if has_every_node else empty + suspects)
+        are_all_here = has_every_node and len(disks) == size and not empty
+        return are_all_here or (2 * len(disks) > size and 2 * left >= size)
 
     def is_quorum(self, disks: list[Disk], record: Record) -> bool:
-        """Rule 6."""
+        """Rules 6 and 8."""
+        return all(self.are_enough([it for it in disks if it.node in group], len(group), record) for group in record.groups)
+
+    def are_enough(self, disks: list[Disk], size: int, record: Record) -> bool:
         nodes = len({disk.node for disk in disks})
         on_record = len({disk.node for disk in disks if is_on_record(disk, record)})
         if self.flaw == "another disk's vote counts":
-            return nodes >= self.majority
+            return 2 * nodes > size
         if self.flaw == "half of the others may let a disk in":
-            return nodes >= self.majority and 2 * on_record >= self.size
-        return on_record >= self.majority or (nodes == self.size and self.flaw != "every node is not enough")
+            return 2 * nodes > size and 2 * on_record >= size
+        if self.flaw == "half may accept":
+            return 2 * on_record >= size
+        return 2 * on_record > size or (nodes == size and self.flaw != "every node is not enough")
 
     def audiences(self, state: State, term: int) -> Iterator[tuple[int, ...]]:
         willing = [at for at in running(state) if state.disks[at].promise <= term]
-        for count in range(self.majority, self.size + 1):
+        for count in range(min(2, len(self.first_group)), self.size + 1):
             for heard in combinations(willing, count):
                 if len({state.disks[at].node for at in heard}) == count:
                     yield heard
@@ -204,7 +264,7 @@ class Model:
     def claims(self, state: State) -> Iterator[tuple[tuple[int, ...], Record]]:
         for heard in self.audiences(state, len(state.leaders)):
             for record in self.drafts(state, heard):
-                if self.passes_check([state.disks[at] for at in heard], record):
+                if self.passes_check(tuple(state.disks[at] for at in heard), record):
                     yield heard, record
 
     def promise(self, state: State, heard: tuple[int, ...], term: int) -> State:
@@ -225,10 +285,12 @@ class Model:
                 after = self.promise(state, heard, term)
                 yield f"claim{heard}", after._replace(leaders=leaders, claims_left=state.claims_left - 1)
 
-    def write(self, state: State, term: int, letter: str, changed: dict[int, Name]) -> State:
-        leader = state.leaders[term]
+    def write(
+        self, state: State, term: int, letter: str, changed: dict[int, Name], groups: tuple[Nodes, ...] = (), nodes: Nodes | None = None
+    ) -> State:
+        leader, last = state.leaders[term], state.leaders[term].record
         names = (changed.get(node, Name(old.stamp, False)) for node, old in enumerate(leader.record.names))
-        record = Record(term, leader.record.history + letter, tuple(names))
+        record = Record(term, last.history + letter, tuple(names), groups or last.groups[-1:], nodes or last.nodes, last.history)
         return state._replace(leaders=put(state.leaders, term, Leader(record, leader.cleared, frozenset(), False)))
 
     def accept(self, state: State, term: int, at: int) -> State:
@@ -271,26 +333,36 @@ class Model:
         leader = state.leaders[term]
         for heard in self.audiences(state, term):
             suspects = {at for at in heard if state.disks[at].is_suspect} - leader.cleared
-            if suspects and self.passes_check([state.disks[at] for at in heard], leader.record):
+            if suspects and self.passes_check(tuple(state.disks[at] for at in heard), leader.record):
                 leaders = put(state.leaders, term, leader._replace(cleared=leader.cleared | suspects))
                 yield f"clears{heard}", self.promise(state, heard, term)._replace(leaders=leaders)
         for at in running(state):
             disk = state.disks[at]
             may_accept = not disk.is_suspect or at in leader.cleared or self.flaw == "a suspect accepts records"
-            if may_accept and disk.promise <= term:
+            if may_accept and disk.promise <= term and (is_witness(disk, leader.record) or self.is_owed(disk, leader.record)):
                 yield f"disk-{at}-accepts", self.accept(state, term, at)
-        for node in range(self.size):
+        if leader.is_announced and len(leader.record.groups) > 1:
+            yield "drops-the-former", self.write(state, term, "w", {})
+        for node in leader.record.nodes:
             yield from self.naming_steps(state, term, latest(state, node))
+
+    def is_owed(self, disk: Disk, record: Record) -> bool:
+        """Rule 9."""
+        is_behind = disk.is_suspect or not knows_witnesses(disk, record)
+        return disk.node in record.nodes and is_behind and self.flaw != "only witnesses are given the record"
 
     def is_healthy(self, state: State, must_be_level: bool) -> bool:
         leader = state.leaders[-1]
-        disks = [state.disks[latest(state, node)] for node in range(self.size)]
+        disks = [state.disks[latest(state, node)] for node in leader.record.nodes]
+        if self.flaw in ("only witnesses are given the record", "healthy waits only for the witnesses"):
+            disks = [disk for disk in disks if is_witness(disk, leader.record)]
         is_level = all(
             disk.record == leader.record and disk.is_counted and leader.record.names[disk.node].stamp == disk.stamp
             for disk in disks
+            if is_witness(disk, leader.record)
         )
         are_sound = all(is_on_record(disk, leader.record) and not disk.is_suspect for disk in disks)
-        return leader.is_announced and are_sound and (is_level or not must_be_level)
+        return leader.is_announced and are_sound and ((is_level and len(leader.record.groups) == 1) or not must_be_level)
 
     def started(self, disk: Disk, start: int) -> Disk:
         disk = disk._replace(start=start, is_suspect=True, is_counted=self.flaw == "starts are not counted")
@@ -314,6 +386,17 @@ class Model:
         leaders = tuple(leader._replace(cleared=leader.cleared - {at}) for leader in state.leaders)
         return state._replace(disks=disks, leaders=leaders)
 
+    def change_nodes(self, state: State, term: int, verb: str, named: Nodes) -> Iterator[State]:
+        record = state.leaders[term].record
+        if verb == "add":
+            yield self.write(state, term, "a", {}, nodes=record.nodes | named)
+        elif verb == "witnesses":
+            yield self.write(state, term, "w", {}, groups=(record.groups[-1], named))
+        elif len(record.groups) == 1 and not named & record.groups[0]:
+            staying = record.nodes - named
+            if all(knows_witnesses(state.disks[latest(state, node)], record) for node in staying):
+                yield self.disk_event(self.write(state, term, "x", {}, nodes=staying), "blank", min(named))
+
     def event_steps(self, state: State) -> Iterator[State]:
         verb, _, node = self.events[state.events_done].partition(" ")
         state = state._replace(events_done=state.events_done + 1)
@@ -323,6 +406,10 @@ class Model:
             for term, leader in enumerate(state.leaders):
                 if leader.is_announced:
                     yield self.write(state, term, "c", {})
+        elif verb in ("add", "witnesses", "remove"):
+            for term, leader in enumerate(state.leaders):
+                if leader.is_announced:
+                    yield from self.change_nodes(state, term, verb, nodes_in(node))
         elif node:
             yield self.disk_event(state, verb, int(node))
         elif self.is_healthy(state, verb == "level"):
@@ -336,11 +423,19 @@ class Model:
         heard = tuple(latest(state, node) for node in range(self.size))
         disks = [state.disks[at] for at in heard]
         for record in self.drafts(state, heard):
-            if not (self.passes_check(disks, record) and self.is_quorum(disks, record)):
+            if not (self.passes_check(tuple(disks), record) and self.is_quorum(disks, record)):
                 raise Breach("no progress, though every node answers")
+
+    def check_evidence(self, state: State) -> None:
+        """Rule 10."""
+        for held in {disk.record for disk in state.disks if disk.record}:
+            shown = held.history if self.flaw == "any record is evidence" else held.known_announced
+            if any(age(it.record) >= age(held) and not it.record.history.startswith(shown) for it in state.leaders):
+                raise Breach("a disk seems to show a change that a later record lacks")
 
     def steps(self, state: State) -> Iterator[tuple[str, State]]:
         self.check_progress(state)
+        self.check_evidence(state)
         yield from self.claim_steps(state)
         for term in range(len(state.leaders)):
             for name, after in self.leader_steps(state, term):
@@ -352,8 +447,8 @@ class Model:
     def search(self) -> tuple[int, str]:
         """The number of states, and a shortest trace to a breach if there is one."""
         stamp = Stamp((0, 0), 1)
-        first = Record(0, "", (Name(stamp, False),) * self.size)
-        disks = tuple(Disk(node, 0, stamp, True, 0, first, False) for node in range(self.size))
+        first = Record(0, "", (Name(stamp, False),) * self.size, (self.first_group,), self.first_nodes, "")
+        disks = tuple(Disk(node, 0, stamp, True, 0, first if node in first.nodes else None, False) for node in range(self.size))
         start = State(disks, (Leader(first, frozenset(), frozenset(), True),), "", 0, 0)
         traces, queue = {start: ""}, deque([start])
         while queue:

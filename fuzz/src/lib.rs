@@ -75,6 +75,7 @@ fn coordinator() -> Coordinator {
         max_memory_bytes: None,
         min_checkpoint: Duration::ZERO,
         large_above: usize::MAX,
+        max_witnesses: tidemark_coordinator::MAX_WITNESSES,
         store_bytes_per_swap: 0,
         sealing_key: Default::default(),
         former_sealing_keys: Vec::new(),

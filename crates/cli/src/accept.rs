@@ -13,7 +13,7 @@ use crate::target::Target;
 pub enum What {
     /// Lead from the witnesses' record, though they have all restarted and etcd does not answer
     NoEtcd(Options),
-    /// With one copy, let the machine with the store confirm writes alone until another node is back
+    /// With one copy, let one machine confirm writes alone until another node is back
     OneWitness(Options),
     /// With one copy, serve from a node's old or empty disk, and give up what only its last disk had
     Disk {
@@ -24,6 +24,8 @@ pub enum What {
     },
     /// Start the shards that no copy can load with no keys. `restore --shards` gives them a backup's
     LostShards(Options),
+    /// Keep the store's history, and give up the commits that only some nodes' disks have
+    LostCommits(Options),
 }
 
 #[derive(clap::Args)]
@@ -44,14 +46,21 @@ The cluster will go on from the record on the nodes' disks, and go back to etcd 
 That loses nothing if those disks are the newest, as after a power cut. But if the machines were started from snapshots:
   - every write since then is lost, though clients were told that it was committed;
   - reads give the old values, with no error;
-  - etcd holds another history, so empty it before it can be reached again.
+  - the cluster stops once etcd is back and shows that, until you choose a history.
 ";
 
 const ONE_WITNESS: &str = "\
-The machine with the store will confirm writes alone, until another node is back or its coordinator restarts.
+One machine will confirm writes alone, until another node is back or the coordinator restarts.
 
 No other disk will know of those writes. If that machine is then started from a snapshot or an old disk,
 they are lost, and reads give the old values with no error.
+";
+
+const LOST_COMMITS: &str = "\
+The cluster will go on from the store's history.
+
+  - Every write that only the other history has is lost, though clients were told that it was committed.
+  - The disks of the nodes named above will be overwritten, so copy them first if you may want those writes.
 ";
 
 const NOT_OFFERED: &str = "there is nothing to accept until `tidemark status` names this command";
@@ -72,6 +81,7 @@ pub fn run(what: What) -> anyhow::Result<()> {
         What::NoEtcd(options) => accept(Risk::NoEtcd, &options),
         What::OneWitness(options) => accept(Risk::OneWitness, &options),
         What::Disk { node, options } => accept(Risk::OldDisk(NodeId(node)), &options),
+        What::LostCommits(options) => accept(Risk::LostCommits, &options),
         What::LostShards(options) => accept_lost_shards(&options),
     }
 }
@@ -104,6 +114,10 @@ fn accept(risk: Risk, options: &Options) -> anyhow::Result<()> {
         Risk::OneWitness => ONE_WITNESS,
         Risk::OldDisk(node) => &what_a_disk_loses(&admin, node)?,
         Risk::LostShard(_) => SHARDS_GO_BACK,
+        Risk::LostCommits => {
+            let sides = admin.status().err().context(NOT_OFFERED)?;
+            &format!("{sides}.\n\n{LOST_COMMITS}")
+        }
     };
     println!("{warning}");
     if !options.yes {

@@ -1,5 +1,6 @@
 //! `tidemark rewind`: the last resort when only an old copy of the coordinator's store is left.
 
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use tidemark_node::admin::rewind::Plan;
@@ -17,15 +18,22 @@ pub struct Args {
     /// Do not ask first
     #[arg(long)]
     yes: bool,
+    // It is off because the store's record is the usual one to go back to. Use it when `status` shows two
+    // histories, to keep a node's (journal/341-two-histories.md). No gain was measured.
+    /// Start from the record in this directory's files `record.*`, in place of the store's
+    #[arg(long, value_name = "DIR")]
+    from: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let plan = Plan::make(&args.target.settings()?)?;
+    let plan = Plan::make(&args.target.settings()?, args.from.as_deref())?;
     let (kept, worldline) = plan.kept;
-    println!("The store ends at {}, in world-line {worldline}.", describe(kept));
+    let source = if args.from.is_some() { "That record" } else { "The store" };
+    println!("{source} ends at {}, in world-line {worldline}.", describe(kept));
     match plan.seen.filter(|seen| seen.refutes(&kept)) {
+        _ if args.from.is_some() => println!("The store's own history will be given up."),
         Some(seen) => println!(
             "The cluster went on at least to {}. If the witnesses still have their record, starting \
              every node with no rewind loses none of that.",

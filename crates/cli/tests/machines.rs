@@ -225,7 +225,8 @@ fn an_etcd_that_is_emptied_is_written_again_from_the_witnesses_and_founds_nothin
     fleet.configure(&format!("founders = 1\netcd = {:?}", etcd.urls), 2);
     let mut nodes = fleet.start(2);
     let load = Load::start(&fleet.0.gateway(1), SHARDS);
-    fleet.run("drain 0");
+    let drain = fleet.command("drain 0").output().unwrap();
+    assert!(String::from_utf8_lossy(&drain.stderr).contains("node 0 holds no shard, but"));
     etcd.wipe();
     eventually("a repair", || nodes.iter().any(|it| it.output().contains("writing it again")));
     load.wait_for_progress();

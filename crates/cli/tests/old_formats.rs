@@ -10,7 +10,7 @@ use std::time::UNIX_EPOCH;
 use common::{Client, Cluster, Ports, Running, skip};
 use redis::{Value, from_redis_value};
 
-const RELEASES: [&str; 3] = ["13c9553", "253b789", "496776a"];
+const RELEASES: [&str; 4] = ["13c9553", "253b789", "496776a", "3dcb6e1e"];
 const OLD_PORT: u16 = 15300;
 const OLD_FLAGS: &str = "--workers 3 --session-ttl 365days";
 
@@ -110,7 +110,11 @@ fn assert_knows_which_sets_were_large(client: &mut Client) {
 
 #[test]
 fn old_witnesses_records_stand_in_for_a_store_that_is_gone() {
-    let mut cluster = unpack(RELEASES[2]);
+    RELEASES[2..].iter().copied().for_each(open_without_its_store);
+}
+
+fn open_without_its_store(release: &str) {
+    let mut cluster = unpack(release);
     std::fs::remove_file(cluster.scratch().join("data/coordinator/store.redb")).unwrap();
     cluster.start(OLD_FLAGS);
     cluster.wait_until_healthy();
@@ -197,7 +201,7 @@ fn restore_backup(release: &str) {
     let restore = cluster.command("restore").arg(old.scratch().join("backup")).output().unwrap();
     assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
     assert_holds_the_old_data(&mut cluster.connect());
-    if release == RELEASES[2] {
+    if RELEASES[2..].contains(&release) {
         assert_knows_which_sets_were_large(&mut cluster.connect());
     }
 }

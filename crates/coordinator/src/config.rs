@@ -51,6 +51,8 @@ pub struct CoordinatorConfig {
     pub min_checkpoint: Duration,
     /// With more workers than this, cuts are rationed, and a standby learns from a needless takeover.
     pub large_above: usize,
+    /// The simulator lowers it, so that its small clusters have nodes that are not witnesses.
+    pub max_witnesses: usize,
     /// How much of the commits' positions a swap may bring a shared store, on average.
     pub store_bytes_per_swap: usize,
     /// Encrypts the record's key for tokens.

@@ -9,10 +9,11 @@
 //! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
 //!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
 //! - While it leads so, it keeps trying to write its record to the real store. Once it has, it steps
-//!   down, and the next claim is an ordinary one.
+//!   down, and the next claim is an ordinary one. So it does, with nothing written, if that store
+//!   [shows commits](crate::disputes) that its record lacks.
 //! - Workers that are stopping are asked to stay until it leads, so that all they answered commits.
 //!
-//! With one copy, one of two witnesses may have a change alone, and then only the store shows that its
+//! With one copy, an operator may let one witness go on alone, and then only the store shows that its
 //! disk has gone back. So such a cluster does this only for a stop, and only while it has three.
 
 use std::collections::BTreeMap;
@@ -313,7 +314,8 @@ fn may_replace(found: &Contents, memory: &Contents) -> bool {
     let (Ok(found), Ok(own)) = (Record::decode(found), Record::decode(memory)) else {
         return false;
     };
-    if found.view.cluster != own.view.cluster {
+    let mut commits = found.marking.announced.iter().chain(found.disputes.open.values());
+    if found.view.cluster != own.view.cluster || commits.any(|it| own.lacks(it)) {
         return false;
     }
     let is_newer = found.marking.edition().refutes(&own.marking.edition());

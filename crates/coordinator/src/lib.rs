@@ -6,20 +6,21 @@
 //! [`run()`] drives it with real sockets and a real store.
 //!
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
-//! `witnesses` keep the record too, in case the store goes back, and `alone` limits the one that shares its
-//! disk. `site` and `wrong_disk` keep out clones and other nodes' disks.
+//! `witnesses` keep the record too, in case the store goes back, and `members` says which nodes count.
+//! `disputes` stops a history that lacks another's commits. `site` and `wrong_disk` keep out clones and other nodes' disks.
 //! `fallback` does without a shared store that has stopped working.
 
 mod abdications;
-mod alone;
 mod colleagues;
 mod config;
+mod disputes;
 mod domains;
 mod fallback;
 mod founding;
 mod leader;
 mod log_checks;
 mod lost;
+mod members;
 mod messages;
 mod record;
 mod rewind;
@@ -39,8 +40,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time};
 use tidemark_proto::{
-    Answer, CoordinatorToNode, CoordinatorToOperator, Event, Frame, Frames, Join, LastReports,
-    Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
+    Answer, CoordinatorToNode, CoordinatorToOperator, DiskState, Event, Frame, Frames, Join,
+    LastReports, Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
 };
 
 use self::abdications::Abdications;
@@ -56,6 +57,7 @@ pub use self::sealing::SealingKey;
 pub use self::site::Site;
 use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+pub use self::witnesses::MAX_WITNESSES;
 use self::write_failure::WriteFailure;
 
 enum Role {
@@ -280,6 +282,9 @@ impl Coordinator {
     fn handle_verdict(&mut self, now: Time, link: Link, verdict: Verdict) {
         let Some(Some(join)) = self.visitors.get(&link) else { return };
         match &mut self.role {
+            Role::Leader(leader) if leader.is_disputed_by(&verdict.disk) => {
+                self.open_dispute(now, join.worker, verdict.disk);
+            }
             Role::Leader(leader) if leader.is_contested_by_record(join.worker.node, &verdict) => {
                 self.refuse_to_lead(now, wrong_disk::two_histories(join.worker.node));
             }
@@ -311,7 +316,7 @@ impl Coordinator {
         let asked_at = self.held_back.remove(&link).unwrap_or(now);
         let leader = match &mut self.role {
             Role::Leader(leader) => leader,
-            Role::Standby(standby) => return standby.handle_join(join.worker.node, link),
+            Role::Standby(standby) => return standby.handle_join(now, &join, link),
         };
         let admission = leader.admission(now, &join, asked_at);
         if admission == Admission::Hold {
@@ -319,6 +324,8 @@ impl Coordinator {
         } else if let Admission::Refuse(reason) = admission {
             self.visitors.insert(link, None);
             self.links.send(link, &wrong_disk::answer(leader.cluster(), &join, reason));
+        } else if leader.is_disputed_by(&join.disk.state) {
+            self.open_dispute(now, join.worker, join.disk.state);
         } else if leader.is_contested_by_mark(&join) {
             self.refuse_to_lead(now, wrong_disk::two_histories(join.worker.node));
         } else if leader.is_behind(&join) {
@@ -326,6 +333,7 @@ impl Coordinator {
             // Kept as evidence, in case it is the store that has gone back.
             if let Role::Standby(standby) = &mut self.role {
                 standby.note(&join);
+                standby.note_promise(join.mark.map(|it| it.term).unwrap_or_default());
                 standby.await_successor(now, &self.config);
             }
         } else if let Some(question) = leader.question_for(&join).filter(|_| !has_answered) {
@@ -343,6 +351,13 @@ impl Coordinator {
             self.ask_to_stay_at = now + EVERY;
             let workers = self.visitors.iter().filter(|(_, join)| join.is_some());
             self.links.broadcast(workers.map(|(&link, _)| link), &CoordinatorToNode::StillNeeded);
+        }
+    }
+
+    fn open_dispute(&mut self, now: Time, worker: WorkerId, disk: DiskState) {
+        self.step_down(now, &format!("node {} has commits that its record lacks", worker.node));
+        if let Role::Standby(standby) = &mut self.role {
+            standby.note_disk(now, worker, disk);
         }
     }
 

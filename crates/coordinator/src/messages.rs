@@ -185,8 +185,12 @@ impl Coordinator {
         if let Role::Leader(leader) = &mut self.role {
             return leader.handle_operator(now, link, message, &mut self.links);
         }
-        if matches!(message, OperatorToCoordinator::Accept(Risk::NoEtcd)) {
-            self.fallback.accept_risk(now);
+        match (&message, &mut self.role) {
+            (OperatorToCoordinator::Accept(Risk::NoEtcd), _) => self.fallback.accept_risk(now),
+            (OperatorToCoordinator::Accept(Risk::LostCommits), Role::Standby(standby)) => {
+                standby.accept_lost_commits(now)
+            }
+            _ => {}
         }
         if matches!(message, OperatorToCoordinator::Found) {
             self.request_founding(now);

@@ -12,21 +12,22 @@ use tidemark_dpr::{
     ClusterId, Frontier, NodeId, Position, Recovery, ShardId, Time, WallTime, WorldLine,
 };
 use tidemark_proto::{
-    Change, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement, Restore,
-    Revision, Settings, Term, TokenKey, Uptime, View,
+    Announced, Change, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement,
+    Restore, Revision, Settings, Term, TokenKey, Uptime, View,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(super) use self::deltas::Deltas;
+use super::disputes::{self, Disputes};
 use super::domains::Domains;
 use super::lost::LostOperations;
 use super::rewind::{GivenUp, Rewound};
 use super::sealing::SealedKey;
-use super::witnesses::{DiskNames, Marking, Nodes};
+use super::witnesses::{Marking, Nodes};
 use super::{Contents, CoordinatorConfig, Swap};
 
 /// It is also raised when the nodes' files change, so that an older release stops before it reads them.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 const OLDEST_FORMAT: u32 = 2;
 const HEAD: &str = "head";
 const CUT: &str = "cut";
@@ -53,8 +54,9 @@ const DISKS: &str = "disks";
 const REWOUND: &str = "rewound";
 /// Nor has it this until it has been claimed, beside a node that had a record.
 const GIVEN_UP: &str = "given-up";
-/// Only a store that was last claimed with a single witness has this.
-const ALONE_SINCE: &str = "alone-since";
+/// A store of format 6 or earlier lacks these two.
+const WITNESSES_SINCE: &str = "witnesses-since";
+const DISPUTES: &str = "disputes";
 /// Only a store that was upgraded from before there were terms has this.
 const UPGRADED_AT: &str = "upgraded-at";
 /// Only a leader that keeps a recovery cut writes this.
@@ -75,8 +77,8 @@ const AHEAD: &str = "witnesses-ahead";
 const ZONES: &str = "zones";
 /// A store from before 0.3.0 lacks this.
 const MASTERS: &str = "masters";
-/// Only 496776a wrote these, and a claim deletes them.
-const RETIRED: [&str; 2] = ["store-node", "passed-over"];
+/// Only earlier releases wrote these, and a claim deletes them.
+const RETIRED: [&str; 3] = ["store-node", "passed-over", "alone-since"];
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -105,6 +107,12 @@ pub(super) struct Lineage {
     pub copied_by: Option<CoordinatorId>,
 }
 
+impl Lineage {
+    pub fn id(&self) -> u64 {
+        xxh3_64(&entry(LINEAGE, self).1)
+    }
+}
+
 /// Every world-line `below` this one had ended by that date.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Watched {
@@ -128,8 +136,7 @@ pub(super) struct Record {
     /// The last of its rewinds.
     pub rewound: Option<Rewound>,
     pub given_up: Option<GivenUp>,
-    /// If its latest claims each had a single witness, the edition that the first of them found.
-    pub alone_since: Option<Edition>,
+    pub disputes: Disputes,
     /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
     pub dated_era: Option<(EraId, Date)>,
     /// The last change that a release from before there were terms made to it.
@@ -222,7 +229,7 @@ impl Record {
             lineage: Lineage::default(),
             rewound: None,
             given_up: None,
-            alone_since: None,
+            disputes: Disputes::default(),
             dated_era: None,
             upgraded_at: None,
             watched: Watched::default(),
@@ -290,6 +297,8 @@ impl Record {
         if contents.entries.contains_key(DISKS) {
             marking.disks = read(contents, DISKS)?;
         }
+        marking.since = read_if_any(contents, WITNESSES_SINCE)?.unwrap_or(marking.edition());
+        marking.announced = read_if_any(contents, Announced::ENTRY)?;
         let is_sealed = contents.entries.contains_key(TOKEN_KEY);
         if !is_sealed && view.token_key == NO_KEY {
             return Err(format!("`{TOKEN_KEY}` is missing"));
@@ -301,8 +310,7 @@ impl Record {
         let rewound = has_rewound.then(|| read(contents, REWOUND)).transpose()?;
         let has_given_up = contents.entries.contains_key(GIVEN_UP);
         let given_up = has_given_up.then(|| read(contents, GIVEN_UP)).transpose()?;
-        let is_alone = contents.entries.contains_key(ALONE_SINCE);
-        let alone_since = is_alone.then(|| read(contents, ALONE_SINCE)).transpose()?;
+        let disputes = read_if_any(contents, DISPUTES)?.unwrap_or_default();
         let is_upgraded = contents.entries.contains_key(UPGRADED_AT);
         let upgraded_at = match marking.term == Term::default() {
             true => Some(marking.mark),
@@ -320,7 +328,7 @@ impl Record {
             lineage,
             rewound,
             given_up,
-            alone_since,
+            disputes,
             dated_era: read(contents, DATED_ERA).ok(),
             upgraded_at,
             watched,
@@ -340,6 +348,11 @@ impl Record {
     /// Whether this record has made progress in an era that another of the same lineage never had.
     pub fn has_parted_from(&self, lineage: &Lineage, eras: &Eras) -> bool {
         self.lineage == *lineage && self.view.eras.have_parted_from(&self.view.frontier, eras)
+    }
+
+    /// Whether its history lacks `commit`, and no operator has given that up.
+    pub fn lacks(&self, commit: &Announced) -> bool {
+        disputes::lacks(&self.view, &self.lineage, commit) && !self.disputes.is_given_up(commit)
     }
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
@@ -367,8 +380,6 @@ impl Record {
     /// Every claim must, since nothing shows whether the record has been claimed before, in a copy.
     pub fn begin_era(&mut self, config: &CoordinatorConfig, now: Time) {
         self.view.eras.begin(config.era_after(self.view.point().era, now), &self.view.frontier);
-        let since = self.alone_since.unwrap_or(self.marking.edition());
-        self.alone_since = (self.marking.audience().count() == 1).then_some(since);
     }
 
     /// For a claim that has begun its era. The first begins the uptime, and later ones forget old eras.
@@ -396,7 +407,7 @@ impl Record {
             lineage,
             rewound,
             given_up,
-            alone_since,
+            disputes,
             dated_era,
             upgraded_at,
             ..
@@ -416,18 +427,20 @@ impl Record {
             entry(TERM, &marking.term),
             entry(DISKS, &marking.disks),
             entry(LINEAGE, lineage),
+            entry(WITNESSES_SINCE, &marking.since),
+            entry(DISPUTES, disputes),
         ]);
         entries.extend((!view.streams.is_empty()).then(|| entry(STREAMS, &view.streams)));
         entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
         entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
-        entries.extend(alone_since.iter().map(|it| entry(ALONE_SINCE, it)));
+        entries.extend(marking.announced.iter().map(|it| entry(Announced::ENTRY, it)));
         entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
         entries.extend(upgraded_at.iter().map(|it| entry(UPGRADED_AT, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, GIVEN_UP, ALONE_SINCE, DATED_ERA, UPGRADED_AT, STREAMS]
+            ([UNCHECKED, GIVEN_UP, Announced::ENTRY, DATED_ERA, UPGRADED_AT, STREAMS]
                 .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
@@ -504,7 +517,12 @@ pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId]) {
 
 /// A change that the witnesses have accepted, and that the store's own record lacks.
 pub(super) fn ahead(contents: &Contents) -> Result<Option<Edition>, String> {
-    contents.entries.contains_key(AHEAD).then(|| read(contents, AHEAD)).transpose()
+    read_if_any(contents, AHEAD)
+}
+
+/// Whether the store notes that the witnesses have got as far as `edition`.
+pub(super) fn is_noted_ahead(contents: &Contents, edition: Edition) -> bool {
+    ahead(contents).is_ok_and(|noted| noted.is_some_and(|it| !edition.refutes(&it)))
 }
 
 pub(super) fn write_ahead(swap: &mut Swap, edition: Option<Edition>) {
@@ -530,8 +548,18 @@ pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
     swap.puts.push(entry(WATCHED, &watched));
 }
 
-pub(super) fn write_disks(swap: &mut Swap, disks: &DiskNames) {
-    swap.puts.push(entry(DISKS, disks));
+/// Adds those parts of `marking` that have entries of their own, if they differ from the `last`.
+pub(super) fn write_marking(swap: &mut Swap, marking: &Marking, last: &Marking) {
+    let Marking { disks, since, announced, .. } = marking;
+    swap.puts.extend((*disks != last.disks).then(|| entry(DISKS, disks)));
+    swap.puts.extend((*since != last.since).then(|| entry(WITNESSES_SINCE, since)));
+    let announced = announced.filter(|_| *announced != last.announced);
+    swap.puts.extend(announced.map(|it| entry(Announced::ENTRY, &it)));
+}
+
+pub(super) fn write_disputes(swap: &mut Swap, disputes: &Disputes) {
+    swap.puts.retain(|(name, _)| name != DISPUTES);
+    swap.puts.push(entry(DISPUTES, disputes));
 }
 
 pub(super) fn write_lost(swap: &mut Swap, lost: &LostOperations) {
@@ -561,6 +589,10 @@ fn read_recovery(contents: &Contents, name: &str) -> Result<Recovery, String> {
 fn read_restore(contents: &Contents) -> Result<Option<Restore>, String> {
     let whole = |(id, is_filling)| Restore { id, is_filling, shards: Vec::new() };
     read(contents, RESTORE).or_else(|_| read(contents, RESTORE).map(|it: Option<_>| it.map(whole)))
+}
+
+fn read_if_any<T: DeserializeOwned>(contents: &Contents, name: &str) -> Result<Option<T>, String> {
+    contents.entries.contains_key(name).then(|| read(contents, name)).transpose()
 }
 
 fn read<T: DeserializeOwned>(contents: &Contents, name: &str) -> Result<T, String> {

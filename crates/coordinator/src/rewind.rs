@@ -10,15 +10,16 @@
 //! their times, and [`GivenUp`] by their eras, in case a clock was wrong.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
-use tidemark_proto::{Copies, EraId, Eras, Kept, Mark, Phase, Term};
+use tidemark_proto::{Copies, Edition, EraId, Eras, Kept, Mark, Phase, Term};
 
 use super::record::{Lineage, Record, ahead, may_trail, write_unchecked};
 use super::sealing::SealedKey;
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
-use super::{Contents, Swap};
+use super::{Contents, Site, Swap};
 
 /// More changes than a cluster makes in a century, and more rollbacks or loads of one shard than can
 /// have come since any copy whose logs still exist.
@@ -123,6 +124,33 @@ impl Rewind {
         }
     }
 
+    /// Starts from a node's record in place of the store's, whatever their histories.
+    pub fn start_from(&mut self, kept: &Kept) -> Result<(), String> {
+        let mut record = Record::decode_kept(kept)?;
+        if record.view.cluster != self.record.view.cluster {
+            return Err("it is another cluster's".to_owned());
+        }
+        record.view.revision = record.view.revision.max(self.found.revision);
+        self.record = record;
+        Ok(())
+    }
+
+    /// Where each node's first worker listens, which may not be where a config says.
+    pub fn nodes(&self) -> impl Iterator<Item = SocketAddr> {
+        let first = self.record.view.layout.members().filter(|(worker, _)| worker.index == 0);
+        first.map(|(_, member)| member.address)
+    }
+
+    /// The later commits that nodes have [shown](crate::disputes), perhaps on other machines.
+    pub fn disputed(&self) -> impl Iterator<Item = Mark> {
+        self.record.disputes.open.values().map(|it| it.edition.mark)
+    }
+
+    /// The address of a worker on record, if `site` shows the cluster to be somewhere else.
+    pub fn elsewhere(&self, site: &Site, own: NodeId) -> Option<SocketAddr> {
+        site.elsewhere(own, &self.record.view.layout)
+    }
+
     /// Of the last change that is kept.
     pub fn mark(&self) -> Mark {
         self.record.marking.mark
@@ -188,8 +216,10 @@ impl Rewind {
         // The operator has vouched for the store, so a witness with another disk, or no record, is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());
+        let (disks, since, announced) = (Default::default(), Edition { term, mark }, None);
         record.marking =
-            Marking { term, mark, witnesses, former, unmarked, disks: Default::default() };
+            Marking { term, mark, witnesses, former, unmarked, disks, since, announced };
+        record.disputes = Default::default();
         record.lineage.rewinds.push(id);
         let mut swap = record.replace(&found);
         write_unchecked(&mut swap, unchecked);

@@ -236,6 +236,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),
         large_above: config.tuning.relay_above.min(LARGE_CLUSTER_WORKERS),
+        max_witnesses: tidemark_coordinator::MAX_WITNESSES,
         store_bytes_per_swap: tidemark_coordinator::ETCD_BYTES_PER_SWAP,
         sealing_key: cluster.sealing_key(),
         former_sealing_keys: machine.former_sealing_keys.clone(),

@@ -96,6 +96,11 @@ impl Eras {
         Point { era: self.current, progress }
     }
 
+    /// How far `era` got, if it is one of these, and they have got to `frontier`.
+    pub fn end_of(&self, era: EraId, frontier: &Frontier) -> Option<Point> {
+        self.ended.iter().copied().chain([self.point(frontier)]).rfind(|end| end.era == era)
+    }
+
     /// Where the last commit or rollback was made, if these eras have got to `frontier`.
     pub fn last_progress(&self, frontier: &Frontier) -> Point {
         let now = self.point(frontier);

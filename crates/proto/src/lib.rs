@@ -55,7 +55,7 @@ pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};
 pub use loopback::{Endpoint, Loopback};
-pub use mark::{Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
+pub use mark::{Announced, Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
 pub use masters::Masters;
 pub use message::{
     ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, Incarnation, Version, WallTime};
 
-use crate::{DiskState, Revision, Stamp};
+use crate::{DiskState, Point, Revision, Stamp};
 
 /// Names one change to the coordinator's record. A claim keeps the mark, and changes the term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,22 @@ impl Edition {
     }
 }
 
+/// The last commit or rollback that a record's writer knew to be announced. Every later record of the
+/// same history has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announced {
+    pub point: Point,
+    /// Of an announced record that has it.
+    pub edition: Edition,
+    /// It changes when the cluster is rewound or copied.
+    pub lineage: u64,
+}
+
+impl Announced {
+    /// Its name among a record's entries. One of format 6 or earlier lacks it.
+    pub const ENTRY: &str = "announced";
+}
+
 /// A whole record, as a witness keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
@@ -76,6 +92,13 @@ pub struct Kept {
     pub entries: Vec<(String, Bytes)>,
     pub edition: Edition,
     pub revision: Revision,
+}
+
+impl Kept {
+    pub fn announced(&self) -> Option<Announced> {
+        let (_, bytes) = self.entries.iter().rfind(|(name, _)| name == Announced::ENTRY)?;
+        postcard::from_bytes(bytes).ok()
+    }
 }
 
 /// A stretch of time in which a worker's disk cannot have gone back. It ends with the process, or

@@ -23,6 +23,9 @@ pub fn blank_without(node: NodeId) -> String {
     )
 }
 
+/// What a coordinator says while another leads, or is about to.
+pub const IS_A_STANDBY: &str = "this coordinator is a standby";
+
 /// The problem that the status shows while a node that has been drained must keep running.
 pub fn still_a_witness(node: NodeId) -> String {
     format!(
@@ -63,11 +66,12 @@ pub fn why_no_taker(status: &ClusterStatus) -> Option<&str> {
 
 /// What an operator is told of a node among the status's `last_witnesses`.
 pub fn last_witness(status: &ClusterStatus, node: NodeId) -> String {
-    let own = status.leader;
+    let mut nodes = status.workers.iter().map(|it| it.worker.node);
+    let last = nodes.find(|it| !status.draining.contains(it)).unwrap_or(status.leader);
     format!(
-        "node {node} holds no shard, but nothing commits while it is stopped, since with one copy the \
-         machine with the store confirms nothing alone. Add another node first. Or, to go on with one \
-         machine, delete every other node from the config, restart node {own}, and stop node {node} \
-         once the cluster is healthy"
+        "node {node} holds no shard, but nothing commits while it is stopped, since one machine \
+         confirms nothing alone. Add another node first. Or, to go on with one machine, delete every \
+         other node from the config, restart node {last}, and stop node {node} once the cluster is \
+         healthy"
     )
 }

@@ -8,12 +8,14 @@ use tidemark_dpr::{NodeId, ShardId};
 pub enum Risk {
     /// Every witness has restarted, and etcd, which may have a later record, does not answer.
     NoEtcd,
-    /// With one copy, the machine with the store is the only witness that takes changes.
+    /// With one copy, only one of two witnesses takes changes.
     OneWitness,
     /// With one copy, this node's disk is older than the one that it last ran on, or may be.
     OldDisk(NodeId),
     /// Every copy of this shard has failed to load it.
     LostShard(ShardId),
+    /// Some nodes have shown commits that the store's history lacks.
+    LostCommits,
 }
 
 impl Risk {
@@ -26,8 +28,10 @@ impl Risk {
                  gone for good, or you know that the disks are the newest, run `tidemark accept no-etcd`".to_owned()
             }
             Risk::OneWitness => {
-                "To go on meanwhile with only the machine that has the store, run `tidemark accept \
-                 one-witness`".to_owned()
+                "To go on meanwhile with only one machine, run `tidemark accept one-witness`".to_owned()
+            }
+            Risk::LostCommits => {
+                "To give them up and keep the store's, run `tidemark accept lost-commits`".to_owned()
             }
             Risk::OldDisk(node) => format!("run `tidemark accept disk {node}`"),
             Risk::LostShard(_) => {

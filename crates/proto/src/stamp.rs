@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::Version;
 use tidemark_dpr::probe::planted;
 
+use crate::Announced;
+
 /// What a leader writes on a disk, and then in the record. Each one on a disk sorts after the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
@@ -29,4 +31,6 @@ pub struct DiskState {
     /// The disk was still in use when this version was committed. A record that it has accepted
     /// since an uncounted start does not raise this.
     pub reached: Version,
+    /// What its newest record shows to have been committed.
+    pub announced: Option<Announced>,
 }

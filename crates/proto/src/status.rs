@@ -19,8 +19,10 @@ pub struct ClusterStatus {
     /// The node of the coordinator that leads.
     pub leader: NodeId,
     pub draining: Vec<NodeId>,
-    /// Drained nodes that must keep running, since only the store's machine is left beside them.
+    /// Drained nodes that must keep running, since only one machine is left beside them.
     pub last_witnesses: Vec<NodeId>,
+    /// During a drain, the other nodes that may lack a record that names the present witnesses.
+    pub uninformed: Vec<NodeId>,
     pub workers: Vec<WorkerStatus>,
     pub shards: Vec<ShardStatus>,
     /// Since this coordinator began to lead.

@@ -85,7 +85,7 @@ use self::shard::Shard;
 use self::shutdown::Shutdown;
 use self::subscribers::Subscribers;
 use self::witness::Witness;
-pub use self::witness::{MarkFile, Question, RECORD_PREFIX, STAMP_FILE};
+pub use self::witness::{MarkFile, Question, RECORD_PREFIX, STAMP_FILE, record_in};
 
 const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
 /// A worker that waits for a leader, or for its first shard, wakes ever more seldom. A long wait may be for

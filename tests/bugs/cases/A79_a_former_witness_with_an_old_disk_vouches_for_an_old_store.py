@@ -1,4 +1,3 @@
-# Expected to fail: open bug A79.
 """Two machines are restored from their snapshots at different times, with `healthy` in between, and the whole cluster silently goes back.
 
 Promises: P54, P17, P18, P1 (contract.md: "a disk may also come back empty, old or damaged, if the cluster has been `healthy` since the

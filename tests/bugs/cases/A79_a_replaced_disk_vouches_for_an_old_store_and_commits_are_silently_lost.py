@@ -1,4 +1,3 @@
-# Expected to fail: open bug A79.
 """When one machine goes back to a snapshot, a machine whose disk was replaced long before vouches for it, and the whole cluster silently
 goes back too.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A79.
 """With nine witnesses throughout, and a snapshot of a healthy cluster's machine, the whole cluster silently goes back.
 
 Promises: P54, P17, P18, P1. One disk changes at a time, with `healthy` in between.

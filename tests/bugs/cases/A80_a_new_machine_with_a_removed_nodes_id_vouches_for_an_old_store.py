@@ -1,4 +1,3 @@
-# Expected to fail: open bug A80.
 """A new machine that is given a removed node's id vouches for an old store, and the whole cluster silently goes back. Only one disk ever
 fails.
 

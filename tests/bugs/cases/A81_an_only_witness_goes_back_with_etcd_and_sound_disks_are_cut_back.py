@@ -1,4 +1,3 @@
-# Expected to fail: open bug A81.
 """With one copy, the machine that has etcd comes back from a snapshot, and confirmed writes are silently cut from the other machines' sound
 disks.
 

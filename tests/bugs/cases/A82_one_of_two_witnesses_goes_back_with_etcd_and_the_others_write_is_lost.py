@@ -1,4 +1,3 @@
-# Expected to fail: open bug A82.
 """With two machines, one copy and etcd, restoring the machine that has etcd silently drops a confirmed write from the other machine's sound
 disk.
 

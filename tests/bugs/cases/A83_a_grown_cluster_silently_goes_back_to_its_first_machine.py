@@ -1,4 +1,3 @@
-# Expected to fail: open bug A83.
 """A machine goes back to when it was the whole cluster. The others join, and instead of stopping it they silently give up every later
 write.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A84.
 """Promise: "No command or repair deletes or overwrites the only copy of anything unless it was asked to", and an old store is repaired or
 the cluster refuses to serve and says why (P54).
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A85.
 """Promise: "A node that comes back with an old disk catches up before it votes or answers" (P17), and confirmed writes are never lost
 (P18). "Include etcd, or the cluster or its shards wait". This is what is left of D96.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A86.
 """Promise: "No command or repair deletes or overwrites the only copy of anything unless it was asked to". "If all disks go back to one
 snapshot, the cluster serves that snapshot, unless etcd has a later record" (contract, Limits).
 

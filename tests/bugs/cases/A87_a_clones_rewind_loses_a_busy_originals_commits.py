@@ -1,4 +1,3 @@
-# Expected to fail: open bug A87.
 """Promise: committed is for ever (P1, P18), and `rewind` refuses while a node runs.
 
 Trigger: as in A87_a_clones_rewind_rewrites_the_running_originals_record.py, but the live cluster's 1,500 shards are busy, so that etcd

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A87.
 """Promise: `rewind` refuses while a node runs, and no command overwrites what it was not asked to. A copy of a cluster never talks to its
 original (P56). A token stays good, and `healthy` means that every shard serves.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D134.
 """A healthy cluster of three running machines stops altogether when one is lost, if one of the others is draining and a fourth died
 earlier.
 

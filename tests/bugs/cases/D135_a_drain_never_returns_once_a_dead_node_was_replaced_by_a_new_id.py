@@ -1,4 +1,3 @@
-# Expected to fail: open bug D135.
 """In a healthy cluster of three that once lost a machine and got one with a new id, `drain` of any node waits for ever, and nothing says
 why.
 

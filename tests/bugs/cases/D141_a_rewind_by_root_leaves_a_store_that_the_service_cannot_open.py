@@ -1,4 +1,3 @@
-# Expected to fail: open bug D141.
 """`sudo tidemark rewind` says `Rewound. Start every node.`, but the coordinator then cannot open the store, and blames the disk.
 
 Promise: P61, and the steps under "Rewind". The guide runs the nodes as the user `tidemark`, and says to run commands "as a user who can

@@ -2,6 +2,14 @@
 
 use super::*;
 
+/// The cluster says `words`, and never becomes ready.
+fn disputed(cluster: &mut Cluster, words: &str) -> Running {
+    let running = cluster.spawn(THREE_NODES);
+    wait_until_it_says(&running, words);
+    assert!(!running.has_said_ready());
+    running
+}
+
 /// The disks are put back from a snapshot, and the cluster goes on. The history that was given up had
 /// more leaders, so its record has the higher term.
 #[test]
@@ -24,8 +32,12 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     cluster.stop();
 
     swap(&node_dir(&cluster, 1), &later.join("node-1"));
-    assert!(cluster.refusal(THREE_NODES).contains("node 1 has the record of another history"));
+    disputed(&mut cluster, "node 1 has the record of another history").stop();
     fs::remove_dir_all(node_dir(&cluster, 1)).unwrap();
+    let mut running = disputed(&mut cluster, "run `tidemark accept lost-commits`");
+    assert!(cluster.command("accept lost-commits --yes").output().unwrap().status.success());
+    running.wait_until_ready();
+    running.stop();
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 
@@ -38,16 +50,16 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     cluster.wait_until_healthy();
     cluster.stop();
     swap_first_machine(&cluster);
-    assert!(cluster.refusal(THREE_NODES).contains("nodes 1 and 2 have the record of another"));
+    disputed(&mut cluster, "nodes 1 and 2 have the record of another").stop();
     let aside = cluster.scratch().join("aside");
     fs::rename(node_dir(&cluster, 1), &aside).unwrap();
-    assert!(cluster.refusal(THREE_NODES).contains("node 2 has the record of another history"));
+    disputed(&mut cluster, "nodes 1 and 2 have the record of another").stop();
     let _ = fs::remove_dir_all(node_dir(&cluster, 1));
     fs::rename(&aside, node_dir(&cluster, 1)).unwrap();
     swap_first_machine(&cluster);
     cluster.start(THREE_NODES);
 
-    // Once its term is the lower, that history's store is only an old one, and two nodes say so.
+    // Once its term is the lower, that history's store is only an old one, since it has been given up.
     for _ in 0..3 {
         cluster.wait_until_healthy();
         cluster.stop();
@@ -205,8 +217,8 @@ impl Histories {
     }
 }
 
-#[test]
-fn a_disk_that_was_left_out_when_the_others_went_back_to_a_snapshot_is_refilled() {
+/// Nodes 0 and 1 have gone back to a snapshot and counted to 2. Node 2, which has counted to 9, stops them.
+fn disputed_by_a_disk_that_was_left_out() -> (Histories, [Running; 3]) {
     let histories = Histories::begin(3);
     let fleet = &histories.fleet;
     histories.count(0, 2);
@@ -219,7 +231,27 @@ fn a_disk_that_was_left_out_when_the_others_went_back_to_a_snapshot_is_refilled(
     count_once(&fleet.0);
     running.iter_mut().for_each(Running::stop);
 
-    let mut running = [0, 1, 2].map(|id| fleet.spawn(id));
+    let running = [0, 1, 2].map(|id| fleet.spawn(id));
+    fleet.wait_for_problem("Node 2 has shown commits up to version");
+    fleet.wait_for_problem("`tidemark rewind --from DIR`");
+    (histories, running)
+}
+
+#[test]
+fn a_rewind_from_its_record_keeps_the_commits_of_a_disk_that_was_left_out_of_a_snapshot() {
+    let (histories, mut running) = disputed_by_a_disk_that_was_left_out();
+    running.iter_mut().for_each(Running::stop);
+    let disk = node_dir(&histories.fleet.0, 2);
+    histories.fleet.run(&format!("rewind --yes --from {}", disk.display()));
+    histories.assert_counters(9);
+    histories.assert_counters(9);
+}
+
+#[test]
+fn a_disk_that_was_left_out_of_a_snapshot_is_refilled_once_an_operator_gives_its_commits_up() {
+    let (histories, mut running) = disputed_by_a_disk_that_was_left_out();
+    let fleet = &histories.fleet;
+    fleet.run("accept lost-commits --yes");
     eventually("its refill", || fleet.status().is_healthy());
     assert_eq!(fleet.0.connect().counters(SHARDS), [2; SHARDS]);
     // Every commit now needs node 2's copies.
@@ -382,7 +414,7 @@ fn with_one_copy_the_old_disk_of_an_only_witness_is_not_served() {
     histories.count(1, 2);
     histories.swap("snapshot", FIRST_MACHINE);
     let mut alone = fleet.spawn(0);
-    fleet.wait_for_problem("waits for nodes [1], since its own machine is the only witness");
+    fleet.wait_for_problem("node 1 has not answered. Too few witnesses are sure");
     assert!(!alone.output().contains("leading"), "{}", alone.output());
     alone.stop();
     histories.swap("snapshot", FIRST_MACHINE);

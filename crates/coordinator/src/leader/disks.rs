@@ -14,6 +14,8 @@
 //! With two copies, all the disks may be such copies, beside a newer store. Counting their start would
 //! make the nodes' own disks old ones. So while a shard whose last commit a disk never heard of does not
 //! serve, that disk is *on trial*, and its start is counted only once something is written.
+//! If no disk at all has heard of that commit, and the shard does not load, they are all *behind the
+//! store*. No shard then enters service, since the newest disks would lack whatever it confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -65,6 +67,8 @@ struct Disk {
     /// The most times that a worker has lost its files, of those heard since the last join.
     losses: u32,
     doubt: Option<Doubt>,
+    /// An operator has said to use it as it is.
+    is_accepted: bool,
     /// While it is on trial, how many bytes had been committed when its worker joined.
     on_trial_at: Option<u64>,
     order: Option<Order>,
@@ -73,13 +77,15 @@ struct Disk {
 
 pub(super) struct Disks {
     nodes: BTreeMap<NodeId, Disk>,
+    /// A shard that has yet to show that the disks are not all behind the store.
+    awaited: Option<ShardId>,
     seed: u64,
 }
 
 impl Disks {
     /// `seed` must be random.
     pub fn new(seed: u64) -> Disks {
-        Disks { nodes: BTreeMap::new(), seed }
+        Disks { nodes: BTreeMap::new(), awaited: None, seed }
     }
 
     pub fn handle_join(&mut self, join: &Join, finder: &CutFinder) {
@@ -93,6 +99,7 @@ impl Disks {
             doubt: known
                 .filter(|_| !state.needs_count)
                 .map_or(Some(Doubt::Unjudged), |it| it.doubt),
+            is_accepted: false,
             on_trial_at: (known.and_then(|it| it.on_trial_at))
                 .or_else(|| state.needs_count.then(|| committed_bytes(finder))),
             order: known.and_then(|it| it.order),
@@ -131,6 +138,7 @@ impl Disks {
         named: &Stamps,
     ) {
         self.end_trials(view, finder, heard, named);
+        self.awaited = self.shard_beyond_every_disk(view, finder, heard);
         if self.nodes.values().all(|disk| disk.doubt.is_none()) {
             return;
         }
@@ -165,6 +173,33 @@ impl Disks {
         }
     }
 
+    /// A shard that has not loaded, though a node that had its last commit has joined, if every disk has
+    /// just started and none has heard of that commit.
+    fn shard_beyond_every_disk(
+        &self,
+        view: &View,
+        finder: &CutFinder,
+        heard: &[Heard],
+    ) -> Option<ShardId> {
+        let have_all_started =
+            self.nodes.values().all(|disk| disk.needs_count && !disk.is_accepted);
+        (have_all_started && !planted("disks that are behind the store serve")).then_some(())?;
+        let reached = self.nodes.values().map(|disk| disk.reached).max()?;
+        ShardId::all(heard.len()).find(|&shard| {
+            let copies = &view.layout.shards[shard.index()].copies;
+            let away = copies.iter().filter(|node| !self.nodes.contains_key(node));
+            finder.cut()[shard] > reached
+                && finder.positions()[shard.index()].offset > 0
+                && away.count() < view.settings.copies
+                && !heard[shard.index()].state.as_ref().is_some_and(has_loaded)
+        })
+    }
+
+    /// Whether no shard may enter service, since every disk may be older than the store.
+    pub fn may_all_be_old(&self) -> bool {
+        self.awaited.is_some()
+    }
+
     fn end_trials(&mut self, view: &View, finder: &CutFinder, heard: &[Heard], named: &Stamps) {
         if self.nodes.values().all(|disk| disk.on_trial_at.is_none()) {
             return;
@@ -190,9 +225,10 @@ impl Disks {
             let named = marks.wanted_stamps.get(&node).copied();
             let may_count = disk.needs_count && disk.on_trial_at.is_none();
             let is_due = may_count || disk.order.is_some() || disk.stamp != named;
+            let is_trusted = disk.doubt.is_none() && self.awaited.is_none();
             let ask = if disk.awaits_operator() {
                 Ask::Confirm
-            } else if is_due && disk.doubt.is_none() && !marks.is_refilling(node) {
+            } else if is_due && is_trusted && !marks.is_refilling(node) {
                 let unique = [now.0, node.0.into()].map(u64::to_le_bytes);
                 let Order { from, to } =
                     disk.order(named, xxh3_64_with_seed(unique.as_flattened(), self.seed));
@@ -220,6 +256,7 @@ impl Disks {
         {
             reached("coordinator: an operator accepts an old disk");
             (disk.doubt, disk.needs_count, disk.ask_at) = (None, true, Time::default());
+            disk.is_accepted = true;
         }
     }
 
@@ -236,7 +273,15 @@ impl Disks {
     /// Why nothing is served from the node's disk, for an operator.
     pub fn problem(&self, node: NodeId) -> Option<String> {
         let advice = Risk::OldDisk(node).advice();
-        let sign = match self.nodes.get(&node)?.doubt? {
+        let Some(doubt) = self.nodes.get(&node).and_then(|disk| disk.doubt) else {
+            return Some(format!(
+                "loaded, and waiting for shard {}, whose last commit the store has and no disk has heard \
+                 of. If it does not load, the nodes may be on a snapshot: stop them, and put their \
+                 newest disks back",
+                self.awaited?
+            ));
+        };
+        let sign = match doubt {
             Doubt::Unjudged => return Some(format!("node {node}'s disk is being checked")),
             Doubt::Loading(shard) => {
                 return Some(format!(
@@ -253,6 +298,15 @@ impl Disks {
             "node {node}'s disk {sign}. Nothing is served from it. Stop node {node}, and give it the \
              disk that it last ran on. If that is gone for good, {advice}"
         ))
+    }
+}
+
+fn has_loaded(state: &ShardState) -> bool {
+    match state.stage {
+        // One that lists its copies has loaded, and waits for them to take a write.
+        Stage::Loading => !state.copies.is_empty(),
+        Stage::Loaded | Stage::Serving => true,
+        _ => false,
     }
 }
 
@@ -282,10 +336,9 @@ impl Disk {
             _ if self.reached >= committed => return None,
             _ => {}
         }
-        match state.map(|it| (&it.stage, it.copies.is_empty())) {
-            // One that lists its copies has loaded, and waits for them to take a write.
-            Some((Stage::Loaded, _) | (Stage::Loading, false)) => None,
-            Some((Stage::Unloadable(_), _)) => Some(Doubt::Lacks(shard)),
+        match state {
+            Some(state) if has_loaded(state) => None,
+            Some(ShardState { stage: Stage::Unloadable(_), .. }) => Some(Doubt::Lacks(shard)),
             _ => Some(Doubt::Loading(shard)),
         }
     }

@@ -5,10 +5,11 @@
 //! cut their logs back to this record, so each is judged before it is admitted.
 
 use tidemark_dpr::NodeId;
-use tidemark_proto::{Answer, Ask, Edition, Join, Show, Term, Verdict};
+use tidemark_proto::{Answer, Ask, DiskState, Join, Show, Term, Verdict};
 
 use super::context::Context;
 use super::marks::Marks;
+use crate::disputes::{self, Disputes};
 use crate::record::{Lineage, Record};
 use crate::rewind::{GivenUp, Rewound};
 
@@ -17,10 +18,19 @@ pub(super) struct History {
     pub lineage: Lineage,
     pub rewound: Option<Rewound>,
     pub given_up: Option<GivenUp>,
-    pub alone_since: Option<Edition>,
+    pub disputes: Disputes,
 }
 
 impl History {
+    /// Whether a node's disk shows a commit that this history lacks.
+    pub fn is_disputed_by(&self, cx: &Context, marks: &Marks, disk: &DiskState) -> bool {
+        disk.announced.is_some_and(|commit| {
+            commit.edition.term != marks.stored().term
+                && disputes::lacks(&cx.view, &self.lineage, &commit)
+                && !self.disputes.is_given_up(&commit)
+        })
+    }
+
     /// Whether the joining node's mark shows that it went on after the last rewind, and without it.
     pub fn is_contested_by_mark(&self, join: &Join) -> bool {
         self.rewound.zip(join.mark).is_some_and(|(rewound, it)| rewound.is_outlived_at(&it.mark))
@@ -36,6 +46,9 @@ impl History {
     ) -> bool {
         let Answer::Report { record: Some(kept), .. } = &verdict.answer else { return false };
         let Ok(theirs) = Record::decode_kept(kept) else { return false };
+        if kept.announced().is_some_and(|it| self.disputes.is_given_up(&it)) {
+            return false;
+        }
         // As in a claim, one that has parted has only an old disk if two nodes back this record.
         let has_parted = has_only_witness_besides(marks, node)
             && marks.stored().edition().refutes(&kept.edition)
@@ -43,22 +56,8 @@ impl History {
                 || self
                     .given_up
                     .as_ref()
-                    .is_some_and(|it| it.lacks_from(self.rewound, node, &theirs))
-                || self.has_gone_back_from(cx, &theirs));
+                    .is_some_and(|it| it.lacks_from(self.rewound, node, &theirs)));
         has_parted || self.rewound.is_some_and(|it| it.is_outlived_by(&theirs))
-    }
-
-    /// Whether the store and its only witness went back within an era that `theirs` has more of.
-    ///
-    /// A node may hold one change that was never announced, and that the store has lost. But that
-    /// change would follow a record with a single witness.
-    fn has_gone_back_from(&self, cx: &Context, theirs: &Record) -> bool {
-        let Record { view, marking, lineage, .. } = theirs;
-        let before = if marking.former.is_empty() { &marking.witnesses } else { &marking.former };
-        self.alone_since.is_some_and(|since| marking.edition().refutes(&since))
-            && before.len() > 1
-            && *lineage == self.lineage
-            && !cx.view.eras.include(view.eras.last_progress(&view.frontier))
     }
 }
 

@@ -5,27 +5,28 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, Now, ShardId, Time, Version, WallTime};
+use tidemark_dpr::{NodeId, Now, ShardId, Time, WallTime};
 use tidemark_proto::problems::{no_only_witness, still_a_witness};
 use tidemark_proto::{
-    CoordinatorToOperator, Edition, Link, Links, Mark, Phase, Placement, Risk, Stage, Step,
-    Verdict, Zones,
+    Announced, Change, CoordinatorToOperator, Edition, Join, Link, Links, Mark, Phase, Placement,
+    Risk, Stage, Step, Verdict, Zones,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::bystanders::Bystanders;
 use super::context::Context;
 use super::publisher::Requests;
 use super::stops::may_count_on;
 use crate::Swap;
-use crate::alone::{barred_node, is_drained};
-use crate::witnesses::{
-    DiskNames, ENOUGH_WITNESSES, MAX_WITNESSES, Marking, Nodes, Stamps, Witnesses, in_turn,
-};
+use crate::members::{Alone, has_two_members, is_drained, nodes_to_hear};
+use crate::witnesses::{DiskNames, ENOUGH_WITNESSES, Marking, Nodes, Stamps, Witnesses, in_turn};
 
 /// A change that has waited this long for its witnesses is worth an operator's attention.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 /// So is a round that has taken this long. An operator who waits for it gives up after a second.
 const NOTABLE_ROUND: Duration = Duration::from_millis(600);
+/// Each change names the commit before it as announced. If none follows so soon, one is made for that.
+const NAME_COMMIT_WITHIN: Duration = Duration::from_millis(500);
 
 pub(super) struct Marks {
     /// That of the newest change. Only this is ever shown.
@@ -41,8 +42,11 @@ pub(super) struct Marks {
     pub fewest: usize,
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
-    /// The store's node, while an operator lets it confirm changes alone.
-    waived: Option<NodeId>,
+    bystanders: Bystanders,
+    /// The id of the record's lineage.
+    lineage: u64,
+    /// When a commit was announced that no change has named as such yet.
+    unnamed_since: Option<Time>,
     /// The disks that the next change should name, and those that the last announced one did.
     pub wanted_stamps: Stamps,
     pub announced_disks: DiskNames,
@@ -52,7 +56,7 @@ pub(super) struct Marks {
 
 impl Marks {
     /// `seed` must be random.
-    pub fn new(stored: Marking, witnesses: Witnesses, seed: u64, now: Now) -> Marks {
+    pub fn new(stored: Marking, witnesses: Witnesses, lineage: u64, seed: u64, now: Now) -> Marks {
         let (wanted, candidates, wall) = (stored.witnesses.clone(), Nodes::new(), now.wall);
         let (requests, unconfirmed_since) = Default::default();
         Marks {
@@ -65,7 +69,9 @@ impl Marks {
             wanted,
             candidates,
             fewest: 0,
-            waived: None,
+            bystanders: Bystanders::default(),
+            lineage,
+            unnamed_since: None,
             seed,
             wall,
         }
@@ -75,10 +81,28 @@ impl Marks {
         &self.stored
     }
 
-    /// Whether the node is shown the record, and has yet to accept one since it last joined.
+    /// Whether the node is owed the record, and has yet to accept one since it last joined.
     pub fn is_refilling(&self, node: NodeId) -> bool {
-        (self.candidates.contains(&node) || self.stored.audience().any(|it| it == node))
-            && !self.witnesses.has_a_record(node)
+        let is_shown =
+            self.candidates.contains(&node) || self.stored.audience().any(|it| it == node);
+        (is_shown && !self.witnesses.has_a_record(node)) || self.bystanders.is_unmended(node)
+    }
+
+    pub fn handle_join(&mut self, link: Link, join: &Join) {
+        self.witnesses.handle_join(join.worker.node, link);
+        self.bystanders.handle_join(join);
+        self.note_record_of(join.worker.node);
+    }
+
+    fn note_record_of(&mut self, node: NodeId) {
+        if let Some((count, _)) = self.witnesses.last_accepted(node) {
+            let Marking { term, mark, .. } = self.stored;
+            self.bystanders.handle_accepted(node, Edition { term, mark: Mark { count, ..mark } });
+        }
+    }
+
+    pub fn must_name_last_commit(&self, now: Time) -> bool {
+        self.unnamed_since.is_some_and(|since| now - since > NAME_COMMIT_WITHIN)
     }
 
     /// The sets of witnesses, of which a change now or the next one needs enough each.
@@ -96,13 +120,14 @@ impl Marks {
             || unmarked.iter().any(|&node| self.witnesses.has_a_record(node))
     }
 
-    /// Whether only the rule against [going on alone](crate::alone) holds changes up.
-    fn lacks_second_witness(&self) -> bool {
-        self.witnesses.barred.is_some_and(|own| {
-            let most = if self.witnesses.is_proven(own) { 2 } else { 1 };
-            self.witnesses.has_accepted(own, &self.stored)
-                && self.stored.groups().all(|group| group.len() <= most && group.contains(&own))
-        })
+    /// The witness that could go on, but for the rule against [doing so alone](crate::members).
+    fn lone_witness(&self) -> Option<NodeId> {
+        let Marks { stored, witnesses, .. } = self;
+        let node = stored.audience().max_by_key(|&node| witnesses.last_accepted(node))?;
+        let most = if witnesses.is_proven(node) { 2 } else { 1 };
+        let is_enough = stored.groups().all(|group| group.len() <= most && group.contains(&node));
+        (witnesses.alone == Alone::Nobody && witnesses.has_accepted(node, stored) && is_enough)
+            .then_some(node)
     }
 
     fn is_held_up(&self, cx: &Context, now: Time) -> bool {
@@ -110,8 +135,10 @@ impl Marks {
         (is_late && self.witnessed().is_none()) || self.round_wait(now) > NOTABLE_ROUND
     }
 
-    /// For the next change, whose cut reaches `highest`.
-    pub fn next(&self, now: Time, highest: Version) -> Marking {
+    /// For the next change. The last one must have been announced.
+    pub fn next(&mut self, cx: &Context, now: Time) -> Marking {
+        self.unnamed_since = None;
+        let highest = cx.view.frontier.cut.highest();
         let Marking { term, mark, witnesses, .. } = &self.stored;
         let id = xxh3_64_with_seed(&now.0.to_le_bytes(), self.seed);
         let mark = Mark { count: mark.count + 1, id, highest, at: self.wall, ..*mark };
@@ -122,7 +149,17 @@ impl Marks {
         };
         let unmarked = self.wanted.union(&former).filter(is_unmarked).copied().collect();
         let disks = self.stored.disks.next(&self.wanted_stamps);
-        Marking { term: *term, mark, witnesses: self.wanted.clone(), former, unmarked, disks }
+        let is_same_group = former.is_empty() && self.stored.former.is_empty();
+        let since = if is_same_group { self.stored.since } else { Edition { term: *term, mark } };
+        let (witnesses, announced) = (self.wanted.clone(), Some(self.last_commit(cx)));
+        Marking { term: *term, mark, witnesses, former, unmarked, disks, since, announced }
+    }
+
+    fn last_commit(&self, cx: &Context) -> Announced {
+        let point = cx.announced.eras.last_progress(&cx.announced.frontier);
+        let (edition, lineage) = (self.stored.edition(), self.lineage);
+        let named = self.stored.announced.filter(|it| (it.point, it.lineage) == (point, lineage));
+        named.unwrap_or(Announced { point, edition, lineage })
     }
 
     /// Offers the witnesses `step`, which `swap` makes under `marking`.
@@ -164,12 +201,15 @@ impl Marks {
     }
 
     /// The held change, if the witnesses allow it to be announced.
-    pub fn release(&mut self, cx: &mut Context) -> Option<Step> {
+    pub fn release(&mut self, cx: &mut Context, now: Time) -> Option<Step> {
         let is_synced = self.witnessed().is_some()
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
         let (_, step) = cx.held.take_if(|_| is_synced)?;
         self.announced_disks = self.stored.disks.clone();
+        if step.changes.iter().any(|change| matches!(change, Change::Cut(_))) {
+            self.unnamed_since = Some(now);
+        }
         Some(step)
     }
 
@@ -192,28 +232,29 @@ impl Marks {
         now - self.unconfirmed_since.unwrap_or(now)
     }
 
-    /// Lets the store's machine confirm changes alone, until another witness accepts one. Says whether
+    /// Lets one machine confirm changes alone, until another witness accepts one. Says whether
     /// anything was waiting for that.
     pub fn accept_one_witness(&mut self, cx: &Context, now: Time) -> bool {
-        let is_awaited = self.is_held_up(cx, now) && self.lacks_second_witness();
-        if is_awaited {
-            tracing::warn!("an operator has let this machine confirm writes with no other witness");
-            self.waived = self.witnesses.barred.take();
-        }
-        is_awaited
+        let Some(node) = self.lone_witness().filter(|_| self.is_held_up(cx, now)) else {
+            return false;
+        };
+        tracing::warn!("an operator has let node {node} confirm writes with no other witness");
+        self.witnesses.alone = Alone::Allowed(node);
+        true
     }
 
     pub fn handle_verdict(&mut self, now: Time, from: (NodeId, Link), verdict: &Verdict) {
-        let Marks { stored, witnesses, waived, .. } = self;
+        let (Marks { stored, witnesses, .. }, (node, _)) = (&mut *self, from);
         witnesses.handle_verdict(now, from, verdict);
-        let has_second = |own: &mut NodeId| {
-            from.0 != *own
-                && stored.witnesses.contains(&from.0)
-                && witnesses.has_accepted(from.0, stored)
-                && !planted("one witness stays accepted")
-        };
-        witnesses.barred = waived.take_if(has_second).or(witnesses.barred);
+        if matches!(witnesses.alone, Alone::Allowed(only) if only != node)
+            && stored.witnesses.contains(&node)
+            && witnesses.has_accepted(node, stored)
+            && !planted("one witness stays accepted")
+        {
+            witnesses.alone = Alone::Nobody;
+        }
         witnesses.clear_suspects(stored);
+        self.note_record_of(node);
     }
 
     /// While no round is confirmed, operators are told why, and requests too old to be of use are dropped.
@@ -238,25 +279,27 @@ impl Marks {
 
     fn witness_excuse(&self, now: Time) -> String {
         let Marks { stored, witnesses, .. } = self;
-        let excuses = if witnesses.barred.is_some_and(|own| stored.audience().eq([own])) {
-            "with one copy, the machine with the store may not be the only one. Start another node, \
-             with an empty directory if its disk is gone for good"
+        let is_only = self.lone_witness().is_some() && stored.audience().count() == 1;
+        let excuses = if is_only {
+            "one machine may not be the only one. Start another node, with an empty directory if its \
+             disk is gone for good"
                 .to_owned()
         } else {
             witnesses.excuses(now, stored)
         };
         let excuse = format!("nothing commits until the store's witnesses answer: {excuses}");
-        match self.lacks_second_witness() {
+        match self.lone_witness().is_some() {
             true => format!("{excuse}. {}", Risk::OneWitness.advice()),
             false => excuse,
         }
     }
 
-    /// Once the store's machine may confirm nothing [alone](crate::alone), that holds for as
-    /// long as this leader leads. Its config may be older than a node that has since been drained.
-    pub fn review_barred_node(&mut self, cx: &Context) {
-        if self.witnesses.barred.or(self.waived).is_none() {
-            self.witnesses.barred = barred_node(&cx.config, &cx.view.layout);
+    /// Once no node may confirm anything [alone](crate::members), that holds for as long as this
+    /// leader leads. Its config may be older than a node that has since been drained.
+    pub fn review_members(&mut self, cx: &Context) {
+        if self.witnesses.alone == Alone::OnlyMember && has_two_members(&cx.config, &cx.view.layout)
+        {
+            self.witnesses.alone = Alone::Nobody;
         }
     }
 
@@ -266,8 +309,8 @@ impl Marks {
     }
 
     pub fn ask(&mut self, cx: &Context, now: Time, links: &mut Links) {
-        let Marks { stored, witnesses, candidates, .. } = self;
-        let audience = stored.audience().chain(candidates.iter().copied());
+        let Marks { stored, witnesses, candidates, bystanders, .. } = self;
+        let audience = stored.audience().chain(candidates.union(&bystanders.shown).copied());
         let links_to = |node| cx.roster.links_to(node);
         witnesses.ask(now, Some(stored.edition()), audience, links_to, links);
     }
@@ -275,8 +318,7 @@ impl Marks {
     /// Keeps the witnesses that answer, and fills their number up with other nodes that do.
     ///
     /// Failing that, the witnesses become fewer, so that the cluster can outlast one failure after
-    /// another. But with two copies they stay two, so that the record outlives any one disk. So
-    /// they do if the one that is left [may not go on alone](crate::alone).
+    /// another. But they [stay two](crate::members), so that the record outlives any one disk.
     pub fn review(&mut self, cx: &mut Context, now: Now) {
         self.wall = now.wall;
         self.review_proven_disks(cx, now.time);
@@ -296,27 +338,29 @@ impl Marks {
         let is_overdue = |node| marks.witnesses.is_overdue(now, node);
         // Two witnesses need each other, so a drained node that still runs is better than no third.
         // One that is overdue is not counted, but is still asked.
-        let needs_the_drained = cx.view.settings.copies > 1
-            && layout.nodes.values().filter(|it| !it.is_draining).count() < ENOUGH_WITNESSES;
+        let is_present =
+            |node| marks.stored.witnesses.contains(&node) || !cx.roster.links_to(node).is_empty();
+        let staying =
+            || layout.nodes.keys().copied().filter(|&it| !is_draining(it) && is_present(it));
+        let needs_the_drained =
+            cx.view.settings.copies > 1 && staying().nth(ENOUGH_WITNESSES - 1).is_none();
         let stopgaps = if needs_the_drained {
             self.stopgap_witnesses(cx, now, is_leaving)
         } else {
             Nodes::new()
         };
         let is_stopgap = |node| stopgaps.contains(&node) || (needs_the_drained && is_overdue(node));
-        // The store's machine may need a second witness while every other node that answers is draining.
-        let can_stay = |node| {
-            !is_draining(node)
-                && !is_leaving(node)
-                && !is_overdue(node)
-                && !cx.roster.links_to(node).is_empty()
+        // With one copy, a second witness may be needed while every other node that answers is draining.
+        let can_stay = |&node: &NodeId| {
+            !is_leaving(node) && !is_overdue(node) && !cx.roster.links_to(node).is_empty()
         };
-        let barred = marks.witnesses.barred;
-        let needs_the_draining = barred
-            .is_some_and(|own| !layout.nodes.keys().any(|&node| node != own && can_stay(node)))
+        let needs_two = marks.witnesses.alone == Alone::Nobody;
+        let needs_the_draining = needs_two
+            && cx.view.settings.copies == 1
+            && staying().filter(can_stay).nth(1).is_none()
             && !planted("a draining node is never made a witness");
         // A drained node has been told that it can be switched off, so it is the last resort.
-        let lacks_second = marks.stored.witnesses.iter().all(|&node| Some(node) == barred);
+        let lacks_second = marks.stored.witnesses.len() < 2;
         let is_fit = |node: NodeId| {
             let is_needed = (is_stopgap(node) && layout.nodes.contains_key(&node))
                 || (needs_the_draining && (lacks_second || !is_drained(layout, node)));
@@ -328,20 +372,11 @@ impl Marks {
         let is_eligible =
             |it| !current.contains(&it) && is_fit(it) && !cx.roster.links_to(it).is_empty();
         let (mut wanted, candidates) = marks.fill_up(cx, now, kept, is_eligible);
-        let fewest = match barred {
-            Some(own) if wanted.iter().all(|&node| node == own) => 2,
-            _ => cx.view.settings.copies,
-        };
-        let mut spare: Vec<_> =
-            current.difference(&wanted).filter(|&&it| !is_drained(layout, it)).collect();
-        spare.sort_by_key(|&&node| (is_overdue(node), is_leaving(node)));
-        let spare: Nodes =
-            spare.into_iter().copied().take(fewest.saturating_sub(wanted.len())).collect();
+        let fewest = if needs_two { 2 } else { cx.view.settings.copies };
+        let mut spare: Vec<_> = current.difference(&wanted).copied().collect();
+        spare.sort_by_key(|&node| (is_drained(layout, node), is_overdue(node), is_leaving(node)));
+        spare.truncate(fewest.saturating_sub(wanted.len()));
         wanted.extend(spare);
-        // The store's machine may not replace the drained ones, so it joins them.
-        if wanted.iter().eq(&barred) && !planted("a drained node stays the only witness") {
-            wanted.extend(current);
-        }
 
         // A leader that is cut off must not leave its successor with only the witnesses on its side.
         let may_change = (wanted.len() > 1
@@ -352,7 +387,13 @@ impl Marks {
         let wanted = if may_change { wanted } else { current.clone() };
 
         let shown: Nodes = marks.stored.audience().chain(candidates.clone()).collect();
-        self.witnesses.retain(|node| shown.contains(&node));
+        self.bystanders.review(cx, now, &self.stored, &self.witnesses);
+        self.witnesses
+            .retain(|node| shown.contains(&node) || self.bystanders.shown.contains(&node));
+        self.witnesses.members = match self.witnesses.alone {
+            Alone::Allowed(_) => Nodes::new(),
+            _ => nodes_to_hear(&cx.config, layout, &self.stored),
+        };
         self.candidates = candidates;
         self.wanted = wanted;
         if self.needs_change() && !cx.is_holding() {
@@ -369,16 +410,16 @@ impl Marks {
         kept: Nodes,
         is_eligible: impl Fn(NodeId) -> bool,
     ) -> (Nodes, Nodes) {
-        let no_zones = Zones::default();
+        let (no_zones, most) = (Zones::default(), cx.config.max_witnesses);
         let zones =
             if planted("choose witnesses in any zone") { &no_zones } else { &cx.view.zones };
-        if kept.len() == MAX_WITNESSES && zones.spare_a_majority(kept.iter().copied()) {
+        if kept.len() == most && zones.spare_a_majority(kept.iter().copied()) {
             return (kept, Nodes::new());
         }
         let others = in_turn(cx.view.layout.nodes.keys().copied().filter(|&it| is_eligible(it)));
         let (overdue, others): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|&it| self.witnesses.is_overdue(now, it));
-        let chosen = zones.choose_voters(kept.iter().copied().chain(others), MAX_WITNESSES);
+        let chosen = zones.choose_voters(kept.iter().copied().chain(others), most);
         let newcomers = chosen.iter().copied().filter(|it| !kept.contains(it));
         let candidates = newcomers.clone().chain(overdue).collect();
         let has_a_record = |node: &NodeId| self.witnesses.has_a_record(*node);
@@ -386,7 +427,7 @@ impl Marks {
             return (chosen.into_iter().collect(), candidates);
         }
         let ready = newcomers.filter(has_a_record);
-        (kept.iter().copied().chain(ready).take(MAX_WITNESSES).collect(), candidates)
+        (kept.iter().copied().chain(ready).take(most).collect(), candidates)
     }
 
     /// The draining nodes that bring the witnesses up to three. More would be a danger, since each has
@@ -433,16 +474,27 @@ impl Marks {
             .collect();
     }
 
-    /// The drained witnesses that no node is left to replace, beside a store's machine that may
-    /// confirm nothing alone. Only an operator can release them.
+    /// The drained witnesses that no node is left to replace, beside one that may confirm nothing
+    /// alone. Only an operator can release them.
     pub fn last_witnesses(&self, cx: &Context) -> Vec<NodeId> {
-        let (layout, barred) = (&cx.announced.layout, self.witnesses.barred);
-        let is_other = |node: &NodeId| Some(*node) != barred;
-        let mut others = layout.nodes.keys().copied().filter(is_other);
-        if barred.is_none() || !others.all(|node| is_drained(layout, node)) {
+        let layout = &cx.announced.layout;
+        let mut left = layout.nodes.keys().filter(|&&node| !is_drained(layout, node));
+        if self.witnesses.alone != Alone::Nobody || left.nth(1).is_some() {
             return Vec::new();
         }
-        self.stored.audience().filter(is_other).collect()
+        self.stored.audience().filter(|&node| is_drained(layout, node)).collect()
+    }
+
+    /// During a drain, the nodes that stay and may not know who the witnesses now are. If the drained
+    /// node's id went to an empty machine, the two could vouch for an old record.
+    pub fn uninformed(&self, cx: &Context) -> Vec<NodeId> {
+        let (nodes, stored) = (&cx.announced.layout.nodes, &self.stored);
+        if nodes.values().all(|it| !it.is_draining) {
+            return Vec::new();
+        }
+        let is_settled = self.wanted == stored.witnesses && stored.former.is_empty();
+        let staying = nodes.iter().filter(|(_, it)| !it.is_draining).map(|(&node, _)| node);
+        staying.filter(|&it| !is_settled || !self.bystanders.knows_witnesses(it, stored)).collect()
     }
 
     /// Names the other nodes that have been drained, and are still witnesses. With one copy, the others may be
@@ -478,6 +530,11 @@ impl Marks {
             return Some((self.witness_excuse(now), true));
         }
         // An operator who sees no problem may take the next disk away.
+        let unmended = self.bystanders.first_unmended(cx, witnesses);
+        if let Some(node) = unmended.filter(|node| !stored.witnesses.contains(node)) {
+            let excuse = witnesses.excuse(node, stored);
+            return Some((format!("a node lacks the store's record: {excuse}"), false));
+        }
         let is_blank = |node: &&NodeId| {
             !witnesses.has_a_record(**node) && !cx.roster.links_to(**node).is_empty()
         };

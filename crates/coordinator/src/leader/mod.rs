@@ -17,6 +17,7 @@
 
 mod admission;
 mod backlog;
+mod bystanders;
 mod commits;
 mod context;
 mod deletion;
@@ -47,9 +48,9 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, Join, KeptOffer,
-    LastReports, Link, Links, NewStream, OperatorToCoordinator, ProgressReport, Revision, Risk,
-    Show, Term, Verdict, WorkerId,
+    ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskState, Join,
+    KeptOffer, LastReports, Link, Links, NewStream, OperatorToCoordinator, ProgressReport,
+    Revision, Risk, Show, Term, Verdict, WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
@@ -99,11 +100,12 @@ impl Leader {
         vigil: Vigil,
         now: Now,
     ) -> Leader {
-        let Record { lineage, rewound, given_up, alone_since, .. } = record;
-        let mut marks = Marks::new(record.marking, witnesses, config.mark_seed(), now);
+        let Record { lineage, rewound, given_up, disputes, .. } = record;
+        let mut marks =
+            Marks::new(record.marking, witnesses, lineage.id(), config.mark_seed(), now);
         let mut cx = Context::new(config, record.view, record.positions, vigil, now.time);
         cx.timers.set(Timer::Review, now.time);
-        marks.review_barred_node(&cx);
+        marks.review_members(&cx);
         Leader {
             commits: Commits::new(now.time),
             rollbacks: Rollbacks::default(),
@@ -114,7 +116,7 @@ impl Leader {
             feeds: Feeds::default(),
             space: Space::default(),
             surveys: Surveys::default(),
-            history: History { lineage, rewound, given_up, alone_since },
+            history: History { lineage, rewound, given_up, disputes },
             notes: Notes::default(),
             cx,
         }
@@ -173,6 +175,10 @@ impl Leader {
         }) || join.mark.is_some_and(|mark| self.publisher.marks.is_refuted_by(&mark))
     }
 
+    pub fn is_disputed_by(&self, disk: &DiskState) -> bool {
+        self.history.is_disputed_by(&self.cx, &self.publisher.marks, disk)
+    }
+
     pub fn is_contested_by_mark(&self, join: &Join) -> bool {
         self.history.is_contested_by_mark(join)
     }
@@ -229,7 +235,7 @@ impl Leader {
         links.send(link, &CoordinatorToNode::Lead(self.publisher.term));
         self.feeds.greet(&self.cx, link, self.is_flushing(), links);
         self.cx.review_soon();
-        self.publisher.marks.witnesses.handle_join(join.worker.node, link);
+        self.publisher.marks.handle_join(link, &join);
         self.cx.disks.handle_join(&join, &self.cx.finder);
         self.cx.roster.join(now, link, join)
     }
@@ -355,7 +361,7 @@ impl Leader {
             OperatorToCoordinator::GetStatus
             | OperatorToCoordinator::GetColleagues
             | OperatorToCoordinator::Found
-            | OperatorToCoordinator::Accept(Risk::NoEtcd) => {}
+            | OperatorToCoordinator::Accept(Risk::NoEtcd | Risk::LostCommits) => {}
             OperatorToCoordinator::Accept(Risk::OneWitness) => {
                 if self.publisher.marks.accept_one_witness(&self.cx, now) {
                     self.release_witnessed(now, links);

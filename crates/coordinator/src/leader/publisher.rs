@@ -158,7 +158,7 @@ impl Publisher {
     fn offer(&mut self, cx: &mut Context, now: Time, change: (Marking, Swap, Vec<Change>)) {
         let (marking, swap, changes) = change;
         let step = Step { revision: swap.next, changes, fenced: cx.announced.frontier.fenced };
-        self.marks.review_barred_node(cx);
+        self.marks.review_members(cx);
         self.marks.hold(cx, now, (marking, swap), step);
     }
 
@@ -283,13 +283,11 @@ impl Publisher {
         }
         let uptime = self.retention.poll_uptime(&cx.view).map(Change::Uptime);
         changes.extend(uptime.inspect(|change| cx.view.apply(change)));
-        let marking = self.marks.next(now, cx.view.frontier.cut.highest());
+        let marking = self.marks.next(cx, now);
         let (state, leader) = ((&cx.view, cx.finder.positions()), cx.config.process_id());
         record::write(&mut swap, &mut self.deltas, state, leader, &marking, &changes);
         self.save(now, is_resigning, &mut swap);
-        if marking.disks != self.marks.stored().disks {
-            record::write_disks(&mut swap, &marking.disks);
-        }
+        record::write_marking(&mut swap, &marking, self.marks.stored());
         (marking, swap, changes)
     }
 
@@ -300,7 +298,7 @@ impl Publisher {
         if !self.backlog.knows_newest() && !planted("announce before the store knows") {
             return;
         }
-        let Some(step) = self.marks.release(cx) else { return };
+        let Some(step) = self.marks.release(cx, now) else { return };
         if !step.changes.is_empty() {
             reached("coordinator: announces a change");
             cx.view.revision = step.revision;
@@ -323,7 +321,8 @@ impl Publisher {
 
     /// Whether what this leader has counted is worth a swap of its own.
     fn must_save(&self, cx: &Context, now: Time, is_resigning: bool) -> bool {
-        !is_resigning && (self.is_lost_due(now) || self.retention.is_due(&cx.view))
+        let is_due = self.is_lost_due(now) || self.retention.is_due(&cx.view);
+        !is_resigning && (is_due || self.marks.must_name_last_commit(now))
     }
 
     fn is_lost_due(&self, now: Time) -> bool {

@@ -52,6 +52,7 @@ impl Reporter<'_> {
         status.shards.truncate(MAX_TROUBLED_SHARDS);
         status.shards.sort_by_key(|shard| shard.shard);
         status.rollbacks.clear();
+        status.uninformed.clear();
         let all = std::mem::take(&mut status.workers);
         for (link, node) in askers {
             let workers = all.iter().filter(|it| it.worker.node == node).cloned().collect();
@@ -105,6 +106,7 @@ impl Reporter<'_> {
             leader: self.cx.config.node,
             draining: draining.map(|(&id, _)| id).collect(),
             last_witnesses: self.marks.last_witnesses(self.cx),
+            uninformed: self.marks.uninformed(self.cx),
             workers: workers.collect(),
             shards,
             readings: self.notes.readings.clone(),

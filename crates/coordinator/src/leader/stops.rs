@@ -142,13 +142,16 @@ impl Stops {
     }
 
     /// Clean stops may leave under half of the nodes, and perhaps no standby. So that is no reason to
-    /// give up the lead while a stop is under way, or while the nodes that are left can commit.
+    /// give up the lead while a stop is under way, or while the nodes that are left can commit, if only
+    /// on an operator's word.
     pub fn must_lead(&self, cx: &Context, marks: &Marks, now: Time) -> bool {
         // A large cluster's last leader may have stopped together with its relays.
         let seen_at = self.stop_seen_at.or(cx.is_large().then_some(cx.since));
+        let may_go_on_alone = |group: &Nodes| group.len() <= 2 && group.contains(&cx.config.node);
         self.resignation.is_some()
             || seen_at.is_some_and(|at| now - at < REROUTED_WITHIN)
             || can_commit(cx, marks, now)
+            || (cx.view.settings.copies == 1 && marks.groups().all(may_go_on_alone))
     }
 }
 

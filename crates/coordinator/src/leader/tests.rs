@@ -69,6 +69,7 @@ impl Rig {
             max_memory_bytes: None,
             min_checkpoint: Duration::ZERO,
             large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,
+            max_witnesses: crate::MAX_WITNESSES,
             store_bytes_per_swap: crate::ETCD_BYTES_PER_SWAP,
             sealing_key: Default::default(),
             former_sealing_keys: Vec::new(),
@@ -149,6 +150,15 @@ impl Rig {
         self.leader.tick(self.now, &signs, &mut self.links);
         self.swap();
         self.sent()
+    }
+
+    /// Goes on until every node has been given the record, which takes at most a turn for each.
+    fn inform_every_node(&mut self) {
+        let count = self.workers.len();
+        assert!((0..count).any(|_| {
+            self.turn();
+            self.asked.len() == count
+        }));
     }
 
     /// For `ms` milliseconds, each worker persists a version every 50, `lag` ms after it ends.
@@ -543,19 +553,23 @@ fn a_worker_that_is_stopping_is_still_so_when_it_joins_by_another_relay() {
 fn a_large_cluster_has_nine_witnesses_and_replaces_four_whose_disks_freeze_at_once() {
     let mut rig = Rig::founded();
     (0..150).for_each(|_| drop(rig.turn()));
+    rig.inform_every_node();
     let shown_for = |rig: &mut Rig, turns: usize| -> BTreeSet<NodeId> {
         rig.asked.clear();
         (0..turns).for_each(|_| drop(rig.turn()));
         rig.asked.clone()
     };
     shown_for(&mut rig, 10);
-    let witnesses = Vec::from_iter(shown_for(&mut rig, 5));
+    let shown = shown_for(&mut rig, 5);
+    let witnesses = Vec::from_iter(rig.leader.publisher.marks.stored().witnesses.clone());
+    // One other node has its turn each second.
+    assert!(witnesses.iter().all(|it| shown.contains(it)) && shown.len() <= 10, "{shown:?}");
     assert_eq!(witnesses.len(), 9);
     assert!(witnesses.windows(2).all(|pair| pair[1].0 - pair[0].0 > 40), "{witnesses:?}");
 
     rig.frozen = witnesses[..4].to_vec();
     shown_for(&mut rig, 30);
-    let now_witnesses = rig.leader.publisher.marks.next(rig.now.time, Version(0)).witnesses;
+    let now_witnesses = &rig.leader.publisher.marks.stored().witnesses;
     assert!(now_witnesses.len() == 9 && rig.frozen.iter().all(|it| !now_witnesses.contains(it)));
     assert!(!rig.leader.publisher.marks.needs_change() && !rig.leader.cx.is_holding());
 }

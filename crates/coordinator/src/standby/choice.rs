@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::problems::{all_blank, blank_without};
+use tidemark_proto::problems::{IS_A_STANDBY, all_blank, blank_without};
 use tidemark_proto::{Edition, Kept, Mark, Revision, View};
 
 use super::claim::Draft;
+use super::disputes::Objection;
 use super::histories::{check_rewinds, is_here};
 use super::{Standby, Step, WATCH_EVERY};
-use crate::alone::nodes_to_hear;
 use crate::record::{Record, ahead, contents_of};
-use crate::witnesses::Nodes;
 use crate::wrong_disk::two_histories;
 use crate::{Contents, CoordinatorConfig};
 
@@ -42,13 +41,6 @@ impl Standby {
         contents: &Contents,
         is_quiet: bool,
     ) -> Result<Plan, String> {
-        if let Some((first, last)) = self.parted.first().zip(self.parted.iter().nth(1)) {
-            return Err(format!(
-                "nodes {first} and {last} have the record of another history than the coordinator's \
-                 store, as when the cluster has been started from a snapshot and one disk is from \
-                 before that. To keep theirs, delete the store and empty the disk that came with it"
-            ));
-        }
         let is_empty = contents.revision == Revision::default();
         let found = (!is_empty).then(|| decode(contents)).transpose()?;
         if let Some(found) = &found {
@@ -56,14 +48,34 @@ impl Standby {
             self.check_site(config, found)?;
             self.check(config, found)?;
             if config.is_store_shared && !is_quiet && found.leader != config.process_id() {
-                self.excuse = "this coordinator is a standby".to_owned();
+                self.excuse = IS_A_STANDBY.to_owned();
                 (self.step, self.leader_address) = (Step::Watch, found.leader_address);
                 return Ok(Plan::Wait);
             }
         }
-        let (mut record, source) = match (self.newer_record(now, config, found.as_ref()), found) {
-            (Some(source), found) => {
-                let record = decode(&source)?;
+        self.note_disputes(found.as_ref());
+        let newer = self.newer_record(now, config, found.as_ref());
+        let newer = newer.map(|source| decode(&source).map(|it| (it, source))).transpose()?;
+        let newest = newer.as_ref().map(|(record, source)| (record, source));
+        let newest = newest.or(found.as_ref().map(|record| (record, contents)));
+        let judged = newest.and_then(|it| self.judge.judge(now, (found.as_ref(), contents), it));
+        let objection = match judged {
+            Some(Objection::Parted(excuse)) => {
+                self.explain_search(now, excuse);
+                return Ok(Plan::Search);
+            }
+            Some(Objection::Behind(excuse)) => Some(excuse),
+            None => None,
+        };
+        if let Some((first, last)) = self.parted.first().zip(self.parted.iter().nth(1)) {
+            return Err(format!(
+                "nodes {first} and {last} have the record of another history than the coordinator's \
+                 store, as when the cluster has been started from a snapshot and one disk is from \
+                 before that. To keep theirs, delete the store and empty the disk that came with it"
+            ));
+        }
+        let (mut record, source) = match (newer, found) {
+            (Some((record, source)), found) => {
                 found.iter().try_for_each(|found| check_rewinds(found, &record))?;
                 if let Some(excuse) = self.origins.objection(found.as_ref(), &record) {
                     self.explain_search(now, excuse);
@@ -112,7 +124,7 @@ impl Standby {
         record.view.settings = config.settings.clone();
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
-        let must_hear = nodes_to_hear(config, &record);
+        record.disputes.settle(&self.judge.stored);
         let lacks = ahead(contents).map_err(unusable)?.filter(|it| {
             it.refutes(&record.marking.edition()) && !planted("a claim ignores the store's note")
         });
@@ -126,7 +138,17 @@ impl Standby {
                 record.lineage.copied_by = Some(config.process_id());
             }
         }
-        Ok(Plan::Claim(Box::new(Draft { record, source, must_hear, lacks })))
+        Ok(Plan::Claim(Box::new(Draft { record, source, objection, lacks })))
+    }
+
+    /// An operator may have given up some of the records that it has heard of, so it asks for them anew.
+    fn note_disputes(&mut self, found: Option<&Record>) {
+        let disputes = found.map(|it| it.disputes.clone()).unwrap_or_default();
+        if disputes.gives_up_more_than(&self.judge.stored) {
+            (self.records, self.reported, self.parted, self.doubted) = Default::default();
+            self.evidence.marks.clear();
+        }
+        self.judge.stored = disputes;
     }
 
     /// An embedded store is copied along with its cluster, but one in etcd stays the original's.
@@ -251,7 +273,7 @@ impl Standby {
         match absent {
             None if is_wanted => {
                 let (record, source) = (Record::found(config), Contents::default());
-                let draft = Draft { record, source, must_hear: Nodes::new(), lacks: None };
+                let draft = Draft { record, source, objection: None, lacks: None };
                 return Ok(Plan::Claim(Box::new(draft)));
             }
             None => self.explain_search(now, all_blank()),

@@ -10,9 +10,10 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Edition, Join, Link, Links, Revision, Term};
 
+use crate::members::{is_drained, nodes_to_hear};
 use crate::record::{Record, may_trail};
-use crate::witnesses::{Lull, Nodes, Witnesses};
-use crate::{Contents, CoordinatorStore, StoreRequest, Swap};
+use crate::witnesses::{Lull, Witnesses};
+use crate::{Contents, CoordinatorConfig, CoordinatorStore, StoreRequest, Swap};
 
 /// If the witnesses that a record names have not vouched for it by now, it may be so old that they
 /// have all been replaced.
@@ -23,8 +24,8 @@ pub(super) struct Draft {
     pub record: Record,
     /// What it was read from, which is the store or a witness's copy.
     pub source: Contents,
-    /// Other nodes that must report, since its only witness [shares the store's disk](crate::alone).
-    pub must_hear: Nodes,
+    /// Why it may not be claimed, if it lacks a commit that a disk has shown.
+    pub objection: Option<String>,
     /// A change that the store knows the witnesses to have accepted, if this record lacks it.
     pub lacks: Option<Edition>,
 }
@@ -67,6 +68,15 @@ impl Claim {
         }
     }
 
+    pub fn set_draft(&mut self, config: &CoordinatorConfig, draft: Option<Draft>) {
+        if let Some(Record { view, marking, .. }) = draft.as_ref().map(|it| &it.record) {
+            let drained = marking.audience().filter(|&node| is_drained(&view.layout, node));
+            self.witnesses.drained = drained.collect();
+            self.witnesses.members = nodes_to_hear(config, &view.layout, marking);
+        }
+        self.draft = draft;
+    }
+
     pub fn has_term(&self) -> bool {
         self.witnesses.term() != Term::default()
     }
@@ -78,21 +88,16 @@ impl Claim {
         }
         let marking = self.draft.as_ref().map(|draft| &draft.record.marking);
         let mut audience: BTreeSet<_> = marking.iter().flat_map(|it| it.audience()).collect();
-        if marking.is_none() || (!self.has_term() && now - self.began > ASK_EVERY_NODE_AFTER) {
+        let is_old = now - self.began > ASK_EVERY_NODE_AFTER
+            || self.draft.as_ref().is_some_and(|draft| draft.objection.is_some());
+        if marking.is_none() || (!self.has_term() && is_old) {
             audience.extend(by_node.keys());
         }
-        audience.extend(self.unheard());
         // A node's record of any cluster shows that this one is not new.
         let is_known = self.draft.as_ref().is_some_and(|draft| !draft.is_founding());
         let known = marking.filter(|_| is_known).map(|it| it.edition());
         let links_to = |node| by_node.get(&node).cloned().unwrap_or_default();
         self.witnesses.ask(now, known, audience.into_iter(), links_to, links);
-    }
-
-    /// The nodes besides its witnesses that must report before it takes a term.
-    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
-        let nodes = self.draft.iter().flat_map(|draft| &draft.must_hear).copied();
-        nodes.filter(|&node| !self.has_term() && !self.witnesses.has_reported(node))
     }
 
     /// Whether no witness shows that the disks are not all from one snapshot.
@@ -103,11 +108,10 @@ impl Claim {
 
     /// Whether the reports so far show that the draft has every change that was announced.
     pub fn is_vouched_for(&mut self) -> bool {
-        if self.unheard().next().is_some() {
+        let Claim { draft: Some(draft), witnesses, is_stale: false, .. } = self else {
             return false;
-        }
-        let Claim { draft, witnesses, is_stale, .. } = self;
-        draft.as_ref().is_some_and(|it| !*is_stale && witnesses.check(&it.record.marking))
+        };
+        witnesses.check(&draft.record.marking)
     }
 
     /// Puts the claim's term on the draft, and gives the swap that makes the store hold it.

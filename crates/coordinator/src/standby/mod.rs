@@ -8,6 +8,7 @@
 
 mod choice;
 mod claim;
+mod disputes;
 mod evidence;
 mod excuses;
 mod histories;
@@ -19,10 +20,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
-use tidemark_proto::{Answer, Edition, Join, Kept, Link, Links, Revision, Term, Verdict};
+use tidemark_proto::{
+    Answer, DiskState, Edition, Join, Kept, Link, Links, Revision, Term, Verdict, WorkerId,
+};
 
 use self::choice::Plan;
 use self::claim::{Claim, Draft};
+use self::disputes::Judge;
 use self::evidence::Evidence;
 use self::histories::{has_missed_a_rewind, has_outlived, has_parted, is_of_this_copy};
 use self::setbacks::MAX_SETBACKS;
@@ -53,6 +57,8 @@ enum Step {
     Watch,
     /// Read it again, and claim it if it is still at this revision.
     Check(Revision),
+    /// A note of a dispute has been sent, which leaves the store at this revision.
+    Note(Revision),
     /// The claim has been sent.
     Claim,
     /// The store has it, and the witnesses have yet to accept it.
@@ -120,6 +126,7 @@ pub(super) struct Standby {
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
+    judge: Judge,
     excuse: String,
     /// The last that was logged for a claim that waits.
     logged: String,
@@ -157,6 +164,7 @@ impl Standby {
             fewest_witnesses: 0,
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
+            judge: Judge::default(),
             excuse,
             logged: String::new(),
         }
@@ -208,7 +216,29 @@ impl Standby {
 
     /// Must not be called while a request is out.
     pub fn note(&mut self, join: &Join) {
-        self.evidence.note(join);
+        self.judge.note(join.worker, join.disk.state);
+        match self.judge.is_given_up(&join.disk.state) {
+            true => self.evidence.note(&Join { mark: None, ..join.clone() }),
+            false => self.evidence.note(join),
+        }
+    }
+
+    /// A claim that lacks a commit which the disk shows goes no further, since it would overwrite that.
+    pub fn note_disk(&mut self, now: Time, worker: WorkerId, disk: DiskState) {
+        self.judge.note(worker, disk);
+        let Some(claim) = &mut self.claim else { return };
+        if !claim.draft.as_ref().is_some_and(|draft| self.judge.objects(&disk, &draft.record)) {
+            return;
+        }
+        if claim.has_term() {
+            (self.claim, self.step, self.ask_at) = (None, Step::Read, now);
+        } else if !std::mem::replace(&mut claim.is_stale, true) {
+            self.ask_at = now;
+        }
+    }
+
+    pub fn accept_lost_commits(&mut self, now: Time) {
+        self.judge.accept_loss(now);
     }
 
     pub fn note_promise(&mut self, term: Term) {
@@ -229,8 +259,13 @@ impl Standby {
         }
     }
 
-    pub fn handle_join(&mut self, node: NodeId, link: Link) {
+    pub fn handle_join(&mut self, now: Time, join: &Join, link: Link) {
+        let node = join.worker.node;
         self.claim.iter_mut().for_each(|claim| claim.witnesses.handle_join(node, link));
+        if !join.disk.is_copy {
+            self.judge.forget_beyond(node, join.node_workers);
+            self.note_disk(now, join.worker, join.disk.state);
+        }
     }
 
     /// A wrong disk must neither be written to nor speak for its node. But while a cluster is being
@@ -265,9 +300,17 @@ impl Standby {
         now: Time,
         config: &CoordinatorConfig,
         (join, link): (&Join, Link),
-        verdict: Verdict,
+        mut verdict: Verdict,
     ) {
         let node = join.worker.node;
+        if !join.disk.is_copy {
+            self.note_disk(now, join.worker, verdict.disk);
+        }
+        if let Answer::Report { held, record, .. } = &mut verdict.answer
+            && self.judge.is_given_up(&verdict.disk)
+        {
+            (*held, *record) = (None, None);
+        }
         let Some(claim) = &mut self.claim else { return };
         let draft = claim.draft.as_ref();
         if join.disk.is_copy && draft.is_none() && !is_of_this_copy(config, join, &verdict) {
@@ -394,7 +437,10 @@ impl Standby {
         config: &CoordinatorConfig,
         joins: impl Iterator<Item = &'a Join>,
     ) -> Option<StoreRequest> {
-        if let Some(swap) = self.advance_claim(now, config) {
+        if let Some(note) = self.judge.swap.take() {
+            (self.claim, self.step, self.has_asked) = (None, Step::Note(note.next), true);
+            return Some(StoreRequest::Swap(note));
+        } else if let Some(swap) = self.advance_claim(now, config) {
             self.has_asked = true;
             return Some(swap);
         } else if now < self.ask_at {
@@ -444,6 +490,10 @@ impl Standby {
                 self.shown = Some((claim.found.revision, now));
                 (self.step, self.claim) = (Step::Accept, Some(claim));
             }
+            (Step::Note(revision), StoreReply::Swapped) => {
+                self.shown = Some((revision, now));
+                (self.step, self.ask_at) = (Step::Check(revision), now);
+            }
             (Step::Accept, StoreReply::Revision(revision))
                 if claim.as_ref().is_some_and(|it| it.found.revision == revision) =>
             {
@@ -467,7 +517,11 @@ impl Standby {
                 let mut claim =
                     earlier.unwrap_or_else(|| Claim::new(now, contents, config.settings.copies));
                 claim.is_stale = draft.as_ref().is_some_and(|it| self.has_heard_more(it));
-                claim.draft = draft;
+                claim.set_draft(config, draft);
+                // A claim that has a term will soon write the commits themselves.
+                self.judge
+                    .swap
+                    .take_if(|_| claim.has_term() && claim.draft.is_some() && !claim.is_stale);
                 self.claim = Some(claim);
                 self.explain_claim(now);
             }
@@ -518,6 +572,7 @@ impl Standby {
         self.reported.values().chain(self.evidence.marks.values()).any(is_ahead)
             || heard > draft.record.view.revision
             || draft.lacks.is_some()
+            || draft.objection.is_some()
     }
 }
 

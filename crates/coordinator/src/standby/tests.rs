@@ -3,7 +3,7 @@ use tidemark_proto::{Ask, DiskOrigin, Mark, Member, Run, Settings, Show, Stamp, 
 
 use super::*;
 use crate::Contents;
-use crate::witnesses::{Lull, Nodes};
+use crate::witnesses::Lull;
 use crate::{CoordinatorStore, Rewind};
 
 pub(crate) fn config() -> CoordinatorConfig {
@@ -26,6 +26,7 @@ pub(crate) fn config() -> CoordinatorConfig {
         max_memory_bytes: None,
         min_checkpoint: Duration::ZERO,
         large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,
+        max_witnesses: crate::MAX_WITNESSES,
         store_bytes_per_swap: crate::ETCD_BYTES_PER_SWAP,
         sealing_key: Default::default(),
         former_sealing_keys: Vec::new(),
@@ -482,8 +483,7 @@ fn the_claim_that_upgrades_a_store_takes_no_witness_to_have_had_a_record() {
     store.call(StoreRequest::Swap(record.replace(&store)));
     let mut claim = Claim::new(Time::default(), store.clone(), 1);
     claim.witnesses = Witnesses::new(Term { number: 1, id: 1 }, 1);
-    claim.draft =
-        Some(Draft { record, source: store.clone(), must_hear: Nodes::new(), lacks: None });
+    claim.draft = Some(Draft { record, source: store.clone(), objection: None, lacks: None });
     store.call(StoreRequest::Swap(claim.seal()));
     assert_eq!(Record::decode(&store).unwrap().marking.unmarked, [NodeId(0)].into());
 }

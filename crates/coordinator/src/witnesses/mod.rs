@@ -15,7 +15,11 @@
 //!    confirmed the term, in a round that began after it was asked for.
 //! 7. A change of witnesses, and a check of that record, need both the old group and the new.
 //! 8. The record [names](names) each node's disk. Any other disk, or an older copy, is empty in a check.
-//!    Its vote counts only if every witness agrees. `models/named_disks.py` searches these rules.
+//!    Its vote counts only if every witness agrees.
+//! 9. No node confirms a change [alone](crate::members), and the leader gives the record to every node, so
+//!    that former witnesses go on refusing an old one.
+//!
+//! `models/named_disks.py` searches these rules.
 //!
 //! [`Witnesses`] is one coordinator's talk with them, in one term.
 
@@ -32,17 +36,18 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{
-    Answer, Ask, CoordinatorToNode, Edition, Link, Links, Mark, Revision, Run, Show, Stamp, Term,
-    Verdict, View,
+    Announced, Answer, Ask, CoordinatorToNode, Edition, Link, Links, Mark, Revision, Run, Show,
+    Stamp, Term, Verdict, View,
 };
 
 pub(super) use self::lull::Lull;
 pub(super) use self::names::{DiskNames, Stamps};
-use self::quorum::{Quorum, Standing};
+use self::quorum::{Standing, Support};
 use super::Swap;
+use super::members::Alone;
 
 /// So that a large cluster goes on when any four machines are lost at once.
-pub(super) const MAX_WITNESSES: usize = 9;
+pub const MAX_WITNESSES: usize = 9;
 /// The fewest that can do without any one of them.
 pub(super) const ENOUGH_WITNESSES: usize = 3;
 /// One worker answers for its node. If it has not by now, they are all asked.
@@ -79,9 +84,14 @@ pub(super) struct Marking {
     /// Those of either that may never have had a record, as in a new cluster. If such a node has none,
     /// its disk is taken to be old, and not empty.
     pub unmarked: Nodes,
-    /// It has an entry of its own in the store.
+    /// It has an entry of its own in the store, as do the rest.
     #[serde(skip)]
     pub disks: DiskNames,
+    /// The change from which it has had just these witnesses and former ones.
+    #[serde(skip)]
+    pub since: Edition,
+    #[serde(skip)]
+    pub announced: Option<Announced>,
 }
 
 impl Marking {
@@ -99,6 +109,8 @@ impl Marking {
             witnesses,
             former: Nodes::new(),
             disks: DiskNames::default(),
+            since: Edition { term, mark },
+            announced: None,
         }
     }
 
@@ -208,10 +220,11 @@ impl Offer {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Witnesses {
     /// While it is zero, the witnesses are asked only for reports, which bind nobody.
     term: Term,
-    quorum: Quorum,
+    has_one_copy: bool,
     nodes: BTreeMap<NodeId, Witness>,
     round: u64,
     /// The latest round that a run's promise has begun, and the latest that a lease has.
@@ -221,15 +234,17 @@ pub(super) struct Witnesses {
     /// With one copy, the nodes that have had all their shards loaded since they last joined, and may
     /// therefore accept alone.
     pub proven: Nodes,
-    /// Under a leader, the store's node if it may confirm nothing [alone](super::alone).
-    pub barred: Option<NodeId>,
+    pub alone: Alone,
+    /// The nodes that a check hears if its witnesses leave room for doubt, and whether the last one did.
+    pub members: Nodes,
+    needs_members: bool,
+    /// For a claim, the witnesses that its record shows to be drained.
+    pub drained: Nodes,
 }
 
 impl Witnesses {
     pub fn new(term: Term, copies: usize) -> Witnesses {
-        let (quorum, nodes) = (Quorum::new(copies), BTreeMap::new());
-        let (round, check_round, lease_round, offer, proven, barred) = Default::default();
-        Witnesses { term, quorum, nodes, round, check_round, lease_round, offer, proven, barred }
+        Witnesses { term, has_one_copy: copies == 1, ..Witnesses::default() }
     }
 
     pub fn term(&self) -> Term {
@@ -248,6 +263,10 @@ impl Witnesses {
         entries
             .extend(puts.into_iter().map(|(name, value)| (mark.count, name.into(), value.into())));
         self.offer = Some(Arc::new(Offer { mark, disks, revision: swap.next, entries }));
+    }
+
+    pub fn record_bytes(&self) -> usize {
+        self.offer.iter().flat_map(|it| &it.entries).map(|(.., value)| value.len()).sum()
     }
 
     /// Begins a round for the leases, and the like, that have been asked for so far.
@@ -269,7 +288,8 @@ impl Witnesses {
     ) {
         let (cluster, term, round) = (known.map(|it| it.mark.cluster), self.term, self.round);
         let is_checking = self.offer.is_none() || self.has_suspects_to_clear();
-        for node in audience {
+        self.needs_members &= is_checking;
+        for node in Nodes::from_iter(audience.chain(self.needed_members())) {
             let witness = self.nodes.entry(node).or_default();
             let current = links_to(node);
             witness.peers.retain(|link, _| current.contains(link));
@@ -279,8 +299,12 @@ impl Witnesses {
             let mut send = |link, ask| {
                 links.send(link, &CoordinatorToNode::Show(Show { cluster, term, round, ask }))
             };
+            // A disk that can keep no promise can still say which record it has.
+            let only_reads =
+                self.needs_members && witness.failure.is_some() && !witness.has_reported();
+            let may_promise = term != Term::default() && !only_reads;
             for (&link, peer) in &mut witness.peers {
-                let (ask, due_in) = if peer.promised_by.is_none() && term != Term::default() {
+                let (ask, due_in) = if peer.promised_by.is_none() && may_promise {
                     (Ask::Promise, 0)
                 } else if is_checking {
                     (Ask::Report { known }, self.check_round)
@@ -301,6 +325,10 @@ impl Witnesses {
                 witness.ask_to_accept(now, offer, &mut send);
             }
         }
+    }
+
+    fn needed_members(&self) -> impl Iterator<Item = NodeId> {
+        self.needs_members.then_some(&self.members).into_iter().flatten().copied()
     }
 
     fn peers(&self) -> impl Iterator<Item = &Peer> {
@@ -373,30 +401,42 @@ impl Witnesses {
     pub fn check(&mut self, marking: &Marking) -> bool {
         let mut rounds: BTreeSet<u64> = self.peers().filter_map(|it| it.promised_by).collect();
         rounds.extend((self.term == Term::default()).then_some(0));
+        let mut needs_members = false;
         let passes = |&round: &u64| {
-            marking.groups().all(|group| {
-                let standings = group.iter().filter_map(|&it| self.standing(it, round, marking));
-                self.quorum.vouches(group.len(), standings)
-                    || self.leads_pair(group, round, marking)
-            })
+            let standing = |&node: &NodeId| self.standing(node, round, marking);
+            // A rival would have needed both of a pair, so a leader's record is the newest.
+            let is_spared = |group| self.spares_one(group) || self.offer.is_some();
+            let of = |group| {
+                let standings = Nodes::iter(group).filter_map(standing);
+                let counts = |it: &Standing| *it != Standing::Empty || is_spared(group);
+                let is_lax = planted("an empty disk counts");
+                quorum::support(group.len(), standings.filter(|it| counts(it) || is_lax))
+            };
+            match marking.groups().map(of).min() {
+                Some(Support::Enough) => true,
+                Some(Support::IfEveryNodeAgrees) => {
+                    needs_members = true;
+                    self.members
+                        .iter()
+                        .all(|node| self.nodes.get(node).is_some_and(Witness::has_reported))
+                        || planted("a check hears only the witnesses")
+                }
+                Some(Support::TooLittle) | None => false,
+            }
         };
-        let Some(round) = rounds.into_iter().rev().find(passes) else { return false };
+        let passed = rounds.into_iter().rev().find(passes);
+        self.needs_members = needs_members;
+        let Some(round) = passed else { return false };
         for peer in self.nodes.values_mut().flat_map(|witness| witness.peers.values_mut()) {
             peer.is_cleared |= peer.promised_by.is_some_and(|by| by <= round);
         }
         true
     }
 
-    /// Whether `group` is two nodes, of which one has the store and has not restarted. A rival's claim
-    /// would have needed its promise, so the leader's record is the newest, whatever the other has lost.
-    fn leads_pair(&self, group: &Nodes, round: u64, marking: &Marking) -> bool {
-        let own = self.barred.filter(|own| group.len() == 2 && group.contains(own));
-        own.is_some_and(|own| self.standing(own, round, marking) == Some(Standing::Sound))
-    }
-
-    /// Whether the node has said which record it holds.
-    pub fn has_reported(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|it| it.peers.values().any(|peer| peer.report.is_some()))
+    /// Whether a claim can pass though one of the group is empty. With one copy, an operator may have let
+    /// one of a pair go on alone, which matters if both had shards.
+    fn spares_one(&self, group: &Nodes) -> bool {
+        group.len() > 1 + usize::from(self.has_one_copy && group.is_disjoint(&self.drained))
     }
 
     /// Whether a witness has reported that has run since it last accepted a record.
@@ -418,7 +458,7 @@ impl Witnesses {
         // Where no witness can be spared, a check needs every node anyway. The cluster has one copy,
         // so the leader serves nothing from such a disk.
         let mut groups = marking.groups().filter(|group| group.contains(&node));
-        let can_be_spared = groups.all(|group| self.quorum.spares_one(group.len()))
+        let can_be_spared = groups.all(|group| self.spares_one(group))
             && !planted("a check knows a witness only by its node");
         let of_peer = |peer: &Peer| {
             let (answered, held, was_suspect) = peer.report?;
@@ -444,8 +484,8 @@ impl Witnesses {
         let (count, in_all) =
             (agreed().count(), witnesses().filter(|(_, it)| is_so(&it.any)).count());
         in_all == group.len().max(1)
-            || (count >= self.quorum.needed(group.len())
-                && (count > 1 || agreed().all(|(node, _)| self.may_accept_alone(node))))
+            || count >= quorum::needed(group.len())
+            || (group.len() == 2 && agreed().any(|(node, _)| self.may_accept_alone(node)))
     }
 
     /// A node whose shards do not load may have the wrong disk. Its own will then be put back, and
@@ -455,17 +495,18 @@ impl Witnesses {
     }
 
     pub fn may_accept_alone(&self, node: NodeId) -> bool {
-        (self.is_proven(node) && self.barred != Some(node)) || planted("half may accept")
+        self.is_proven(node) && [Alone::OnlyMember, Alone::Allowed(node)].contains(&self.alone)
     }
 
     /// Whether the change may be announced.
     pub fn have_synced(&self, marking: &Marking) -> bool {
         let has_accepted = |it: &Vote| it.accepted == Some(marking.mark.count);
         // Beside an only witness, the other node is one that is about to become a witness.
-        let is_elsewhere =
-            |(&node, it): (&NodeId, &Witness)| Some(node) != self.barred && has_accepted(&it.any);
+        let has_second = self.nodes.values().filter(|it| has_accepted(&it.any)).count() > 1
+            || planted("a growing cluster confirms alone")
+            || planted("half may accept");
         marking.groups().all(|group| self.is_quorum(group, has_accepted))
-            && (self.nodes.iter().any(is_elsewhere) || planted("a growing cluster confirms alone"))
+            && (has_second || self.alone != Alone::Nobody)
     }
 
     /// Whether the leases of this round may be granted.
@@ -485,7 +526,18 @@ impl Witnesses {
 
     /// Whether it has accepted some record since it last joined.
     pub fn has_a_record(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|it| it.any.accepted.is_some())
+        self.last_accepted(node).is_some()
+    }
+
+    /// The count of the newest such record, and when it last accepted that.
+    pub fn last_accepted(&self, node: NodeId) -> Option<(u64, Time)> {
+        let vote = &self.nodes.get(&node)?.any;
+        Some((vote.accepted?, vote.accepted_at))
+    }
+
+    /// Whether its disk has given an error, and has accepted nothing since.
+    pub fn has_failed(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.failure.is_some())
     }
 
     pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
@@ -495,7 +547,8 @@ impl Witnesses {
 
     /// Forgets the nodes that are no longer asked, since what they said has gone stale.
     pub fn retain(&mut self, is_asked: impl Fn(NodeId) -> bool) {
-        self.nodes.retain(|&node, _| is_asked(node));
+        let needed: Nodes = self.needed_members().collect();
+        self.nodes.retain(|node, _| is_asked(*node) || needed.contains(node));
     }
 
     /// What keeps `node` from counting, for an operator.
@@ -538,11 +591,18 @@ impl Witnesses {
             self.nodes.get(node).is_some_and(is_current)
         };
         let missing = marking.audience().filter(|node| !has_accepted(node));
+        let others = self.needed_members().filter(|&it| marking.audience().all(|own| own != it));
+        let silent = others.map(|node| self.trouble(node, marking)).filter(|it| it.0.is_none());
         let (standings, words): (Vec<_>, Vec<_>) =
-            missing.map(|node| self.trouble(node, marking)).unzip();
+            missing.map(|node| self.trouble(node, marking)).chain(silent).unzip();
         let is_any_empty = standings.contains(&Some(Standing::Empty));
-        let spares_one = marking.groups().all(|group| self.quorum.spares_one(group.len()));
-        let advice = if words.iter().any(|it| it.ends_with(HAS_OTHER_DISK)) {
+        let spares_one = marking.groups().all(|group| self.spares_one(group));
+        let advice = if self.needs_members && standings.contains(&None) {
+            "Too few witnesses are sure of their disks, so every node must say whether it has a newer \
+             record. Start or reconnect each that has not answered, with its own disk. If one is gone \
+             for good, start a node with its id and an empty disk. One that has been drained may \
+             instead be deleted from the config, before the coordinators are restarted"
+        } else if words.iter().any(|it| it.ends_with(HAS_OTHER_DISK)) {
             "Start every node with the disk that it last ran on, which may lie underneath a mount \
              point. But if the nodes last ran on a snapshot that left out etcd, and you know that these \
              are the newer disks, keep them: stop every node, move etcd's data aside, and start it empty. \
@@ -564,6 +624,10 @@ impl Witnesses {
 }
 
 impl Witness {
+    fn has_reported(&self) -> bool {
+        self.peers.values().any(|peer| peer.report.is_some())
+    }
+
     /// The usual link, unless it has gone or is late.
     fn usual(&self, link: Option<Link>, owed_for: Duration) -> Option<Link> {
         let is_fit = |link: &Link| self.peers.get(link).is_some_and(|peer| !peer.is_suspect);

@@ -1,8 +1,11 @@
 //! How many witnesses are enough.
 //!
-//! A check must hear from one that accepted the last announced change, and still has it. At most one
-//! disk has failed: an empty one if there is any, and otherwise perhaps a suspect's. So that is struck
-//! out, and those that are left must overlap every group that can accept a change.
+//! A check must hear from one that accepted the last announced change, and still has it. So the disks
+//! that may have lost it are struck out, and those that are left must overlap every majority.
+//!
+//! At most one disk has failed, which may be a suspect's. An empty disk need not be that one: it may be
+//! a new machine's, with the id of a node that was removed after this record was written. So both are
+//! struck out. Only every node's word can show that the record is not that old.
 
 use tidemark_dpr::probe::planted;
 
@@ -16,43 +19,35 @@ pub(super) enum Standing {
     Sound,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Quorum {
-    has_one_copy: bool,
+/// How far a group's reports vouch for a record, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Support {
+    TooLittle,
+    IfEveryNodeAgrees,
+    Enough,
 }
 
-impl Quorum {
-    pub fn new(copies: usize) -> Quorum {
-        Quorum { has_one_copy: copies == 1 }
-    }
+/// How many of a group must accept a change.
+pub(super) fn needed(size: usize) -> usize {
+    if planted("half may accept") { size.div_ceil(2) } else { size / 2 + 1 }
+}
 
-    /// How many of a group must accept a change. With one copy no disk may be lost anyway, so either
-    /// of two nodes may go on without the other.
-    pub fn needed(self, size: usize) -> usize {
-        match (self.has_one_copy && size == 2) || planted("half may accept") {
-            true => size.div_ceil(2),
-            false => size / 2 + 1,
+pub(super) fn support(size: usize, reports: impl Iterator<Item = Standing>) -> Support {
+    let (mut answers, mut empty, mut suspect) = (0, 0, 0);
+    for standing in reports {
+        answers += 1;
+        match standing {
+            Standing::Empty if !planted("an empty disk counts") => empty += 1,
+            Standing::Suspect if !planted("a check strikes out no suspect") => suspect = 1,
+            _ => {}
         }
     }
-
-    /// Whether a check can pass though one of the group is empty.
-    pub fn spares_one(self, size: usize) -> bool {
-        self.needed(size) > 1
-    }
-
-    pub fn vouches(self, size: usize, reports: impl Iterator<Item = Standing>) -> bool {
-        let (mut answers, mut empty, mut suspects) = (0, 0, 0);
-        for standing in reports {
-            answers += 1;
-            match standing {
-                Standing::Empty if !planted("an empty disk counts") => empty += 1,
-                Standing::Suspect if !planted("a check strikes out no suspect") => suspects += 1,
-                _ => {}
-            }
-        }
-        let struck = usize::max(empty, usize::min(suspects, 1));
-        (answers == size && empty == 0)
-            || (2 * answers > size && answers - struck > size - self.needed(size))
-            || (answers > 0 && planted("take the word of one witness"))
+    let outlasts = |struck| 2 * answers > size && 2 * (answers - struck) >= size;
+    if outlasts(empty + suspect) || (answers > 0 && planted("take the word of one witness")) {
+        Support::Enough
+    } else if outlasts(usize::max(empty, suspect)) || (answers == size && empty == 0) {
+        Support::IfEveryNodeAgrees
+    } else {
+        Support::TooLittle
     }
 }

@@ -13,7 +13,9 @@ use std::{io, thread};
 
 pub use report::{Report, runs};
 use tidemark_dpr::NodeId;
-use tidemark_proto::problems::{last_witness, still_a_witness, why_no_only_witness, why_no_taker};
+use tidemark_proto::problems::{
+    IS_A_STANDBY, last_witness, still_a_witness, why_no_only_witness, why_no_taker,
+};
 use tidemark_proto::{
     ClusterStatus, CoordinatorToOperator, Event, Frames, Links, OperatorToCoordinator, RestoreId,
     RestoreStep, Risk, ShardStatus, Trust,
@@ -51,6 +53,12 @@ pub enum AdminError {
     LastWitness(String),
     #[error("node {0} must keep running, since its shards have nowhere to go: {1}")]
     NoTaker(NodeId, String),
+    #[error(
+        "node {0} serves nothing, but must not be removed yet: node {1} has not been told who the \
+         store's witnesses now are. Start or mend node {1}. If it is gone for good, drain it or delete \
+         it from the config. Then run this command again"
+    )]
+    Uninformed(NodeId, NodeId),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -59,12 +67,15 @@ pub enum AdminError {
 #[derive(Clone)]
 pub struct Admin {
     coordinators: Vec<SocketAddr>,
+    /// Those in the config.
+    nodes: BTreeSet<NodeId>,
     security: Security,
 }
 
 impl Admin {
     pub fn new(cluster: &Cluster) -> Admin {
-        Admin { coordinators: cluster.coordinators(), security: cluster.security() }
+        let nodes = cluster.machines.keys().copied().collect();
+        Admin { coordinators: cluster.coordinators(), nodes, security: cluster.security() }
     }
 
     pub fn status(&self) -> Result<ClusterStatus, AdminError> {
@@ -123,7 +134,7 @@ impl Admin {
         node: NodeId,
         mut progress: impl FnMut(usize, &ClusterStatus),
     ) -> Result<usize, AdminError> {
-        let mut status = self.set_draining(node, true)?;
+        let (mut status, mut emptied_at) = (self.set_draining(node, true)?, None);
         loop {
             let held = status.shards.iter().filter(|shard| shard.placement.copies.contains(&node));
             let left = held.clone().filter(|shard| !is_spare_copy(&status, shard, node)).count();
@@ -132,8 +143,13 @@ impl Admin {
                 return Err(AdminError::LastWitness(last_witness(&status, node)));
             }
             if left == 0 && !is_needed_as_witness(&status, node) {
-                cluster_ports::await_closed(&status, node);
-                return Ok(held.count());
+                let Some(other) = self.first_uninformed(&status) else {
+                    cluster_ports::await_closed(&status, node);
+                    return Ok(held.count());
+                };
+                if emptied_at.get_or_insert_with(Instant::now).elapsed() > DRAIN_TIMEOUT {
+                    return Err(AdminError::Uninformed(node, other));
+                }
             }
             if let Some(cause) = why_no_only_witness(&status).filter(|_| left == 0) {
                 return Err(AdminError::StillNeeded(node, cause.to_owned()));
@@ -147,6 +163,12 @@ impl Admin {
                 return Err(AdminError::Undone(node));
             }
         }
+    }
+
+    /// A node that a drain must wait for. One that is down and no longer in the config has been removed.
+    fn first_uninformed(&self, status: &ClusterStatus) -> Option<NodeId> {
+        let is_up = |node| status.workers.iter().any(|it| it.worker.node == node && it.is_up);
+        status.uninformed.iter().copied().find(|&node| self.nodes.contains(&node) || is_up(node))
     }
 
     /// Asks them all at once, so that one that hangs delays nothing. Each that refuses is asked once for
@@ -179,7 +201,10 @@ impl Admin {
                 match Frames(&bytes).next_message() {
                     Some(CoordinatorToOperator::Status(status)) => return Ok(*status),
                     Some(CoordinatorToOperator::Refused(why)) => {
-                        refusal = Some(why);
+                        // Only one of them may have something to say.
+                        if refusal.is_none() || why != IS_A_STANDBY {
+                            refusal = Some(why);
+                        }
                         let from = asked.iter().find(|(_, it)| **it == Some(link));
                         if from.is_some_and(|(&address, _)| refusers.insert(address)) {
                             links.send(link, &OperatorToCoordinator::GetColleagues);
@@ -212,7 +237,7 @@ pub fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) 
     let up: BTreeSet<_> = staying().filter(|it| it.is_up).map(|it| it.worker.node).collect();
     // A replacement that is still being filled is among the copies too, so that alone says nothing.
     let has_nowhere_to_go = up.len() < status.settings.full_copies()
-        && staying().all(|it| shard.placement.copies.contains(&it.worker.node));
+        && up.iter().all(|other| shard.placement.copies.contains(other));
     let holders = shard.state.iter().flat_map(|state| &state.holders);
     shard.placement.owner != node
         && shard.serves()

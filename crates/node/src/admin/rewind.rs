@@ -2,28 +2,41 @@
 //! the logs allow it. It reads the disks of whichever nodes are on this machine.
 
 use std::collections::BTreeMap;
-use std::net::{TcpStream, UdpSocket};
-use std::path::PathBuf;
+use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, thread};
 
-use tidemark_coordinator::{CoordinatorStore, Rewind, StoreReply, StoreRequest};
+use tidemark_coordinator::{CoordinatorStore, Rewind, Site, StoreReply, StoreRequest};
 use tidemark_dpr::{Incarnation, NodeId, ShardId, WallTime, WorldLine};
 use tidemark_log::{LoadError, Volume};
-use tidemark_proto::{LogCheck, Mark};
+use tidemark_proto::{Kept, LogCheck, Mark};
 use tidemark_runtime::Clock;
-use tidemark_worker::{LogReader, MarkFile};
+use tidemark_worker::{LogReader, MarkFile, RECORD_PREFIX, record_in};
 
 use crate::data_dir::DataDirError;
 use crate::stores::embedded::EmbeddedStore;
 use crate::{Cluster, Machine, ProcessList, Role, State, up};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(200);
+/// A leader writes to etcd ten times in this long.
+const WATCH_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RewindError {
     #[error("node {0} is running; stop every node first")]
     Running(NodeId),
+    #[error("the store in etcd is in use by a running cluster; stop every node of it first")]
+    InUse,
+    #[error(
+        "the store in etcd is that of a cluster with a worker at {0}, and this machine has none of \
+         that cluster's own disks. Nothing has been changed. To make a second cluster, restore a \
+         backup into a new one with its own `name`"
+    )]
+    OtherClusters(SocketAddr),
+    #[error("cannot use the record in {0}: {1}")]
+    Record(PathBuf, String),
     #[error("run this on a machine that has a coordinator")]
     Elsewhere,
     #[error("there is no store to go back to; put a copy of it in place first")]
@@ -55,8 +68,9 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Reads every log that it can find. It changes nothing that they or the store hold.
-    pub fn make(cluster: &Cluster) -> Result<Plan, RewindError> {
+    /// Reads every log that it can find. It changes nothing that they or the store hold. The record
+    /// is the store's, unless it is to come `from` a directory with a node's files.
+    pub fn make(cluster: &Cluster, from: Option<&Path>) -> Result<Plan, RewindError> {
         if let Some((&node, _)) = cluster.machines.iter().find(|it| is_running(cluster, it)) {
             return Err(RewindError::Running(node));
         }
@@ -73,9 +87,21 @@ impl Plan {
             let disks = candidates.values().flatten().map(open);
             disks.map(|(_, disk)| MarkFile::new(disk, 0, Incarnation(0)))
         };
-        files().filter_map(|it| it.record()).for_each(|kept| rewind.catch_up(&kept));
-        let (mark, marks) =
-            (rewind.mark(), files().flat_map(|it| it.traces()).chain(rewind.lacks()));
+        let stored = rewind.mark();
+        if !cluster.config.etcd.is_empty() {
+            let has_disk =
+                files().flat_map(|it| it.traces()).any(|it| it.cluster == stored.cluster);
+            check_shared_store(cluster, &rewind, &mut *store, has_disk)?;
+        }
+        match from {
+            Some(dir) => newest_record_in(dir)
+                .and_then(|kept| rewind.start_from(&kept))
+                .map_err(|why| RewindError::Record(dir.to_owned(), why))?,
+            None => files().filter_map(|it| it.record()).for_each(|kept| rewind.catch_up(&kept)),
+        }
+        let mark = rewind.mark();
+        let marks = files().flat_map(|it| it.traces()).chain(rewind.lacks());
+        let marks = marks.chain(rewind.disputed()).chain(from.map(|_| stored));
         let marks: Vec<_> = marks.filter(|it| it.cluster == mark.cluster).collect();
         let seen = marks.iter().copied().max_by_key(Mark::age_order);
         let seen_at = marks.iter().map(|it| it.at).max().unwrap_or(mark.at);
@@ -115,6 +141,49 @@ fn is_running(cluster: &Cluster, (node, machine): &(&NodeId, &Machine)) -> bool 
         return processes.any(|process| process.state != State::Gone);
     }
     TcpStream::connect_timeout(&machine.address(Role::Supervisor), CALL_TIMEOUT).is_ok()
+}
+
+/// A copy's config may name the original's store in etcd, so the record says whose that is, and where
+/// its nodes run. `has_disk` is whether this machine has a disk with that cluster's id.
+fn check_shared_store(
+    cluster: &Cluster,
+    rewind: &Rewind,
+    store: &mut dyn CoordinatorStore,
+    has_disk: bool,
+) -> Result<(), RewindError> {
+    let machines = || cluster.machines.iter();
+    let nodes = machines().map(|(&node, it)| (node, it.address(Role::Worker(0)))).collect();
+    let site = Site { nodes, ..Site::default() };
+    let here = || machines().filter(|(_, it)| is_here(it)).map(|(&node, _)| node);
+    let is_copy = |node| cluster.data_dir(node).survey().is_ok_and(|(origin, _)| origin.is_copy);
+    if let Some(address) = here().find_map(|node| rewind.elsewhere(&site, node))
+        && (!has_disk || here().any(is_copy))
+    {
+        return Err(RewindError::OtherClusters(address));
+    }
+    let mut revision = || match store.call(StoreRequest::ReadRevision) {
+        StoreReply::Revision(revision) => Ok(revision),
+        other => Err(failure(other)),
+    };
+    let before = revision()?;
+    thread::sleep(WATCH_FOR);
+    let mut unlisted = rewind.nodes().filter(|it| !site.nodes.values().any(|listed| listed == it));
+    if revision()? != before
+        || unlisted.any(|it| TcpStream::connect_timeout(&it, CALL_TIMEOUT).is_ok())
+    {
+        return Err(RewindError::InUse);
+    }
+    Ok(())
+}
+
+fn newest_record_in(dir: &Path) -> Result<Kept, String> {
+    let files = fs::read_dir(dir).map_err(|error| error.to_string())?.flatten();
+    let mut records = Vec::new();
+    for file in files.filter(|it| it.file_name().to_string_lossy().starts_with(RECORD_PREFIX)) {
+        records.extend(record_in(&fs::read(file.path()).map_err(|error| error.to_string())?));
+    }
+    let newest = records.into_iter().max_by_key(|it| it.edition.age_order());
+    newest.ok_or_else(|| format!("it has no intact file `{RECORD_PREFIX}*`"))
 }
 
 fn is_here(machine: &Machine) -> bool {

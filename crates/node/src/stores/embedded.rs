@@ -149,6 +149,7 @@ impl EmbeddedStore {
         let (revision_file, (contents, noted)) = (lock(dir)?, Default::default());
         let (dir, reserve) = (dir.into(), Reserve::open(dir));
         let mut store = EmbeddedStore { dir, revision_file, contents, noted, open: None, reserve };
+        give_to_owner_of(&store.dir).map_err(|error| store.disk(error.into()))?;
         store.recover()?;
         Ok(store)
     }
@@ -347,10 +348,22 @@ fn commit(database: &Database, swap: &Swap) -> Result<(), redb::Error> {
     Ok(transaction.commit()?)
 }
 
+/// Root may rewind the store of a service that runs as another user, who must still be able to open it.
+fn give_to_owner_of(dir: &Path) -> io::Result<()> {
+    let owner = fs::metadata(dir)?;
+    if owner.uid() != 0 && rustix::process::geteuid().is_root() {
+        for file in fs::read_dir(dir)? {
+            std::os::unix::fs::lchown(file?.path(), Some(owner.uid()), Some(owner.gid()))?;
+        }
+    }
+    Ok(())
+}
+
 /// Durably replaces the store's file with a new one that holds `contents`.
 fn rewrite(dir: &Path, contents: &Contents) -> Result<Database, redb::Error> {
     let fresh = dir.join(FRESH_FILE);
     private_file(&fresh)?.set_len(0)?;
+    give_to_owner_of(dir)?;
     let database = Database::create(&fresh)?;
     let puts = contents.entries.clone().into_iter().collect();
     let swap = Swap { expected: Revision(0), next: contents.revision, puts, deletes: Vec::new() };

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidemark_coordinator::ETCD_BYTES_PER_SWAP;
-use tidemark_dpr::probe::reached;
+use tidemark_coordinator::{ETCD_BYTES_PER_SWAP, MAX_WITNESSES};
+use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_gateway::Port;
 use tidemark_proto::{CopyState, ShardState, ShardStatus, Stage, Trust};
@@ -47,6 +47,7 @@ const STATES_AGE: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// What the status says of a copy that has been left behind twice running.
 const OUTRUN: &str = "slower than the shard's writes";
+pub const DISPUTE: &str = "coordinator: finds commits that its history lacks";
 
 /// What a clean run came to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,6 +69,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         is_large: seed % LARGE_CLUSTER_EVERY == LARGE_CLUSTER_EVERY - 1,
         min_checkpoint: Duration::from_secs(if seed % LARGE_CLUSTER_EVERY == 1 { 3600 } else { 0 }),
         store_bytes_per_swap: if seed % 3 == 2 { 30 } else { ETCD_BYTES_PER_SWAP },
+        max_witnesses: if seed % 16 < 8 { MAX_WITNESSES } else { 3 },
         on_crash: campaign.on_crash,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),
@@ -97,7 +99,11 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
     }
     add_players(world);
     play_through_faults(world)?;
-    finish(world)
+    let summary = finish(world)?;
+    match times_reached(DISPUTE) {
+        0 => Ok(summary),
+        _ => Err("a coordinator found two histories, though one disk failed at a time".into()),
+    }
 }
 
 pub fn found(world: &mut World) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_coordinator::FALL_BACK_AFTER;
+use tidemark_coordinator::{FALL_BACK_AFTER, MAX_WITNESSES};
 use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_node::OnCrash;
@@ -40,6 +40,8 @@ pub struct Shape {
     pub has_mirrors: bool,
     /// With more than one, their store is shared.
     pub coordinators: usize,
+    /// Half the seeds have only three, so that some nodes are not witnesses.
+    pub max_witnesses: usize,
     pub evict_stalled_after: Option<Duration>,
     pub balance_above: Option<u64>,
     // This tests relays and level cuts on a small cluster (journal/54-relays.md). No gain was
@@ -129,6 +131,7 @@ impl Shape {
             on_crash: OnCrash::Rollback,
             has_mirrors: false,
             coordinators: dice.pick(&[1, nodes.min(3)]),
+            max_witnesses: MAX_WITNESSES,
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
             is_large: false,

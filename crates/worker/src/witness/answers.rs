@@ -14,7 +14,9 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Incarnation, Version};
 use tidemark_log::Volume;
-use tidemark_proto::{Answer, DiskState, Edition, Kept, Link, Mark, Run, Stamp, Term, Verdict};
+use tidemark_proto::{
+    Announced, Answer, DiskState, Edition, Kept, Link, Mark, Run, Stamp, Term, Verdict,
+};
 
 use super::records::{Found, Records};
 use super::slots::{Slot, Slots};
@@ -44,14 +46,17 @@ struct Memory {
     lost: Slot,
     entry: Entry,
     needs_count: bool,
+    /// From the newest record that it has read or written.
+    announced: Option<Announced>,
     /// That of the volume which was last read.
     identity: Option<u64>,
 }
 
 impl Memory {
     fn disk(&self, accepted: Option<Edition>) -> DiskState {
-        let Memory { entry, needs_count, .. } = *self;
-        DiskState { stamp: entry.stamp, needs_count, reached: entry.reached_with(accepted) }
+        let Memory { entry, needs_count, announced, .. } = *self;
+        let reached = entry.reached_with(accepted);
+        DiskState { stamp: entry.stamp, needs_count, reached, announced }
     }
 }
 
@@ -66,6 +71,7 @@ impl MarkFile {
             lost: blank,
             entry: Entry::default(),
             needs_count: true,
+            announced: None,
             identity: None,
         }));
         MarkFile { volume, index, memory, records: Arc::new(Mutex::new(Records::new(index))) }
@@ -85,7 +91,7 @@ impl MarkFile {
     /// A file that cannot be read counts as none. Each answer reads it again.
     pub fn disk(&self) -> DiskState {
         let accepted = self.newest();
-        let _ = self.read_stamps();
+        let _ = (self.read_stamps(), self.read_records());
         self.memory().disk(accepted)
     }
 
@@ -151,6 +157,12 @@ impl MarkFile {
         Ok(stamps)
     }
 
+    fn read_records(&self) -> io::Result<Found> {
+        let records = Found::read(&*self.volume)?;
+        self.memory().announced = records.newest.as_ref().and_then(Kept::announced);
+        Ok(records)
+    }
+
     fn stamp(&self, stamps: &Stamps, run: Run, to: Stamp, reached: Version) -> io::Result<Answer> {
         let entry = Entry { stamp: Some(to), has_restarted: false, reached };
         stamps.write(&*self.volume, self.index, entry)?;
@@ -195,7 +207,7 @@ impl MarkFile {
 
     /// What the node has promised and accepted, and the records that it can give.
     fn survey(&self, slots: &Slots) -> io::Result<(Slot, Found)> {
-        let (noted, records) = (slots.of_node(), Found::read(&*self.volume)?);
+        let (noted, records) = (slots.of_node(), self.read_records()?);
         let found = records.newest.as_ref().map(|it| it.edition);
         let promised = found.map(|it| it.term).unwrap_or_default();
         // Without the note, nothing shows that a damaged file did not hold a newer one.
@@ -253,12 +265,13 @@ impl MarkFile {
         let newer = records.last.clone().filter(|last| last.edition.refutes(&edition));
         let record = newer.unwrap_or(record);
         let slot = Slot { promised: edition.term, accepted: Some(record.edition) };
+        let announced = record.announced();
         records.keep(&*self.volume, record)?;
         if slot != written {
             let must_sync = is_suspect || written.promised != slot.promised;
             slots.write(&*self.volume, self.index, slot, must_sync)?;
         }
-        self.update(run, |memory| memory.written = slot);
+        self.update(run, |memory| (memory.written, memory.announced) = (slot, announced));
         // Another worker may have promised a higher term meanwhile.
         let promised = self.read()?.of_node().promised;
         if promised > edition.term {

@@ -29,7 +29,7 @@ use tidemark_proto::{
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::answers::MarkFile;
-pub use self::records::RECORD_PREFIX;
+pub use self::records::{RECORD_PREFIX, record_in};
 pub use self::stamps::FILE as STAMP_FILE;
 use self::stopwatch::Stopwatch;
 use super::context::Context;

@@ -21,6 +21,11 @@ pub const RECORD_PREFIX: &str = "record.";
 /// How much of a file is read back for each write, on average.
 const CHECKED_BYTES: usize = 64 << 10;
 
+/// The record that one of those files holds, if it is intact.
+pub fn record_in(file: &[u8]) -> Option<Kept> {
+    image::split(file).map(|(record, _)| record)
+}
+
 /// One reading of all of a node's files.
 pub(super) struct Found {
     pub newest: Option<Kept>,

@@ -321,6 +321,7 @@ impl Placer {
             }
             if may_be_a_copy
                 || !cx.disks.may_serve(worker.node)
+                || cx.disks.may_all_be_old()
                 || !may_enter_service(cx, now, shard, stops_allow)
             {
                 return;

@@ -201,8 +201,11 @@ impl Moves {
         let is_sound =
             |node| placement.copies.contains(&node) && !ailments.is_condemned(shard, node);
         let sound = || census.takers().filter(|&(node, _)| is_sound(node));
+        // A sick machine would only give the shard back.
+        let well =
+            sound().filter(|(_, tally)| !tally.is_sick || planted("escape to a sick machine"));
         if sound().count() >= cx.view.settings.full_copies()
-            && let Some((to, _)) = sound().min_by_key(|(_, tally)| tally.owned)
+            && let Some((to, _)) = well.min_by_key(|(_, tally)| tally.owned)
         {
             reached("coordinator: moves a shard off a bad disk");
             census.transfer(placement.owner, to);

@@ -60,7 +60,7 @@ impl Problems<'_> {
                 return Some(of_disk.map_or(reason.clone(), |it| format!("{reason}; {it}")));
             }
             (Some((_, Stage::Loaded)), Phase::Loading(_))
-                if !self.cx.disks.may_serve(worker.node) =>
+                if !self.cx.disks.may_serve(worker.node) || self.cx.disks.may_all_be_old() =>
             {
                 return self.cx.disks.problem(worker.node);
             }

@@ -46,6 +46,7 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         leader: NodeId(0),
         draining: Vec::new(),
         last_witnesses: Vec::new(),
+        uninformed: Vec::new(),
         workers: workers
             .map(|worker| WorkerStatus {
                 worker,

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidemark_dpr::{Time, Version};
-use tidemark_proto::{CoordinatorToOperator, Event, Frames, Link, Links, OperatorToCoordinator};
+use tidemark_proto::{
+    CoordinatorToOperator, Event, Frames, Link, Links, OperatorToCoordinator, Risk,
+};
 
 use crate::sim::env::Env;
 use crate::sim::network::Me;
@@ -50,13 +52,14 @@ impl Operator {
         let committed: Vec<_> = status.shards.iter().map(|shard| shard.committed).collect();
         let reaches =
             |floor: &[Version]| committed.iter().zip(floor).all(|(it, floor)| it >= floor);
-        assert!(reaches(&asked.committed), "the status showed `committed` going down");
+        let gives_up = env.accepting == Some(Risk::LostCommits);
+        assert!(reaches(&asked.committed) || gives_up, "the status showed `committed` going down");
         // An operator who sees `healthy` may take the next disk away.
         let well = status.shards.iter().filter(|shard| shard.problem.is_none());
         let mut states = well.filter_map(|shard| shard.state.as_ref());
         let is_safe = states.all(|state| state.holders.len() >= status.settings.copies);
         assert!(is_safe, "a shard is healthy, yet too few disks hold what is committed");
-        if reaches(&self.committed) {
+        if reaches(&self.committed) || gives_up {
             (self.committed, env.status) = (committed, Some((asked.at, *status)));
         }
     }

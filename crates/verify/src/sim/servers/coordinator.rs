@@ -53,6 +53,7 @@ impl CoordinatorProcess {
             evict_stalled_after: env.shape.evict_stalled_after,
             min_checkpoint: env.shape.min_checkpoint,
             large_above: if env.shape.is_large { 0 } else { LARGE_CLUSTER_WORKERS },
+            max_witnesses: env.shape.max_witnesses,
             store_bytes_per_swap: env.shape.store_bytes_per_swap,
             sealing_key: Default::default(),
             former_sealing_keys: Vec::new(),

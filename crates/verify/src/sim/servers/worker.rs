@@ -57,7 +57,7 @@ enum DiskThread {
     Writing(Finished, Time),
     Returning(Finished),
     Judging(Question),
-    Judged(Link, Verdict),
+    Judged(Link, Box<Verdict>),
 }
 
 impl WorkerProcess {
@@ -173,11 +173,11 @@ impl WorkerProcess {
                     let (link, verdict) = self.marks.answer(question);
                     self.threads.push((
                         env.now + env.dice.micros(5..50),
-                        DiskThread::Judged(link, verdict),
+                        DiskThread::Judged(link, Box::new(verdict)),
                     ));
                 }
                 DiskThread::Judged(link, verdict) if !verdict.writes => {
-                    self.worker.handle_verdict(link, verdict);
+                    self.worker.handle_verdict(link, *verdict);
                 }
                 _ if env.now < stalled_until => self.threads.push((stalled_until, thread)),
                 DiskThread::Starting(disk_job) => {
@@ -201,10 +201,10 @@ impl WorkerProcess {
                 DiskThread::Reading(finished, bytes) => self.read_on(env, me, finished, bytes),
                 DiskThread::Judging(question) => {
                     let (link, verdict) = self.marks.answer(question);
-                    let thread = DiskThread::Judged(link, verdict);
+                    let thread = DiskThread::Judged(link, Box::new(verdict));
                     self.threads.push((env.now + env.disk_time() / 2, thread));
                 }
-                DiskThread::Judged(link, verdict) => self.worker.handle_verdict(link, verdict),
+                DiskThread::Judged(link, verdict) => self.worker.handle_verdict(link, *verdict),
                 DiskThread::Returning(finished) => {
                     let took = env.machines[me.host].disk_delay;
                     for (shard, done) in self.disks.handle_finished(finished, took) {

@@ -116,7 +116,7 @@ fn a_witness_that_lagged_does_not_vouch_for_an_old_store_even_beside_an_empty_on
     }
 }
 
-/// With one copy, either of two witnesses may be all that has a change.
+/// With one copy, an operator may have let either of two witnesses go on alone.
 fn leads_beside_an_empty_witness(bug: Option<&'static str>, nodes: usize) -> bool {
     let world = &mut with_a_shard_each(0, nodes, 1, 1);
     (1..nodes).for_each(|host| stall_disk(world, host, 500));
@@ -197,7 +197,7 @@ fn workers_follow_a_leader_that_starts_from_a_store_from_before_a_takeover() {
 
 #[test]
 fn one_frozen_disk_stops_no_commit_and_no_lease() {
-    for (nodes, copies, frozen) in [(2, 1, 1), (3, 1, 1), (3, 2, 0), (3, 2, 2)] {
+    for (nodes, copies, frozen) in [(3, 1, 1), (3, 2, 0), (3, 2, 2)] {
         // The only shard is on node 0, so no version depends on the frozen disk alone.
         let world = &mut cluster_with(0, nodes, copies, nodes, |shape| shape.settings.shards = 1);
         stall_disk(world, frozen, 3000);
@@ -210,20 +210,26 @@ fn one_frozen_disk_stops_no_commit_and_no_lease() {
     }
 }
 
+fn accept_one_witness_after_a_wait(world: &mut World) {
+    play(world, 50);
+    assert!(!does_within(world, 3000, "coordinator: announces a change"));
+    world.env.accepting = Some(Risk::OneWitness);
+}
+
 #[test]
-fn the_leader_of_two_nodes_goes_on_without_the_other_and_then_restarts_without_it() {
+fn on_an_operators_word_the_leader_of_two_nodes_goes_on_without_the_other_until_it_restarts() {
     for seed in 0..2 {
         let world = &mut with_a_shard_each(seed, 2, 1, 2);
         play(world, 500);
         let survivor = usize::from(status(world).leader.0);
         let lost = 1 - survivor;
         world.power_off(lost);
+        accept_one_witness_after_a_wait(world);
         assert!(time_to_rollback(world) < Duration::from_millis(1000), "node {lost}");
         play(world, 2000);
-        world.power_off(survivor);
-        world.boot(survivor);
-        play(world, 3000);
         assert!(commits_on(world, survivor), "node {lost}");
+        restart(world, survivor);
+        assert!(!does_within(world, 3000, CLAIMS), "node {lost}");
         world.boot(lost);
         end(world);
     }
@@ -267,6 +273,7 @@ fn with_one_copy_and_a_shared_store_nodes_may_fail_one_after_another_down_to_the
     world.power_off(others[0]);
     play(world, 2000);
     world.power_off(others[1]);
+    accept_one_witness_after_a_wait(world);
     time_to_rollback(world);
     assert!(commits_on(world, last));
     others.into_iter().for_each(|host| world.boot(host));
@@ -288,7 +295,7 @@ fn with_one_copy_and_an_embedded_store_nodes_may_fail_one_after_another_down_to_
 #[test]
 fn the_machine_with_the_store_commits_nothing_alone_if_there_is_another_node() {
     for nodes in [2, 3] {
-        needs_the_rule("the store's machine goes on alone", |bug| {
+        needs_the_rule("one machine goes on alone", |bug| {
             let story = || {
                 let world = &mut with_a_shard_each(0, nodes, 1, 1);
                 for host in (1..nodes).rev() {
@@ -440,7 +447,7 @@ fn with_two_other_nodes_the_machine_with_the_store_may_start_on_an_old_disk_and_
 #[test]
 fn a_snapshot_from_when_it_was_the_only_witness_is_not_claimed_until_every_other_node_has_reported()
 {
-    needs_the_rule("an only witness vouches for its own store", |bug| {
+    needs_the_rule("a check hears only the witnesses", |bug| {
         let world = &mut with_a_shard_each(0, 1, 1, 1);
         let old = first_machine(world);
         world.env.nodes = 3;
@@ -521,28 +528,26 @@ fn a_drain_waits_for_a_witness_that_is_needed_and_a_draining_node_can_replace_it
     });
 }
 
-/// Node 1 has no shard, and is drained while it is the only witness.
+/// Node 1 has no shard, and is drained while node 0's worker is stopped.
 #[test]
-fn the_stores_machine_becomes_a_witness_again_beside_a_drained_node() {
-    needs_the_rule("a drained node stays the only witness", |bug| {
-        let story = || {
-            let world = &mut cluster_with(0, 2, 1, 1, |shape| {
-                (shape.settings.shards, shape.founders) = (1, vec![1, 1]);
-            });
-            allow_rollbacks(world);
-            world.stop(worker_on(world, 0));
-            for step in 0..3000 {
-                world.env.draining = (step > 1500).then_some(NodeId(1));
-                world.run_for(Duration::from_micros(900));
-                world.cancel_restarts(0);
-            }
-            // To boot the machine would start a second coordinator beside the one that runs.
-            world.start(0, Role::Worker(0));
-            play(world, 3000);
-            await_health(world).is_err()
-        };
-        probe::observe(bug, story).0
+fn the_stores_machine_stays_a_witness_beside_a_drained_node() {
+    let world = &mut cluster_with(0, 2, 1, 1, |shape| {
+        (shape.settings.shards, shape.founders) = (1, vec![1, 1]);
     });
+    allow_rollbacks(world);
+    world.stop(worker_on(world, 0));
+    let (_, reached) = probe::observe(None, || {
+        for step in 0..3000 {
+            world.env.draining = (step > 1500).then_some(NodeId(1));
+            world.run_for(Duration::from_micros(900));
+            world.cancel_restarts(0);
+        }
+    });
+    assert!(!reached.contains_key("coordinator: changes its witnesses"));
+    // To boot the machine would start a second coordinator beside the one that runs.
+    world.start(0, Role::Worker(0));
+    play(world, 3000);
+    await_health(world).unwrap();
 }
 
 /// Node 1 is down, or only slower. A snapshot of node 0 from then must lack nothing that was announced.
@@ -550,7 +555,7 @@ fn the_stores_machine_becomes_a_witness_again_beside_a_drained_node() {
 fn a_snapshot_of_the_machine_with_the_store_lacks_nothing_that_the_other_node_has_not_seen() {
     let absences: [fn(&mut World); 2] = [|it| it.power_off(1), |it| stall_disk(it, 1, 3200)];
     for (absence, millis) in absences.into_iter().flat_map(|it| [(it, 950), (it, 3000)]) {
-        needs_the_rule("the store's machine goes on alone", |bug| {
+        needs_the_rule("one machine goes on alone", |bug| {
             let story = || {
                 let world = &mut cluster_with(0, 2, 1, 1, |shape| shape.settings.shards = 1);
                 allow_rollbacks(world);
@@ -573,8 +578,11 @@ fn a_snapshot_of_the_machine_with_the_store_lacks_nothing_that_the_other_node_ha
 }
 
 /// Node 0's worker dies, and the store goes back to that moment once `is_time` says so.
-fn put_back_beside_a_lagging_witness(is_time: impl Fn(&World, Duration, bool) -> bool) {
-    let world = &mut with_a_shard_each(0, 2, 1, 1);
+fn put_back_beside_a_lagging_witness(
+    nodes: usize,
+    is_time: impl Fn(&World, Duration, bool) -> bool,
+) {
+    let world = &mut with_a_shard_each(0, nodes, 1, 1);
     world.kill(worker_on(world, 0), true, Duration::from_secs(5));
     let (old, since) = (world.env.store.copy(), world.env.now);
     assert!((0..30_000).any(|_| {
@@ -588,14 +596,14 @@ fn put_back_beside_a_lagging_witness(is_time: impl Fn(&World, Duration, bool) ->
 fn assert_leads_after_a_blackout(world: &mut World, store: Contents) {
     power_off_all(world);
     world.env.store.put(world.env.now, store);
-    (0..2).for_each(|host| world.boot(host));
+    (0..world.env.nodes).for_each(|host| world.boot(host));
     assert!(does_within(world, 3000, LEADS));
     end(world);
 }
 
 #[test]
 fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
-    put_back_beside_a_lagging_witness(|world, waited, _| {
+    put_back_beside_a_lagging_witness(3, |world, waited, _| {
         assert!(waited < Duration::from_millis(950), "the rollback waits for too long");
         status(world).worldline > WorldLine(1)
     });
@@ -603,12 +611,12 @@ fn an_old_store_beside_a_witness_that_only_lagged_is_written_again() {
 
 #[test]
 fn so_is_one_from_a_blackout_while_a_change_waited_for_that_witness() {
-    put_back_beside_a_lagging_witness(|_, waited, _| waited.as_millis() > 900);
+    put_back_beside_a_lagging_witness(2, |_, waited, _| waited.as_millis() > 900);
 }
 
 #[test]
 fn so_is_one_from_a_blackout_just_as_that_witness_is_dropped() {
-    put_back_beside_a_lagging_witness(|_, _, is_dropped| is_dropped);
+    put_back_beside_a_lagging_witness(3, |_, _, is_dropped| is_dropped);
 }
 
 #[test]
@@ -831,6 +839,20 @@ fn three_nodes_of_which_one_is_drained_can_still_do_without_either_of_the_others
 }
 
 #[test]
+fn a_drained_node_stays_a_witness_if_the_third_of_the_others_is_long_dead() {
+    let world = &mut with_a_shard_each(0, 4, 2, 1);
+    world.power_off(3);
+    play(world, 8000);
+    world.env.draining = Some(NodeId(2));
+    play(world, 5000);
+    world.power_off(1);
+    assert!(does_within(world, 4000, "coordinator: fences a world-line"));
+    [1, 3].into_iter().for_each(|host| world.boot(host));
+    world.env.draining = None;
+    end(world);
+}
+
+#[test]
 fn two_drained_nodes_of_four_can_be_switched_off_together_and_any_one_node_alone() {
     for (seed, lost) in (0..).zip([&[2, 3][..], &[1], &[2], &[3]]) {
         let world = &mut with_a_shard_each(seed, 4, 2, 1);
@@ -980,7 +1002,7 @@ fn a_claim_from_an_old_disk_that_came_to_nothing_does_not_keep_out_the_nodes_own
     power_off_all(world);
 
     // Two claims give its own record the higher term, whatever the terms' ids. 496776a made them without node 1.
-    let as_before = Some("an only witness vouches for its own store");
+    let as_before = Some("a check hears only the witnesses");
     put(world, own);
     assert_eq!(does_with(as_before, world, 3000, LEADS), cfg!(debug_assertions));
     restart(world, 0);

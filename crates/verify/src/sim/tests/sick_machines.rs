@@ -6,10 +6,9 @@ use tidemark_dpr::{NodeId, WorldLine};
 use tidemark_node::OnCrash;
 
 use super::bad_links::leader;
-use super::long_jobs::guards_against;
+use super::long_jobs::{guards_against, play_until};
 use super::zones::within;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
-use crate::sim::Campaign;
 use crate::sim::nemesis::pause_node;
 use crate::sim::network::Host;
 use crate::sim::run::finish;
@@ -181,14 +180,31 @@ fn a_machine_that_is_merely_full_is_not_blamed() {
 
 /// A shard must leave a node whose disk has failed, while the only other place for it is a sick machine.
 #[test]
-#[should_panic(expected = "open bug D118:")]
 fn a_shard_that_cannot_move_is_not_loaded_again_and_again() {
-    let campaign =
-        Campaign { has_mirrors: true, on_crash: OnCrash::Rollback, ..Campaign::default() };
-    if let (Err(why), _) = campaign.run_one(21_085_239) {
-        assert!(!why.contains("shard 1: loading on node 0"), "open bug D118: {why}");
-        panic!("{why}");
-    }
+    guards_against("escape to a sick machine", |seed| {
+        let world = &mut cluster_with(seed, 4, 2, 1, |shape| {
+            (shape.settings.shards, shape.roaming, shape.is_large) = (3, 1, false);
+            (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 400, 4000);
+            shape.retune = |_| Default::default();
+        });
+        allow_rollbacks(world);
+        let placement = |world: &World| status(world).shards[0].placement.clone();
+        let first = placement(world);
+        let spare = (0..4).find(|&it| !first.copies.contains(&NodeId(it as u16))).unwrap();
+        pause_every(world, spare, 700, 1400, 8);
+        assert!(is_named(world, spare));
+        let disk = world.env.machines[usize::from(first.owner.0)].disk.clone();
+        disk.fail_syncs(true);
+        play_until(world, 20, |world| placement(world).copies != first.copies);
+        // The condemned copy catches up before its replacement does.
+        disk.heal();
+        world.env.machines[spare].disk_stalled_until = world.env.now + Duration::from_secs(2);
+        play(world, 8000);
+        let loads = placement(world).epoch.0 - first.epoch.0;
+        ensure(loads == 1 && placement(world).owner != first.owner, &format!("{loads} loads"))?;
+        world.env.history.faults[0].ended = world.env.now;
+        finish(world).map(drop)
+    });
 }
 
 /// One shard's traffic fills the link of whichever machine owns it, so moving it cures nothing.

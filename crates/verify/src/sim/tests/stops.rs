@@ -16,7 +16,7 @@ enum Step {
 }
 
 /// A stop that is to commit everything by itself. It fails if a worker gives up waiting instead.
-fn stop_nodes(world: &mut World, plan: &[(Host, u64)]) -> Result<(), String> {
+pub(super) fn stop_nodes(world: &mut World, plan: &[(Host, u64)]) -> Result<(), String> {
     plan.iter().for_each(|&(host, _)| world.env.machines[host].has_worker_given_up = false);
     stop_or_give_up(world, plan);
     let first = plan.iter().find(|&&(host, _)| world.env.machines[host].has_worker_given_up);
@@ -144,22 +144,21 @@ fn the_replica_hosts_of_copies_stay_until_the_owner_has_committed() {
     long_jobs::guards_against("stop without the leader's word", stop_with_blocks_on_their_way);
 }
 
-/// Nodes 2 to 4 own nothing. They are let go, and have yet to exit when the owners are told to stop.
+/// Nodes 3 to 6 own nothing. They are let go, and have yet to exit when the owners are told to stop.
 fn stop_the_owners_last(seed: u64, coordinators: usize) -> Result<(), String> {
-    let world = &mut cluster_with(seed, 5, 1, coordinators, |shape| {
+    let world = &mut cluster_with(seed, 7, 1, coordinators, |shape| {
         (shape.max_disk_us, shape.max_latency_us, shape.max_store_us) = (400, 1000, 400);
         shape.retune = |_| Tuning::default();
-        shape.is_large = false;
+        (shape.is_large, shape.settings.shards) = (false, 3);
     });
-    world.env.machines[1].disk_delay = Duration::from_millis(800);
+    world.env.machines[2].disk_delay = Duration::from_millis(800);
     play(world, 100);
-    stop_nodes(world, &[(2, 0), (3, 25), (4, 50), (0, 75), (1, 75)])?;
-    start_again(world, 0..5)
+    stop_nodes(world, &[(3, 0), (4, 0), (5, 25), (6, 50), (0, 75), (1, 75), (2, 75)])?;
+    start_again(world, 0..7)
 }
 
 #[test]
 fn nodes_that_have_been_let_go_are_not_made_witnesses_again_while_a_shard_is_in_service() {
-    // With an embedded store, node 0 does not become the only witness, so the bug does not show.
     (0..3).for_each(|seed| stop_the_owners_last(seed, 1).unwrap());
     // The bug needs a race, which one run in ten misses. So each seed has two more beside it.
     let story =

@@ -1,0 +1,59 @@
+//! Which nodes count as the cluster's, and the rule that none of them confirms a change alone.
+//!
+//! A node has left the cluster once it is drained and a coordinator has started with a config that
+//! lacks it. So only an operator makes a cluster of one machine.
+//!
+//! The store may go back together with any one node's disk, and nothing would then show that a change
+//! which only they had is missing. So while there are two members, two nodes accept each change, and the
+//! witnesses never become fewer. With one copy an operator may waive that for one outage, which is how
+//! shards are drained out of the memory of a node whose disk has died.
+
+use tidemark_dpr::NodeId;
+use tidemark_dpr::probe::planted;
+use tidemark_proto::Layout;
+
+use super::CoordinatorConfig;
+use super::witnesses::{Marking, Nodes};
+
+/// Which node may confirm a change that no other has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Alone {
+    /// The cluster has only one.
+    #[default]
+    OnlyMember,
+    Nobody,
+    /// An operator has allowed it, until another witness accepts a change.
+    Allowed(NodeId),
+}
+
+pub(super) fn is_drained(layout: &Layout, node: NodeId) -> bool {
+    layout.nodes.get(&node).is_none_or(|it| it.is_draining)
+        && !layout.shards.iter().any(|at| at.copies.contains(&node))
+}
+
+/// The nodes that have not left, including those in the config that have yet to join.
+fn members<'a>(config: &'a CoordinatorConfig, layout: &'a Layout) -> impl Iterator<Item = NodeId> {
+    let is_in_use = |node: &NodeId| !is_drained(layout, *node);
+    let has_not_left = move |node: &NodeId| is_in_use(node) || !planted("a drained node has left");
+    let listed = config.nodes.iter().copied().filter(has_not_left);
+    listed.chain(layout.nodes.keys().copied().filter(is_in_use))
+}
+
+pub(super) fn has_two_members(config: &CoordinatorConfig, layout: &Layout) -> bool {
+    let mut members = members(config, layout);
+    members.next().is_some_and(|first| members.any(|it| it != first))
+        && !planted("one machine goes on alone")
+}
+
+/// The nodes that a check hears, if the record's witnesses alone leave room for doubt.
+///
+/// One that the record does not know is needed only beside a single witness, which may have been the
+/// whole cluster when that was written.
+pub(super) fn nodes_to_hear(
+    config: &CoordinatorConfig,
+    layout: &Layout,
+    marking: &Marking,
+) -> Nodes {
+    let is_needed = |node: &NodeId| layout.nodes.contains_key(node) || marking.witnesses.len() == 1;
+    members(config, layout).filter(is_needed).collect()
+}
