@@ -41,3 +41,6 @@ So it does if a key that a later credit needs expires during such a delay, or if
 
 Each other shard also gets a release, which nothing waits for. With mirrors, a check waits until what it read is mirrored. Trades on busy keys do not wait for each other, but chains that need one key to themselves run in turn.
 The rates of chains in [the performance page](../docs/performance.md) are those of 0.2.0.
+
+One case gives a rough worst figure, on a development build and a busy machine. Its 48 traders share a list that a rival spoils 30 times a second, and a third of them need two of three keys to themselves.
+In 6 s, 0.2.0 answered 31,600 chains and left 7,449 in part. This design answered 10,000, and left none.

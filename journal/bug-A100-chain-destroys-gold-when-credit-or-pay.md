@@ -8,4 +8,4 @@ The independent check of the documented limits found it on 3dcb6e1e.
 
 **Fix.** Every shard checks the chain first, and a write that could fail a step or a pay-back waits. A first credit that still fails pays the debits back, and a failed pay-back is in the reply. [370](370-checking-a-chain-first.md) has the cost.
 
-**Tests.** `worker/src/tests/holds.rs`, `command/src/chain/course/tests.rs`, the scenario of a credit that overflows, and this bug's case. That case waited to see a debit while the next shard was paused, which cannot happen now, so it makes its rival write in any event.
+**Tests.** `worker/src/tests/holds.rs`, `command/src/chain/course/tests.rs`, the scenario of a credit that overflows, and this bug's two cases. The first waited to see a debit while the next shard was paused, which cannot happen now, so it makes its rival write in any event.

@@ -1,0 +1,56 @@
+"""Promise: a chain is whole or absent (P73), and with no fault every command is answered.
+
+Trigger: no fault. Trades share three purses and a list, which other clients and other chains keep giving the wrong type, or need to themselves.
+
+With --control nothing gets the wrong type.
+"""
+
+import random
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from rig.case import CONTROL, finish, in_background, need, say
+from rig.client import DURABLE, FAST, Client, Err
+from rig.cluster import Cluster, start
+from rig.slots import tags
+
+start(Cluster("a", "--shards", 4, "--workers", 3, "--lease-ms", 30000, "--op-timeout-ms", 25000))
+*players, post = tags(4)
+purses, mail, floats = [tag + "gold" for tag in players], post + "mail", [tag + "float" for tag in players]
+Client(DURABLE).many([("SET", purse, 100) for purse in purses])
+outcomes: list[str] = []
+end = time.time() + 6
+
+
+def trade(client: Client) -> str:
+    first, second, payee = random.sample(purses, 3)
+    extras = [("INCRBYFLOAT", key, 0.5) for key in random.sample(floats, random.choice([0, 0, 2]))]
+    reply = client.chain(("DEBIT", first, 1), ("DEBIT", second, 2), ("INCRBY", payee, 3), *extras, ("RPUSH", mail, "paid"))
+    if isinstance(reply, list):
+        return "in part" if any(isinstance(it, Err) for it in reply) else "whole"
+    return str(reply).split()[0]
+
+
+def spoil(client: Client) -> str:
+    write = ("RPUSH", mail, "junk") if CONTROL else ("SET", mail, "junk")
+    reply = client(*write) if random.random() < 0.8 else client.chain(("INCR", players[0] + "n"), write)
+    time.sleep(0.003)
+    client("DEL", mail)
+    time.sleep(0.02)
+    return str(reply).split()[0] if isinstance(reply, Err) else "spoilt"
+
+
+def repeat(act: Callable[[Client], str]) -> None:
+    client = Client(FAST)
+    while time.time() < end or (time.time() < end + 60 and not {"whole", "spoilt"} <= set(outcomes)):
+        outcomes.append(act(client))
+
+
+for thread in [in_background(partial(repeat, act)) for act in [trade] * 48 + [spoil]]:
+    thread.join()
+counts, gold = Counter(outcomes), sum(int(Client(DURABLE)("GET", purse)) for purse in purses)
+say(counts)
+need(counts["whole"] and counts["spoilt"], "too little ran")
+finish(gold != 300 or counts.keys() - {"whole", "spoilt", "INSUFFICIENT", "WRONGTYPE"}, f"{gold} gold of 300, after {dict(counts)}")
