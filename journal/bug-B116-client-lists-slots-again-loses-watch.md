@@ -1,6 +1,6 @@
 # B116. GLIDE loses its `WATCH` if it lists the slots again after a move
 
-**Open.** The independent check of ports found it on 3dcb6e1e.
+The independent check of ports found it on 3dcb6e1e.
 
 **How it shows.** A transaction runs although its watched key has changed, if its shard moves and the client then lists the slots by itself.
 
@@ -10,4 +10,6 @@ Trigger: a buyer with a GLIDE client of its own does WATCH stock, and GET stock 
 
 **Cause.** A watch belongs to a connection at the old worker, and `CLUSTER SLOTS` names the new one while that watch is open. GLIDE sends MULTI..EXEC straight there, on a connection that watches nothing. No MOVED is involved, so forwarding does not cure it. A Valkey cluster does the same. The new worker cannot tell this from another client's unwatched transaction, but the slot could stay listed at the old one while a watch is open. So the drain may wait here until the EXEC has been answered.
 
-**Test.** `B116_a_client_that_lists_the_slots_again_loses_its_watch.py` in `tests/bugs/cases`.
+**Fix.** A watch at a shard's former owner is [posted](353-postings.md) at the new one. That refuses an unwatched transaction on the slot from what may be the same client.
+
+**Test.** `B116_a_client_that_lists_the_slots_again_loses_its_watch.py` in `tests/bugs/cases`. Also `a_transaction_is_refused_if_its_client_has_left_a_watch_at_the_former_owner`.

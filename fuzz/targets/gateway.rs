@@ -15,7 +15,7 @@ fuzz_target!(|input: &[u8]| {
     let port = Port::ALL[usize::from(piece) % Port::ALL.len()];
     let (helper, id) = (cluster.connect(), cluster.connect_to(port));
     if port != Port::Session && piece >= 128 {
-        cluster.gateway.speak_cluster(id);
+        cluster.gateway.speak_cluster(id, ([127, 0, 0, 1], 7006).into());
     }
     let reply = cluster.say(helper, b"SESSION NEW\r\n");
     let token = reply.split(|&byte| byte == b'\n').nth(1).unwrap().trim_ascii();

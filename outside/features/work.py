@@ -223,8 +223,9 @@ class Subscriber(threading.Thread):
 
     def listen(self) -> None:
         database, key = self.log
-        self.connection = connection = self.router.open(self.router.address(key))
         is_of_expiry, verb = key.endswith("timers"), self.router.dice.choice(["SUBSCRIBE", "PSUBSCRIBE"])
+        # Of the workers only the senior tells of expiries, and this subscribes in one place.
+        self.connection = connection = self.router.open(self.router.any_node() if is_of_expiry else self.router.address(key))
         if code(connection.call(verb, f"__keyevent@{database}__:expired" if is_of_expiry else f"{key}{database}")):
             return
         self.history.subscriptions.append(subscription := Subscription(self.log, is_of_expiry, time.monotonic()))

@@ -67,6 +67,9 @@ impl<T> Core<T> {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
                     WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
+                    WorkerToClient::Clients(number, lines) if number > self.posted.list.0 => {
+                        self.posted.list = (number, lines);
+                    }
                     other => check_not_refused(other)?,
                 }
             }

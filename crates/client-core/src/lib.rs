@@ -25,6 +25,7 @@ mod lists;
 mod meter;
 mod mirrors;
 mod peers;
+mod postings;
 mod probes;
 mod requests;
 mod routing;
@@ -48,6 +49,8 @@ use lists::{Groups, Nodes};
 use meter::Meter;
 use mirrors::Mirrors;
 use peers::Peers;
+pub use postings::CLIENTS_SHARD;
+use postings::Posted;
 use probes::Probes;
 use siphasher::sip128::SipHasher24;
 pub use subscription::Lineage;
@@ -98,6 +101,7 @@ pub struct Core<T> {
     meter: Meter,
     waiters: Waiters,
     listener: Listener,
+    posted: Posted,
 }
 
 impl<T> Core<T> {
@@ -132,6 +136,7 @@ impl<T> Core<T> {
             meter: Meter::default(),
             waiters: Waiters::default(),
             listener: Listener::default(),
+            posted: Posted::default(),
         }
     }
 

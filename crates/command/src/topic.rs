@@ -17,6 +17,15 @@ pub struct Topic {
     pub name: Vec<u8>,
 }
 
+impl Topic {
+    /// Only a channel or a pattern that begins with this hears of expiries.
+    pub const NOTIFICATION_PREFIX: &[u8] = b"__key";
+
+    pub fn hears_expiries(&self) -> bool {
+        self.kind != TopicKind::ShardChannel && self.name.starts_with(Topic::NOTIFICATION_PREFIX)
+    }
+}
+
 /// One connection's subscription to one topic. A gateway thread numbers them in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SubscriptionId(pub u64);

@@ -122,8 +122,8 @@ impl Connection {
         }
     }
 
-    pub fn speak_cluster(&mut self) {
-        self.conversation.cluster_client.get_or_insert_default();
+    pub fn speak_cluster(&mut self, address: SocketAddr) {
+        self.conversation.cluster_client.get_or_insert_default().called = Some(address);
     }
 
     pub fn end_input(&mut self) {
@@ -181,6 +181,10 @@ impl Connection {
     /// Returns false if the subscriber is too far behind to be sent the message.
     pub fn deliver(&mut self, topic: &Topic, delivery: &Delivery, holdings: Holdings) -> bool {
         self.conversation.deliver(topic, delivery, holdings)
+    }
+
+    pub fn end_sharded_subscription(&mut self, name: &[u8]) {
+        self.conversation.end_sharded_subscription(name);
     }
 
     /// Closes it once the commands that have started are answered.
@@ -241,6 +245,10 @@ impl Connection {
         if self.conversation.stopping.is_some() {
             self.end_stopping_turn(turn.now.time);
         }
+        if !self.conversation.listing.is_current {
+            self.conversation.update_listing(turn);
+        }
+        self.conversation.post_stray_watch(turn);
         self.end_turn(turn);
         has_more
     }
@@ -411,6 +419,7 @@ impl Connection {
             self.intake.alarm(),
             plain.alarm(),
             *stranger_until,
+            self.conversation.subscriber.as_ref().and_then(|subscriber| subscriber.alarm()),
             self.conversation.blocked_alarm(),
             self.conversation.leftovers.alarm(),
             self.conversation.stopping.as_ref().and_then(|stopping| stopping.alarm()),

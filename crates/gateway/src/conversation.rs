@@ -17,6 +17,7 @@ pub use self::pending::{Dispatch, Pending};
 use super::blocking::{Blocked, Leftovers};
 use super::buffer::Buffer;
 use super::catalog::Verb;
+use super::clients::Listing;
 use super::cluster::ClusterClient;
 use super::data::{SentRun, Transaction};
 use super::limits::Holdings;
@@ -106,6 +107,7 @@ pub struct Conversation {
     pub is_broken: bool,
     pub client_id: u64,
     pub client_name: Option<String>,
+    pub listing: Listing,
     pub peer: SocketAddr,
 }
 
@@ -156,6 +158,7 @@ impl Conversation {
             is_broken: false,
             client_id,
             client_name: None,
+            listing: Listing::default(),
             peer,
         }
     }

@@ -2,7 +2,7 @@
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::chain::{self, Chain, Rules};
-use tidemark_command::{Command, Database, Route, encode_command, shard_of};
+use tidemark_command::{Command, Database, Route, encode_command, shard_of, slot_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
@@ -206,6 +206,12 @@ impl Transaction {
         let condition = self.watched.as_ref().map(|it| it.condition(database)).transpose()?;
         let head = [&b"exec"[..]].into_iter().chain(condition.as_deref());
         encode(out, database, &head.chain(self.commands()).collect::<Vec<_>>())
+    }
+
+    /// That of its first key.
+    pub fn first_slot(&self) -> Option<u16> {
+        self.commands()
+            .find_map(|command| Command::parse(command).ok()?.0.keys().next().map(slot_of))
     }
 
     fn commands(&self) -> impl Iterator<Item = &[u8]> {

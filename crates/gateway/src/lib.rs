@@ -29,6 +29,7 @@ mod blocking;
 mod buffer;
 mod catalog;
 mod chain;
+mod clients;
 mod cluster;
 mod connection;
 mod conversation;

@@ -1,12 +1,12 @@
 //! What stock clients and tools say about the connection itself. None of it reaches a shard, so
 //! none of it is an operation.
 
-use tidemark_command::reply::Item;
 use tidemark_command::{Database, slot_of};
 use tidemark_proto::seeds_ticket;
 
 use super::catalog::{self, REDIS_VERSION, Verb};
 use super::chain::is_chain_word;
+use super::clients::client_name;
 use super::conversation::Conversation;
 use super::data::Transaction;
 use super::keyword::{Keyword, integer};
@@ -18,8 +18,6 @@ use super::settings;
 use super::setup::Setup;
 use super::turn::{Step, Turn};
 
-const MAX_NAME_BYTES: usize = 1024;
-
 impl Conversation {
     pub fn local_command(
         &mut self,
@@ -28,6 +26,8 @@ impl Conversation {
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
         let is = |arg: &[u8], word: &str| arg.eq_ignore_ascii_case(word.as_bytes());
+        self.listing.is_current &=
+            !matches!(verb, Verb::Hello | Verb::Auth | Verb::Select | Verb::Reset | Verb::Client);
         match (verb, &args[1..]) {
             (Verb::Ping, []) => _ = self.reply().status("PONG"),
             (Verb::Ping | Verb::Echo, [text]) => _ = self.reply().bulk(text),
@@ -68,7 +68,9 @@ impl Conversation {
             (Verb::Client, [tracking, off]) if is(tracking, "TRACKING") && is(off, "OFF") => {
                 self.withdraw(Setup::Tracking);
             }
-            (Verb::Client, [subcommand, args @ ..]) => self.client(subcommand, args)?,
+            (Verb::Client, [subcommand, args @ ..]) => {
+                return self.client_command(turn, subcommand, args);
+            }
             (Verb::Command, args) => catalog::command(&mut self.reply(), args)?,
             // Libraries send `INFO` as they connect, so no other form of it waits for a shard.
             (Verb::Info, [section]) if is(section, "COMMANDSTATS") => {
@@ -218,41 +220,6 @@ impl Conversation {
         self.reply().status("RESET");
     }
 
-    fn client(&mut self, subcommand: &[u8], args: &[&[u8]]) -> Result<(), Refusal> {
-        let (id, peer, resp) = (self.client_id, self.peer, self.protocol as u8);
-        let (name, database) = (self.client_name.clone(), self.database);
-        let user = self.user_name().to_owned();
-        let (name, mut reply) = (name.as_deref(), self.reply());
-        match (Keyword::of(subcommand).bytes(), args) {
-            (b"ID", []) => reply.int(id),
-            (b"GETNAME", []) => {
-                reply.item(name.map_or(Item::Nil, |name| Item::Bulk(name.as_ref())))
-            }
-            (b"SETNAME", [name]) => {
-                self.client_name = client_name(name)?;
-                self.reply().ok();
-                return Ok(());
-            }
-            (b"INFO", []) | (b"LIST", _) => {
-                let name = name.unwrap_or_default();
-                reply.text(&format!(
-                    "id={id} addr={peer} name={name} age=0 idle=0 flags=N db={database} \
-                     sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 tot-mem=0 \
-                     user={user} resp={resp}\n"
-                ))
-            }
-            (b"SETINFO", [_, value]) => {
-                self.is_go_redis |= value.starts_with(b"go-redis");
-                self.reply().ok();
-                return Ok(());
-            }
-            (b"NO-EVICT" | b"NO-TOUCH", [_]) => reply.ok(),
-            (b"REPLY", [mode]) if mode.eq_ignore_ascii_case(b"ON") => reply.ok(),
-            _ => return Err(Refusal::subcommand("CLIENT", subcommand)),
-        };
-        Ok(())
-    }
-
     /// The workers' addresses, for a native client that knows only a gateway's.
     fn seeds(&mut self, turn: &Turn) -> Result<Step, Refusal> {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
@@ -269,13 +236,4 @@ impl Conversation {
 
 fn not_a_cluster() -> Refusal {
     Refusal::other("This instance has cluster support disabled")
-}
-
-/// An empty name is no name.
-fn client_name(name: &[u8]) -> Result<Option<String>, Refusal> {
-    if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
-        let reason = "Client names cannot contain spaces, newlines or special characters.";
-        return Err(Refusal::other(reason));
-    }
-    Ok((!name.is_empty()).then(|| String::from_utf8_lossy(name).into_owned()))
 }

@@ -8,6 +8,7 @@
 mod direct;
 mod endings;
 mod messages;
+mod moves;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time, WorldLine};
-use tidemark_proto::Loopback;
+use tidemark_proto::{Loopback, Postings};
 
 use self::endings::Service;
 use super::cluster::Home;
@@ -103,6 +104,8 @@ pub struct Gateway {
     /// Since the last poll.
     has_hang_ups: bool,
     pub(super) home: Option<Home>,
+    /// Its worker's, while that lends them.
+    pub(super) postings: Postings,
     pub(super) loopback: Option<Loopback>,
     direct: Option<Box<direct::Direct>>,
 }
@@ -134,6 +137,7 @@ impl Gateway {
             gaps: Gaps::default(),
             has_hang_ups: false,
             home: None,
+            postings: Postings::default(),
             loopback: None,
             direct: None,
         }
@@ -168,9 +172,9 @@ impl Gateway {
         self.wake(id);
     }
 
-    /// Makes a connection that has just been accepted a cluster client's.
-    pub fn speak_cluster(&mut self, id: ConnectionId) {
-        self.slot(id).connection.speak_cluster();
+    /// Makes a connection that has just been accepted at `address` a cluster client's.
+    pub fn speak_cluster(&mut self, id: ConnectionId, address: SocketAddr) {
+        self.slot(id).connection.speak_cluster(address);
     }
 
     #[inline]
@@ -197,6 +201,7 @@ impl Gateway {
 
     pub(super) fn give_turns(&mut self, now: Now, core: &mut Core<Tag>) {
         self.follow_worldline(core);
+        self.follow_moves(core);
         if self.user_changes != self.shared.users.changes() {
             self.follow_users(now, core);
         }
@@ -222,6 +227,7 @@ impl Gateway {
         // Some requests are refused as they are submitted.
         self.take_completions(now, core);
         core.apply_withdrawals();
+        core.send_postings();
         self.send_subscriptions(now.time, core);
         self.blocked.set(&self.shared.blocked_clients, core.blocked());
         self.scratch.clear();
@@ -282,11 +288,12 @@ impl Gateway {
     }
 
     /// Forgets a finished connection.
-    pub fn remove(&mut self, id: ConnectionId) {
+    pub fn remove(&mut self, core: &mut Core<Tag>, id: ConnectionId) {
         let slot = self.slots[id.0].take().filter(|slot| slot.connection.is_finished());
         let slot = slot.expect("only a finished connection is removed");
         self.holdings = self.holdings - slot.holdings;
         self.topics.remove_all(id);
+        slot.connection.unlist(core, &self.shared);
         if let Some(at) = slot.alarm {
             self.alarms.remove(&(at, id));
         }
@@ -366,6 +373,7 @@ impl Gateway {
             home: home.as_ref(),
             is_drained: self.service == Service::Drained,
             gaps: &self.gaps,
+            postings: &mut self.postings,
             topics,
             scratch,
             spare,

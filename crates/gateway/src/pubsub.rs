@@ -11,6 +11,7 @@ use tidemark_proto::Delivery;
 
 use super::catalog::Verb;
 use super::conversation::Conversation;
+use super::keyword::Keyword;
 use super::limits::Holdings;
 use super::refusal::Refusal;
 use super::resp::{Protocol, Writer};
@@ -71,7 +72,51 @@ impl Conversation {
             let mut reply = Writer::new(&mut replies, self.protocol);
             reply.push(3).bulk(word(kind, "subscribe")).bulk(name).int(subscriber.count(kind));
         }
-        Ok(self.hold(turn, &replies))
+        let step = self.hold(turn, &replies);
+        for &name in names.iter().filter(|_| kind == TopicKind::ShardChannel) {
+            if turn.home.is_some_and(|home| home.has_lost_key(turn.view(), name))
+                && turn.topics.remove(turn.id, &Topic { kind, name: name.to_vec() })
+            {
+                self.end_sharded_subscription(name);
+            }
+        }
+        Ok(step)
+    }
+
+    /// Its shard has left this worker. A cluster client subscribes at the new owner once it hears of
+    /// that, and counts on being unsubscribed here.
+    #[cold]
+    pub fn end_sharded_subscription(&mut self, name: &[u8]) {
+        let Some(subscriber) = self.subscriber.as_mut().filter(|_| !self.is_over) else { return };
+        subscriber.counts[TopicKind::ShardChannel as usize] -= 1;
+        let left = subscriber.count(TopicKind::ShardChannel);
+        let out = subscriber.held.as_mut().map_or(self.output.tail(), |(_, bytes)| bytes);
+        Writer::new(out, self.protocol).push(3).bulk("sunsubscribe").bulk(name).int(left);
+        self.listing.is_current = false;
+    }
+
+    /// A cluster client adds up every master's `PUBSUB`. Answers it, and returns true, unless this
+    /// gateway is the one to give the whole.
+    #[cold]
+    pub fn answer_pubsub_as_junior(
+        &mut self,
+        turn: &Turn,
+        args: &[&[u8]],
+    ) -> Result<bool, Refusal> {
+        if turn.rank().counts()? {
+            return Ok(false);
+        }
+        let mut reply = self.reply();
+        match (Keyword::of(args[1]).bytes(), &args[2..]) {
+            (b"CHANNELS" | b"SHARDCHANNELS", [] | [_]) => _ = reply.array(0),
+            (b"NUMPAT", []) => _ = reply.int(0),
+            (b"NUMSUB" | b"SHARDNUMSUB", names) => {
+                reply.array(2 * names.len());
+                names.iter().for_each(|name| _ = reply.bulk(name).int(0));
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// With no names, it ends all of that kind.
@@ -97,7 +142,9 @@ impl Conversation {
     }
 
     fn hold(&mut self, turn: &mut Turn, replies: &[u8]) -> Step {
-        let held = self.subscriber.get_or_insert_default().held.get_or_insert_default();
+        let subscriber = self.subscriber.get_or_insert_default();
+        (subscriber.due, self.listing.is_current) = (turn.deadline, false);
+        let held = subscriber.held.get_or_insert_default();
         held.0 = turn.topics.await_changes(turn.id, turn.core.listener());
         held.1.extend_from_slice(replies);
         Step::Taken
@@ -113,8 +160,11 @@ impl Conversation {
     #[inline]
     pub fn release_confirmed(&mut self, turn: &mut Turn) {
         let Some(subscriber) = &mut self.subscriber else { return };
+        let is_due = subscriber.alarm().is_some_and(|due| due <= turn.now.time);
         let confirmed = turn.core.listener().confirmed();
-        if let Some((_, bytes)) = subscriber.held.take_if(|(change, _)| *change <= confirmed) {
+        if let Some((_, bytes)) =
+            subscriber.held.take_if(|(change, _)| *change <= confirmed || is_due)
+        {
             self.output.tail().extend_from_slice(&bytes);
         }
         self.subscriber.take_if(|it| it.counts == [0; 3] && it.held.is_none());

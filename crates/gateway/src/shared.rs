@@ -3,11 +3,13 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::clients::ClientLines;
 use super::users::Users;
 
 #[derive(Default)]
 pub struct Shared {
     pub users: Users,
+    pub(super) clients: ClientLines,
     /// How many connections wait in a blocking command.
     pub(super) blocked_clients: AtomicUsize,
     /// How many threads have just begun to connect to the workers for their first subscription.

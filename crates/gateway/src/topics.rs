@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use tidemark_client_core::Listener;
 use tidemark_command::{SubscriptionId, Topic, TopicKind};
+use tidemark_dpr::Time;
 
 use super::ConnectionId;
 use super::refusal::Refusal;
@@ -21,6 +22,8 @@ pub struct Subscriber {
     pub counts: [usize; 3],
     /// What is to be sent once this change is confirmed.
     pub held: Option<(SubscriptionId, Vec<u8>)>,
+    /// When the last command that added to that was due.
+    pub due: Time,
 }
 
 impl Subscriber {
@@ -30,6 +33,12 @@ impl Subscriber {
 
     pub fn is_unconfirmed(&self) -> bool {
         self.held.is_some()
+    }
+
+    /// With no subscription left it can miss nothing, so its replies need not wait for a silent worker.
+    #[inline]
+    pub fn alarm(&self) -> Option<Time> {
+        (self.held.is_some() && self.counts == [0; 3]).then_some(self.due)
     }
 
     /// As in Redis, channels and patterns are counted together.
@@ -112,6 +121,10 @@ impl Topics {
         let all = self.by_topic.get(topic).into_iter();
         let chosen = all.flat_map(move |it| it.range((after, Bound::Included(newest))));
         chosen.map(|(&id, &connection)| (id, connection))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&Topic, ConnectionId)> {
+        self.by_connection.iter().flat_map(|(&id, own)| own.keys().map(move |topic| (topic, id)))
     }
 
     pub fn all_subscribers(&self) -> Vec<ConnectionId> {

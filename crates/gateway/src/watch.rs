@@ -1,6 +1,6 @@
 //! `WATCH`. The shard keeps the watches, and the connection only what it must name in its `EXEC`.
 
-use tidemark_command::{Database, WATCH_ID_MARK, encode_command};
+use tidemark_command::{Database, WATCH_ID_MARK, encode_command, slot_of};
 
 use super::conversation::Conversation;
 use super::refusal::Refusal;
@@ -34,6 +34,10 @@ impl Watched {
     /// Fails the transaction as a change would, by naming a watch that no shard has.
     pub fn invalidate(&mut self) {
         self.words[1].clear();
+    }
+
+    pub fn first_slot(&self) -> u16 {
+        slot_of(&self.words[0])
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -22,6 +22,7 @@ mod mark;
 mod masters;
 mod message;
 mod mirror;
+mod postings;
 pub mod problems;
 mod progress;
 mod questions;
@@ -65,6 +66,7 @@ pub use message::{
 pub use mirror::{
     FromMirror, Keep, KeptOffer, Mirrored, NewStream, Notice, Parts, StopMirror, ToMirror,
 };
+pub use postings::{Post, Posting, PostingId, Postings, Watcher};
 pub use progress::{
     Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
 };

@@ -30,6 +30,7 @@ pub struct Delivery {
     pub payload: Bytes,
     /// It has no channel or payload, and only says that these subscriptions may have missed something.
     pub marks_loss: bool,
+    pub is_about_expiry: bool,
     /// Each topic that matches, with the newest subscription to it that began in time.
     pub topics: Vec<(Topic, SubscriptionId)>,
 }

@@ -88,6 +88,7 @@ pub enum TrustedToWorker {
     Ping,
     /// It is answered by `Listening`.
     Listen(Listen),
+    Post(crate::Post),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +105,8 @@ pub enum WorkerToClient {
     Pong,
     Listening,
     Published(Vec<Published>),
+    /// The lines that other processes have posted.
+    Clients(u64, String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,8 +20,6 @@ use tidemark_command::{Database, SubscriptionId, Topic, TopicKind};
 
 use crate::limits::{Refusal, cost};
 
-const NOTIFICATION_PREFIX: &[u8] = b"__key";
-
 /// Counts the subscriptions that a worker has been told of. One gets only the messages that were
 /// published at its own moment or later.
 pub(crate) type Moment = u64;
@@ -65,6 +63,10 @@ impl Message {
     pub(crate) fn of_unpublished_expiries(moment: Moment) -> Message {
         let empty = Message::new(Topic { kind: TopicKind::Channel, name: Vec::new() }, Vec::new());
         Message { origin: Origin::UnpublishedExpiries, moment, ..empty }
+    }
+
+    pub fn is_about_expiry(&self) -> bool {
+        self.origin != Origin::Client
     }
 
     /// Whether its recipients are those who may have missed something.
@@ -183,9 +185,10 @@ impl Subscriptions {
 
     fn notification_topics(&self) -> impl Iterator<Item = Match<'_>> {
         [TopicKind::Channel, TopicKind::Pattern].into_iter().flat_map(|kind| {
-            let from_prefix = (Bound::Included(NOTIFICATION_PREFIX), Bound::Unbounded);
+            let from_prefix = (Bound::Included(Topic::NOTIFICATION_PREFIX), Bound::Unbounded);
             let topics = self.topics[kind as usize].range::<[u8], _>(from_prefix);
-            let topics = topics.take_while(|(name, _)| name.starts_with(NOTIFICATION_PREFIX));
+            let topics =
+                topics.take_while(|(name, _)| name.starts_with(Topic::NOTIFICATION_PREFIX));
             topics.map(move |(name, listeners)| (kind, &name[..], listeners))
         })
     }
@@ -213,7 +216,8 @@ impl Subscriptions {
             for (pattern, listeners) in &self.topics[TopicKind::Pattern as usize] {
                 charge(cost::VISIT)?;
                 if is_wanted(listeners)
-                    && (*origin == Origin::Client || pattern.starts_with(NOTIFICATION_PREFIX))
+                    && (*origin == Origin::Client
+                        || pattern.starts_with(Topic::NOTIFICATION_PREFIX))
                     && matches_within(pattern, &channel.name, |steps| {
                         charge(steps * cost::MATCH_STEP)
                     })?

@@ -120,6 +120,8 @@ pub struct Worker {
     reporter: Reporter,
     subscribers: Subscribers,
     publisher: Publisher,
+    /// Its hosted gateway reads these too.
+    pub postings: tidemark_proto::Postings,
     witness: Witness,
     backups: Backups,
     shutdown: Shutdown,
@@ -149,6 +151,7 @@ impl Worker {
             reporter: Reporter::default(),
             subscribers: Subscribers::default(),
             publisher: Publisher::default(),
+            postings: Default::default(),
             witness: Witness::default(),
             backups: Backups::default(),
             shutdown: Shutdown::default(),

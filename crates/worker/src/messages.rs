@@ -23,6 +23,7 @@ impl Worker {
         self.functions.forget(link);
         self.chains.handle_closed(&mut self.cx, now, link);
         self.publisher.forget(&self.cx.audience, link);
+        self.postings.forget(link);
         self.requests.waiters.forget_link(&mut self.cx, link);
         self.backups.forget(&mut self.cx, link);
         self.replication.handle_closed(&mut self.cx, now, link);
@@ -167,6 +168,11 @@ impl Worker {
             TrustedToWorker::Listen(listen) => {
                 if let Some(client) = visitor.client {
                     self.publisher.handle_listen(cx, now, link, client, listen);
+                }
+            }
+            TrustedToWorker::Post(post) => {
+                if let Some(client) = visitor.client {
+                    self.postings.handle(now, (link, client), post, &mut cx.links);
                 }
             }
             TrustedToWorker::Restoring(id) => {

@@ -130,6 +130,7 @@ impl Publisher {
             for message in std::mem::take(&mut outbox.messages) {
                 let (recipients, marks_loss) =
                     (subscriptions.recipients(&message), message.marks_loss());
+                let is_about_expiry = message.is_about_expiry();
                 let [channel, payload] = [message.channel.name, message.payload].map(Bytes::from);
                 for (listener, topics) in recipients {
                     let stretch = stretches.get_mut(&listener).and_then(|it| it.last_mut());
@@ -138,6 +139,7 @@ impl Publisher {
                         channel,
                         payload,
                         marks_loss,
+                        is_about_expiry,
                         topics,
                     });
                 }

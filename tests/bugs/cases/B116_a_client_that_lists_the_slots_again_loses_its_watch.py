@@ -1,4 +1,3 @@
-# Expected to fail: open bug B116.
 """A transaction runs although its watched key has changed, if its shard moves and the client then lists the slots by itself.
 
 Promise: P78, "EXEC runs only if what was read under WATCH still holds, through rollbacks, restarts and moves", which P85 extends to

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B91.
 """A stock cluster client is told of each key's expiry once for every worker, and not once.
 
 Promise: P83 (the event of an expiry comes exactly once), P85 (redis-py's RedisCluster works unmodified).

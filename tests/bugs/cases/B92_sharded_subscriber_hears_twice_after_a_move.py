@@ -1,4 +1,3 @@
-# Expected to fail: open bug B92.
 """After a shard moves, a stock cluster client hears every message of its sharded channels twice, for good.
 
 Promise: P82 (a subscriber gets each message exactly once, or is disconnected), P85 (ioredis's Cluster works unmodified).

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B95.
 """Through GLIDE's cluster client, one subscriber counts as many as there are workers.
 
 Promise: GLIDE works unmodified on the cluster ports. PUBSUB counts the cluster's subscribers.

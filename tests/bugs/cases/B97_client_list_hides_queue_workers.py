@@ -1,4 +1,3 @@
-# Expected to fail: open bug B97.
 """BullMQ's getWorkers() and getWorkersCount() say that a queue has no workers while they run, with no error.
 
 Promise: BullMQ works unmodified in a numbered database.

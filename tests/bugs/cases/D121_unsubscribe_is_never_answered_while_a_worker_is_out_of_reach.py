@@ -1,4 +1,3 @@
-# Expected to fail: open bug D121.
 """A connection's last UNSUBSCRIBE, and every command behind it, gets no answer for as long as its gateway cannot reach some worker.
 
 Promise: P34, "a live gateway answers a command within about op_timeout_ms, whatever the cluster's state". Subscribers are

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E129.
 """Given the documented cluster port, `redis-cli --cluster check` crashes, and `--cluster call ... DBSIZE` counts each key twice.
 
 Promise: P85 (these ports speak Redis Cluster's protocol).

@@ -69,3 +69,52 @@ fn a_drain_closes_the_workers_ports_once_its_watches_have_ended() {
     eventually("its port to open", || TcpStream::connect(first).is_ok());
     assert_eq!(Raw::at(first).call(&format!("SET {key} 1")), "+OK");
 }
+
+/// Does something at each shard's owner, with a key of that shard, and then has one shard move to another
+/// node. Returns that one's key, its former owner, its new one, and the connection to the former.
+fn across_a_move(cluster: &Cluster, commands: &str) -> (String, SocketAddr, SocketAddr, Raw) {
+    let first = owners(cluster)[0];
+    run(cluster, "drain 0");
+    eventually("the seed to know", || !owners(cluster).contains(&first));
+    let begin = |(shard, owner)| {
+        let (key, mut client) = (key_on(shard, 6), Raw::at(owner));
+        // This waits until the owner has served the shard for a moment.
+        client.call(&format!("CLIENT SETINFO LIB-NAME GlidePy; MULTI; SET {key} 1; EXEC"));
+        client.call(&commands.replace("KEY", &key));
+        (key, owner, first, client)
+    };
+    let begun: Vec<_> = (0..).zip(owners(cluster)).map(begin).collect();
+    let key = undo_drain(cluster, first);
+    eventually("its port to open", || TcpStream::connect(first).is_ok());
+    begun.into_iter().find(|it| it.0 == key).unwrap()
+}
+
+#[test]
+fn a_worker_ends_the_sharded_subscriptions_of_a_shard_that_has_left() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (key, _, _, mut subscriber) = across_a_move(&cluster, "SSUBSCRIBE KEY");
+    assert_eq!(subscriber.read(), format!("[sunsubscribe {key} :0]"));
+    assert_eq!(subscriber.call(&format!("SSUBSCRIBE {key}")), format!("[ssubscribe {key} :1]"));
+    assert_eq!(subscriber.read(), format!("[sunsubscribe {key} :0]"));
+}
+
+#[test]
+fn a_transaction_is_refused_if_its_client_has_left_a_watch_at_the_former_owner() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (key, former, new, mut watcher) = across_a_move(&cluster, "WATCH KEY");
+    let mut asker = Raw::at(former);
+    eventually("the former owner to know", || {
+        asker.call(&format!("TIDEMARK REDIRECT; GET {key}")).contains("MOVED")
+    });
+    // This follows the word of the watch to the new owner.
+    assert_eq!(watcher.call(&format!("GET {key}")), "1");
+    let buy = |library| {
+        let replies = Raw::at(new)
+            .call(&format!("CLIENT SETINFO LIB-NAME {library}; MULTI; DECR {key}; EXEC"));
+        replies.strip_prefix("+OK; +OK; +QUEUED; ").unwrap().to_owned()
+    };
+    assert_eq!(buy("ioredis"), "[:0]");
+    drop(watcher);
+    assert!(buy("GlidePy").starts_with("-EXECABORT"));
+    assert_eq!(buy("GlidePy"), "[:-1]");
+}

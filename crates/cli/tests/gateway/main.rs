@@ -7,6 +7,7 @@ mod blocking;
 mod chains;
 mod cluster;
 mod cluster_moves;
+mod cluster_shares;
 #[path = "../common/mod.rs"]
 mod common;
 mod credentials;

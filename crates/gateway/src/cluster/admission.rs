@@ -4,14 +4,18 @@
 //! if it has asked for `MOVED`, or if this gateway is [out of touch](crate::gaps). It never happens
 //! under a watch, which the other connection would lack.
 
+use std::net::SocketAddr;
+
 use tidemark_command::{Command, Database, Keys, Route, shard_of};
 use tidemark_dpr::probe::planted;
 
 use super::Address;
+use super::stray_watches::StrayWatches;
 use crate::conversation::Conversation;
 use crate::gaps::Touch;
 use crate::refusal::Refusal;
 use crate::turn::{Step, Turn};
+use crate::watch::Watched;
 
 /// What is known of a connection to a cluster port.
 #[derive(Default)]
@@ -22,6 +26,9 @@ pub struct ClusterClient {
     pub is_turned_away: bool,
     /// Since its last wait. That write may have run on another connection, for which no wait here speaks.
     pub has_write_elsewhere: bool,
+    pub watches: StrayWatches,
+    /// The address that it connected to.
+    pub called: Option<SocketAddr>,
 }
 
 /// A data command that is about to start.
@@ -48,7 +55,7 @@ impl Conversation {
     /// What becomes of a command that may not start here and now. Every path to a shard asks this.
     #[inline]
     pub fn admit(&self, turn: &Turn, applicant: Applicant) -> Option<Result<Step, Refusal>> {
-        let client = self.cluster_client.as_ref().filter(|_| !self.is_watching())?;
+        let client = self.cluster_client.as_ref().filter(|_| self.open_watch().is_none())?;
         match turn.gaps.touch {
             _ if applicant.has_token => {}
             Touch::In if !client.is_turned_away => {}
@@ -70,16 +77,18 @@ impl Conversation {
     }
 
     /// The same for `EXEC`, which is never redirected. One that is bound to be refused is told why.
-    pub fn admit_transaction(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+    pub fn admit_transaction(&mut self, turn: &mut Turn) -> Option<Result<Step, Refusal>> {
+        self.end_stray_watch(turn);
         let is_write = self.transaction.as_ref().filter(|it| it.check().is_ok())?.has_write;
-        let outcome = self.admit(turn, Applicant { slot: None, is_write, has_token: false })?;
+        let outcome = self.admit(turn, Applicant { slot: None, is_write, has_token: false });
+        let outcome = outcome.or_else(|| self.await_stray_watches(turn))?;
         self.transaction.take_if(|_| outcome.is_err());
         Some(outcome)
     }
 
     #[inline]
-    fn is_watching(&self) -> bool {
-        self.watched.is_some() || self.transaction.as_ref().is_some_and(|it| it.watched.is_some())
+    pub(super) fn open_watch(&self) -> Option<&Watched> {
+        self.watched.as_deref().or_else(|| self.transaction.as_ref()?.watched.as_deref())
     }
 
     #[cold]

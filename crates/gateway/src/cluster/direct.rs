@@ -70,7 +70,7 @@ pub struct Call {
 impl Round {
     pub fn new(core: &mut Core<Tag>) -> Round {
         let (requests, calls, tokens, waiting_commands, waiting_sessions) = Default::default();
-        let client = ClientId(core.new_session().id().0);
+        let client = core.new_client_id();
         Round {
             client,
             serial: 0,

@@ -1,17 +1,19 @@
 //! A gateway on a worker's own thread. Its client reaches that worker through a [`Loopback`], so a
 //! command is read, run and answered in one turn of the event loop.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
-use tidemark_dpr::{ClientId, Now, Time, long_turn};
-use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, View, WorkerId};
+use tidemark_command::{shard_of, slot_of};
+use tidemark_dpr::{ClientId, Now, ShardId, Time, long_turn};
+use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, Postings, Revision, View, WorkerId};
 
 use super::senior::Handovers;
 use crate::{Gateway, Tag};
 
-/// How often the worker is asked for its view.
+/// How often the worker is asked for its view and its shards.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// A pipeline on one shard takes a few rounds. After so many, the worker has a turn for its own work.
 const MAX_ROUNDS: usize = 4;
@@ -24,21 +26,37 @@ pub trait Host {
     /// Runs requests in order, up to the first that is not simple or does not run, and gives their replies.
     fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>);
     fn view(&self) -> Option<&View>;
+    fn shards(&self) -> impl Iterator<Item = ShardId>;
+    fn postings(&mut self) -> &mut Postings;
 }
 
-/// Which worker hosts a gateway.
+#[derive(Default)]
+pub(crate) struct News {
+    pub has_lost_shards: bool,
+    /// It has become the senior, or ceased to be.
+    pub has_new_rank: bool,
+}
+
+/// Which worker hosts a gateway, and which shards have been there.
 #[derive(Clone)]
 pub struct Home {
     pub(crate) worker: WorkerId,
     /// The one for native clients, as the view has it.
     pub(crate) address: SocketAddr,
     pub(super) handovers: Handovers,
-    review_at: Time,
+    /// When each was last seen to arrive, and when it was last seen.
+    held: BTreeMap<ShardId, (Time, Time)>,
+    reviewed_at: Option<Time>,
+    /// That of the gateway's own view, by which the next two were judged.
+    revision: Revision,
+    lost: BTreeSet<ShardId>,
+    pub(crate) is_senior: bool,
 }
 
 impl Home {
     pub fn new(worker: WorkerId, address: SocketAddr) -> Home {
-        Home { worker, address, handovers: Handovers::default(), review_at: Time(0) }
+        let (handovers, held, reviewed_at, revision, lost, is_senior) = Default::default();
+        Home { worker, address, handovers, held, reviewed_at, revision, lost, is_senior }
     }
 
     #[inline]
@@ -49,13 +67,50 @@ impl Home {
     /// Call it in each turn of the worker, even before there is a gateway.
     #[inline]
     pub fn review(&mut self, now: Time, host: &impl Host) {
-        if now < self.review_at {
+        if self.reviewed_at.is_some_and(|at| now < at + REVIEW_EVERY) {
             return;
         }
-        self.review_at = now + REVIEW_EVERY;
-        if let Some(view) = host.view() {
-            self.handovers.review(now, view, self.worker);
+        let before = self.reviewed_at.replace(now);
+        let Some(view) = host.view() else { return };
+        self.handovers.review(now, view, self.worker);
+        for shard in host.shards().filter(|&shard| view.layout.route(shard).is_some()) {
+            let (arrived_at, seen_at) = self.held.entry(shard).or_insert((now, now));
+            if Some(std::mem::replace(seen_at, now)) != before {
+                *arrived_at = now;
+            }
         }
+    }
+
+    #[inline]
+    pub(crate) fn follow(&mut self, view: &View) -> News {
+        if std::mem::replace(&mut self.revision, view.revision) == view.revision {
+            return News::default();
+        }
+        let lost =
+            self.held.keys().copied().filter(|&shard| view.layout.owner(shard) != self.worker);
+        let lost_before = std::mem::replace(&mut self.lost, lost.collect());
+        let was_senior =
+            std::mem::replace(&mut self.is_senior, view.senior_master() == self.worker);
+        News {
+            has_lost_shards: !self.lost.is_subset(&lost_before),
+            has_new_rank: was_senior != self.is_senior,
+        }
+    }
+
+    /// Whether a shard has been here and has left, so that clients may still take it to be here.
+    #[inline]
+    pub(crate) fn has_lost(&self, shard: ShardId) -> bool {
+        self.lost.contains(&shard)
+    }
+
+    pub(crate) fn has_lost_key(&self, view: &View, key: &[u8]) -> bool {
+        self.has_lost(shard_of(slot_of(key), view.settings.shards))
+    }
+
+    /// For how long it is known to have served a shard without a break.
+    pub(super) fn has_served_for(&self, shard: ShardId) -> Duration {
+        let held = self.held.get(&shard).filter(|(_, seen_at)| Some(*seen_at) == self.reviewed_at);
+        held.map_or(Duration::ZERO, |&(arrived_at, seen_at)| seen_at - arrived_at)
     }
 }
 
@@ -117,7 +172,9 @@ impl Gateway {
                 self.review_gaps(now, core);
                 self.run_direct(now, core, host);
             }
+            std::mem::swap(&mut self.postings, host.postings());
             self.give_turns(now, core);
+            std::mem::swap(&mut self.postings, host.postings());
             rounds += 1;
             if rounds == MAX_ROUNDS || !loopback.has_news(core.links(), host.links()) {
                 break;

@@ -9,6 +9,7 @@ mod admission;
 mod direct;
 mod hosting;
 mod senior;
+mod stray_watches;
 mod topology;
 
 use std::net::SocketAddr;

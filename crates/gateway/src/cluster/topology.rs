@@ -18,6 +18,8 @@ use crate::refusal::Refusal;
 use crate::resp::Writer;
 use crate::turn::{Step, Turn};
 
+const SEED_ID: &str = "0000000000000000000000000000000000000000";
+
 struct Master {
     id: String,
     address: SocketAddr,
@@ -60,6 +62,7 @@ impl Conversation {
         }
         let (view, me) = (turn.view(), turn.home.map(|home| home.worker));
         let (is_lost, is_cluster) = (turn.gaps.touch == Touch::Out, self.cluster_client.is_some());
+        let called = self.cluster_client.as_ref().and_then(|client| client.called);
         let (port, mut reply) = (self.port, self.reply());
         match (Keyword::of(args[0]).bytes(), &args[1..]) {
             (b"SLOTS", []) if is_lost && !is_cluster => return Err(Refusal::CannotKnow),
@@ -68,10 +71,13 @@ impl Conversation {
             }
             (b"SLOTS", []) => write_slots(&mut reply, &masters(view, port)),
             (b"SHARDS", []) => write_shards(&mut reply, &masters(view, port)),
-            (b"NODES", []) => _ = reply.text(&nodes(view, &masters(view, port), me)),
+            (b"NODES", []) => {
+                let seed = called.filter(|_| me.is_none()).map(|address| seed(view, address));
+                reply.text(&(nodes(view, &masters(view, port), me) + &seed.unwrap_or_default()));
+            }
             (b"INFO", []) => _ = reply.text(&info(view, &masters(view, port), me, is_lost)),
             (b"MYID", []) => {
-                reply.bulk(me.map_or_else(|| "0".repeat(40), |worker| id_of(view, worker)));
+                reply.bulk(me.map_or_else(|| SEED_ID.to_owned(), |worker| id_of(view, worker)));
             }
             _ => return Err(Refusal::subcommand("CLUSTER", args[0])),
         }
@@ -118,6 +124,14 @@ fn nodes(view: &View, masters: &BTreeMap<WorkerId, Master>, me: Option<WorkerId>
         text.push('\n');
     }
     text
+}
+
+/// Tools expect a line for the node that they ask. A seed answers for the whole cluster, as the senior
+/// does, so it calls itself that one's replica. Clients then do not add the two up.
+fn seed(view: &View, address: SocketAddr) -> String {
+    let (address, senior) = (Address(address), view.senior_master());
+    let (master, epoch) = (id_of(view, senior), epoch_of(view, Some(senior)));
+    format!("{SEED_ID} {address}@0 myself,slave {master} 0 0 {epoch} connected\n")
 }
 
 fn info(

@@ -1,11 +1,13 @@
 //! Ending a connection [safely](crate::stopping), because its gateway stops or has been drained.
 
+use tidemark_client_core::{CLIENTS_SHARD, Core};
 use tidemark_dpr::Time;
 
 use super::Connection;
 use crate::conversation::Conversation;
 use crate::pause::Input;
 use crate::stopping::Stopping;
+use crate::{Shared, Tag};
 
 impl Connection {
     pub fn stop(&mut self, now: Time) {
@@ -55,6 +57,14 @@ impl Connection {
         } else if self.has_spoken && conversation.stopping.is_none() && !conversation.is_over {
             self.stop(now);
         }
+    }
+
+    /// Takes back what others have been told of it.
+    pub fn unlist(&self, core: &mut Core<Tag>, shared: &Shared) {
+        let Conversation { client_id, listing, cluster_client, .. } = &self.conversation;
+        shared.clients.get().remove(client_id);
+        listing.posting.into_iter().for_each(|id| core.retract(CLIENTS_SHARD, id));
+        cluster_client.iter().for_each(|client| client.watches.abandon(core));
     }
 
     /// One that has not is about to, and a drained worker lets it. Some clients never retry a handshake.

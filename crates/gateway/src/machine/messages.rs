@@ -45,6 +45,13 @@ impl Gateway {
                 continue;
             }
             match core.listener().poll_heard() {
+                // A cluster client subscribes to expiries at every master.
+                Some(Heard::Message(it))
+                    if it.is_about_expiry
+                        && self.home.as_ref().is_some_and(|home| !home.is_senior) =>
+                {
+                    work += DELIVERY_WORK;
+                }
                 Some(Heard::Message(delivery)) => {
                     self.fan_out =
                         Some(FanOut { delivery, topics_done: 0, after: Bound::Unbounded });
@@ -105,7 +112,7 @@ impl Gateway {
     }
 
     #[cold]
-    fn end_subscriber(&mut self, id: ConnectionId) {
+    pub(super) fn end_subscriber(&mut self, id: ConnectionId) {
         let peer = self.connection(id).peer();
         tracing::info!(%peer, "disconnected a subscriber that may have missed a message");
         self.topics.remove_all(id);

@@ -70,6 +70,9 @@ impl Conversation {
             {
                 return outcome;
             }
+            if command.spec().name == "pubsub" && self.answer_pubsub_as_junior(turn, args)? {
+                return Ok(Step::Taken);
+            }
         }
         if is_write && turn.may_be_given_up {
             return Err(self.of_attempt(Refusal::TooLate, is_write));

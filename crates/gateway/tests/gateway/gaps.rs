@@ -14,7 +14,7 @@ fn rig() -> Rig {
 
 fn connect_cluster_client(rig: &mut Rig) -> ConnectionId {
     let id = rig.connect_to(Port::Fast);
-    rig.gateway.speak_cluster(id);
+    rig.gateway.speak_cluster(id, ([127, 0, 0, 1], 7006).into());
     id
 }
 

@@ -73,7 +73,7 @@ fn one_large_message_takes_many_turns_and_reaches_once_those_who_were_subscribed
     assert!((1..50).contains(&served), "{served} were served in one turn");
     for gone in [subscribers.remove(99), subscribers.remove(0)] {
         rig.gateway.handle_reset(gone);
-        rig.gateway.remove(gone);
+        rig.remove(gone);
     }
     rig.send(late, "SUBSCRIBE news");
     let both = format!("*3 $7 message $4 news $1000000 {large} *3 $7 message $4 news $4 next");
@@ -91,4 +91,16 @@ fn a_thread_that_is_too_far_behind_with_its_messages_disconnects_its_subscribers
     for id in [busy, quiet] {
         assert!(!rig.hear(id).contains("last") && rig.gateway.is_finished(id));
     }
+}
+
+#[test]
+fn the_last_unsubscribe_is_answered_in_time_though_a_worker_is_silent() {
+    let mut rig = Rig::new();
+    let id = rig.connect();
+    rig.send(id, "SUBSCRIBE c");
+    rig.answer_listener();
+    rig.hear(id);
+    assert_eq!(rig.say(id, "UNSUBSCRIBE; PING"), "");
+    rig.pass_ms(super::rig::OP_TIMEOUT_MS);
+    assert_eq!(rig.hear(id), "*3 $11 unsubscribe $1 c :0 +PONG");
 }

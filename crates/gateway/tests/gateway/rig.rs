@@ -324,6 +324,10 @@ impl Rig {
         self.tell(&WorkerToClient::Confirmed(0));
     }
 
+    pub fn remove(&mut self, id: ConnectionId) {
+        self.gateway.remove(&mut self.core, id);
+    }
+
     pub fn set_lease_ms(&mut self, ms: u64) {
         self.view.settings.lease = Duration::from_millis(ms);
         self.confirm();
@@ -408,6 +412,7 @@ impl Rig {
             channel: channel.to_owned().into(),
             payload: payload.into(),
             marks_loss: false,
+            is_about_expiry: false,
             topics: vec![(topic, self.core.listener().changed())],
         }];
         let stretch = Published { shard: ShardId(0), after, through: after + 1, deliveries };

@@ -309,6 +309,7 @@ impl Driver {
 
     fn admit(&mut self, Arrival { socket, peer, port, is_cluster }: Arrival) -> io::Result<()> {
         let key = self.clients.vacant_key();
+        let cluster_port = is_cluster.then(|| socket.local_addr()).transpose()?;
         let mut stream = Stream::new(mio::net::TcpStream::from_std(socket), self.tls.as_ref())?;
         let (token, interest) =
             (Token(Hub::FOREIGN + key), Interest::READABLE | Interest::WRITABLE);
@@ -327,8 +328,8 @@ impl Driver {
         });
         let now = self.reactor.now();
         self.gateway.handle_accept(now, self.reactor.core(), ConnectionId(key), peer, port);
-        if is_cluster {
-            self.gateway.speak_cluster(ConnectionId(key));
+        if let Some(address) = cluster_port {
+            self.gateway.speak_cluster(ConnectionId(key), address);
         }
         if self.gateway.is_stranger(ConnectionId(key)) {
             self.challenged.push_back((key, self.admitted));
@@ -422,7 +423,7 @@ impl Driver {
         let client = &mut self.clients[key];
         let is_owed_records = || client.stream.has_unsent() && !self.gateway.is_abandoned(id);
         if self.gateway.is_finished(id) && !is_owed_records() {
-            self.gateway.remove(id);
+            self.gateway.remove(self.reactor.core(), id);
             if client.has_ended || client.stream.socket().shutdown(Shutdown::Write).is_err() {
                 return self.close(key);
             }

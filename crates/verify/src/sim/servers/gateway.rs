@@ -128,7 +128,7 @@ impl GatewayProcess {
                     self.may_close.remove(&socket),
                     "a gateway closed a connection of its own accord"
                 );
-                self.gateway.remove(id);
+                self.gateway.remove(&mut self.core, id);
                 self.ids.remove(&socket);
                 self.sockets[id.0] = None;
                 env.close(socket);
@@ -161,7 +161,7 @@ impl GatewayProcess {
                     let (port, is_cluster) = self.kinds[&env.network.local_address(socket).port()];
                     self.gateway.handle_accept(now, &mut self.core, id, address(0, 0), port);
                     if is_cluster {
-                        self.gateway.speak_cluster(id);
+                        self.gateway.speak_cluster(id, env.network.local_address(socket));
                     }
                     self.owed.extend((port != Port::Session).then(|| (socket, Owed::default())));
                 }

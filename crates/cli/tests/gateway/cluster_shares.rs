@@ -1,0 +1,66 @@
+//! What a client asks of several servers, or of one about the others' clients.
+
+use tidemark_gateway::Port;
+
+use super::TWO_NODES;
+use super::cluster::{address_of, seed};
+use super::common::{Client, Cluster, eventually};
+use super::raw::Raw;
+
+/// The senior is first.
+fn masters(cluster: &Cluster) -> [Raw; 2] {
+    ["b", "a"].map(|key| Raw::at(address_of(cluster, Port::Fast, key)))
+}
+
+#[test]
+fn the_masters_together_tell_of_an_expiry_once_and_count_a_subscriber_once() {
+    let (cluster, channel) = (Cluster::up(TWO_NODES), "__keyevent@0__:expired");
+    let mut subscribers = masters(&cluster);
+    subscribers.iter_mut().for_each(|it| _ = it.call(&format!("SUBSCRIBE {channel}")));
+    let [mut senior, mut junior] = masters(&cluster);
+    let question = format!("PUBSUB NUMSUB {channel}; PUBSUB CHANNELS");
+    assert_eq!(senior.call(&question), format!("[{channel} :2]; [{channel}]"));
+    assert_eq!(junior.call(&question), format!("[{channel} :0]; []"));
+
+    let key = format!("{{{channel}}}offer");
+    senior.call(&format!("SET {key} 1 PX 1"));
+    assert_eq!(subscribers[0].read(), format!("[message {channel} {key}]"));
+    senior.call(&format!("PUBLISH {channel} end"));
+    subscribers.iter_mut().for_each(|it| assert_eq!(it.read(), format!("[message {channel} end]")));
+}
+
+#[test]
+fn a_functions_publish_counts_its_workers_subscribers() {
+    let cluster = Cluster::up(TWO_NODES);
+    let worker = address_of(&cluster, Port::Fast, "a");
+    let (mut subscriber, mut client) = (Raw::at(worker), Client::connect(&worker.to_string()));
+    subscriber.call("SUBSCRIBE c");
+    let code = "#!lua name=lib\nredis.register_function('f', function() return redis.call('publish', 'c', 1) end)";
+    redis::cmd("FUNCTION").arg("LOAD").arg(code).query::<String>(&mut client.0).unwrap();
+    (0..5).for_each(|_| assert_eq!(client.call::<u8>("FCALL f 1 a").unwrap(), 1));
+}
+
+#[test]
+fn client_list_has_a_gateways_own_connections_and_the_others_named_ones() {
+    let cluster = Cluster::up(TWO_NODES);
+    let [mut asker, mut near, mut far] =
+        [0, 0, 1].map(|node| Raw::on(&cluster, node, Port::Durable));
+    let id = near.call("CLIENT ID").split_off(1);
+    assert_eq!(asker.call(&format!("CLIENT LIST ID {id}")), near.call("CLIENT INFO"));
+    far.call("CLIENT SETNAME worker");
+    let mut workers = || asker.call("CLIENT LIST").matches("name=worker ").count();
+    eventually("the name to be known", || workers() == 1);
+    drop(far);
+    eventually("it to be forgotten", || workers() == 0);
+}
+
+#[test]
+fn a_seed_lists_itself_as_the_seniors_replica() {
+    let cluster = Cluster::up(TWO_NODES);
+    let senior = masters(&cluster)[0].call("CLUSTER MYID");
+    assert!(
+        seed(&cluster, Port::Fast)
+            .call("CLUSTER NODES")
+            .contains(&format!("myself,slave {senior}"))
+    );
+}

@@ -1,0 +1,106 @@
+//! Keeps a gateway's [postings](Posting) at their shards' owners, and asks for the other gateways'.
+
+use std::collections::BTreeMap;
+
+use tidemark_dpr::{ClientId, ShardId};
+use tidemark_proto::{Link, Post, Posting, PostingId, TrustedToWorker};
+
+use super::Core;
+
+/// Where named connections are posted.
+pub const CLIENTS_SHARD: ShardId = ShardId(0);
+
+#[derive(Default)]
+pub(super) struct Posted {
+    /// Each shard's, with the link that has been sent them all.
+    by_shard: BTreeMap<ShardId, (Option<Link>, BTreeMap<PostingId, Posting>)>,
+    lists_wanted: u64,
+    /// The newest that has been asked for, and where.
+    list_asked: Option<(u64, Link)>,
+    pub list: (u64, String),
+}
+
+impl<T> Core<T> {
+    /// For a second client in the same process.
+    pub fn new_client_id(&mut self) -> ClientId {
+        ClientId::in_process(self.client_id.process(), self.new_session().id().0)
+    }
+
+    pub fn post(&mut self, shard: ShardId, posting: Posting) -> PostingId {
+        let id = PostingId(self.new_session().id().0 as u64);
+        let (link, postings) = self.posted.by_shard.entry(shard).or_default();
+        if let Some(link) = *link {
+            self.links.send(link, &TrustedToWorker::Post(Post::Put(id, posting.clone())));
+        }
+        postings.insert(id, posting);
+        id
+    }
+
+    pub fn retract(&mut self, shard: ShardId, id: PostingId) {
+        if let Some(link) = self.abandon_posting(shard, id) {
+            self.links.send(link, &TrustedToWorker::Post(Post::Retract(id)));
+        }
+    }
+
+    /// Leaves it where it is, and gives the link that it went on.
+    pub fn abandon_posting(&mut self, shard: ShardId, id: PostingId) -> Option<Link> {
+        let (link, postings) = self.posted.by_shard.get_mut(&shard)?;
+        postings.remove(&id);
+        *link
+    }
+
+    /// Sends each owner what it lacks. Call it at the end of every turn.
+    #[inline]
+    pub fn send_postings(&mut self) {
+        if !self.posted.by_shard.is_empty() {
+            self.repost();
+        }
+    }
+
+    fn repost(&mut self) {
+        let mut by_shard = std::mem::take(&mut self.posted.by_shard);
+        by_shard.retain(|_, (_, postings)| !postings.is_empty());
+        for (&shard, (sent_on, postings)) in &mut by_shard {
+            let Some(link) = self.link_to(shard).filter(|&link| *sent_on != Some(link)) else {
+                continue;
+            };
+            // A client may have two links to one worker, and change between them.
+            if sent_on.is_some_and(|it| {
+                self.links.is_open(it) && self.peers.at(it) == self.peers.at(link)
+            }) {
+                continue;
+            }
+            for (&id, posting) in &*postings {
+                if let Some(earlier) = *sent_on {
+                    self.links.send(earlier, &TrustedToWorker::Post(Post::Retract(id)));
+                }
+                self.links.send(link, &TrustedToWorker::Post(Post::Put(id, posting.clone())));
+            }
+            *sent_on = Some(link);
+        }
+        self.posted.by_shard = by_shard;
+    }
+
+    fn link_to(&mut self, shard: ShardId) -> Option<Link> {
+        let lane = self.lanes.get(shard.index()).filter(|lane| lane.paused_until.is_none())?;
+        Some(self.peers.link(self.latest, lane.route?.peer, &mut self.links))
+    }
+
+    /// Gives the number of a list that has yet to be asked for.
+    pub fn want_client_list(&mut self) -> u64 {
+        self.posted.lists_wanted += 1;
+        self.posted.lists_wanted
+    }
+
+    /// The lines that other processes have posted, once that list has come. Call it until then.
+    pub fn poll_client_list(&mut self, number: u64) -> Option<&str> {
+        if number <= self.posted.list.0 {
+            return Some(&self.posted.list.1);
+        }
+        let (link, newest) = (self.link_to(CLIENTS_SHARD)?, self.posted.lists_wanted);
+        if self.posted.list_asked.replace((newest, link)) != Some((newest, link)) {
+            self.links.send(link, &TrustedToWorker::Post(Post::ListClients(newest)));
+        }
+        None
+    }
+}
