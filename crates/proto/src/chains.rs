@@ -75,6 +75,8 @@ pub struct StepRequest<'a> {
     pub versions_waited: u8,
     #[serde(borrow)]
     pub role: Role<'a>,
+    /// The process whose subscribers a `PUBLISH` counts, if it is known.
+    pub publisher: Option<u32>,
     #[serde(serialize_with = "as_bytes")]
     pub command: &'a [u8],
 }

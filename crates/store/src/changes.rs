@@ -37,7 +37,8 @@ pub struct Changes {
     effects: u64,
     audience: Audience,
     /// The gateway whose request is running, as [`ListenerId::process`](crate::ListenerId) names it.
-    pub publisher: u32,
+    /// With none, all are counted.
+    pub publisher: Option<u32>,
 }
 
 /// A point between two requests, to which [`Changes::revert`] can return.

@@ -253,7 +253,7 @@ impl<'s> Db<'s> {
                 spent.set(spent.get() + work);
                 if spent.get() <= MAX_NOTIFICATION_WORK { Ok(()) } else { Err(Refusal::Work) }
             };
-            if self.audience().get().publish(0, &mut message, charge).is_ok() {
+            if self.audience().get().publish(None, &mut message, charge).is_ok() {
                 self.changes.publish(message);
             } else {
                 self.changes.note_unpublished_expiry();

@@ -158,10 +158,10 @@ impl Subscriptions {
         recipients
     }
 
-    /// Stamps a message, and counts the subscriptions of one gateway that are to get it.
+    /// Stamps a message, and counts the subscriptions of one gateway, or of all, that are to get it.
     pub(crate) fn publish(
         &mut self,
-        process: u32,
+        process: Option<u32>,
         message: &mut Message,
         charge: impl Fn(usize) -> Result<(), Refusal>,
     ) -> Result<usize, Refusal> {
@@ -169,7 +169,10 @@ impl Subscriptions {
         let listeners = found.iter().flat_map(|&(.., listeners)| listeners);
         let bytes = message.channel.name.len() + message.payload.len();
         charge(listeners.clone().count() * (cost::VISIT + bytes))?;
-        let count = listeners.filter(|(id, _)| id.process == process).map(|(_, it)| it.len()).sum();
+        let count = listeners
+            .filter(|(id, _)| process.is_none_or(|it| it == id.process))
+            .map(|(_, it)| it.len())
+            .sum();
         self.has_news |= !found.is_empty();
         message.moment = self.moment;
         Ok(count)

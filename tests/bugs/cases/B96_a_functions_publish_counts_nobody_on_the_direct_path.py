@@ -1,4 +1,3 @@
-# Expected to fail: open bug B96.
 """At a worker's fast port, a function's PUBLISH returns 0 although that worker has a subscriber, who gets the message.
 
 Promise: "PUBLISH counts this gateway's subscribers". EVAL there, and the same FCALL at the worker's durable port, return 1.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B96.
 """Promise: "`PUBLISH` counts this gateway's subscribers" (docs/clients.md, Messages), and a chain's "reply has each command's reply".
 
 Trigger: no fault. Gateway 0 has three subscribers, and gateway 1 has none. A `PUBLISH` in a chain gives the count of whichever gateway

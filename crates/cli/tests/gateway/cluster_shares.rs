@@ -64,3 +64,25 @@ fn a_seed_lists_itself_as_the_seniors_replica() {
             .contains(&format!("myself,slave {senior}"))
     );
 }
+
+#[test]
+fn a_chains_publish_counts_its_gateways_subscribers_and_a_routed_tokens_counts_all() {
+    let cluster = Cluster::up(TWO_NODES);
+    let [mut subscriber, mut near, mut far] =
+        [0, 0, 1].map(|node| Raw::on(&cluster, node, Port::Fast));
+    subscriber.call("SUBSCRIBE a");
+    for first_key in ["a", "b"] {
+        let chain = format!("MULTI CHAIN; DEL {first_key}; PUBLISH a sold; EXEC");
+        far.call("GET a");
+        assert!(near.call(&chain).ends_with("[:0 :1]"));
+        near.call("GET a");
+        assert!(far.call(&chain).ends_with("[:0 :0]"));
+    }
+    let [_, mut owner] = masters(&cluster);
+    let mut token = owner.call("SESSION NEW");
+    assert_eq!(owner.with_token("DO", &mut token, "PUBLISH a sold"), ":1");
+    assert_eq!(
+        owner.with_token("DO", &mut token, "TRANSACTION 2 DEL a 3 PUBLISH a sold"),
+        "[:0 :1]"
+    );
+}

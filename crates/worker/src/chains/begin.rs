@@ -52,7 +52,7 @@ impl Chains {
             other => other,
         };
         if let (Outcome::Ran(_), Some(number)) = (outcome, ChainNumber::in_receipt(&body)) {
-            self.drivers.add_waiter((request.shard, number), link, request.reply_limit, &cx.links);
+            self.drivers.add_waiter((request.shard, number), link, request.reply_limit, cx);
         }
         frame.reply(cx.links.out(link), |out| {
             out.extend_from_slice(&body);

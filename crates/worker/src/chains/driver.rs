@@ -44,6 +44,8 @@ pub(super) struct Driver {
     pub waits_since: Option<Version>,
     /// The links of the clients that wait for the reply, and the room that each has for it.
     pub waiters: SmallVec<[(Link, ReplyLimit); 1]>,
+    /// The process of the latest of those.
+    pub publisher: Option<u32>,
 }
 
 impl Driver {
@@ -65,6 +67,7 @@ impl Driver {
             unmirrored: SmallVec::new(),
             waits_since: None,
             waiters: SmallVec::new(),
+            publisher: None,
         }
     }
 
@@ -121,7 +124,15 @@ impl Driver {
         let (Operation { after, versions_waited, .. }, step) = self.next_operation(view);
         let Step { command, role } = step.expect("a closing is never sent");
         let (id, command) = (self.step_id(), command.as_bytes());
-        let request = StepRequest { shard, id, after, versions_waited, role, command };
+        let request = StepRequest {
+            shard,
+            id,
+            after,
+            versions_waited,
+            role,
+            publisher: self.publisher,
+            command,
+        };
         put_step(&ChainRequest::Step(request), out);
     }
 }

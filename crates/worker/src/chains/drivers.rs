@@ -10,8 +10,7 @@ use bytes::Bytes;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, ChainRecord, Edge, RanAt, ShardId, Time, WorldLine};
 use tidemark_proto::{
-    ChainClosed, HoldRelease, Link, Links, Member, ReplyLimit, StepResult, View, WorkerToClient,
-    take_step,
+    ChainClosed, HoldRelease, Link, Member, ReplyLimit, StepResult, View, WorkerToClient, take_step,
 };
 
 use super::checks::{Answered, Shards};
@@ -80,9 +79,10 @@ impl Drivers {
     }
 
     /// A link is told once, however many attempts have come on it.
-    pub fn add_waiter(&mut self, chain: ChainId, link: Link, limit: ReplyLimit, links: &Links) {
+    pub fn add_waiter(&mut self, chain: ChainId, link: Link, limit: ReplyLimit, cx: &Context) {
         if let Some(driver) = self.drivers.get_mut(&chain) {
-            driver.waiters.retain(|&mut (other, _)| other != link && links.is_open(other));
+            driver.waiters.retain(|&mut (other, _)| other != link && cx.links.is_open(other));
+            driver.publisher = cx.visitor(link).and_then(|it| Some(it.client?.process()));
             driver.waiters.push((link, limit));
         }
     }
@@ -342,7 +342,7 @@ impl Drive<'_, '_> {
             return Break(Halt::Waits);
         }
         self.buffer.clear();
-        let step = (self.driver.step_id(), step);
+        let step = (self.driver.step_id(), step, self.driver.publisher);
         let Some(version) = operation.run_step(self.cx, self.with, step, self.buffer) else {
             return self.put_off(Wait::Step(shard));
         };

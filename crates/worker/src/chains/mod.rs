@@ -207,7 +207,7 @@ impl Operation {
         self,
         cx: &mut Context,
         turn: &mut Turn,
-        (id, step): (StepId, Step),
+        (id, step, publisher): (StepId, Step, Option<u32>),
         out: &mut Vec<u8>,
     ) -> Option<Version> {
         let run = Run::of(step.command);
@@ -215,9 +215,12 @@ impl Operation {
             Role::Forward => Cost::Writes(&run, step.command.as_bytes().len()),
             Role::PayBack(_) | Role::Fail(_) => Cost::Little,
         };
-        self.admit(cx, turn, cost, |it, with| it.run_step(with, id, step, self.after, out))
-            .ok()?
-            .ok()
+        self.admit(cx, turn, cost, |it, with| {
+            it.set_publisher(publisher);
+            it.run_step(with, id, step, self.after, out)
+        })
+        .ok()?
+        .ok()
     }
 
     /// Checks a chain's steps here. `from` is the link that asks, unless this worker does.

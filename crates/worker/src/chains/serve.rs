@@ -99,11 +99,22 @@ impl Chains {
                     (operation, operation.check(cx, &mut with, check, Some(link)))
                 }
                 ChainRequest::Step(StepRequest {
-                    shard, id, after, versions_waited, role, ..
+                    shard,
+                    id,
+                    after,
+                    versions_waited,
+                    role,
+                    publisher,
+                    ..
                 }) => {
                     let operation = Operation { shard, worldline, after, versions_waited };
                     let version = command.and_then(|command| {
-                        operation.run_step(cx, &mut with, (id, Step { command, role }), &mut result)
+                        operation.run_step(
+                            cx,
+                            &mut with,
+                            (id, Step { command, role }, publisher),
+                            &mut result,
+                        )
                     });
                     (
                         operation,

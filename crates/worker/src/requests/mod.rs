@@ -155,6 +155,9 @@ impl Requests {
             && self.budget.allows_any()
             && (self.large_replies.is_empty() || !self.has_reply_backlog(cx, *link));
         let view = cx.view.as_ref().expect("a shard is loaded only under a view");
+        // A library has brought this token to the worker, where its application has no subscribers.
+        let is_routed = request.token.is_some() && cx.links.is_looped(*link);
+        let publisher = (!is_routed).then(|| pending.client.process());
         let (tuning, out) = (&cx.config.tuning, cx.links.out(*link));
         let is_welcome = may_answer
             && (request.worldline == view.frontier.worldline
@@ -211,6 +214,7 @@ impl Requests {
                 let open = shard.versions.open();
                 let aside =
                     (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request.after));
+                shard.set_publisher(publisher);
                 let mut outcome = shard.execute(now, pending, hint, &mut self.budget, out);
                 if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
                     out.truncate(start);

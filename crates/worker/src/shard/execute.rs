@@ -138,6 +138,12 @@ impl Shard {
         is_deferred.then(|| self.not_run(now, claim(), Outcome::Deferred))
     }
 
+    /// Says whose subscribers the next request or step counts, if it publishes.
+    #[inline]
+    pub fn set_publisher(&mut self, process: Option<u32>) {
+        self.changes.publisher = process;
+    }
+
     /// Runs a new request's commands within the budget. Returns its outcome if it was refused as a
     /// whole. Otherwise each command has a reply in `out`, which may be an error.
     #[inline(always)]
@@ -155,7 +161,6 @@ impl Shard {
             || self.bound.is_raised()
             || (run.may_grow && budget.shard_share_bytes.is_some() && !is_spared);
         let is_final = budget.allows_long() && !(is_backlogged && run.is_write);
-        self.changes.publisher = pending.client.process();
         let mut limits = budget.limits(is_final, || self.store.memory_bytes());
         limits.reply_bytes = limits.reply_bytes.min(frame.decode().reply_limit.bytes());
         // A busy queue nearly always has a promise, so a write does not wait for those without end.
