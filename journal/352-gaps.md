@@ -14,6 +14,7 @@ Three things were not obvious.
 
 - The native client hears of the new owner, and resends, before the gateway has its turn. So it holds every request once it has been left unattended for a lease.
 - After a cut, TCP delivers the write when it next retransmits, which may be long after the view is confirmed. So a connection stays suspect for as long again as the gap lasted.
+  That still lost 7 of 10 keys with the case's `--cut`, because the hang-up is sent only once the write is acknowledged. So a suspect connection's first writes wait for 100 ms.
 - A pipeline may be too long to read to its end. If the gateway was away for one and a half timeouts, its writes are refused until a reset has had time to come back.
 
 **Sending clients away.** Closing their connections would make them resend pipelines that had run. `CLUSTERDOWN` is what Valkey says, and is given only to a command that has

@@ -74,7 +74,7 @@ impl Run {
             .ok()
             .filter(|c| self.may_grow || !c.may_grow());
         let is_write = found.is_some_and(|command| command.is_write());
-        let found = found.filter(|_| !(is_write && turn.may_be_given_up));
+        let found = found.filter(|_| !(is_write && (turn.may_be_given_up || turn.awaits_hang_up)));
         let route = found.and_then(|command| command.route().ok());
         let belongs = route.and_then(|route| shard_for(route, turn.view())) == Some(self.shard);
         if belongs {

@@ -366,6 +366,7 @@ impl Gateway {
             deadline,
             is_overdue,
             may_be_given_up: false,
+            awaits_hang_up: false,
             id,
             core,
             config,

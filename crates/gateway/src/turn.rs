@@ -26,6 +26,8 @@ pub struct Turn<'a> {
     pub is_overdue: bool,
     /// Whether its client may have stopped waiting for it, and sent it again elsewhere.
     pub may_be_given_up: bool,
+    /// Whether word of that may be on its way, so that no write without a token starts yet.
+    pub awaits_hang_up: bool,
     pub id: ConnectionId,
     pub core: &'a mut Core<Tag>,
     pub config: &'a GatewayConfig,
@@ -79,8 +81,11 @@ impl Turn<'_> {
     /// The same for a command without a token, which must not write if it may have been sent again.
     #[inline]
     pub fn hold(&self, may_write: bool, too_late: Refusal) -> Option<Result<Step, Refusal>> {
-        let is_refused = may_write && self.may_be_given_up;
-        if is_refused { Some(Err(Refusal::TooLate)) } else { self.without_view(too_late) }
+        match may_write {
+            true if self.may_be_given_up => Some(Err(Refusal::TooLate)),
+            true if self.awaits_hang_up => Some(Ok(Step::Soon)),
+            _ => self.without_view(too_late),
+        }
     }
 }
 

@@ -15,7 +15,7 @@ impl Connection {
             return;
         }
         self.begin_turn(turn);
-        if self.is_being_read_out(turn) {
+        if self.is_being_read_out(turn) || turn.now.time < self.sightings.awaited_until {
             return;
         }
         let is_fresh = |due| turn.now.time < due && !self.conversation.may_be_given_up(due);

@@ -12,6 +12,9 @@ use crate::turn::Turn;
 /// If a client has gone, its machine answers a reply with a reset within this time.
 const RESET_DELAY: Duration = Duration::from_millis(100);
 
+/// TCP resends one segment at a time, so a hang-up follows its write only after a delayed acknowledgement.
+const HANG_UP_DELAY: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub struct Sightings {
     opened_at: Time,
@@ -21,6 +24,8 @@ pub struct Sightings {
     last_input_in: Poll,
     /// The latest gap after which it has been read to its end.
     read_out_after: Poll,
+    /// Until when its writes then wait for a hang-up.
+    pub awaited_until: Time,
 }
 
 impl Sightings {
@@ -70,7 +75,8 @@ impl Connection {
                 Presence::Unknown => {
                     self.conversation.silence.note_absence(turn, absence, now + RESET_DELAY)
                 }
-                Presence::There | Presence::Gone => {}
+                Presence::There => self.sightings.awaited_until = now + HANG_UP_DELAY,
+                Presence::Gone => {}
             }
         }
         self.sightings.read_out_after = noticed_in;

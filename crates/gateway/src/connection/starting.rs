@@ -25,6 +25,7 @@ impl Connection {
         if self.is_being_read_out(turn) {
             return true;
         }
+        turn.awaits_hang_up = turn.now.time < self.sightings.awaited_until;
         while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
         while turn.work < COMMANDS_PER_TURN {
             if self.conversation.blocked.is_some()

@@ -77,6 +77,9 @@ impl Conversation {
         if is_write && turn.may_be_given_up {
             return Err(self.of_attempt(Refusal::TooLate, is_write));
         }
+        if is_write && turn.awaits_hang_up {
+            return Ok(Step::Soon);
+        }
         if is_write && must_write_wait {
             return Ok(Step::Later);
         }

@@ -5,6 +5,7 @@ use tidemark_gateway::{ConnectionId, Port};
 use super::rig::Rig;
 
 const LEASE_MS: u64 = 600;
+const HANG_UP_DELAY_MS: u64 = 100;
 
 fn rig() -> Rig {
     let mut rig = Rig::new();
@@ -24,6 +25,7 @@ fn lose_touch(rig: &mut Rig) {
 
 fn regain_touch(rig: &mut Rig) {
     (0..2).for_each(|_| rig.confirm());
+    rig.pass_ms(HANG_UP_DELAY_MS);
 }
 
 #[test]
@@ -78,9 +80,11 @@ fn a_write_that_tcp_delivers_after_a_cut_is_dropped_but_a_later_connection_may_h
         rig.pass_ms(LEASE_MS / 2);
     }
     for (id, write) in [(old, "SET a 1"), (rig.connect_to(Port::Fast), "INCR b")] {
-        rig.gateway.handle_hang_up(id);
         rig.send(id, write);
+        rig.pass_ms(40);
+        rig.gateway.handle_hang_up(id);
     }
+    regain_touch(&mut rig);
     assert_eq!(rig.requests(), [["incr"]]);
 }
 
@@ -107,7 +111,8 @@ fn a_gateway_that_is_out_of_touch_sends_only_cluster_clients_plain_commands_away
     assert_eq!(rig.say_codes(plain, "TIDEMARK SLOTS"), "-TRYAGAIN");
     rig.send(plain, "INCR a");
     rig.send(id, &format!("SESSION DO {token} DECR a"));
-    assert_eq!(rig.requests(), [["incr"], ["decr"]]);
+    rig.pass_ms(HANG_UP_DELAY_MS);
+    assert_eq!(rig.requests(), [["decr"], ["incr"]]);
     (0..2).for_each(|_| rig.serve());
     rig.hear(id);
     regain_touch(&mut rig);
@@ -135,5 +140,6 @@ fn a_watched_transaction_is_never_sent_away() {
     rig.hear(id);
     lose_touch(&mut rig);
     rig.send(id, "MULTI; INCR a; EXEC");
+    rig.pass_ms(HANG_UP_DELAY_MS);
     assert_eq!(rig.requests(), [["exec"]]);
 }
