@@ -484,6 +484,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B116 | [GLIDE loses its `WATCH` if it lists the slots again after a move](bug-B116-client-lists-slots-again-loses-watch.md) |
 | B117 | [Cancelling `run` after a rollback hides the loss](bug-B117-cancelled-run-hides-its-rollback.md) |
 | B118 | [A library's `publish` counts nobody once it has routes](bug-B118-routed-publish-counts-nobody.md) |
+| B119 | [`PUBSUB SHARDCHANNELS` is refused as unknown](bug-B119-pubsub-shardchannels-is-refused.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |

@@ -22,6 +22,9 @@ fn the_masters_together_tell_of_an_expiry_once_and_count_a_subscriber_once() {
     assert_eq!(senior.call(&question), format!("[{channel} :2]; [{channel}]"));
     assert_eq!(junior.call(&question), format!("[{channel} :0]; []"));
 
+    subscribers[1].call("SSUBSCRIBE a");
+    assert_eq!([&mut senior, &mut junior].map(|it| it.call("PUBSUB SHARDCHANNELS")), ["[a]", "[]"]);
+
     let key = format!("{{{channel}}}offer");
     senior.call(&format!("SET {key} 1 PX 1"));
     assert_eq!(subscribers[0].read(), format!("[message {channel} {key}]"));
