@@ -180,6 +180,9 @@ impl Conversation {
         {
             return outcome;
         }
+        if is_write && turn.awaits_hang_up {
+            return Ok(Step::Soon);
+        }
         let demand = Demand {
             known_bytes: reply_bytes,
             expected_bytes: 0,
