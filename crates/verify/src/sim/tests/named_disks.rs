@@ -110,7 +110,14 @@ fn a_new_disk_has_no_vote_until_a_majority_of_the_others_have_let_it_in() {
 
 /// Node 2 runs on a copy of its disk from the same start, from which all but one of its shards load.
 fn serves_from_an_old_disk(bug: Bug) -> bool {
-    let world = &mut cluster_with(0, 3, 1, 1, |shape| shape.settings.shards = 6);
+    let world = &mut cluster_with(0, 3, 1, 1, |shape| {
+        shape.settings.shards = 6;
+        // So that all of a shard's blocks are in its own directory.
+        shape.retune = |mut tuning| {
+            tuning.shared_log.direct_bytes = 0;
+            tuning
+        };
+    });
     allow_rollbacks(world);
     let mut old = world.env.machines[2].disk.image();
     play(world, 1500);

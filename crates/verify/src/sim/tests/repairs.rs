@@ -246,8 +246,12 @@ fn with_no_node_to_spare_the_status_says_why_a_copy_is_missing_and_a_new_node_ta
 fn a_drained_nodes_copy_is_not_called_spare_while_its_replacement_is_being_filled() {
     let (world, node) = (&mut cluster(0, 4, 2, 1), NodeId(2));
     // Shard 0 is kept on the first three nodes.
-    world.env.machines[3].disk_stalled_until = world.env.now + Duration::from_millis(900);
     world.env.draining = Some(node);
+    // The operator tosses a coin before each attempt to give that order.
+    while status(world).draining.is_empty() {
+        world.env.machines[3].disk_stalled_until = world.env.now + Duration::from_millis(900);
+        play(world, 10);
+    }
     play(world, 800);
     let (status, shard) = (status(world), &status(world).shards[0]);
     assert!(shard.placement.copies.len() == 4 && shard.serves(), "{shard:?}");
