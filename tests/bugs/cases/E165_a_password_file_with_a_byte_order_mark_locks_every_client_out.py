@@ -1,4 +1,3 @@
-# Expected to fail: open bug E165.
 """A password file that was saved with a byte-order mark, as Notepad and PowerShell may, locks every client out with no word in the log.
 
 Promise: "A second after `.next` is written, both are good. After the `mv`, only the new one is."

@@ -135,7 +135,19 @@ fn read_passwords(path: &Path, peer_secret: Option<&String>) -> Result<Vec<Strin
         next => Some(next),
     };
     let passwords: Result<Vec<_>, _> = next.into_iter().chain([read_secret(path)]).collect();
-    let passwords = passwords.map_err(|error| error.to_string())?;
+    let mut passwords = passwords.map_err(|error| error.to_string())?;
+    // A program that reads the file gives all of it, and a person only what an editor shows.
+    for written in passwords.clone() {
+        match written.trim_start_matches('\u{feff}').trim() {
+            "" => {
+                return Err(format!(
+                    "{} or its `.next` is blank; put a password in it",
+                    path.display()
+                ));
+            }
+            shown => passwords.extend((shown != written).then(|| shown.to_owned())),
+        }
+    }
     if peer_secret.is_some_and(|secret| passwords.contains(secret)) {
         return Err("a client could pose as a node; choose a password other than its secret".into());
     }
@@ -235,6 +247,18 @@ mod tests {
             assert_eq!(taken_after(reading), Some("a"));
         }
         assert_eq!(taken_after(Ok("b")), Some("b"));
+    }
+
+    #[test]
+    fn a_password_is_good_without_the_marks_and_spaces_that_nobody_sees() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["\u{feff}new", "new ", "\u{feff} new\t"] {
+            fs::write(&file, format!("{text}\r\n")).unwrap();
+            assert_eq!(read_passwords(file.path(), None).unwrap(), [text, "new"]);
+            assert!(read_passwords(file.path(), Some(&"new".to_owned())).is_err());
+        }
+        fs::write(&file, "\u{feff}\r\n").unwrap();
+        assert!(read_passwords(file.path(), None).is_err());
     }
 
     #[test]
