@@ -35,6 +35,6 @@ These are with the dev profile, on 22 cores whose load average was mostly 90 to 
 | --- | --- | --- |
 | `.ci/bugs` on 3dcb6e1e, without B89 | 184 of 187 showed their bugs. The rest were A88, A90 and D160 | 59 minutes |
 | The same with `--control` | All 187 held, each at its first try | 33 minutes |
-| B89, which passes 270 GB through TLS | It showed in two runs of two | 8.6 minutes |
+| B89, which passes 270 GB through TLS | It showed in three runs of three | 8.6 minutes twice, and 13 once |
 
 So from about eight jobs on, a run takes as long as B89.
