@@ -1,6 +1,6 @@
 # E167. `drain` says that the only coordinator's node can be stopped
 
-**Open.** An independent tester found it on real processes. The cause is from reading.
+**Fixed.** An independent tester found it on real processes. The cause is from reading.
 
 **How it shows.** `drain 0` says that the node "can be stopped" although it runs the only coordinator. Stopping it stops every shard.
 
@@ -9,5 +9,7 @@ Promise: P53, and operations.md, "Restart a node": "To keep its shards serving m
 Trigger: no fault. Three nodes at the defaults, so with no etcd. Nothing is lost, and the cluster returns with the node.
 
 **Cause.** `Admin::drain` (crates/node/src/admin/mod.rs) and crates/cli/src/drain.rs never look at the coordinators.
+
+**Fix.** `drain` says that the node runs the only coordinator, and that nothing is served while it is stopped.
 
 **Test.** `E167_drain_says_that_the_only_coordinators_node_can_be_stopped.py` in `tests/bugs/cases`.

@@ -67,6 +67,7 @@ fn coordinator() -> Coordinator {
         settings: Settings { shards: SHARDS, copies: 1, max_loss, session_ttl, lease },
         founders: vec![1],
         founds_unasked: true,
+        sets_copies: true,
         nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,

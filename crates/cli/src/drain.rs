@@ -21,7 +21,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (admin, node) = (Admin::new(&args.target.cluster()?), NodeId(args.node));
+    let cluster = args.target.cluster()?;
+    let (admin, node) = (Admin::new(&cluster), NodeId(args.node));
     if args.undo {
         admin.set_draining(node, false)?;
         println!("node {node} takes shards again");
@@ -40,6 +41,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if copies_left > 0 {
         println!("no other node can take its {copies_left} spare copies; add one to replace it");
     }
-    println!("node {node} serves nothing and can be stopped; `--undo` gives it shards again");
+    let coordinators = cluster.machines.iter().filter(|(_, it)| it.runs_coordinator);
+    let verdict = match coordinators.map(|(&id, _)| id).eq([node]) {
+        true => "no shard, but runs the only coordinator, so nothing is served while it is stopped",
+        false => "nothing and can be stopped",
+    };
+    println!("node {node} serves {verdict}; `--undo` gives it shards again");
     Ok(())
 }

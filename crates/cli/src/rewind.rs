@@ -57,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if !plan.lost.is_empty() {
         println!(
-            "Shards {} have lost their only disk, and stay out of service until it is put back.\n",
+            "Shards {} have lost their only disk or log, and stay out of service until it is put back.\n",
             runs(&plan.lost)
         );
     }

@@ -20,6 +20,8 @@ pub struct CoordinatorConfig {
     pub colleagues: Vec<SocketAddr>,
     pub site: Site,
     pub settings: Settings,
+    /// If not, `copies` only follows from how many nodes are listed now, and the record's number holds.
+    pub sets_copies: bool,
     /// How many workers each founding node runs, from node 0.
     pub founders: Vec<u16>,
     // This spares a throwaway cluster the step of `tidemark init`. It is off because a disk that is not

@@ -6,6 +6,7 @@
 //! can, nothing on the nodes has changed, and a newer store can still be put back.
 //!
 //! A shard whose only disk has come back empty is passed over, since no store would bring it back.
+//! So is one whose only log falls short, if no node has seen a later commit than the store.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +44,7 @@ impl LogChecks {
         links: &mut Links,
     ) -> Option<Obstacle> {
         let unchecked = Some(record::unchecked(contents)).filter(|it| !it.is_empty())?;
-        let Record { view, positions, .. } = Record::decode(contents).ok()?;
+        let Record { view, positions, marking, .. } = Record::decode(contents).ok()?;
         let joined = visitors.iter().rev().filter_map(|(&link, it)| Some((it.as_ref()?, link)));
         let empty = joined.clone().filter(|(it, _)| it.is_blank && it.mark.is_none());
         let empty: BTreeSet<_> = empty.map(|(it, _)| it.worker.node).collect();
@@ -51,6 +52,9 @@ impl LogChecks {
             view.settings.copies == 1 && at.copies.iter().all(|node| empty.contains(node))
         };
         let is_any_left = !view.layout.shards.iter().all(is_lost);
+        let seen = joined.clone().filter_map(|(it, _)| Some(it.mark?.mark.highest)).max();
+        let excuses_damage =
+            view.settings.copies == 1 && seen.is_some_and(|it| it <= marking.mark.highest);
         let node_links: BTreeMap<_, _> = joined.map(|(it, link)| (it.worker.node, link)).collect();
         let mut awaited: Option<(ShardId, NodeId)> = None;
         for shard in unchecked {
@@ -59,7 +63,9 @@ impl LogChecks {
             let copies = view.layout.shards[shard.index()].copies.iter().copied();
             let copies = copies.filter(|node| site.nodes.contains_key(node));
             let answer = |node: NodeId| self.answers.get(&(node, check));
-            if copies.clone().any(|node| answer(node).is_some_and(Result::is_ok))
+            if copies
+                .clone()
+                .any(|node| answer(node).is_some_and(|it| it.is_ok() || excuses_damage))
                 || (is_any_left && is_lost(&view.layout.shards[shard.index()]))
             {
                 continue;

@@ -45,6 +45,20 @@ pub(super) fn has_two_members(config: &CoordinatorConfig, layout: &Layout) -> bo
         && !planted("one machine goes on alone")
 }
 
+/// The nodes that a leader should be able to hear. One that is draining may have been switched off. One
+/// that holds no copy, and is not `present` as a witness or on a link, may have died long ago.
+pub(super) fn nodes_at_work(layout: &Layout, is_present: impl Fn(NodeId) -> bool) -> Nodes {
+    let staying = layout.nodes.iter().filter(|(_, it)| !it.is_draining).map(|(&node, _)| node);
+    let (mut nodes, absent): (Nodes, Nodes) = staying.partition(|&node| is_present(node));
+    if planted("a long-dead node counts") {
+        nodes.extend(absent);
+    } else if !absent.is_empty() {
+        let copies = layout.shards.iter().flat_map(|at| at.copies.iter());
+        nodes.extend(copies.filter(|node| absent.contains(node)));
+    }
+    nodes
+}
+
 /// The nodes that a check hears, if the record's witnesses alone leave room for doubt.
 ///
 /// One that the record does not know is needed only beside a single witness, which may have been the

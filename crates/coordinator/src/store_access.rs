@@ -4,6 +4,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{CoordinatorToCoordinator, Term};
 
+use crate::fallback::Fallback;
 use crate::log_checks::{self, Obstacle};
 use crate::standby::Standby;
 use crate::{Coordinator, CoordinatorConfig, Role, StoreReply, StoreRequest};
@@ -52,6 +53,11 @@ impl Coordinator {
                 self.refusal = self.refusal.take().or(outcome.err());
                 if is_unchecked {
                     standby.await_newer_record();
+                }
+                if let Some(copies) = standby.other_copies {
+                    self.config.settings.copies = copies;
+                    self.fallback = Fallback::new(now.time, &self.config);
+                    self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
                 }
             }
         }

@@ -224,6 +224,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         },
         settings: config.settings(),
         founders: (0..config.founders()).map(workers_on).collect(),
+        sets_copies: config.copies.is_some(),
         founds_unasked: cluster.founds_unasked,
         nodes: config.nodes.iter().map(|node| node.id).collect(),
         is_store_shared: !config.etcd.is_empty(),

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D139.
 """A cluster of two whose config leaves `founders` and `copies` to their defaults takes a third node, and is healthy. At the next restart
 of node 0, however much later, the whole cluster stops until an operator edits the config.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D140.
 """Promise: after `rewind`, "Start every node". "The command checks the logs on its own machine, and the other nodes check theirs as they
 start" (docs/recovery.md, Rewind; P61). The listed steps end each wait.
 

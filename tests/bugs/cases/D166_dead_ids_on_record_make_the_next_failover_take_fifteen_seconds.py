@@ -1,4 +1,3 @@
-# Expected to fail: open bug D166.
 """Once two dead machines have been replaced under new ids, losing one of a healthy three stops commits for 15 s, and not for under one.
 
 Promise: P62, "any one machine can be lost ... and every shard commits meanwhile".

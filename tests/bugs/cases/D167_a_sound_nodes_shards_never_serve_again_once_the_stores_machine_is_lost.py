@@ -1,4 +1,3 @@
-# Expected to fail: open bug D167.
 """Of two nodes at the defaults, the first is lost for good. The second's disk is sound and has the record, but no step brings its shards
 back.
 

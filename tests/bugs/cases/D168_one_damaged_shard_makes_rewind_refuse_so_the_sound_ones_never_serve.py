@@ -1,4 +1,3 @@
-# Expected to fail: open bug D168.
 """With one copy, a single damaged shard makes `rewind` refuse the newest store, so a cluster that needs a rewind never serves its sound
 shards.
 

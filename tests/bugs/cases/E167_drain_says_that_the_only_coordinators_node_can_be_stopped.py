@@ -1,4 +1,3 @@
-# Expected to fail: open bug E167.
 """`drain 0` says that the node "can be stopped" although it runs the only coordinator. Stopping it stops every shard.
 
 Promise: P53, and operations.md, "Restart a node": "To keep its shards serving meanwhile, drain it. With one copy and no etcd, that takes

@@ -88,6 +88,10 @@ impl Marks {
         (is_shown && !self.witnesses.has_a_record(node)) || self.bystanders.is_unmended(node)
     }
 
+    pub fn is_present(&self, cx: &Context, node: NodeId) -> bool {
+        self.stored.witnesses.contains(&node) || !cx.roster.links_to(node).is_empty()
+    }
+
     pub fn handle_join(&mut self, link: Link, join: &Join) {
         self.witnesses.handle_join(join.worker.node, link);
         self.bystanders.handle_join(join);
@@ -338,8 +342,7 @@ impl Marks {
         let is_overdue = |node| marks.witnesses.is_overdue(now, node);
         // Two witnesses need each other, so a drained node that still runs is better than no third.
         // One that is overdue is not counted, but is still asked.
-        let is_present =
-            |node| marks.stored.witnesses.contains(&node) || !cx.roster.links_to(node).is_empty();
+        let is_present = |node| marks.is_present(cx, node);
         let staying =
             || layout.nodes.keys().copied().filter(|&it| !is_draining(it) && is_present(it));
         let needs_the_drained =

@@ -70,6 +70,7 @@ use self::space::Space;
 use self::status::{Notes, Reporter};
 use self::stops::Stops;
 use self::survey::Surveys;
+use crate::members::nodes_at_work;
 use crate::record::Record;
 use crate::witnesses::Witnesses;
 use crate::{CoordinatorConfig, Swap};
@@ -454,7 +455,9 @@ impl Leader {
             };
             !self.cx.config.is_store_shared || self.publisher.marks.groups().all(has_majority)
         };
-        self.cx.roster.look(now, &self.cx.view, signs, is_half_enough);
+        let is_present = |node| self.publisher.marks.is_present(&self.cx, node);
+        let at_work = nodes_at_work(&self.cx.view.layout, is_present);
+        self.cx.roster.look(now, &at_work, &self.cx.view.zones, signs, is_half_enough);
     }
 
     pub fn next_deadline(&self, is_store_busy: bool) -> Option<Time> {

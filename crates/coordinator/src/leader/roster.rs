@@ -243,7 +243,8 @@ impl Roster {
     pub fn look(
         &mut self,
         now: Time,
-        View { layout, zones, .. }: &View,
+        at_work: &BTreeSet<NodeId>,
+        zones: &Zones,
         signs: &SignsOfLife,
         is_half_enough: impl FnOnce(&BTreeSet<NodeId>) -> bool,
     ) {
@@ -264,10 +265,11 @@ impl Roster {
         });
         let prompt = linked.clone().filter(|(_, p)| p.slow_since.is_none());
         let heard: BTreeSet<NodeId> = prompt.map(|(worker, _)| worker.node).collect();
-        let nodes = layout.nodes.values().filter(|node| !node.is_draining).count();
+        let nodes = at_work.len();
         let linked: BTreeSet<NodeId> = linked.map(|(worker, _)| worker.node).collect();
         self.are_most_linked = linked.len() * 2 > nodes;
-        let may_be_enough = || heard.len() * 2 == nodes || is_all_but_a_zone(layout, zones, &heard);
+        let may_be_enough =
+            || heard.len() * 2 == nodes || is_all_but_a_zone(at_work, zones, &heard);
         if heard.len() * 2 > nodes || (may_be_enough() && is_half_enough(&heard)) {
             self.isolated_since = None;
         } else if now - *self.isolated_since.get_or_insert(now) < ISOLATION_TIMEOUT {
@@ -411,10 +413,8 @@ impl Roster {
 }
 
 /// Whether there are enough zones, and every node that is not `heard` is in the same one.
-fn is_all_but_a_zone(layout: &Layout, zones: &Zones, heard: &BTreeSet<NodeId>) -> bool {
-    let staying = layout.nodes.iter().filter(|(_, it)| !it.is_draining).map(|(&node, _)| node);
-    let missing: BTreeSet<_> =
-        staying.filter(|it| !heard.contains(it)).map(|it| zones.of(it)).collect();
+fn is_all_but_a_zone(at_work: &BTreeSet<NodeId>, zones: &Zones, heard: &BTreeSet<NodeId>) -> bool {
+    let missing: BTreeSet<_> = at_work.difference(heard).map(|&it| zones.of(it)).collect();
     let others: BTreeSet<_> = heard.iter().map(|&it| zones.of(it)).collect();
     missing.len() == 1 && others.difference(&missing).flatten().count() + 1 >= Zones::ENOUGH
 }

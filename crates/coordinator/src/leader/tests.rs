@@ -61,6 +61,7 @@ impl Rig {
             },
             founders: vec![1; WORKERS.into()],
             founds_unasked: true,
+            sets_copies: true,
             nodes: (0..WORKERS).map(NodeId).collect(),
             is_store_shared: true,
             fall_back_after: None,

@@ -117,6 +117,10 @@ impl Standby {
             return self.await_second_node(now, node).map(|()| Plan::Search);
         }
         self.doubted = None;
+        if record.view.settings.copies != config.settings.copies {
+            self.other_copies = Some(record.view.settings.copies);
+            return Ok(Plan::Wait);
+        }
         record.view.revision = record.view.revision.max(contents.revision);
         // A shorter lease would not cover those that are out, so it can only grow.
         let lease = record.view.settings.lease.max(config.settings.lease);
@@ -296,7 +300,7 @@ impl Standby {
         Record { view, marking, .. }: &Record,
     ) -> Result<(), String> {
         let (stored, asked) = (&view.settings, &config.settings);
-        if (stored.shards, stored.copies) != (asked.shards, asked.copies) {
+        if stored.shards != asked.shards || (config.sets_copies && stored.copies != asked.copies) {
             return Err(format!(
                 "this cluster was made with {} shards and {} copies, not {} and {}; start it with those",
                 stored.shards, stored.copies, asked.shards, asked.copies

@@ -18,6 +18,8 @@ use crate::{Contents, CoordinatorConfig, CoordinatorStore, StoreRequest, Swap};
 /// If the witnesses that a record names have not vouched for it by now, it may be so old that they
 /// have all been replaced.
 const ASK_EVERY_NODE_AFTER: Duration = Duration::from_millis(250);
+/// A claim that can pass has usually done so by now.
+const SAVE_DRAFT_AFTER: Duration = Duration::from_secs(1);
 
 /// The record to claim with. It still has the term that it was found with.
 pub(super) struct Draft {
@@ -98,6 +100,17 @@ impl Claim {
         let known = marking.filter(|_| is_known).map(|it| it.edition());
         let links_to = |node| by_node.get(&node).cloned().unwrap_or_default();
         self.witnesses.ask(now, known, audience.into_iter(), links_to, links);
+    }
+
+    /// The swap that puts the draft in an empty store, if every witness has reported and they do not
+    /// vouch for it. Only a rewind ends that wait, and this machine may have no other record to start from.
+    pub fn save_draft(&self, now: Time) -> Option<Swap> {
+        let Draft { record, source, .. } = self.draft.as_ref().filter(|it| !it.is_founding())?;
+        let is_stuck = now - self.began > SAVE_DRAFT_AFTER
+            && !self.has_term()
+            && !self.is_stale
+            && self.witnesses.have_all_failed_to_vouch(&record.marking);
+        (is_stuck && self.found.revision == Revision::default()).then(|| self.found.swap_to(source))
     }
 
     /// Whether no witness shows that the disks are not all from one snapshot.

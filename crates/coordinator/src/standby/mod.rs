@@ -57,7 +57,7 @@ enum Step {
     Watch,
     /// Read it again, and claim it if it is still at this revision.
     Check(Revision),
-    /// A note of a dispute has been sent, which leaves the store at this revision.
+    /// A swap that claims nothing has been sent, which leaves the store at this revision.
     Note(Revision),
     /// The claim has been sent.
     Claim,
@@ -123,6 +123,8 @@ pub(super) struct Standby {
     pub needs_sound_witness: bool,
     /// Nor may it then claim a record that has fewer witnesses than this.
     pub fewest_witnesses: usize,
+    /// The cluster's copies, if the config does not set them and implies another number.
+    pub other_copies: Option<usize>,
     /// Witnesses' marks, which become evidence when the store is next asked.
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
@@ -162,6 +164,7 @@ impl Standby {
             origins: Origins::default(),
             needs_sound_witness: false,
             fewest_witnesses: 0,
+            other_copies: None,
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             judge: Judge::default(),
@@ -437,7 +440,8 @@ impl Standby {
         config: &CoordinatorConfig,
         joins: impl Iterator<Item = &'a Join>,
     ) -> Option<StoreRequest> {
-        if let Some(note) = self.judge.swap.take() {
+        let stuck = self.claim.as_ref().filter(|_| config.settings.copies == 1);
+        if let Some(note) = self.judge.swap.take().or_else(|| stuck?.save_draft(now)) {
             (self.claim, self.step, self.has_asked) = (None, Step::Note(note.next), true);
             return Some(StoreRequest::Swap(note));
         } else if let Some(swap) = self.advance_claim(now, config) {

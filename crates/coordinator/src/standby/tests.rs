@@ -18,6 +18,7 @@ pub(crate) fn config() -> CoordinatorConfig {
         settings,
         founders: vec![1],
         founds_unasked: true,
+        sets_copies: true,
         nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,

@@ -402,27 +402,16 @@ impl Witnesses {
         let mut rounds: BTreeSet<u64> = self.peers().filter_map(|it| it.promised_by).collect();
         rounds.extend((self.term == Term::default()).then_some(0));
         let mut needs_members = false;
-        let passes = |&round: &u64| {
-            let standing = |&node: &NodeId| self.standing(node, round, marking);
-            // A rival would have needed both of a pair, so a leader's record is the newest.
-            let is_spared = |group| self.spares_one(group) || self.offer.is_some();
-            let of = |group| {
-                let standings = Nodes::iter(group).filter_map(standing);
-                let counts = |it: &Standing| *it != Standing::Empty || is_spared(group);
-                let is_lax = planted("an empty disk counts");
-                quorum::support(group.len(), standings.filter(|it| counts(it) || is_lax))
-            };
-            match marking.groups().map(of).min() {
-                Some(Support::Enough) => true,
-                Some(Support::IfEveryNodeAgrees) => {
-                    needs_members = true;
-                    self.members
-                        .iter()
-                        .all(|node| self.nodes.get(node).is_some_and(Witness::has_reported))
-                        || planted("a check hears only the witnesses")
-                }
-                Some(Support::TooLittle) | None => false,
+        let passes = |&round: &u64| match self.support(round, marking) {
+            Some(Support::Enough) => true,
+            Some(Support::IfEveryNodeAgrees) => {
+                needs_members = true;
+                self.members
+                    .iter()
+                    .all(|node| self.nodes.get(node).is_some_and(Witness::has_reported))
+                    || planted("a check hears only the witnesses")
             }
+            Some(Support::TooLittle) | None => false,
         };
         let passed = rounds.into_iter().rev().find(passes);
         self.needs_members = needs_members;
@@ -431,6 +420,26 @@ impl Witnesses {
             peer.is_cleared |= peer.promised_by.is_some_and(|by| by <= round);
         }
         true
+    }
+
+    /// The least that any group gives, in a check whose second asking began with `round`.
+    fn support(&self, round: u64, marking: &Marking) -> Option<Support> {
+        let standing = |&node: &NodeId| self.standing(node, round, marking);
+        // A rival would have needed both of a pair, so a leader's record is the newest.
+        let is_spared = |group| self.spares_one(group) || self.offer.is_some();
+        let of = |group| {
+            let standings = Nodes::iter(group).filter_map(standing);
+            let counts = |it: &Standing| *it != Standing::Empty || is_spared(group);
+            let is_lax = planted("an empty disk counts");
+            quorum::support(group.len(), standings.filter(|it| counts(it) || is_lax))
+        };
+        marking.groups().map(of).min()
+    }
+
+    /// For a claim that has no term yet.
+    pub fn have_all_failed_to_vouch(&self, marking: &Marking) -> bool {
+        marking.audience().all(|node| self.standing(node, 0, marking).is_some())
+            && self.support(0, marking) == Some(Support::TooLittle)
     }
 
     /// Whether a claim can pass though one of the group is empty. With one copy, an operator may have let

@@ -242,5 +242,5 @@ pub fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) 
     shard.placement.owner != node
         && shard.serves()
         && has_nowhere_to_go
-        && holders.filter(|holder| is_staying(holder)).count() >= status.settings.copies
+        && holders.filter(|holder| up.contains(holder)).count() >= status.settings.copies
 }

@@ -60,7 +60,7 @@ pub struct Plan {
     seen_at: WallTime,
     /// The shards whose logs could not be checked, since no disk here is known to be theirs.
     pub unchecked: Vec<ShardId>,
-    /// The shards whose only disk is empty. No store would bring them back.
+    /// The shards whose only disk is empty, or whose only log is damaged. No store would bring them back.
     pub lost: Vec<ShardId>,
     nodes: Vec<NodeId>,
     rewind: Rewind,
@@ -113,9 +113,11 @@ impl Plan {
             disks.get(node).cloned().is_some_and(has_no_mark)
                 && cluster.data_dir(*node).survey().is_ok_and(|(_, shards)| shards.is_empty())
         };
-        let lost =
+        let mut lost =
             lost_shards(&rewind, &nodes.iter().copied().filter(is_empty).collect::<Vec<_>>());
-        let unchecked = check_logs(&rewind, &disks, &nodes, &lost)?;
+        let is_newest = seen.is_some_and(|it| it.highest <= mark.highest);
+        let excuses_damage = rewind.has_one_copy() && is_newest;
+        let unchecked = check_logs(&rewind, &disks, &nodes, &mut lost, excuses_damage)?;
         let kept = (mark, rewind.worldline());
         Ok(Plan { kept, seen, seen_at, unchecked, lost, nodes, rewind, store })
     }
@@ -248,20 +250,28 @@ fn lost_shards(rewind: &Rewind, empty: &[NodeId]) -> Vec<ShardId> {
 }
 
 /// Fails if some shard falls short here. Returns those of which this machine has nothing to say.
+/// If no disk has seen a later commit, no store would do better, and it may add such a shard to the `lost`.
 fn check_logs(
     rewind: &Rewind,
     disks: &BTreeMap<NodeId, Arc<dyn Volume>>,
     nodes: &[NodeId],
-    lost: &[ShardId],
+    lost: &mut Vec<ShardId>,
+    excuses_damage: bool,
 ) -> Result<Vec<ShardId>, RewindError> {
     let cluster = rewind.mark().cluster;
     let reader = |disk: &Arc<dyn Volume>| LogReader::new(disk.clone(), cluster);
     let readers: BTreeMap<_, _> = disks.iter().map(|(node, disk)| (node, reader(disk))).collect();
     let mut unchecked = Vec::new();
-    for (shard, position, copies) in rewind.shards().filter(|it| !lost.contains(&it.0)) {
+    let shards: Vec<_> = rewind.shards().filter(|it| !lost.contains(&it.0)).collect();
+    for (shard, position, copies) in shards {
         let (check, mut errors) = (LogCheck { cluster, shard, position }, Vec::new());
         let mut here = copies.iter().filter_map(|node| readers.get(node));
         if here.any(|reader| reader.check(check).map_err(|error| errors.push(error)).is_ok()) {
+            continue;
+        }
+        if excuses_damage && !errors.is_empty() && lost.len() + 1 < rewind.shards().count() {
+            lost.push(shard);
+            lost.sort();
             continue;
         }
         // A log that ends too soon may only have lagged. But all of a shard's logs are cut together.

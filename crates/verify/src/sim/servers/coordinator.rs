@@ -45,6 +45,7 @@ impl CoordinatorProcess {
             settings: env.shape.settings.clone(),
             founders: env.shape.founders.clone(),
             founds_unasked: true,
+            sets_copies: true,
             nodes: (0..env.nodes).map(|it| NodeId(it as u16)).collect(),
             is_store_shared: env.shape.coordinators > 1,
             fall_back_after: env.shape.may_fall_back.then(|| env.shape.fall_back_after()),

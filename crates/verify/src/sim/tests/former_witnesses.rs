@@ -180,3 +180,19 @@ fn disks_may_fail_in_turn_and_ids_be_used_again_before_the_store_goes_back() {
         assert!(!claims_beside_node_1(None, world, old[0].clone()), "seed {seed}");
     }
 }
+
+#[test]
+fn nodes_that_died_long_ago_do_not_slow_a_failover() {
+    needs_the_rule("a long-dead node counts", |bug| {
+        let world = &mut with_three_witnesses(0, 5, 2, 1);
+        for host in [4, 3] {
+            world.power_off(host);
+            play(world, 10_000);
+        }
+        world.power_off(2);
+        let has_failed_over = does_with(bug, world, 3000, "coordinator: fences a world-line");
+        (2..5).for_each(|host| world.boot(host));
+        end(world);
+        !has_failed_over
+    });
+}
