@@ -10,6 +10,6 @@ Trigger: two faults. Of two nodes, the second loses its disk in a blackout, and 
 
 **Cause.** `lost_shards` (crates/node/src/admin/rewind.rs) excuses only the shards of wholly empty disks, and `check_logs` fails on any other.
 
-**Fix.** With one copy, a log that falls short counts as lost if no disk has seen a later commit than the store. The command and the coordinator both pass over such a shard.
+**Fix.** With one copy, a log that falls short counts as lost if no disk has seen a later commit than the store. The command and the coordinator both pass over such a shard. The command still refuses if it sees every disk in place, since no rewind is then needed.
 
 **Test.** `D168_one_damaged_shard_makes_rewind_refuse_so_the_sound_ones_never_serve.py` in `tests/bugs/cases`.

@@ -13,5 +13,7 @@ The log is a hash chain, so the copy is then treated as any other that has diver
 
 If that node's record has a higher term, the coordinator also claims again until it is past that. A claim that is slow asks that node, refuses it as another history, and starts again. Both were seen on real processes, and ended `healthy`.
 
-**Test.** `a_disk_that_was_left_out_when_the_others_went_back_to_a_snapshot_is_refilled`. As an expected failure it stopped at the first sight of either message, which may now show for a moment.
+**Test.** `a_disk_that_was_left_out_of_a_snapshot_is_refilled_once_an_operator_gives_its_commits_up`. As an expected failure it stopped at the first sight of either message, which may now show for a moment.
 It requires health, the right counters, and a commit that needs the refilled copies.
+
+This fix caused A84. Since [341](341-two-histories.md), such a disk is refilled only on an operator's word.

@@ -19,7 +19,7 @@ So the newest disks stay on record. The model already lets a count come at any l
 | Serve nothing at all from such disks | Argued. One lost shard would then stop a cluster after a blackout |
 | **Count the start at the first write** | Chosen |
 
-**What is left is a limit.** A shard that was idle since the snapshot loads, and may confirm a write. Each set of disks then lacks a confirmed write, and only an operator can choose. `status` gives the steps.
+**What was left became A85, which [341](341-two-histories.md) fixes.** A shard that was idle since the snapshot loads, and may confirm a write. Each set of disks then lacks a confirmed write, and only an operator can choose. `status` gives the steps.
 
 **Tests.** `the_newest_disks_serve_again_after_a_start_from_a_snapshot_that_left_out_etcd` in `crates/cli/tests/procedures.rs`. The test of the advice beside it now gives up the lost shards first, so that it still meets the refusal.
 
