@@ -254,6 +254,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 381 | [Python's clients do their own I/O](381-pythons-own-io.md) |
 | 340 | [Former witnesses must go on refusing an old store](340-former-witnesses.md) |
 | 341 | [Evidence of later commits is never destroyed](341-two-histories.md) |
+| 400 | [Parity within one copy](400-parity-within-one-copy.md) |
 
 ## Bugs
 

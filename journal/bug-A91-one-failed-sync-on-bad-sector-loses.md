@@ -1,11 +1,13 @@
 # A91. With one copy, one failed sync makes a shard unloadable, though all that was synced is there
 
-**Open.** The independent check of disks and memory found it on 3dcb6e1e.
+The independent check of disks and memory found it on 3dcb6e1e.
 
-**How it shows.** P1: what is committed survives, on a disk that keeps what it has synced. P52: a clean stop loses nothing.
+**How it showed.** One sync failed, and its sector stayed unreadable. The block was written again elsewhere. After a clean restart, 0 of 3,000 committed keys could be read.
 
-Trigger: with one copy, one write lands on a bad sector. Its sync fails, and that sector cannot be read afterwards. The disk keeps every byte that it ever synced. The worker writes the block again in a new file, and goes on confirming writes. `status` is healthy, and nothing is logged. If the worker restarts before the scrub or a compaction gets there, which takes up to half an hour a gigabyte, the shard cannot be loaded, and `status` says that no copy has it.
+**Cause.** A survey dropped a whole file at its first read error, and so did the reader of shared logs. Reads are 1 MiB long, so a bad sector also hid its sound neighbours.
 
-**Cause.** `give_up` (log/src/replica/directory.rs) keeps the old file for its earlier blocks, and only this process knows where its good part ends. The next one reads on to the file's end, and for one bad sector `survey_file` gives up the whole file.
+**Fix.** A read that fails is repeated sector by sector, and a bad sector costs only the records in it (`log/src/salvage.rs`). `ENODATA`, `EILSEQ` and `EUCLEAN` now count as bad sectors too.
 
-**Test.** `A91_one_failed_sync_on_a_bad_sector_loses_the_shard_at_its_next_restart.py` in `tests/bugs/cases`.
+**Tests.** `a_bad_sector_under_a_failed_sync_costs_none_of_the_blocks_before_it` and `a_bad_sector_in_a_shared_log_costs_no_other_block_and_a_flipped_bit_costs_none` in `crates/log/tests`, and the case in `tests/bugs`.
+
+**Cost.** A load waits for each bad sector to fail. After 256 in one file it takes the rest of that file as bad.

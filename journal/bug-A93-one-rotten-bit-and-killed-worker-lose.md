@@ -1,11 +1,12 @@
 # A93. One rotten bit, and a worker killed during its repair, lose a whole shard
 
-**Open.** The independent check of the documented limits found it on 3dcb6e1e.
+The independent check of the documented limits found it on 3dcb6e1e.
 
-**How it shows.** Promise: committed is for ever (P1). The contract excepts this: with one copy, "a crash before the repair ends loses the shard".
+**How it showed.** With one copy, one bit of a 190 MiB shard rotted. The worker was killed while it wrote the shard again from memory, and none of the 3,000 keys could be read.
 
-Trigger: one copy, and a shard of 190 MiB. One bit of its files rots, 3 MB from the start. The scrub finds it, and begins to write the shard again from memory. The worker is killed before that ends. Then none of the 3,000 keys can be read, though only one is damaged, and no command saves the rest.
+**Cause.** A shard's files had no redundancy, and a load cannot pass a bad block.
 
-**Cause.** A shard's files have no redundancy, and a load stops at the first bad block.
+**Fix.** Every write to a segment, snapshot or shared log ends with parity, from which a load mends small damage. [400](400-parity-within-one-copy.md) has the options, the cost, and the damage that is still too large.
 
-**Test.** `A93_one_rotten_bit_and_a_killed_worker_lose_a_whole_shard.py` in `tests/bugs/cases`.
+**Tests.** `crates/log/tests/damage.rs`, and the case in `tests/bugs`. `the_files_of_releases_without_parity_load_count_and_pass_the_scrub` covers older files.
+Four tests demanded that one flipped bit be refused. Three now flip it in a file without parity, and the fourth spoils 300 bytes.

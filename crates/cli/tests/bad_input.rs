@@ -228,16 +228,25 @@ fn a_shard_whose_committed_data_is_missing_refuses_to_serve_and_says_why() {
 
 #[test]
 fn a_shard_whose_committed_data_is_damaged_refuses_to_serve_and_says_why() {
-    assert_refuses_until_restored(|dir| {
-        let key = key_on(0, 2);
-        for path in files_in(dir) {
-            let mut bytes = fs::read(&path).unwrap();
-            if let Some(at) = bytes.windows(key.len()).position(|text| text == key.as_bytes()) {
-                bytes[at] ^= 1;
-                fs::write(path, bytes).unwrap();
-            }
+    assert_refuses_until_restored(|dir| rot_from_the_key(dir, 300));
+}
+
+#[test]
+fn a_shard_with_one_rotten_byte_in_each_file_is_mended() {
+    let mut cluster = with_data();
+    rot_from_the_key(&cluster.dir().join("node-0/shard-0"), 1);
+    assert_intact(&mut cluster);
+}
+
+fn rot_from_the_key(dir: &Path, rotten_bytes: usize) {
+    let key = key_on(0, 2);
+    for path in files_in(dir) {
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(key.len()).position(|text| text == key.as_bytes()) {
+            bytes[at..].iter_mut().take(rotten_bytes).for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
         }
-    });
+    }
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! The bytes on disk. Integers are little-endian.
 //!
 //! ```text
-//! file    = file header, then records; each write is padded with zeros to a whole sector
+//! file    = file header, then writes
+//! write   = records | narrow parity | padding, or records | padding | wide parity | padding
 //! header  = "TIDEMARK" | format u32 | shard u32 | cluster u128 | file number u64 | check u64
 //! record  = kind u32 | epoch u32 | length u64 | position 2×u64 | payload hash u64 | check u64
 //!           | payload
@@ -9,8 +10,10 @@
 //!
 //! A record's check is salted with its cluster, shard, file and offset, so it is valid in one place
 //! only. A reader that meets padding or damage can therefore try again at the next sector.
+//! Padding is zeros, up to a whole sector. [Parity](crate::parity) is a record too. Releases before
+//! 0.3.0 wrote none, and step over it.
 
-use std::{fmt, io};
+use std::fmt;
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
@@ -18,7 +21,7 @@ use tidemark_dpr::{ClusterId, Epoch, Position, ShardId};
 use tidemark_proto::copy::Payload;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::fs::{ReadFile, SECTOR_BYTES};
+use crate::fs::SECTOR_BYTES;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The size of a file's header, and of a record's.
@@ -121,15 +124,6 @@ impl FileHeader {
         seal(header, 0)
     }
 
-    /// `None` if the header is torn or damaged, which does not condemn the file's records.
-    pub fn read(file: &mut dyn ReadFile) -> io::Result<Option<Self>> {
-        let mut header = [0; HEADER_BYTES];
-        if file.size() >= HEADER_BYTES as u64 {
-            file.read_at(0, &mut header)?;
-        }
-        Ok(Self::decode(header))
-    }
-
     pub fn decode(header: Header) -> Option<Self> {
         let mut fields = header.strip_prefix(MAGIC).filter(|_| seal(header, 0) == header)?;
         let format = fields.get_u32_le();
@@ -167,16 +161,19 @@ pub(crate) enum Kind {
     End,
     /// A block of this shard, in a shared log.
     StagedBlock(ShardId),
+    /// Of the stripe that ends here. The position holds its start in the file, and its sum.
+    Parity,
 }
 
 impl Kind {
-    fn code(self) -> u32 {
+    pub fn code(self) -> u32 {
         match self {
             Kind::Block => 1,
             Kind::Begin => 2,
             Kind::Chunk => 3,
             Kind::End => 4,
             Kind::StagedBlock(shard) => u32::from(shard.0) << 16 | 5,
+            Kind::Parity => 6,
         }
     }
 }
@@ -205,6 +202,11 @@ impl Record {
         chain(self.position, self.len, self.hash)
     }
 
+    /// Where it ends in its file, if it starts at `at`.
+    pub fn end_in_file(&self, at: u64) -> u64 {
+        at + HEADER_BYTES as u64 + self.len
+    }
+
     pub fn encode(&self, salt: Salt, at: u64) -> Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
@@ -217,11 +219,12 @@ impl Record {
         seal(header, salt.0 ^ at)
     }
 
-    fn decode(header: Header, salt: Salt, at: u64) -> Option<Self> {
+    pub fn decode(header: &[u8], salt: Salt, at: u64) -> Option<Self> {
+        let header = Header::try_from(header).ok()?;
         let mut fields = &header[..];
         let kind = fields.get_u32_le();
         let staged = Kind::StagedBlock(ShardId((kind >> 16) as u16));
-        let kinds = [Kind::Block, Kind::Begin, Kind::Chunk, Kind::End, staged];
+        let kinds = [Kind::Block, Kind::Begin, Kind::Chunk, Kind::End, staged, Kind::Parity];
         let record = Self {
             kind: kinds.into_iter().find(|&known| known.code() == kind)?,
             epoch: Epoch(fields.get_u32_le()),
@@ -230,70 +233,5 @@ impl Record {
             hash: fields.get_u64_le(),
         };
         (seal(header, salt.0 ^ at) == header).then_some(record)
-    }
-}
-
-/// Reads the intact records of a file, and steps over everything else.
-pub(crate) struct Records {
-    file: Box<dyn ReadFile>,
-    salt: Salt,
-    at: u64,
-    limit: u64,
-    payload: Vec<u8>,
-}
-
-impl Records {
-    /// Nothing from `limit` on is read.
-    pub fn new(file: Box<dyn ReadFile>, salt: Salt, limit: u64) -> Self {
-        let limit = limit.min(file.size());
-        Self { file, salt, at: HEADER_BYTES as u64, limit, payload: Vec::new() }
-    }
-
-    /// Where the next record will be looked for.
-    pub fn offset(&self) -> u64 {
-        self.at
-    }
-
-    pub fn skip_to(&mut self, offset: u64) {
-        self.at = self.at.max(offset);
-    }
-
-    /// The next intact record and its offset.
-    pub fn next(&mut self) -> io::Result<Option<(u64, Record)>> {
-        while self.at < self.limit {
-            let at = self.at;
-            let Some(record) = self.header_at(at)? else {
-                self.at = (at + 1).next_multiple_of(SECTOR_BYTES as u64);
-                continue;
-            };
-            self.at = at + HEADER_BYTES as u64 + record.len;
-            if self.verify(at, &record)? {
-                return Ok(Some((at, record)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Reads a record that was seen before, and says whether it is still intact.
-    pub fn revisit(&mut self, at: u64, record: &Record) -> io::Result<bool> {
-        Ok(self.header_at(at)? == Some(*record) && self.verify(at, record)?)
-    }
-
-    /// The payload of the record last read.
-    pub fn payload(&self) -> &[u8] {
-        &self.payload
-    }
-
-    fn header_at(&mut self, at: u64) -> io::Result<Option<Record>> {
-        let Some(room) = self.limit.checked_sub(at + HEADER_BYTES as u64) else { return Ok(None) };
-        let mut header = [0; HEADER_BYTES];
-        self.file.read_at(at, &mut header)?;
-        Ok(Record::decode(header, self.salt, at).filter(|record| record.len <= room))
-    }
-
-    fn verify(&mut self, at: u64, record: &Record) -> io::Result<bool> {
-        self.payload.resize(record.len as usize, 0);
-        self.file.read_at(at + HEADER_BYTES as u64, &mut self.payload)?;
-        Ok(xxh3_64(&self.payload) == record.hash)
     }
 }

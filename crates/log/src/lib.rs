@@ -22,7 +22,10 @@ mod appender;
 mod format;
 mod fs;
 mod hashed;
+mod parity;
+mod records;
 mod replica;
+mod salvage;
 mod shared_log;
 mod writer;
 

@@ -95,9 +95,22 @@ fn a_torn_tail_loses_only_itself_and_is_left_in_place() {
     assert!(parts.iter().all(|part| error.contains(part)), "{error}");
 }
 
+/// Makes a file as releases before 0.3.0 wrote it, if each of its writes is one sector.
+fn drop_parity(bytes: &mut [u8]) {
+    const PARITY_KIND: u8 = 6;
+    for (index, sector) in bytes.chunks_mut(4096).enumerate() {
+        let mut at = if index == 0 { 48 } else { 0 };
+        while sector[at] != PARITY_KIND {
+            at += 48 + usize::from(sector[at + 8]);
+        }
+        sector[at..].fill(0);
+    }
+}
+
 #[test]
 fn a_flipped_bit_anywhere_in_a_block_is_noticed() {
     let (dir, _, [a, _, c]) = Dir::with_abc(ONE_FILE);
+    dir.edit(0, |bytes| drop_parity(bytes));
     for at in 4096..4096 + 49 {
         dir.edit(0, |bytes| bytes[at] ^= 0x10);
         assert!(matches!(dir.load(c), Err(LoadError::Broken { breaks_at: 2, .. })));
@@ -137,6 +150,7 @@ fn a_missing_segment_is_noticed_and_the_copy_is_refilled() {
 fn a_damaged_snapshot_is_not_used_and_a_failed_load_deletes_nothing() {
     let (dir, mut rig, [_, _, c]) = Dir::with_abc(ONE_FILE);
     rig.snapshot(&["one", "two", "three"]);
+    dir.edit(0, |bytes| drop_parity(bytes));
     dir.edit(0, |bytes| bytes[4096 + 49] ^= 1);
     let files = dir.files();
     assert!(dir.load(c).is_err());
@@ -146,6 +160,7 @@ fn a_damaged_snapshot_is_not_used_and_a_failed_load_deletes_nothing() {
 #[test]
 fn damage_since_the_files_were_indexed_is_caught_by_a_load_and_not_claimed_again() {
     let (dir, mut rig, [_, _, c]) = Dir::with_abc(ONE_FILE);
+    dir.edit(0, |bytes| drop_parity(bytes));
     dir.edit(0, |bytes| bytes[4096 + 48] ^= 1);
     assert!(matches!(load(&mut rig.replicas[0], c), Err(LoadError::Damaged { .. })));
     rig.writer.handle_link_down(NodeId(0), rig.now);
@@ -197,8 +212,25 @@ fn the_format_on_disk_does_not_change_by_accident() {
     let bytes: Vec<_> = dir.files().iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         (rig.writer.tip().checksum, xxh3_64(&bytes)),
-        (12520952745730581842, 11631483503523865566)
+        (12520952745730581842, 4404419875777723498)
     );
+}
+
+#[test]
+fn the_files_of_releases_without_parity_load_count_and_pass_the_scrub() {
+    let (dir, mut rig, [_, _, c]) = Dir::with_abc(ONE_FILE);
+    let d = rig.write("d");
+    rig.snapshot(&["abcd"]);
+    (0..2).for_each(|file| dir.edit(file, |bytes| drop_parity(bytes)));
+    let bytes: Vec<_> = dir.files().iter().flat_map(|path| fs::read(path).unwrap()).collect();
+    assert_eq!(xxh3_64(&bytes), 11631483503523865566, "these are the bytes that 0.2 wrote");
+
+    rig.restart(0, dir.fs());
+    rig.writer.scrub(u64::MAX);
+    rig.pump();
+    assert!(rig.writer.is_persisted(d));
+    assert_eq!(dir.load(c).unwrap(), ["a", "b", "c"]);
+    assert_eq!(dir.load(d).unwrap(), ["abcd"]);
 }
 
 #[test]

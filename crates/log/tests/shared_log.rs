@@ -315,3 +315,17 @@ fn a_marker_stays_until_the_copy_is_known_to_be_whole_without_its_shared_log() {
         assert_eq!(load(&mut Process::idle(&disk, 1, 3).replica(0), tip).unwrap(), ["a0"]);
     }
 }
+
+#[test]
+fn a_bad_sector_in_a_shared_log_costs_no_other_block_and_a_flipped_bit_costs_none() {
+    let disk = MemDisk::new();
+    let mut process = Process::founding(&disk);
+    let [tips, _] = ["a", "b"].map(|text| process.checkpoint(text));
+    let [file] = &shared_log_files(&disk)[..] else { panic!("two writes fill one file") };
+    disk.break_sector_at("spool", file, 1);
+    disk.rot("spool", file, |bytes| bytes[500] ^= 1);
+    let successor = Process::idle(&disk, 0, 2);
+    for (shard, &tip) in tips.iter().enumerate() {
+        assert_eq!(load(&mut successor.replica(shard), tip).unwrap(), blocks(&["a"], shard));
+    }
+}

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A91.
 """P1: what is committed survives, on a disk that keeps what it has synced. P52: a clean stop loses nothing.
 
 Trigger: with one copy, one write lands on a bad sector. Its sync fails, and that sector cannot be read afterwards. The disk keeps every

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A92.
 """P58: damaged files are found, in about half an hour for each gigabyte, and are written again from memory. P52: a clean stop loses
 nothing.
 

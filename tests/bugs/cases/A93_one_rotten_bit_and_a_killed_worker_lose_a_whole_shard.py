@@ -1,5 +1,4 @@
-# Expected to fail: open bug A93.
-"""Promise: committed is for ever (P1). The contract excepts this: with one copy, "a crash before the repair ends loses the shard".
+"""Promise: committed is for ever (P1).
 
 Trigger: one copy, and a shard of 190 MiB. One bit of its files rots, 3 MB from the start. The scrub finds it, and begins to write the
 shard again from memory. The worker is killed before that ends. Then none of the 3,000 keys can be read, though only one is damaged, and

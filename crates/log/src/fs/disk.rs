@@ -14,7 +14,10 @@ use tidemark_dpr::{ClusterId, ShardId};
 
 use super::ahead::ReadAhead;
 use super::buffers::{LARGE_BYTES, Mapping, lend};
-use super::{Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Stamp, Stat, WriteFile, check_size};
+use super::{
+    Fs, ReadFile, SECTOR_BYTES, SHARD_DIR_PREFIX, Stamp, Stat, WriteFile, check_size,
+    is_media_error,
+};
 use crate::format::{FileHeader, FileName, HEADER_BYTES};
 
 /// A reader that has gone straight through this many buffers has so many more read for it. A step of
@@ -162,7 +165,14 @@ impl Fs for DiskFs {
         let size = file.metadata()?.len();
         let buffer = Mapping::for_reading(size)?;
         let file = DirectFile::new(file, size);
-        Ok(Box::new(DirectReader { file, buffer, buffered: 0..0, in_a_row: 0, ahead: None }))
+        Ok(Box::new(DirectReader {
+            file,
+            buffer,
+            buffered: 0..0,
+            in_a_row: 0,
+            ahead: None,
+            failed: 0..0,
+        }))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -300,12 +310,27 @@ struct DirectReader {
     /// How many buffers have each begun where the last ended.
     in_a_row: u32,
     ahead: Option<ReadAhead>,
+    /// The last part that could not be read at once. It is read a sector at a time.
+    failed: Range<u64>,
 }
 
 impl DirectReader {
     fn read_ahead(&self) -> io::Result<ReadAhead> {
         let buffers = (0..READ_AHEAD_BUFFERS).map(|_| Mapping::for_reading(self.file.size));
         ReadAhead::start(&self.file.file, self.buffered.end, buffers.collect::<Result<_, _>>()?)
+    }
+
+    fn read_from(&mut self, at: u64) -> io::Result<usize> {
+        if !self.failed.contains(&at) {
+            match self.file.transfer(|file| file.read_at(&mut self.buffer, at)) {
+                Err(error) if is_media_error(&error) => {
+                    self.failed = at..at + self.buffer.len() as u64;
+                }
+                read => return read,
+            }
+        }
+        self.in_a_row = 0;
+        self.file.transfer(|file| file.read_at(&mut self.buffer[..SECTOR_BYTES], at))
     }
 
     fn fill_buffer(&mut self, wanted: u64) -> io::Result<()> {
@@ -316,7 +341,7 @@ impl DirectReader {
             Some(len) => len,
             None => {
                 self.ahead = None;
-                self.file.transfer(|file| file.read_at(&mut self.buffer, at))?
+                self.read_from(at)?
             }
         };
         self.buffered = at..at + len as u64;

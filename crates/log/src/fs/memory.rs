@@ -68,7 +68,7 @@ struct File {
     unwritten: Vec<Range<usize>>,
     name_is_durable: bool,
     /// A read of the sector that starts here fails.
-    bad_sector: Option<u64>,
+    bad_sector: Option<Range<u64>>,
     /// Its clock counts writes.
     stamp: Stamp,
 }
@@ -175,7 +175,8 @@ impl MemDisk {
         self.state().is_read_only = on;
     }
 
-    /// Has the files whose names end in `suffix` read wrongly, with no error. They are not harmed.
+    /// Has the files whose names end in `suffix` read wrongly, with no error, and beyond what parity
+    /// mends. They are not harmed.
     pub fn misread(&self, suffix: Option<&'static str>) {
         self.state().misread = suffix;
     }
@@ -228,14 +229,41 @@ impl MemDisk {
     /// Makes one file that `is_chosen` by its directory and name give `EIO` for one of its
     /// sectors. Says whether there was such a file.
     pub fn break_sector(&self, seed: u64, is_chosen: impl Fn(&str, &str) -> bool) -> bool {
+        self.break_sectors(seed, 1, is_chosen)
+    }
+
+    /// The same for a run of sectors, which stops at the file's present end. Parity mends only one.
+    pub fn break_sectors(
+        &self,
+        seed: u64,
+        count: usize,
+        is_chosen: impl Fn(&str, &str) -> bool,
+    ) -> bool {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut state = self.state();
         let files = state.image.files.iter_mut();
         let chosen = files.filter(|((dir, name), it)| !it.bytes.is_empty() && is_chosen(dir, name));
         let Some((_, file)) = chosen.choose(rng) else { return false };
         let anywhere = rng.random_range(0..file.bytes.len());
-        file.bad_sector = Some((anywhere - anywhere % SECTOR_BYTES) as u64);
+        let start = anywhere - anywhere % SECTOR_BYTES;
+        let end = file.bytes.len().next_multiple_of(SECTOR_BYTES).min(start + count * SECTOR_BYTES);
+        file.bad_sector = Some(start as u64..end as u64);
         true
+    }
+
+    /// The same for a given sector of a given file.
+    pub fn break_sector_at(&self, dir: &str, name: &str, sector: u64) {
+        let mut state = self.state();
+        let file = state.image.files.get_mut(&(dir.to_owned(), name.to_owned()));
+        let start = sector * SECTOR_BYTES as u64;
+        file.expect("the file exists").bad_sector = Some(start..start + SECTOR_BYTES as u64);
+    }
+
+    /// Changes a file's bytes, and nothing that a listing would show.
+    pub fn rot(&self, dir: &str, name: &str, change: impl FnOnce(&mut [u8])) {
+        let mut state = self.state();
+        let file = state.image.files.get_mut(&(dir.to_owned(), name.to_owned()));
+        change(&mut file.expect("the file exists").bytes);
     }
 
     /// Makes every sector readable again.
@@ -387,9 +415,9 @@ impl Fs for MemFs {
             file.sync(syncs_fail)?;
         }
         file.drop_cache();
-        let (mut bytes, bad_sector) = (file.bytes.clone(), file.bad_sector);
+        let (mut bytes, bad_sector) = (file.bytes.clone(), file.bad_sector.clone());
         if misread.is_some_and(|suffix| name.ends_with(suffix)) {
-            bytes.iter_mut().skip(HEADER_BYTES).step_by(SECTOR_BYTES).for_each(|byte| *byte ^= 1);
+            bytes.iter_mut().skip(HEADER_BYTES).for_each(|byte| *byte ^= 1);
         }
         Ok(Box::new(MemReader { disk: self.disk.clone(), bytes, bad_sector }))
     }
@@ -481,7 +509,7 @@ impl WriteFile for MemWriter {
 struct MemReader {
     disk: MemDisk,
     bytes: Vec<u8>,
-    bad_sector: Option<u64>,
+    bad_sector: Option<Range<u64>>,
 }
 
 impl ReadFile for MemReader {
@@ -494,7 +522,8 @@ impl ReadFile for MemReader {
         let wanted = offset..offset + buffer.len() as u64;
         if self
             .bad_sector
-            .is_some_and(|bad| wanted.start < bad + SECTOR_BYTES as u64 && bad < wanted.end)
+            .as_ref()
+            .is_some_and(|bad| wanted.start < bad.end && bad.start < wanted.end)
         {
             return Err(Errno::IO.into());
         }

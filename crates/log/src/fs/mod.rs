@@ -109,8 +109,15 @@ pub trait Fs: Send {
 /// Whether an error is the fault of one file's sectors. Others, such as a lack of descriptors or of
 /// permission, say nothing about the file, and writing it again would not help.
 pub fn is_media_error(error: &io::Error) -> bool {
-    // File systems report a bad checksum as `EBADMSG`.
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+    match Errno::from_io_error(error) {
+        // Direct I/O passes on a drive's own reason: a medium error, or a failed integrity check.
+        Some(Errno::IO | Errno::NODATA | Errno::ILSEQ) => true,
+        // A file system has found a bad checksum, or damage to its record of the file.
+        Some(Errno::BADMSG) => true,
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN) => true,
+        _ => false,
+    }
 }
 
 /// Whether the file system takes no changes at all, as after an error. It may refuse even a sync.
@@ -141,6 +148,6 @@ fn check_size(found: u64, written: u64) -> io::Result<()> {
 pub trait ReadFile {
     fn size(&self) -> u64;
 
-    /// Fills `buffer`, or fails.
+    /// Fills `buffer`, or fails. A bad sector fails only the reads that touch it.
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 }

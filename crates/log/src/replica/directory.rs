@@ -14,10 +14,9 @@ use super::index::Index;
 use super::room::Room;
 use super::staging::Markers;
 use crate::appender::Appender;
-use crate::format::{
-    FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Records, Salt,
-};
+use crate::format::{FORMAT_VERSION, FileHeader, FileKind, FileName, Identity, Record, Salt};
 use crate::fs::{Fs, ReadMeter, Stat, is_media_error, is_read_only};
+use crate::records::Records;
 use crate::shared_log::SharedLogId;
 
 pub(super) type Result<T> = std::result::Result<T, LoadError>;
@@ -142,28 +141,27 @@ impl Directory {
         Ok(())
     }
 
-    /// A file with a bad sector is suspect, as if a scrub had found it: nothing is recovered from it,
-    /// and it is kept until it has been replaced, since the error may pass.
+    /// A bad sector costs at most the records in it. A file that cannot even be opened is suspect: it
+    /// is kept until it has been replaced, since the error may pass.
     fn survey_file(
         &mut self,
         name: FileName,
         stat: Stat,
         see: impl FnMut(&Record, &[u8]),
     ) -> Result<Contents> {
-        let contents = self.read(name).and_then(|records| {
-            let contents = survey(records, stat, &mut self.epoch_on_disk, see);
-            contents.map_err(|error| self.unreadable(name, error))
-        });
-        match contents {
+        let mut records = match self.read(name) {
             Err(LoadError::Unreadable { error, .. }) if is_media_error(&error) => {
                 self.note_bad_sector(name, error);
-                Ok(Contents::suspect(stat))
+                return Ok(Contents::suspect(stat));
             }
-            contents => {
-                self.bad_sector.take_if(|(bad, _)| *bad == name.to_string());
-                contents
-            }
+            records => records?,
+        };
+        let contents = survey(&mut records, stat, &mut self.epoch_on_disk, see);
+        match records.take_media_error() {
+            Some(error) => self.note_bad_sector(name, error),
+            None => drop(self.bad_sector.take_if(|(bad, _)| *bad == name.to_string())),
         }
+        contents.map_err(|error| self.unreadable(name, error))
     }
 
     pub fn note_bad_sector(&mut self, name: impl ToString, error: io::Error) {
@@ -269,7 +267,7 @@ impl Directory {
         }
         if whole.is_some() || self.read_back.is_due(snapshot.size) {
             written = written.and_then(|()| {
-                let records = self.read_known(snapshot.name)?;
+                let records = self.read_known(snapshot.name, snapshot.size)?;
                 self.read_back.follow(records, whole)
             });
         }
@@ -377,13 +375,15 @@ impl Directory {
         self.failed.clear();
     }
 
-    /// Syncs a file and checks whose it is.
+    /// Syncs a file, checks whose it is, and opens it to salvage all that it holds.
     pub fn read(&mut self, name: FileName) -> Result<Records> {
-        let opened = self.fs.open(&name.to_string()).and_then(|mut file| {
-            let header = FileHeader::read(&mut *file)?;
-            Ok((file, header))
+        let salt = Salt::new(self.identity, name);
+        let limit = self.failed.get(&name).copied().unwrap_or(u64::MAX);
+        let opened = self.fs.open(&name.to_string()).and_then(|file| {
+            let mut records = Records::salvaging(file, salt, limit).with_meter(self.meter.clone());
+            Ok((records.file_header()?, records))
         });
-        let (file, header) = opened.map_err(|error| self.unreadable(name, error))?;
+        let (header, records) = opened.map_err(|error| self.unreadable(name, error))?;
         let Identity { cluster, shard } = self.identity;
         match header {
             Some(FileHeader { identity: its, .. }) if its != self.identity => {
@@ -393,17 +393,14 @@ impl Directory {
             Some(FileHeader { format, .. }) if format != FORMAT_VERSION => {
                 Err(LoadError::Format { shard, file: self.path(name), format })
             }
-            _ => {
-                let limit = self.failed.get(&name).copied().unwrap_or(u64::MAX);
-                Ok(Records::new(self.meter.watch(file), Salt::new(self.identity, name), limit))
-            }
+            _ => Ok(records),
         }
     }
 
-    /// Opens an indexed file without reading its header. Only our own records match its salt.
-    pub fn read_known(&mut self, name: FileName) -> io::Result<Records> {
+    /// Opens a file that is known to be ours, to check its first `bytes`.
+    pub fn read_known(&mut self, name: FileName, bytes: u64) -> io::Result<Records> {
         let file = self.fs.open(&name.to_string())?;
-        Ok(Records::new(file, Salt::new(self.identity, name), u64::MAX))
+        Ok(Records::strict(file, Salt::new(self.identity, name), bytes))
     }
 
     fn create(&mut self, kind: FileKind) -> Result<Appender> {

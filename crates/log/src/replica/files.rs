@@ -4,19 +4,24 @@ use std::io;
 
 use tidemark_dpr::{Epoch, Position};
 
-use crate::format::{Kind, Record, Records, chain, digest};
-use crate::fs::{Stamp, Stat};
+use crate::format::{Kind, Record, chain, digest};
+use crate::fs::{SECTOR_BYTES, Stamp, Stat};
+use crate::records::Records;
 
 #[derive(Default)]
 pub(super) struct Contents {
     pub size: u64,
     /// As it was when last read or written. `None` for a snapshot that is being written.
     pub stamp: Option<Stamp>,
-    /// A segment's blocks, each with its offset in the file.
+    /// A segment's intact blocks, each with its offset in the file.
     pub blocks: Vec<(u64, Record)>,
+    /// Those that parity had to mend. They can be loaded, but the copy claims nothing by them.
+    pub mended: Vec<(u64, Record)>,
+    /// Where a survey first met what may be a torn write. From there on only the records are scrubbed.
+    pub first_flaw: Option<u64>,
     /// Set for a snapshot that is whole.
     pub span: Option<Span>,
-    /// It could not be read back, so nothing is recovered from it.
+    /// It could not be read back, so the copy claims nothing by it, and loads it only as a last resort.
     pub is_suspect: bool,
     /// It was written here and never surveyed, so no misread can have hidden any of it.
     pub is_own: bool,
@@ -40,7 +45,8 @@ impl Contents {
 
     /// The highest offset that the file says anything about, or `None` if it is of no use.
     pub fn extent(&self) -> Option<u64> {
-        let ends = self.blocks.iter().map(|(_, block)| block.position.offset + block.len);
+        let blocks = self.blocks.iter().chain(&self.mended);
+        let ends = blocks.map(|(_, block)| block.position.offset + block.len);
         ends.chain(self.span.map(|span| span.end.offset)).max()
     }
 }
@@ -87,8 +93,7 @@ impl ReadBack {
         size >= self.at + Self::STEP_BYTES
     }
 
-    /// Verifies the rest of the file. A record that is passed over as damaged breaks the chain, so it
-    /// shows at the next one, or else because the snapshot does not end as `whole`.
+    /// Verifies the rest of the file.
     pub fn follow(&mut self, mut records: Records, whole: Option<Span>) -> io::Result<()> {
         records.skip_to(self.at);
         let mut is_intact = true;
@@ -96,33 +101,37 @@ impl ReadBack {
             is_intact = self.check.accept(&record, records.payload());
         }
         self.at = records.offset();
-        if is_intact && self.check.span == whole {
+        if is_intact && records.first_flaw().is_none() && self.check.span == whole {
             return Ok(());
         }
         Err(io::Error::other("what was read back is not what was written"))
     }
 }
 
-/// Verifies a whole file, and raises `epoch` to the highest that wrote to it. Each intact record
-/// is shown to `see`.
+/// Verifies a whole file, and raises `epoch` to the highest that wrote to it. Each record that
+/// verifies is shown to `see`.
 pub(super) fn survey(
-    mut records: Records,
+    records: &mut Records,
     Stat { size, stamp }: Stat,
     epoch: &mut Epoch,
     mut see: impl FnMut(&Record, &[u8]),
 ) -> io::Result<Contents> {
-    let mut blocks = Vec::new();
+    let mut file = Contents { size, stamp: Some(stamp), ..Contents::default() };
     let mut snapshot = SnapshotCheck::default();
     while let Some((at, record)) = records.next()? {
         *epoch = record.epoch.max(*epoch);
         see(&record, records.payload());
+        let is_mended = records.is_mended(at, &record);
         if record.kind != Kind::Block {
+            file.is_suspect |= is_mended;
             snapshot.accept(&record, records.payload());
         } else if record.position.offset.checked_add(record.len) > Some(record.position.offset) {
-            blocks.push((at, record));
+            if is_mended { &mut file.mended } else { &mut file.blocks }.push((at, record));
         }
     }
-    Ok(Contents { size, stamp: Some(stamp), blocks, span: snapshot.span, ..Contents::default() })
+    // A torn snapshot is of no use, however much of it was mended.
+    file.is_suspect &= snapshot.span.is_some();
+    Ok(Contents { span: snapshot.span, first_flaw: records.first_flaw(), ..file })
 }
 
 /// How far the [scrub](super::scrub) has come. Files are taken in the order of their numbers.
@@ -143,7 +152,7 @@ impl Scrub {
         *self = Self::start_of(self.number);
     }
 
-    /// Checks records until one ends past `until`. Says whether they were as indexed.
+    /// Checks whole sectors and records, as far as `until`. Says whether every byte is as indexed.
     pub fn advance(
         &mut self,
         mut records: Records,
@@ -151,26 +160,19 @@ impl Scrub {
         until: u64,
     ) -> io::Result<bool> {
         records.skip_to(self.at);
-        while file.span.is_some() && self.snapshot.span != file.span {
-            if self.at >= until {
-                return Ok(true);
-            }
-            match records.next()? {
-                Some((_, record)) if self.snapshot.accept(&record, records.payload()) => {}
-                _ => return Ok(false),
-            }
-            self.at = records.offset();
-        }
-        for (at, block) in &file.blocks[file.blocks.partition_point(|(at, _)| *at < self.at)..] {
-            self.at = *at;
-            if *at >= until {
-                return Ok(true);
-            }
-            if !records.revisit(*at, block)? {
+        let mut blocks = &file.blocks[file.blocks.partition_point(|(at, _)| *at < self.at)..];
+        let until = until.min(file.size).next_multiple_of(SECTOR_BYTES as u64);
+        while let Some((at, record)) = records.next_before(until)? {
+            if file.span.is_some() && !self.snapshot.accept(&record, records.payload()) {
                 return Ok(false);
             }
+            blocks = blocks.strip_prefix(&[(at, record)]).unwrap_or(blocks);
         }
-        self.at = file.size;
-        Ok(true)
+        self.at = records.offset();
+        let is_cut_short = self.at < until.min(file.size);
+        let lacks_block = blocks.first().is_some_and(|(at, _)| *at < self.at);
+        let lacks_end = self.at >= file.size && self.snapshot.span != file.span;
+        let is_new = |flaw| file.first_flaw.is_none_or(|known| flaw < known);
+        Ok(!(is_cut_short || lacks_block || lacks_end || records.first_flaw().is_some_and(is_new)))
     }
 }

@@ -38,15 +38,29 @@ pub(super) struct RecoveryPlan {
     pub floor: Position,
 }
 
+/// What a plan may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Using {
+    Intact,
+    DamagedToo,
+}
+
 impl Index {
     /// The plan that recovers `target`, or else the position at which the walk backward stopped.
     pub fn plan(&self, target: Position) -> Result<RecoveryPlan, Position> {
-        self.plan_in(&self.blocks_by_end(), target)
+        self.plan_in(Using::Intact, &self.blocks_by_end(Using::Intact), target)
+    }
+
+    /// The same for a load, which uses damaged files if it must. It verifies what it takes from them.
+    pub fn plan_to_load(&self, target: Position) -> Result<RecoveryPlan, Position> {
+        let all = Using::DamagedToo;
+        self.plan(target).or_else(|_| self.plan_in(all, &self.blocks_by_end(all), target))
     }
 
     /// The blocks that lead from `base` to `target`, or else where the walk backward stopped.
     pub fn path(&self, base: Position, target: Position) -> Result<Vec<Place>, Position> {
-        let (blocks, mut path, mut oldest) = (self.blocks_by_end(), Vec::new(), target);
+        let (blocks, mut path, mut oldest) =
+            (self.blocks_by_end(Using::Intact), Vec::new(), target);
         while oldest != base {
             let &place = blocks.get(&oldest).ok_or(oldest)?;
             path.push(place);
@@ -58,10 +72,12 @@ impl Index {
 
     /// The highest of `offers` that can be recovered.
     pub fn best_of(&self, mut offers: Vec<Position>) -> Option<Reach> {
-        let blocks = self.blocks_by_end();
+        let blocks = self.blocks_by_end(Using::Intact);
         offers.sort_unstable();
         offers.into_iter().rev().find_map(|tip| {
-            self.plan_in(&blocks, tip).ok().map(|plan| Reach { floor: plan.floor, tip })
+            self.plan_in(Using::Intact, &blocks, tip)
+                .ok()
+                .map(|plan| Reach { floor: plan.floor, tip })
         })
     }
 
@@ -86,7 +102,7 @@ impl Index {
 
     /// Empty segments and snapshots that are not whole.
     pub fn useless(&self) -> Vec<FileName> {
-        let useless = self.trusted().filter(|(_, file)| file.extent().is_none());
+        let useless = self.usable(Using::Intact).filter(|(_, file)| file.extent().is_none());
         useless.map(|(&name, _)| name).collect()
     }
 
@@ -106,15 +122,16 @@ impl Index {
         }
     }
 
-    fn trusted(&self) -> impl Iterator<Item = (&FileName, &Contents)> {
-        self.files.iter().filter(|(_, file)| !file.is_suspect)
+    fn usable(&self, using: Using) -> impl Iterator<Item = (&FileName, &Contents)> {
+        self.files.iter().filter(move |(_, file)| using == Using::DamagedToo || !file.is_suspect)
     }
 
     /// A block that was sent twice is found in the newer file.
-    fn blocks_by_end(&self) -> BTreeMap<Position, Place> {
+    fn blocks_by_end(&self, using: Using) -> BTreeMap<Position, Place> {
         let mut blocks = BTreeMap::new();
-        for (&file, contents) in self.trusted() {
-            for &(at, block) in &contents.blocks {
+        for (&file, contents) in self.usable(using) {
+            let mended = contents.mended.iter().filter(|_| using == Using::DamagedToo);
+            for &(at, block) in mended.chain(&contents.blocks) {
                 blocks.insert(block.end(), Place { file, at, block });
             }
         }
@@ -126,6 +143,7 @@ impl Index {
 
     fn plan_in(
         &self,
+        using: Using,
         blocks: &BTreeMap<Position, Place>,
         target: Position,
     ) -> Result<RecoveryPlan, Position> {
@@ -139,7 +157,7 @@ impl Index {
             ancestors.insert(oldest);
         }
 
-        let spans = self.trusted().filter_map(|(&name, file)| Some((name, file.span?)));
+        let spans = self.usable(using).filter_map(|(&name, file)| Some((name, file.span?)));
         let usable: Vec<_> = spans
             .filter(|(_, span)| ancestors.contains(&span.begin) && ancestors.contains(&span.end))
             .collect();

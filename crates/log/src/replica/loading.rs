@@ -19,6 +19,13 @@ pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), 
 impl Directory {
     pub fn load(&mut self, target: Position, apply: Apply<'_>) -> Result<Footprint> {
         let plan = self.read_to(target, apply)?;
+        if self.index.plan(target).is_err() {
+            let (shard, dir) = (self.identity.shard, self.fs.location());
+            tracing::error!(
+                "shard {shard}: part of {dir} could not be read back, and was mended from its \
+                 parity; it will be written again, and the disk should be checked"
+            );
+        }
         Ok(self.take_over(&plan))
     }
 
@@ -54,7 +61,8 @@ impl Directory {
     /// Gives `apply` all that leads to `target`, and writes nothing.
     pub fn read_to(&mut self, target: Position, apply: Apply<'_>) -> Result<RecoveryPlan> {
         self.refresh()?;
-        let plan = self.index.plan(target).map_err(|stopped_at| self.no_plan(target, stopped_at));
+        let plan =
+            self.index.plan_to_load(target).map_err(|stopped_at| self.no_plan(target, stopped_at));
         // An operator may restore the files, and their names and sizes would not show it.
         let plan = plan.inspect_err(|_| self.forget())?;
         if let Err(error) = self.replay(&plan, apply) {
@@ -76,7 +84,7 @@ impl Directory {
     }
 
     pub fn recent(&mut self, target: Position, mut bytes: u64) -> Option<Recent> {
-        let mut blocks = self.index.plan(target).ok()?.blocks;
+        let mut blocks = self.index.plan_to_load(target).ok()?.blocks;
         let fitting = blocks
             .iter()
             .rev()

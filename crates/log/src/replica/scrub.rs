@@ -2,8 +2,9 @@
 //! the data in memory.
 //!
 //! A file that fails is not deleted, since the fault may have been in the reading. It becomes
-//! *suspect*: no recovery uses it, so the copy claims less when its stream reopens, and is
-//! refilled. The file then goes with the next prune, like any that a snapshot has replaced.
+//! *suspect*: the copy claims nothing by it when its stream reopens, and is refilled. The file then
+//! goes with the next prune, like any that a snapshot has replaced. If the owner dies first, the
+//! next load [salvages](crate::salvage) it.
 //!
 //! A damaged copy never counts. While no copy is whole, the shard serves only reads, and the writes
 //! that it had already answered commit when the repair ends.
@@ -20,19 +21,22 @@ use crate::fs::is_media_error;
 const MAX_FILES_IN_A_STEP: usize = 4;
 
 impl Directory {
-    /// Verifies about `bytes` more, and at least one record. After the last file it starts again.
+    /// Verifies about `bytes` more, and at least a sector. After the last file it starts again.
     pub fn scrub(&mut self, mut bytes: u64) -> Result<(), LoadError> {
         for _ in 0..MAX_FILES_IN_A_STEP {
             let mut scrub = std::mem::take(&mut self.index.scrub);
             let is_next = |(name, file): &(&FileName, &Contents)| {
                 name.number >= scrub.number && !file.is_suspect && file.extent().is_some()
             };
-            let Some((&name, _)) = self.index.files.iter().find(is_next) else { break };
+            let Some((&name, &Contents { size, .. })) = self.index.files.iter().find(is_next)
+            else {
+                break;
+            };
             if name.number > scrub.number {
                 scrub = Scrub::start_of(name.number);
             }
             self.index.scrub = Scrub::start_of(name.number + 1);
-            let records = match self.read_known(name) {
+            let records = match self.read_known(name, size) {
                 Ok(records) => records,
                 Err(error) if is_media_error(&error) => {
                     return Err(self.suspect(name, &error.to_string()));

@@ -9,8 +9,9 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_proto::copy::Payload;
 
 use super::{SharedLogId, SharedLogLimits};
-use crate::format::{Kind, Record, Records, Salt};
+use crate::format::{Kind, Record, Salt};
 use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error, is_read_only};
+use crate::records::Records;
 
 /// The name is part of the format on disk, as is the markers' extension.
 const DIR: &str = "spool";
@@ -28,10 +29,13 @@ pub struct SharedLogDir {
 
 struct Contents {
     stat: Stat,
-    blocks: BTreeMap<ShardId, Vec<StagedBlock>>,
+    blocks: BlocksByShard,
+    /// The error may pass, so the file is read again for the next shard.
+    has_bad_sector: bool,
 }
 
 pub(crate) type StagedBlock = (Record, Payload);
+type BlocksByShard = BTreeMap<ShardId, Vec<StagedBlock>>;
 
 impl SharedLogDir {
     pub fn new(volume: Arc<dyn Volume>, id: SharedLogId, limits: SharedLogLimits) -> Self {
@@ -42,8 +46,8 @@ impl SharedLogDir {
         self.volume.dir(DIR)
     }
 
-    /// A shard's intact and durable blocks in a shared log, from the file numbered `first` on. A
-    /// file with a bad sector is left out, and its error is given with the rest.
+    /// A shard's intact and durable blocks in a shared log, from the file numbered `first` on. If
+    /// a sector could not be read, its error is given with them.
     pub(crate) fn read(
         &self,
         id: SharedLogId,
@@ -53,9 +57,16 @@ impl SharedLogDir {
         let mut cache = self.cache.lock().expect("no thread panics while it reads a shared log");
         let (mut found, mut bad_sector) = (Vec::new(), None);
         for (&file, &stat) in self.list()?.range((id, first)..=(id, u64::MAX)) {
-            if cache.get(&file).is_none_or(|contents| contents.stat != stat) {
+            if cache
+                .get(&file)
+                .is_none_or(|contents| contents.stat != stat || contents.has_bad_sector)
+            {
                 match self.survey(file) {
-                    Ok(blocks) => cache.insert(file, Contents { stat, blocks }),
+                    Ok((blocks, error)) => {
+                        let has_bad_sector = error.is_some();
+                        bad_sector = error.or(bad_sector);
+                        cache.insert(file, Contents { stat, blocks, has_bad_sector })
+                    }
                     // Its owner is alive, and has filed all of it.
                     Err(error) if error.kind() == ErrorKind::NotFound => continue,
                     Err(error) if is_media_error(&error) => {
@@ -73,13 +84,13 @@ impl SharedLogDir {
     fn survey(
         &self,
         (id, number): (SharedLogId, u64),
-    ) -> io::Result<BTreeMap<ShardId, Vec<StagedBlock>>> {
+    ) -> io::Result<(BlocksByShard, Option<io::Error>)> {
         let (mut fs, (identity, name)) = (self.fs(), id.salted(number));
         let file = fs.open(&id.file(number))?;
         // Its maker may have been killed before it synced the name. If the file system is read-only,
         // the copy finds that out for itself.
         fs.sync_dir().or_else(|error| if is_read_only(&error) { Ok(()) } else { Err(error) })?;
-        let mut records = Records::new(file, Salt::new(identity, name), u64::MAX);
+        let mut records = Records::salvaging(file, Salt::new(identity, name), u64::MAX);
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         while let Some((_, record)) = records.next()? {
             if let Kind::StagedBlock(shard) = record.kind
@@ -93,7 +104,7 @@ impl SharedLogDir {
                     .push((Record { kind: Kind::Block, ..record }, payload));
             }
         }
-        Ok(blocks)
+        Ok((blocks, records.take_media_error()))
     }
 
     fn list(&self) -> io::Result<BTreeMap<(SharedLogId, u64), Stat>> {

@@ -62,13 +62,13 @@ fn slow_snapshots() -> Tuning {
     }
 }
 
-/// The only copy of a large shard has a bad sector, and its repair has just begun.
+/// The only copy of a large shard has more bad sectors than parity mends, and its repair has just begun.
 fn under_repair(seed: u64, nodes: usize) -> World {
     let mut world = cluster_with(seed, nodes, 1, 1, one_large_shard);
     play(&mut world, GROW_MS);
     let machine = &mut world.env.machines[0];
     machine.disk_delay = Duration::from_millis(120);
-    assert!(machine.disk.break_sector(seed, |dir, _| dir == "shard-0"));
+    assert!(machine.disk.break_sectors(seed, 8, |dir, _| dir == "shard-0"));
     play_until(&mut world, 5, |world| !status(world).healthy);
     world
 }

@@ -20,6 +20,8 @@ fn rot(seed: u64, nodes: usize, copies: usize) -> Result<(), String> {
     settle(world)?;
     for host in 0..nodes {
         (0..4).for_each(|_| world.env.machines[host].disk.damage(world.env.dice.bits()));
+        // Parity mends most of that, but not this.
+        world.env.machines[host].disk.break_sectors(seed, 8, |dir, _| dir == "shard-0");
         play(world, 10_000);
     }
     finish(world).map(drop)

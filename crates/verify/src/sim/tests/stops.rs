@@ -262,7 +262,7 @@ fn stop_beside_a_node_whose_shard_does_not_load(seed: u64) -> Result<(), String>
     stop_nodes(world, &[(0, 0), (1, 0)])?;
     let owned = status(world).shards.iter().rfind(|it| it.worker.node.0 == 0).unwrap();
     let (disk, dir) = (&world.env.machines[0].disk, format!("shard-{}", owned.shard));
-    (0..20).for_each(|bits| assert!(disk.break_sector(bits, |it, _| it == dir)));
+    (0..20).for_each(|bits| assert!(disk.break_sectors(bits, 8, |it, _| it == dir)));
     (0..2).for_each(|host| world.boot(host));
     play(world, 3000);
     assert_eq!(status(world).shards.iter().filter(|it| it.serves()).count(), 3);
