@@ -255,6 +255,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 340 | [Former witnesses must go on refusing an old store](340-former-witnesses.md) |
 | 341 | [Evidence of later commits is never destroyed](341-two-histories.md) |
 | 400 | [Parity within one copy](400-parity-within-one-copy.md) |
+| 401 | [A roll call before each command](401-a-roll-call-before-each-command.md) |
 
 ## Bugs
 
@@ -361,6 +362,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | A105 | [Giving up shard 0 can wipe the functions of every shard](bug-A105-giving-up-shard-0-wipes-functions.md) |
 | A106 | [Restoring a shard leaves out its scripts](bug-A106-restoring-shard-leaves-out-scripts.md) |
 | A108 | [`import` without `--overwrite` deletes keys that others write meanwhile](bug-A108-import-deletes-others-writes.md) |
+| A109 | [A backup silently saves another cluster that has one of the config's addresses](bug-A109-backup-saves-another-cluster.md) |
+| A110 | [A restore asks to be run again after it has opened the cluster](bug-A110-restore-asks-to-run-again-after-opening.md) |
+| A111 | [A backup's manifest has no checksum](bug-A111-manifest-has-no-checksum.md) |
 | A107 | [A short stall makes redis-py repeat a blocking pop, and lose a job](bug-A107-short-stall-loses-popped-job.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |

@@ -87,6 +87,7 @@ fn coordinator() -> Coordinator {
 
 fn worker() -> Worker {
     let config = WorkerConfig {
+        cluster_name: String::new(),
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address: address(Process::Worker), incarnation: Incarnation(1) },
         node_workers: 1,

@@ -80,7 +80,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         println!("{} is whole: {}", args.from.display(), describe(&Manifest::verify(&args.from)?));
         return Ok(());
     }
-    let (cluster, manifest) = (args.target.cluster()?, Manifest::verify(&args.from)?);
+    let (manifest, cluster) = (Manifest::verify(&args.from)?, args.target.cluster()?);
     let from = (&*args.from, &manifest);
     let keys = if let Some(Shards(shards)) = &args.shards {
         println!(

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tidemark_node::admin::Report;
+use tidemark_node::admin::{Report, roll_call};
 use tidemark_node::{Cluster, up};
 
 #[derive(clap::Args)]
@@ -18,7 +18,10 @@ pub struct Target {
 impl Target {
     /// For a command that talks to the cluster.
     pub fn cluster(&self) -> anyhow::Result<Cluster> {
-        Ok(self.config.as_deref().map_or_else(|| up::open_running(&self.dir), Cluster::load)?)
+        Ok(match &self.config {
+            Some(file) => roll_call::without_strangers(Cluster::load(file)?)?,
+            None => up::open_running(&self.dir)?,
+        })
     }
 
     /// For a command that only reads its settings.

@@ -170,6 +170,7 @@ fn serve_shards(
         },
     };
     Ok(worker::run(WorkerOptions {
+        cluster_name: cluster.config.name.clone(),
         worker,
         node_workers: machine.workers,
         zone: machine.zone.clone(),

@@ -13,6 +13,7 @@ use tidemark_runtime::Security;
 
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
 use super::{NodeError, Role};
+use crate::admin::roll_call::Roll;
 use crate::data_dir::{Claimant, DataDir, LockId, Mount};
 use crate::drivers::gateway::ports_of;
 
@@ -26,6 +27,9 @@ pub struct Cluster {
     pub is_local: bool,
     /// Whether it begins without `tidemark init`, if it is all blank.
     pub founds_unasked: bool,
+    /// Known only to an operator's command.
+    #[serde(skip)]
+    pub(crate) roll: Roll,
     peer_secret: Option<String>,
     password: Option<String>,
 }
@@ -168,6 +172,7 @@ impl Cluster {
             machines,
             is_local: false,
             founds_unasked: false,
+            roll: Roll::default(),
             peer_secret,
             password,
         })

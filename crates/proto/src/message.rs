@@ -89,6 +89,8 @@ pub enum TrustedToWorker {
     /// It is answered by `Listening`.
     Listen(Listen),
     Post(crate::Post),
+    /// From an operator's command, and needs no `Hello`. It is answered by `Identity`.
+    Identify,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +109,8 @@ pub enum WorkerToClient {
     Published(Vec<Published>),
     /// The lines that other processes have posted.
     Clients(u64, String),
+    /// The `name` in the worker's config, and its cluster's id once it has a view.
+    Identity(String, Option<ClusterId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -72,6 +72,8 @@ impl Default for Tuning {
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
+    /// Only for telling operators' commands whom they have reached.
+    pub cluster_name: String,
     pub worker: WorkerId,
     pub member: Member,
     pub node_workers: u16,

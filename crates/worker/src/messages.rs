@@ -175,6 +175,10 @@ impl Worker {
                     self.postings.handle(now, (link, client), post, &mut cx.links);
                 }
             }
+            TrustedToWorker::Identify => {
+                let id = cx.view.as_ref().map(|view| view.cluster);
+                cx.links.send(link, &WorkerToClient::Identity(cx.config.cluster_name.clone(), id));
+            }
             TrustedToWorker::Restoring(id) => {
                 cx.set_visitor(link, Visitor { restore: Some(id), ..visitor });
             }

@@ -71,6 +71,7 @@ impl Rig {
         let address = SocketAddr::from(([127, 0, 0, 1], 1));
         let member = Member { address, incarnation };
         let config = WorkerConfig {
+            cluster_name: String::new(),
             worker: WorkerId { node: NodeId(0), index: 0 },
             member,
             node_workers: 1,

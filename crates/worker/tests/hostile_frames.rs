@@ -36,6 +36,7 @@ static ALLOCATOR: Counting = Counting;
 fn a_message_that_only_peers_send_is_refused_before_it_is_decoded() {
     let address = ([127, 0, 0, 1], 1).into();
     let config = WorkerConfig {
+        cluster_name: String::new(),
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address, incarnation: Incarnation(1) },
         node_workers: 1,

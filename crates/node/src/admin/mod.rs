@@ -5,6 +5,7 @@ pub mod founding;
 pub mod holdup;
 mod report;
 pub mod rewind;
+pub mod roll_call;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -69,13 +70,16 @@ pub struct Admin {
     coordinators: Vec<SocketAddr>,
     /// Those in the config.
     nodes: BTreeSet<NodeId>,
+    /// Addresses that have passed to another cluster.
+    foreign: Vec<SocketAddr>,
     security: Security,
 }
 
 impl Admin {
     pub fn new(cluster: &Cluster) -> Admin {
-        let nodes = cluster.machines.keys().copied().collect();
-        Admin { coordinators: cluster.coordinators(), nodes, security: cluster.security() }
+        let nodes = cluster.machines.keys().chain(cluster.roll.foreign.keys()).copied().collect();
+        let foreign = cluster.roll.foreign.values().copied().collect();
+        Admin { coordinators: cluster.coordinators(), nodes, foreign, security: cluster.security() }
     }
 
     pub fn status(&self) -> Result<ClusterStatus, AdminError> {
@@ -212,7 +216,8 @@ impl Admin {
                         }
                     }
                     Some(CoordinatorToOperator::Colleagues(all)) => {
-                        all.into_iter().for_each(|address| _ = asked.entry(address).or_default());
+                        let ours = all.into_iter().filter(|it| !self.foreign.contains(it));
+                        ours.for_each(|address| _ = asked.entry(address).or_default());
                     }
                     None => {}
                 }

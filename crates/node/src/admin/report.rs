@@ -13,6 +13,7 @@ use tidemark_runtime::Clock;
 
 use super::{ASK_TIMEOUT, Admin};
 use crate::http::{self, Endpoint};
+use crate::monitor::{MEANT_FOR, name_tag};
 use crate::{Cluster, Machine, NodeError, Process, ProcessList, Role, State, up};
 
 pub struct Report {
@@ -264,6 +265,7 @@ async fn ask_supervisors(cluster: &Cluster) -> Vec<(NodeId, io::Result<Vec<Proce
     let ask = |(&node, machine): (&NodeId, &Machine)| {
         let url = format!("http://{}", machine.address(Role::Supervisor));
         let request = Request::get("/processes")
+            .header(MEANT_FOR, name_tag(cluster))
             .header(header::AUTHORIZATION, format!("Bearer {}", cluster.metrics_token()));
         let asking = async move {
             let mut endpoint = Endpoint::new(url.parse().map_err(io::Error::other)?, None, None);

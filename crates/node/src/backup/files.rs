@@ -26,7 +26,9 @@ const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
 pub(super) const CHUNK: Version = Version(0);
 
+/// An unknown field is refused, since it may be an optional one whose name is damaged.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Manifest {
     format: u32,
     /// False in the backups of releases that had no chains.
@@ -38,6 +40,8 @@ pub struct Manifest {
     /// Those that it was taken without. Their files are empty.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_out: Vec<ShardId>,
+    /// Of the other fields. Releases before 0.3.0 wrote none.
+    checksum: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -138,7 +142,10 @@ impl Manifest {
         shards: Vec<Entry>,
         left_out: Vec<ShardId>,
     ) -> Result<Manifest, BackupError> {
-        let manifest = Manifest { format: FORMAT, has_chains: true, taken_at, shards, left_out };
+        let (has_chains, checksum) = (true, None);
+        let mut manifest =
+            Manifest { format: FORMAT, has_chains, taken_at, shards, left_out, checksum };
+        manifest.checksum = Some(manifest.hash());
         let (draft, path) = (dir.join("manifest.new"), dir.join(MANIFEST));
         let write = || {
             let mut file = create(&draft)?;
@@ -166,6 +173,14 @@ impl Manifest {
             let why = format!("its format is {}, and this version reads {FORMAT}", manifest.format);
             return Err(BackupError::damaged(&path, why));
         }
+        if manifest.checksum.is_some_and(|checksum| checksum != manifest.hash()) {
+            return Err(BackupError::damaged(&path, "its checksum is wrong"));
+        }
+        let is_empty =
+            |it: &ShardId| manifest.shards.get(it.index()).is_some_and(|it| it.bytes == 0);
+        if !manifest.left_out.iter().all(is_empty) {
+            return Err(BackupError::damaged(&path, "`left_out` does not match the shards' files"));
+        }
         if shard_path(dir, ShardId(manifest.shards.len() as u16)).exists() {
             return Err(BackupError::damaged(&path, "it leaves out a shard"));
         }
@@ -177,6 +192,12 @@ impl Manifest {
             })?;
         }
         Ok(manifest)
+    }
+
+    fn hash(&self) -> u64 {
+        let Manifest { format, has_chains, taken_at, shards, left_out, checksum: _ } = self;
+        let fields = (format, has_chains, taken_at, shards, left_out);
+        xxh3_64(&serde_json::to_vec(&fields).expect("plain data"))
     }
 
     /// A record's effects, and its entries about chains.
@@ -271,6 +292,43 @@ mod tests {
         assert_eq!(manifest.load(dir.path(), shard).unwrap().0.digest(), expected);
         manifest.shards[0].version = Version(8);
         assert!(manifest.load(dir.path(), shard).is_err(), "the checksum covers the cut");
+    }
+
+    /// Of ten shards, of which the third is left out and only the first has a key.
+    fn backup_with_a_gap(dir: &Path) -> Manifest {
+        let entry = |shard| {
+            let mut file = ShardFile::create(dir, shard).unwrap();
+            if shard == ShardId(0) {
+                file.append(CHUNK, &pack(set(&mut Store::new(1), b"value"), |_| ()).0).unwrap();
+            }
+            file.finish(Version(1)).unwrap()
+        };
+        let entries = ShardId::all(10).map(entry).collect();
+        Manifest::write(dir, "today".into(), entries, vec![ShardId(2)]).unwrap()
+    }
+
+    #[test]
+    fn a_flipped_bit_anywhere_in_the_manifest_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let text = serde_json::to_vec(&backup_with_a_gap(dir.path())).unwrap();
+        for bit in 0..text.len() * 8 {
+            let mut rotten = text.clone();
+            rotten[bit / 8] ^= 1 << (bit % 8);
+            fs::write(dir.path().join(MANIFEST), &rotten).unwrap();
+            assert!(Manifest::verify(dir.path()).is_err(), "{}", String::from_utf8_lossy(&rotten));
+        }
+    }
+
+    #[test]
+    fn an_older_manifest_needs_no_checksum_but_may_leave_out_no_shard_that_has_data() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut older = serde_json::to_value(backup_with_a_gap(dir.path())).unwrap();
+        older.as_object_mut().unwrap().remove("checksum");
+        for (left_out, is_whole) in [(2, true), (0, false), (10, false)] {
+            older["left_out"][0] = left_out.into();
+            fs::write(dir.path().join(MANIFEST), older.to_string()).unwrap();
+            assert_eq!(Manifest::verify(dir.path()).is_ok(), is_whole, "{left_out}");
+        }
     }
 
     #[test]

@@ -45,6 +45,10 @@ pub enum BackupError {
     #[error("the cluster is not serving: {0}; see `tidemark status`")]
     NotServing(String),
     #[error(
+        "another cluster has the address of one of the config's nodes; delete that node from it"
+    )]
+    OtherCluster,
+    #[error(
         "shards {0} are out of service; see `tidemark status`. To back up only the others, add \
          --without {0}"
     )]
@@ -72,6 +76,12 @@ pub enum BackupError {
     ClusterInUse,
     #[error("the restore stopped part way: {0}. Run it again; no client sees part of a backup")]
     Partial(String),
+    #[error(
+        "every key was restored and committed, but it is not known whether the cluster has opened: \
+         {0}. Another restore would undo what clients have written since, so run one only if \
+         `tidemark status` asks for it"
+    )]
+    MayBeOpen(String),
     #[error("the cluster holds an unfinished restore, so it has no cut worth keeping")]
     Restoring,
     #[error(transparent)]

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use tidemark_client::Lineage;
-use tidemark_dpr::{ClientId, NodeId, ShardId};
+use tidemark_dpr::{ClientId, ClusterId, NodeId, ShardId};
 use tidemark_proto::{
     BackupAsk, BackupPart, ClientToWorker, Event, Feed, Frames, Link, Links, Trust,
     TrustedToWorker, View, WorkerToClient,
@@ -36,6 +36,8 @@ pub(super) struct Net {
     hub: Hub,
     links: Links,
     seeds: Vec<SocketAddr>,
+    /// The only cluster that it may back up, if that is known before it has a view.
+    expected: Option<ClusterId>,
     tried: usize,
     view: Option<View>,
     /// The link that the view comes by, and whether a whole one has.
@@ -56,6 +58,7 @@ impl Net {
             hub: Hub::new(None, &cluster.security(), Trust::Peer)?,
             links: Links::default(),
             seeds: cluster.seeds(NodeId(0)),
+            expected: cluster.roll.cluster,
             tried: 0,
             view: None,
             feed: None,
@@ -100,7 +103,8 @@ impl Net {
     }
 
     pub fn connect(&mut self, to: SocketAddr) -> Link {
-        let (link, cluster) = (self.links.connect(to), self.view.as_ref().map(|it| it.cluster));
+        let link = self.links.connect(to);
+        let cluster = self.view.as_ref().map(|it| it.cluster).or(self.expected);
         self.links.send(link, &ClientToWorker::Hello { client: ClientId(rand::random()), cluster });
         link
     }
@@ -176,6 +180,11 @@ impl Net {
     fn follow(&mut self, link: Link, message: WorkerToClient) -> Result<(), BackupError> {
         let has_whole = self.feed == Some((link, true));
         match (message, &mut self.view) {
+            (WorkerToClient::Feed(Feed::Whole(whole)), _)
+                if self.expected.is_some_and(|it| it != whole.cluster) =>
+            {
+                self.leave_feed(BackupError::OtherCluster.to_string());
+            }
             (WorkerToClient::Feed(Feed::Whole(whole)), Some(view))
                 if !Lineage::of(view).has(&whole)
                     || whole.is_later_than(view) != (whole.revision > view.revision) =>
@@ -248,6 +257,7 @@ mod tests {
             hub: Hub::new(None, &Security::default(), Trust::Peer)?,
             links: Links::default(),
             seeds: vec![([127, 0, 0, 1], 1).into()],
+            expected: None,
             tried: 0,
             view: Some(ours),
             feed: None,

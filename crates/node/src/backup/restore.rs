@@ -9,7 +9,7 @@ use std::path::Path;
 
 use tidemark_command::Database;
 use tidemark_dpr::ShardId;
-use tidemark_proto::{RestoreId, RestoreStep};
+use tidemark_proto::RestoreId;
 
 use super::code::Code;
 use super::target::{Stop, Target};
@@ -57,6 +57,6 @@ pub fn restore(
     }
     code.restore(&mut target).map_err(BackupError::partial)?;
     super::chains::settle(&chains, &mut target).map_err(BackupError::partial)?;
-    target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::partial)?;
+    target.finish()?;
     Ok(keys)
 }

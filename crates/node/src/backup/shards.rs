@@ -119,7 +119,7 @@ pub fn restore_shards(
         false => give_others_code(&mut target, shards),
     };
     given.map_err(BackupError::partial)?;
-    target.commit().and_then(|()| target.step(RestoreStep::Open)).map_err(BackupError::partial)?;
+    target.finish()?;
     Ok(keys)
 }
 

@@ -65,7 +65,11 @@ impl Target {
         let mut reactor = Reactor::connecting_as(Trust::Peer, &options)?;
         id.into_iter().for_each(|id| reactor.core().restore_as(id));
         reactor.wait_for_view(CONNECT_TIMEOUT)?;
-        let shards = reactor.core().view().expect("it has just come").settings.shards;
+        let view = reactor.core().view().expect("it has just come");
+        if cluster.roll.cluster.is_some_and(|expected| expected != view.cluster) {
+            return Err(BackupError::OtherCluster);
+        }
+        let shards = view.settings.shards;
         let (admin, session) = (Admin::new(cluster), Session::new(SessionId(rand::random())));
         Ok(Target { reactor, admin, id, session, shards, batches: BTreeMap::new() })
     }
@@ -88,9 +92,16 @@ impl Target {
         Ok(is_empty)
     }
 
+    /// Commits what was written, and opens the cluster.
+    pub fn finish(&mut self) -> Result<(), BackupError> {
+        self.commit().map_err(BackupError::partial)?;
+        self.step(RestoreStep::Open).map_err(|stop| BackupError::MayBeOpen(stop.to_string()))
+    }
+
     /// Returns once the view shows the step, so it is durable.
     pub fn step(&mut self, step: RestoreStep) -> Result<(), Stop> {
         let id = self.id.expect("only a restore takes steps");
+        let is_opening = matches!(step, RestoreStep::Open);
         let is_taken = |view: &View| match step {
             RestoreStep::Close | RestoreStep::CloseFor(_) => {
                 view.restore.as_ref().is_some_and(|it| it.id == id)
@@ -101,15 +112,22 @@ impl Target {
             RestoreStep::Open => view.restored == Some(id),
         };
         let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + TIMEOUT);
+        let mut trouble = Stop::Unannounced;
         while !is_taken(self.reactor.core().view().expect("it connected with one")) {
             let now = self.reactor.now().time;
             if now >= give_up {
-                return Err(Stop::Unannounced);
+                return Err(trouble);
+            } else if is_opening && self.restore().is_none_or(|it| it.id != id) {
+                return Err(Stop::Replaced);
             } else if now >= ask_at {
-                self.admin.restore(id, step.clone())?;
-                ask_at = now + ASK_AGAIN_AFTER;
+                match self.admin.restore(id, step.clone()) {
+                    // It may have been obeyed, and clients may be writing. Only the view can tell.
+                    Err(error) if is_opening => trouble = error.into(),
+                    asked => asked?,
+                }
+                ask_at = self.reactor.now().time + ASK_AGAIN_AFTER;
             }
-            self.reactor.turn(Some(ask_at - now))?;
+            self.reactor.turn(Some((ask_at - now).min(ASK_AGAIN_AFTER)))?;
         }
         Ok(())
     }

@@ -46,6 +46,14 @@ const JSON: &str = "application/json";
 const ONLY_OWN_FILES: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// The header in which `tidemark status` gives the [`name_tag`] of the cluster that it asks about.
+pub(crate) const MEANT_FOR: &str = "tidemark-cluster";
+
+/// A hash, since a name may have characters that a header may not.
+pub(crate) fn name_tag(cluster: &Cluster) -> String {
+    blake3::hash(cluster.config.name.as_bytes()).to_string()
+}
+
 struct Monitor {
     cluster: Arc<Cluster>,
     node: NodeId,
@@ -138,6 +146,15 @@ impl Monitor {
                 let how = "send the output of `tidemark metrics-token` as a bearer token, or in a \
                            browser as the password of any user\n";
                 (StatusCode::UNAUTHORIZED, PLAIN, how.into())
+            }
+            _ if request
+                .headers()
+                .get(MEANT_FOR)
+                .is_some_and(|it| *it != name_tag(&self.cluster)) =>
+            {
+                let name = &self.cluster.config.name;
+                let why = format!("its address now belongs to the cluster `{name}`\n");
+                (StatusCode::MISDIRECTED_REQUEST, PLAIN, why)
             }
             "/metrics" => (StatusCode::OK, OPEN_METRICS, self.metrics()),
             "/processes" => (

@@ -17,6 +17,7 @@ fn address(port: u16) -> SocketAddr {
 
 fn new_worker(coordinators: u16, relays: &[SocketAddr]) -> Worker {
     let config = WorkerConfig {
+        cluster_name: String::new(),
         worker: WorkerId { node: NodeId(0), index: 0 },
         member: Member { address: address(100), incarnation: Incarnation(1) },
         node_workers: 1,

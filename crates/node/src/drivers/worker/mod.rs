@@ -33,6 +33,7 @@ use crate::membership::spawn_heartbeats;
 use crate::watchdog::{Condition, WatchdogFeeder};
 
 pub struct WorkerOptions {
+    pub cluster_name: String,
     pub worker: WorkerId,
     pub node_workers: u16,
     pub zone: Option<Zone>,
@@ -90,6 +91,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     spawn_heartbeats(heartbeats, options.source_ip, &options.security)?;
     let member = Member { address: options.advertise, incarnation: options.incarnation };
     let config = WorkerConfig {
+        cluster_name: options.cluster_name,
         worker,
         member,
         node_workers,

@@ -69,6 +69,7 @@ impl WorkerProcess {
         let dead = machine.dead.iter().filter(|(id, _)| *id == worker);
         let marks = MarkFile::new(Arc::new(machine.disk.clone()), worker.index, incarnation);
         let mut config = WorkerConfig {
+            cluster_name: String::new(),
             worker,
             member: Member { address, incarnation },
             node_workers: machine.workers,

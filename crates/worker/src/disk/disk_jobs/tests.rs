@@ -29,6 +29,7 @@ fn new_writer() -> Writer {
 impl Rig {
     fn new(shards: usize, shared_log: SharedLogLimits) -> Rig {
         let config = WorkerConfig {
+            cluster_name: String::new(),
             worker: WorkerId { node: NODE, index: 0 },
             member: Member { address: ([127, 0, 0, 1], 1).into(), incarnation: Incarnation(1) },
             node_workers: 1,

@@ -1,0 +1,102 @@
+//! Making sure that an operator's command reaches the cluster that its config describes.
+//!
+//! A config may still list an address that has since passed to another cluster with the same secrets.
+//! So every node is first asked whose it is. One that gives another `name` is left out. If those with
+//! the right name are of different clusters, nothing tells which is meant, and the command is refused.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use tidemark_dpr::{ClusterId, NodeId};
+use tidemark_proto::{Event, Frames, Links, Trust, TrustedToWorker, WorkerToClient};
+use tidemark_runtime::Hub;
+
+use super::ASK_TIMEOUT;
+use crate::{Cluster, Role};
+
+/// So that a large cluster does not use up the command's file descriptors.
+const MAX_OPEN_LINKS: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RollCallError {
+    #[error(
+        "this config is for the cluster `{ours}`, but the address of its node {node} belongs to \
+         `{theirs}`; correct `name`, or the nodes' addresses"
+    )]
+    OtherName { ours: String, node: NodeId, theirs: String },
+    #[error(
+        "the addresses of nodes {0} and {1} belong to different clusters of the same name; delete \
+         from the config the nodes that have left the cluster that you mean"
+    )]
+    Mixed(NodeId, NodeId),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What a roll call has found. It is empty where none was taken.
+#[derive(Clone, Default)]
+pub(crate) struct Roll {
+    /// A node that was silent is believed later only if it has this id.
+    pub cluster: Option<ClusterId>,
+    /// The nodes that were left out, each with the address by which our coordinators may still name it.
+    pub foreign: BTreeMap<NodeId, SocketAddr>,
+}
+
+/// Takes out of `cluster` the machines that now belong to another.
+pub fn without_strangers(mut cluster: Cluster) -> Result<Cluster, RollCallError> {
+    let (mut first, mut stranger, mut is_any_ours) = (None, None, false);
+    for (node, (name, id)) in ask_workers(&cluster)? {
+        if name != cluster.config.name {
+            let machine = cluster.machines.remove(&node).expect("it was asked");
+            cluster.roll.foreign.insert(node, machine.address(Role::Coordinator));
+            stranger.get_or_insert((node, name));
+            continue;
+        }
+        is_any_ours = true;
+        match (first, id) {
+            (None, Some(id)) => first = Some((node, id)),
+            (Some((other, its)), Some(id)) if its != id => {
+                return Err(RollCallError::Mixed(other, node));
+            }
+            _ => {}
+        }
+    }
+    if let Some((node, theirs)) = stranger
+        && (!is_any_ours || cluster.coordinators().is_empty())
+    {
+        return Err(RollCallError::OtherName { ours: cluster.config.name, node, theirs });
+    }
+    cluster.roll.cluster = first.map(|(_, id)| id);
+    Ok(cluster)
+}
+
+/// Asks each node's first worker. Those that are down or silent are left out.
+fn ask_workers(cluster: &Cluster) -> io::Result<BTreeMap<NodeId, (String, Option<ClusterId>)>> {
+    let mut answers = BTreeMap::new();
+    for machines in Vec::from_iter(&cluster.machines).chunks(MAX_OPEN_LINKS) {
+        let mut hub = Hub::new(None, &cluster.security(), Trust::Peer)?;
+        let (mut links, mut events, mut asked) = (Links::default(), Vec::new(), BTreeMap::new());
+        for &(&node, machine) in machines {
+            let link = links.connect(machine.address(Role::Worker(0)));
+            links.send(link, &TrustedToWorker::Identify);
+            asked.insert(link, node);
+        }
+        let deadline = Instant::now() + ASK_TIMEOUT;
+        while let Some(wait) = deadline.checked_duration_since(Instant::now())
+            && asked.keys().any(|&link| links.is_open(link))
+        {
+            hub.flush(&mut links);
+            hub.poll(&mut links, Some(wait), &mut events)?;
+            for event in events.drain(..) {
+                let Event::Received(link, bytes) = event else { continue };
+                if let Some(WorkerToClient::Identity(name, id)) = Frames(&bytes).next_message() {
+                    answers.insert(asked[&link], (name, id));
+                }
+                links.close(link);
+            }
+        }
+    }
+    Ok(answers)
+}
