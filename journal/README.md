@@ -235,6 +235,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 352 | [A gateway that was paused or cut off](352-gaps.md) |
 | 390 | [A blocking command has no deadline, and puts back what nobody received](390-a-blocking-command-has-no-deadline.md) |
 | 353 | [Postings, and a watch that is left behind](353-postings.md) |
+| 391 | [A wait that may be a repeat answers for the whole cluster](391-a-wait-that-may-be-a-repeat.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
 | 306 | [Loading a shard in parts](306-loading-in-parts.md) |
 | 307 | [One rule for giving up on a worker](307-one-rule-for-giving-up.md) |

@@ -1,6 +1,6 @@
 # A97. Default ioredis resends a wait, which confirms a lost write
 
-**Open.** The independent check of the documented limits found it on 3dcb6e1e.
+**Who found it.** The independent check of the documented limits found it on 3dcb6e1e.
 
 **How it shows.** Promise: `WAITAOF` gives 1 only if the client's earlier writes survive (P39), and confirmed data is never lost (P18). The contract calls this a limit (A32).
 
@@ -8,4 +8,8 @@ Trigger: two copies, mirrors. Default ioredis on the fast port calls `Promise.al
 
 **Cause.** A wait covers only its own connection, and is refused only if that has sent no data command at all.
 
-**Test.** `A97_a_resent_wait_confirms_a_lost_write.py` in `tests/bugs/cases`.
+**Fix.** If a library that repeats in this way opens a connection with a wait among its first commands, that wait covers every shard. It is refused if the gateway has just learned of a rollback. [391](391-a-wait-that-may-be-a-repeat.md) says why no rule can be exact, and what is left.
+
+**Test.** `A97_a_resent_wait_confirms_a_lost_write.py` in `tests/bugs/cases`. Also `a_first_wait_that_may_be_a_repeat_…` (two) in the gateway's `parted.rs`.
+
+**Cost.** Such a wait visits every shard. For a minute after a rollback it gets an error, though mostly nothing of its client's was lost.

@@ -1,6 +1,6 @@
 # B84. A chain in redis-py's default pipeline leaves a pooled connection answering `QUEUED` to everything
 
-**Open.** The independent check of ports found it on 3dcb6e1e, and so did that of chains, scripts, queues and messages.
+**Who found it.** The independent check of ports found it on 3dcb6e1e, and so did that of chains, scripts, queues and messages.
 
 **How it shows.** After a nested MULTI CHAIN, EXEC says "Transaction discarded" but leaves it open. Every later GET then returns "QUEUED", and no write runs.
 
@@ -10,4 +10,8 @@ Trigger: one mistake that is easy to make: a chain in redis-py's default `pipeli
 
 **Cause.** `in_transaction` (gateway/src/data.rs) spares only a bare nested MULTI. MULTI CHAIN is refused through `refuse_command`, and `note_refused` (gateway/src/setup.rs) records Setup::Multi although a transaction is open. `check_setups` then answers the EXEC itself, and never ends that transaction. An EXEC that is refused for its arity leaves it open too, where Redis discards it.
 
-**Test.** `B84_a_nested_chain_leaves_a_pool_answering_queued.py`, `B84_aborted_transaction_stays_open_after_a_nested_chain.py` in `tests/bugs/cases`.
+**Fix.** One function, `refuse_as`, decides what a refusal leaves. Every refused `EXEC` ends its transaction, whatever the reason. A `MULTI` that is refused inside a transaction affects only that one.
+
+**Test.** `B84_a_nested_chain_leaves_a_pool_answering_queued.py`, `B84_aborted_transaction_stays_open_after_a_nested_chain.py` in `tests/bugs/cases`. Also `every_refusal_leaves_the_state_that_the_documents_say` in the gateway's `refusals.rs`.
+
+**Cost.** None.

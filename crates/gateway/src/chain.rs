@@ -66,7 +66,6 @@ impl Conversation {
                 .map(|outcome| outcome.map_err(|refusal| self.of_attempt(refusal, true))),
         };
         if let Some(outcome) = held {
-            self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
         let chain = self.transaction.take().expect("the caller checked");

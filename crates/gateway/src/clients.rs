@@ -65,7 +65,7 @@ impl Conversation {
             }
             (b"LIST", filter) => return self.list_clients(turn, filter),
             (b"SETINFO", [field, value]) => {
-                self.is_go_redis |= value.starts_with(b"go-redis");
+                self.note_library(value);
                 if let (Some(client), b"LIB-NAME") =
                     (&mut self.cluster_client, Keyword::of(field).bytes())
                 {

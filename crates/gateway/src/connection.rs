@@ -281,6 +281,7 @@ impl Connection {
     #[inline]
     fn resume_silence(&mut self, turn: &Turn) {
         self.conversation.silence.is_forsaken |= self.is_forsaken(turn.gaps, turn.now.time);
+        self.conversation.review_resuming(turn);
         let had_replies = self.has_read_backlog || !self.conversation.output.bytes().is_empty();
         self.conversation.silence.resume(turn, had_replies && !self.conversation.is_go_redis);
     }

@@ -27,7 +27,7 @@ use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
 use super::scripts::is_about_scripts;
 use super::session::Confirming;
-use super::setup::{RefusedSetups, Setup};
+use super::setup::{RefusedSetups, Setup, is_exec};
 use super::silence::Silence;
 use super::stopping::Stopping;
 use super::topics::Subscriber;
@@ -60,6 +60,8 @@ pub struct Conversation {
     pub silence: Silence,
     /// That library repeats commands in ways that the others do not.
     pub is_go_redis: bool,
+    /// Its library may be repeating what another connection left unanswered, and nothing more.
+    pub may_be_resuming: bool,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -132,6 +134,7 @@ impl Conversation {
             withheld: Withheld::default(),
             silence: Silence::default(),
             is_go_redis: false,
+            may_be_resuming: false,
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,
@@ -255,8 +258,16 @@ impl Conversation {
 
     #[cold]
     fn refuse_command(&mut self, args: &[&[u8]], refusal: Refusal) -> Step {
-        if let Some(setup) = Setup::of(args) {
-            self.note_refused(setup);
+        self.refuse_as(Setup::of(args), is_exec(args), refusal)
+    }
+
+    /// What a refusal does to the connection depends on the command alone, and never on the reason.
+    /// An `EXEC` ends its transaction, or the connection's next user would be inside that.
+    pub fn refuse_as(&mut self, setup: Option<Setup>, is_exec: bool, refusal: Refusal) -> Step {
+        setup.into_iter().for_each(|setup| self.note_refused(setup));
+        if is_exec {
+            self.transaction = None;
+            self.refused_setups.withdraw(Setup::Multi);
         }
         self.refuse(refusal)
     }

@@ -11,6 +11,7 @@ use super::access::revoked;
 use super::catalog::Verb;
 use super::conversation::{Conversation, Dispatch, Pending};
 use super::intake::Shed;
+use super::keyword::integer;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::scripts::{is_about_scripts, runs_scripts};
@@ -309,6 +310,7 @@ impl Conversation {
         self.session = Some(session);
         match result {
             Ok(Answer { replies, .. }) => {
+                self.watched.iter_mut().for_each(|watched| watched.note_answer(true));
                 let is_small = replies.len() <= MAX_RUN_BYTES;
                 self.run_limit = if is_small { MAX_RUN_OPERATIONS.min(4 * run.sent) } else { 1 };
                 self.withhold(turn, run.sent, run.deadline);
@@ -320,6 +322,7 @@ impl Conversation {
                 run.unsent = run.sent;
             }
             Err(failure) => {
+                self.watched.iter_mut().for_each(|watched| watched.note_answer(false));
                 self.withhold(turn, run.sent + run.unsent, run.deadline);
                 return self.fail_run(failure, run.sent, run.unsent, run.has_write);
             }
@@ -437,6 +440,12 @@ impl Conversation {
             (Some(Verb::Watch), _) => {
                 return Err(Refusal::other("WATCH inside MULTI is not allowed"));
             }
+            // StackExchange.Redis adds this after a script. `UNWATCH` there only says `OK`.
+            (Some(Verb::Select), [_, index])
+                if integer::<u8>(index) == Ok(self.database.number()) =>
+            {
+                return self.in_transaction(turn, Some(Verb::Unwatch), &[b"unwatch"]);
+            }
             _ if verb.is_none_or(Verb::is_queued)
                 || (verb, args.len()) == (Some(Verb::Unwatch), 1) =>
             {
@@ -451,7 +460,6 @@ impl Conversation {
 
     fn exec(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         if let Some(outcome) = self.hold_data(turn, true) {
-            self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
         turn.scratch.clear();

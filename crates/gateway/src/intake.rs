@@ -26,7 +26,7 @@ use super::limits::KEPT_DEPTH;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::resp::ProtocolError;
-use super::setup::Setup;
+use super::setup::{Setup, is_exec};
 use super::turn::Turn;
 
 pub const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
@@ -150,6 +150,8 @@ pub enum Shed {
     /// `SESSION DO` or `RETRY`, which may be a repeat of one that ran.
     Token,
     TokenExec,
+    /// One without a token.
+    Wait,
     Setup(Setup),
     Other,
 }
@@ -165,12 +167,10 @@ impl Shed {
             (Some(Verb::Discard), []) if is_whole => Shed::Discard,
             (Some(Verb::Reset), []) if is_whole => Shed::Reset,
             (Some(Verb::Quit), _) => Shed::Quit,
-            (Some(Verb::Exec), []) if is_whole => Shed::Exec,
-            (Some(Verb::Session), [word, _, last])
-                if is_token(word) && is_whole && Verb::named(last) == Some(Verb::Exec) =>
-            {
-                Shed::TokenExec
-            }
+            (Some(Verb::Exec), _) => Shed::Exec,
+            _ if is_exec(args) => Shed::TokenExec,
+            (Some(Verb::WaitAof), _) => Shed::Wait,
+            (Some(Verb::Session), [word, _]) if word.eq_ignore_ascii_case(b"WAIT") => Shed::Wait,
             (Some(Verb::Session), [word, ..]) if is_token(word) => Shed::Token,
             (Some(_), _) => Setup::of(args).map_or(Shed::Other, Shed::Setup),
             (None, _) if may_be_repeat && is_write(name) => Shed::RepeatedWrite,
@@ -187,7 +187,7 @@ impl Shed {
             Shed::Reset => Some(&[b"RESET"]),
             Shed::Quit => Some(&[b"QUIT"]),
             Shed::Data | Shed::RepeatedWrite | Shed::Exec | Shed::Other => None,
-            Shed::Token | Shed::TokenExec | Shed::Setup(_) => None,
+            Shed::Token | Shed::TokenExec | Shed::Wait | Shed::Setup(_) => None,
         }
     }
 }
@@ -283,9 +283,6 @@ impl Conversation {
             self.execute(turn, words);
             return;
         }
-        if let Shed::Setup(setup) = shed {
-            self.note_refused(setup);
-        }
         let is_data =
             matches!(shed, Shed::Data | Shed::RepeatedWrite) || self.transaction.is_some();
         let mut is_write = shed == Shed::RepeatedWrite;
@@ -296,7 +293,6 @@ impl Conversation {
             // It may end a transaction whose `MULTI` went on another connection.
             is_write |= shed == Shed::Exec;
         }
-        self.transaction.take_if(|_| matches!(shed, Shed::Exec | Shed::TokenExec));
         // `EXECABORT` would say that it never ran, and with a token an earlier attempt may have.
         self.transaction.iter_mut().for_each(|transaction| transaction.shed());
         let cause = if self.stopping.is_some() { Refusal::Stopping } else { Refusal::NoRoom };
@@ -308,9 +304,13 @@ impl Conversation {
                 self.halt = Some(Halt::after(&refusal, self.ports));
                 cause
             })
+        } else if shed == Shed::Wait {
+            cause.of_wait(self.cluster_client.is_some())
         } else {
             cause
         };
-        self.refuse(self.of_attempt(refusal, is_write));
+        let setup = if let Shed::Setup(setup) = shed { Some(setup) } else { None };
+        let is_exec = matches!(shed, Shed::Exec | Shed::TokenExec);
+        self.refuse_as(setup, is_exec, self.of_attempt(refusal, is_write));
     }
 }

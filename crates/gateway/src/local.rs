@@ -50,7 +50,7 @@ impl Conversation {
                 self.has_sent_multi_or_exec = true;
                 let is_unguarded = self.refused_setups.withdraw(Setup::Watch);
                 let mut transaction = Transaction::new(turn.now.time, is_unguarded);
-                transaction.watched = self.take_watched();
+                transaction.watched = self.watched.take();
                 let transaction =
                     if kind.is_empty() { transaction } else { transaction.into_chain() };
                 self.transaction = Some(Box::new(transaction));
@@ -80,6 +80,10 @@ impl Conversation {
                 return self.data_command(turn, &[b"commandstats", b"reset"]);
             }
             (Verb::Info, sections) => {
+                // Older releases of ioredis give no name, but open with this.
+                if sections.is_empty() {
+                    self.note_library(b"ioredis");
+                }
                 let is_cluster = self.cluster_client.is_some();
                 catalog::info(&mut self.reply(), turn, is_cluster, sections);
             }

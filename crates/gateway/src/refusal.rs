@@ -62,6 +62,13 @@ pub enum Refusal {
          send the writes and their wait as one pipeline"
     )]
     NothingToAwait,
+    #[error(
+        "ERR your client may have sent this wait's writes on a connection that broke, and a recent \
+         fault may have lost them; see whether they took effect"
+    )]
+    WaitMayBeParted,
+    #[error("ERR the writes are not known to be committed yet; wait again on this same connection")]
+    WaitHere,
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
     #[error(
@@ -175,6 +182,12 @@ impl Refusal {
             }
             _ => self,
         }
+    }
+
+    /// For a wait without a token, in place of any `TRYAGAIN`. A cluster client would take that wait to
+    /// another worker, which knows nothing of its writes.
+    pub fn of_wait(self, is_cluster_client: bool) -> Refusal {
+        if is_cluster_client { Refusal::WaitHere } else { self }
     }
 
     /// For `SESSION DO`.

@@ -302,8 +302,6 @@ impl Conversation {
     ) -> Result<Step, Refusal> {
         self.has_sent_data = true;
         if let Some(outcome) = turn.without_view(Refusal::InDoubt) {
-            // A refusal ends the transaction too, or the connection's next user would be inside it.
-            self.transaction.take_if(|_| outcome.is_err());
             return outcome;
         }
         let mut token = decode(turn, text);

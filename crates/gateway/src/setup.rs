@@ -88,7 +88,7 @@ impl Conversation {
     pub fn note_refused(&mut self, setup: Setup) {
         let is_harmless = match setup {
             // It has spoiled the transaction that it is in.
-            Setup::Watch => self.transaction.is_some(),
+            Setup::Watch | Setup::Multi if self.transaction.is_some() => true,
             // The rest of its transaction gets `NOAUTH` too.
             Setup::Multi => self.is_stranger(),
             Setup::FirstDatabase if self.database.is_sharded() => true,
@@ -103,19 +103,31 @@ impl Conversation {
 
     /// Refuses a command that rests on a refused setup.
     #[cold]
-    pub fn check_setups(&mut self, verb: Option<Verb>, args: &[&[u8]]) -> Result<(), Refusal> {
-        let runs_with_token = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
-        let verb = match (verb, args) {
-            (Some(Verb::Session), [_, word, _, name, ..]) if runs_with_token(word) => {
-                Verb::named(name)
-            }
-            _ => verb,
+    pub fn check_setups(&self, verb: Option<Verb>, args: &[&[u8]]) -> Result<(), Refusal> {
+        let refused = &self.refused_setups.0;
+        let is_new_token = verb == Some(Verb::Session)
+            && args.get(1).is_some_and(|word| word.eq_ignore_ascii_case(b"NEW"));
+        let refusal = match verb_to_run(args).filter(|verb| !verb.is_data()) {
+            None => refused.iter().find_map(|setup| setup.refusal()),
+            Some(Verb::Exec) if refused.contains(&Setup::Multi) => Some(Refusal::ExecAbort),
+            // A token keeps the database that it was made in.
+            _ if is_new_token && refused.contains(&Setup::Database) => Setup::Database.refusal(),
+            Some(_) => None,
         };
-        let refused = &mut self.refused_setups;
-        match verb.filter(|verb| !verb.is_data()) {
-            None => refused.0.iter().find_map(|setup| setup.refusal()).map_or(Ok(()), Err),
-            Some(Verb::Exec) if refused.withdraw(Setup::Multi) => Err(Refusal::ExecAbort),
-            Some(_) => Ok(()),
-        }
+        refusal.map_or(Ok(()), Err)
+    }
+}
+
+/// With a token or without, and whatever follows it.
+pub fn is_exec(args: &[&[u8]]) -> bool {
+    verb_to_run(args) == Some(Verb::Exec)
+}
+
+/// The command's own, unless it runs another with a token.
+fn verb_to_run(args: &[&[u8]]) -> Option<Verb> {
+    let runs_with_token = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
+    match (Verb::named(args.first()?), args) {
+        (Some(Verb::Session), [_, word, _, name, ..]) if runs_with_token(word) => Verb::named(name),
+        (verb, _) => verb,
     }
 }

@@ -56,6 +56,11 @@ impl Silence {
         self.has_written |= self.had_written && self.piece_bytes >= MIN_PIECE_BYTES;
     }
 
+    /// For how long the client has been owed nothing, at least.
+    pub fn idle_for(&self, turn: &Turn) -> Duration {
+        if self.is_owed { Duration::ZERO } else { turn.now.time - self.since }
+    }
+
     pub fn note_hang_up(&mut self) {
         self.has_hung_up = true;
     }

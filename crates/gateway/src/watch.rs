@@ -17,6 +17,8 @@ pub struct Watched {
     database: Option<Database>,
     /// How many of the connection's plain writes had been left in doubt before the first.
     doubts: u64,
+    /// On the session port, the request in flight is a `WATCH`.
+    is_unanswered: bool,
 }
 
 impl Watched {
@@ -40,13 +42,19 @@ impl Watched {
         slot_of(&self.words[0])
     }
 
+    /// A request of the connection's session has come back. A rollback takes a `WATCH`, but not its watches.
+    pub fn note_answer(&mut self, is_result: bool) {
+        if std::mem::take(&mut self.is_unanswered) && !is_result {
+            self.invalidate();
+        }
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.bytes
     }
 }
 
 impl Conversation {
-    /// If the shard refuses the command, it has no such watches, and so the transaction fails too.
     pub fn watch(&mut self, turn: &mut Turn, keys: &[&[u8]]) -> Result<Step, Refusal> {
         let id = [WATCH_ID_MARK, &turn.core.new_session().id().0.to_le_bytes()].concat();
         let pairs = keys.iter().flat_map(|&key| [key, &id]);
@@ -55,24 +63,29 @@ impl Conversation {
             return Err(Refusal::other("too many keys are watched; split the transaction"));
         }
         let args: Vec<_> = [&b"watch"[..]].into_iter().chain(pairs.clone()).collect();
+        let start = self.plain.end();
         let step = self.data_command(turn, &args)?;
         if let Step::Taken | Step::Run(_) = step {
             let (database, doubts) = (Some(self.database), self.plain.doubts);
-            let none = Watched { words: Vec::new(), bytes: 0, database, doubts };
+            let none =
+                Watched { words: Vec::new(), bytes: 0, database, doubts, is_unanswered: true };
             let watched = self.watched.get_or_insert_with(|| Box::new(none));
             watched.words.extend(pairs.map(<[u8]>::to_vec));
             watched.database.take_if(|first| *first != self.database);
-            watched.bytes += bytes;
+            (watched.bytes, watched.is_unanswered) = (watched.bytes + bytes, true);
+            self.plain.note_watch(start);
         }
         Ok(step)
     }
 
-    /// A `WATCH` that was left in doubt may reach its shard late, after a change that it should have seen.
-    pub fn take_watched(&mut self) -> Option<Box<Watched>> {
-        let mut watched = self.watched.take()?;
+    /// Fails a plain transaction whose `WATCH` has failed, and returns false while that is unknown.
+    /// Such a watch may stand all the same, or reach its shard after a change that it should have seen.
+    pub fn settle_watches(&mut self) -> bool {
+        let watched = self.transaction.as_mut().and_then(|it| it.watched.as_mut());
+        let Some(watched) = watched else { return true };
         if watched.doubts != self.plain.doubts {
             watched.invalidate();
         }
-        Some(watched)
+        !self.plain.has_unanswered_watch()
     }
 }

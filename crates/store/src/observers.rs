@@ -15,6 +15,8 @@ use crate::holds::Holds;
 /// this age, and their transactions fail as if the key had changed.
 const MAX_WATCHES: usize = if cfg!(test) { 8 } else { 1 << 16 };
 const MAX_WATCH_MS: i64 = 600_000;
+/// Is added to the place of a watch that no transaction has used yet.
+const UNUSED: u64 = 1 << 63;
 
 /// Stands for one key of one database. Two keys with one id only cause a needless wake-up or abort.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -119,7 +121,7 @@ impl Observers {
 
     pub fn watch(&mut self, key: KeyId, id: WatchId, now_ms: i64) {
         self.watches_made += 1;
-        self.insert(self.watches_made, Watch { key, id, began_ms: now_ms });
+        self.insert(UNUSED + self.watches_made, Watch { key, id, began_ms: now_ms });
         self.drop_old_watches(now_ms);
     }
 
@@ -128,16 +130,22 @@ impl Observers {
         self.keys.get(&key).is_some_and(|observed| observed.watches.contains_key(&id))
     }
 
-    pub fn unwatch(&mut self, key: KeyId, id: WatchId) {
-        let removed = self.remove(key, id);
-        self.ended.extend(removed);
+    /// Its transaction has run. It still stands, in case a rollback has that run again, but is the
+    /// first to go for room.
+    pub fn mark_used(&mut self, key: KeyId, id: WatchId) {
+        if let Some((place, watch)) = self.remove(key, id) {
+            self.insert(place % UNUSED, watch);
+        }
     }
 
     pub fn drop_old_watches(&mut self, now_ms: i64) {
-        while let Some((_, &Watch { key, id, began_ms })) = self.by_age.first_key_value()
-            && (self.by_age.len() > MAX_WATCHES || now_ms.saturating_sub(began_ms) > MAX_WATCH_MS)
-        {
-            self.remove(key, id);
+        for from in [0, UNUSED] {
+            while let Some((_, &Watch { key, id, began_ms })) = self.by_age.range(from..).next()
+                && (self.by_age.len() > MAX_WATCHES
+                    || now_ms.saturating_sub(began_ms) > MAX_WATCH_MS)
+            {
+                self.remove(key, id);
+            }
         }
     }
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A97.
 """Promise: `WAITAOF` gives 1 only if the client's earlier writes survive (P39), and confirmed data is never lost (P18). The contract calls
 this a limit (A32).
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A98.
 """On the fast cluster port, one network cut makes a pipeline of SET and WAITAOF return OK and [1, 1] for a write that is lost.
 
 Promise: P1 and P39, which P85 extends to the cluster ports. docs/clients.md says to "send it in the same pipeline() as its writes".

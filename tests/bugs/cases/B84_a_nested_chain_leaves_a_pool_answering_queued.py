@@ -1,4 +1,3 @@
-# Expected to fail: open bug B84.
 """After a nested MULTI CHAIN, EXEC says "Transaction discarded" but leaves it open. Every later GET then returns "QUEUED", and no write
 runs.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B84.
 """Promise: `EXEC` and `DISCARD` end a transaction, as in Redis (P49). A refused `MULTI` holds back later commands "unless nested", and only
 until "`EXEC`, `DISCARD` or `MULTI`" (docs/clients.md, Behind a refused command).
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B85.
 """SESSION NEW behind a refused SELECT gives a token for database 0, whose writes then land there.
 
 Promise: after a refused SELECT "the commands that depend on it do not run". A token keeps the database of its SESSION NEW.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B86.
 """Promise: after a refused WATCH, the next transaction gets EXECABORT, and EXEC runs only if what was watched still holds (P78).
 
 Trigger: a WATCH of over 1,048,576 keys, whose count and name come in different packets, from a client that does not read WATCH's reply.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E125.
 """With StackExchange.Redis, every transaction that holds a script, or a DEBIT, fails with EXECABORT.
 
 Promise: any Redis client works with default settings on the fast and durable ports.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E126.
 """Promise: after a refused WATCH the next transaction is not executed (docs/clients.md, "Behind a refused command" and "Transactions").
 
 Trigger: on the durable port, a WATCH runs just as its shard's disk has filled, so its reply is held. Another node's worker is killed,

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E127.
 """Promise: `EXEC` gives nil only if a watched key changed, or for the reasons listed in docs/clients.md, Transactions (P78). "If a rollback
 takes a command before its reply, the gateway runs it again, and it takes effect once" (docs/contract.md; P37).
 

@@ -81,9 +81,7 @@ impl Conversation {
         self.end_stray_watch(turn);
         let is_write = self.transaction.as_ref().filter(|it| it.check().is_ok())?.has_write;
         let outcome = self.admit(turn, Applicant { slot: None, is_write, has_token: false });
-        let outcome = outcome.or_else(|| self.await_stray_watches(turn))?;
-        self.transaction.take_if(|_| outcome.is_err());
-        Some(outcome)
+        outcome.or_else(|| self.await_stray_watches(turn))
     }
 
     #[inline]

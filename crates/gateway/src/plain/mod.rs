@@ -10,9 +10,10 @@
 //! command goes back to its lane with all that followed it there, and they run again in order.
 //!
 //! A command for several shards is [`split`] into a part for each. A [`wait`] is about the writes
-//! that have already left the queue.
+//! that have already left the queue, unless it may have been [`parted`] from them.
 
 mod lanes;
+mod parted;
 mod pipeline;
 mod queue;
 mod split;
@@ -110,12 +111,13 @@ impl Conversation {
     /// A transaction is one plain command.
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         self.has_sent_data = true;
-        if let Some(outcome) = self.hold_plain(turn, true, Refusal::NotRun) {
-            let refused = self.transaction.take_if(|_| outcome.is_err());
-            let is_write = refused.is_some_and(|transaction| transaction.has_write);
-            return outcome.map_err(|refusal| self.of_attempt(refusal, is_write));
-        }
         let has_write = self.transaction.as_ref().is_some_and(|it| it.has_write);
+        if let Some(outcome) = self.hold_plain(turn, true, Refusal::NotRun) {
+            return outcome.map_err(|refusal| self.of_attempt(refusal, has_write));
+        }
+        if !self.settle_watches() {
+            return Ok(Step::Later);
+        }
         if has_write && self.must_first_write_wait(turn) {
             return Ok(Step::Later);
         }
@@ -130,22 +132,6 @@ impl Conversation {
         self.note_write_if(command.is_write());
         self.plain.push_command(shard, command, turn.deadline, self.protocol);
         Ok(Step::Taken)
-    }
-
-    pub fn start_wait(&mut self, turn: &Turn, wait: Wait) -> Result<Step, Refusal> {
-        self.hold_plain(turn, false, Refusal::CannotKnow).unwrap_or_else(|| {
-            // It may be the end of a repeat, whose writes went on another connection and are lost.
-            if self.may_resend && !self.has_sent_data {
-                return Err(Refusal::NothingToAwait);
-            }
-            if self.cluster_client.as_mut().is_some_and(|it| std::mem::take(&mut it.has_write_elsewhere)) {
-                return Err(Refusal::other(
-                    "a write was sent away from this connection, and a wait cannot speak for another's",
-                ));
-            }
-            self.plain.push_wait(wait, self.protocol);
-            Ok(Step::Taken)
-        })
     }
 
     /// What becomes of a command that may not join the pipeline now. It never overtakes a token's.

@@ -6,15 +6,15 @@
 use std::ops::Range;
 
 use tidemark_client_core::{Answer, Failure};
-use tidemark_command::Command;
 use tidemark_command::reply::{Malformed, Reader};
+use tidemark_command::{Command, encode_command};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{RanAt, ShardId, Time, WorldLine};
+use tidemark_dpr::{Frontier, RanAt, ShardId, Time, WorldLine};
 
 use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
-use super::queue::{EntryId, Kind, Part, Queue, State};
+use super::queue::{EntryId, Kind, Part, Queue, Role, State};
 use super::split::{Join, Split};
-use super::wait::{Wait, Writes};
+use super::wait::{Others, Wait, Writes};
 use crate::buffer::Buffer;
 use crate::intake::Timeouts;
 use crate::limits::{Forecast, Holdings, Room};
@@ -30,8 +30,11 @@ pub struct Pipeline {
     /// Of the connection's tokens too.
     pub timeouts: Timeouts,
     pub is_for_go_redis: bool,
-    /// How many writes have been answered while an attempt at them may still run.
+    /// How many writes have been answered while an attempt at them may still run, and how many
+    /// `WATCH`es have failed.
     pub doubts: u64,
+    /// No `WATCH` stands here or later.
+    watches_end: EntryId,
     /// Everything ends by then, however much time it has been given.
     pub cutoff: Time,
     /// The queue holds a cluster-wide command, which nothing may join.
@@ -61,6 +64,7 @@ impl Pipeline {
             timeouts: Timeouts::default(),
             is_for_go_redis: false,
             doubts: 0,
+            watches_end: 0,
             cutoff: Time(u64::MAX),
             is_exclusive: false,
             settled_until: 0,
@@ -141,6 +145,46 @@ impl Pipeline {
         }
     }
 
+    /// Has the next wait cover all that these shards have run so far.
+    pub fn push_probes(
+        &mut self,
+        shards: impl Iterator<Item = ShardId>,
+        frontier: &Frontier,
+        due: Time,
+    ) {
+        let mut ping = Vec::new();
+        encode_command(&mut ping, &[&b"ping"[..]]);
+        self.note_arrival(due);
+        self.writes.follow(frontier);
+        self.writes.others = Others::Awaited(Vec::new());
+        for shard in shards {
+            self.push_part(shard, &ping, false, due, Protocol::default());
+            self.queue.part(self.queue.ids().end - 1).role = Role::Probe;
+        }
+    }
+
+    /// Has the next wait fail, since another connection's write may have been lost.
+    pub fn doubt_others(&mut self) {
+        self.writes.others = Others::MayBeLost;
+    }
+
+    /// Where the next command will stand.
+    pub fn end(&self) -> EntryId {
+        self.queue.ids().end
+    }
+
+    /// The command that stands there is a `WATCH`.
+    pub fn note_watch(&mut self, start: EntryId) {
+        for id in start..self.end() {
+            self.queue.part_at(id).into_iter().for_each(|part| part.role = Role::Watch);
+        }
+        self.watches_end = self.end();
+    }
+
+    pub fn has_unanswered_watch(&self) -> bool {
+        self.queue.ids().start < self.watches_end
+    }
+
     pub fn push_wait(&mut self, wait: Wait, protocol: Protocol) {
         self.queue.push(Kind::Wait(wait), protocol, &[]);
     }
@@ -163,6 +207,7 @@ impl Pipeline {
         let part = Part {
             shard,
             is_write,
+            role: Role::Command,
             travels_alone: false,
             is_forbidden: false,
             reply_bytes: 0,
@@ -288,7 +333,7 @@ impl Pipeline {
                         self.watch(turn, edge, until.min(last_moment));
                         return Ok(false);
                     }
-                    reply.error(Refusal::WaitCutShort);
+                    reply.error(Refusal::WaitCutShort.of_wait(wait.is_cluster_client));
                 }
             }
             Kind::Part(_) | Kind::Join(_) => {}
@@ -296,6 +341,7 @@ impl Pipeline {
         let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
         match self.queue.pop().kind {
             Kind::Answered | Kind::Wait(_) => {}
+            Kind::Part(part) if part.role == Role::Probe => self.retire(turn, part, true),
             Kind::Part(part) => self.answer_part(turn, part, &mut reply)?,
             Kind::Join(join) => self.answer_join(turn, *join, &mut reply)?,
         }
@@ -417,14 +463,24 @@ impl Pipeline {
     #[inline]
     fn retire(&mut self, turn: &Turn, part: Part, has_result: bool) {
         let State::Replied(batch, _) = part.state else {
-            self.doubts += u64::from(self.outcome(&part) == Err(&Refusal::InDoubt));
+            match part.role {
+                Role::Command => {
+                    self.doubts += u64::from(self.outcome(&part) == Err(&Refusal::InDoubt))
+                }
+                Role::Watch => self.doubts += 1,
+                Role::Probe => self.doubt_others(),
+            }
             if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
                 self.timeouts.note(turn, Some(part.shard));
             }
             return;
         };
-        if let Some(edge) = self.lanes.needs(batch).filter(|_| part.is_write && has_result) {
-            self.writes.note(edge, &turn.view().frontier.cut);
+        match self.lanes.needs(batch) {
+            Some(edge) if part.role == Role::Probe => self.writes.others.note(edge),
+            Some(edge) if part.is_write && has_result => {
+                self.writes.note(edge, &turn.view().frontier.cut)
+            }
+            _ => {}
         }
         self.lanes.release(batch);
     }

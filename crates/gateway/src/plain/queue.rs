@@ -37,6 +37,7 @@ pub enum Kind {
 pub struct Part {
     pub shard: ShardId,
     pub is_write: bool,
+    pub role: Role,
     /// A request that held it was refused whole, or gave too much, so it needs one to itself.
     pub travels_alone: bool,
     /// Its user has lost the right to it, so it is not sent any more.
@@ -47,6 +48,15 @@ pub struct Part {
     /// The part behind it in its lane or its batch, if there is one.
     pub next: EntryId,
     pub state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Command,
+    /// If it fails, so must the transaction that it guards.
+    Watch,
+    /// It has no reply, and only finds a version for a [parted](super::parted) wait to await.
+    Probe,
 }
 
 pub enum State {

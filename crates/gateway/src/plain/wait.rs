@@ -21,12 +21,40 @@ pub struct Writes {
     newest: HashMap<ShardId, Seq>,
     /// The world-line that began with the first loss that no wait has reported.
     unreported: Option<WorldLine>,
+    pub others: Others,
+}
+
+/// What is known of other connections' writes, for a wait that may have been [parted](super::parted).
+#[derive(Default)]
+pub enum Others {
+    #[default]
+    Ignored,
+    /// With where each probe ran, until that is committed.
+    Awaited(Vec<RanAt>),
+    MayBeLost,
+}
+
+impl Others {
+    pub fn note(&mut self, probe: RanAt) {
+        if let Others::Awaited(probes) = self {
+            probes.push(probe);
+        }
+    }
+
+    fn last_uncommitted(&mut self, cut: &Cut) -> Option<RanAt> {
+        let Others::Awaited(probes) = self else { return None };
+        probes.retain(|at| !at.is_in(cut));
+        probes.iter().copied().max_by_key(|at| at.seq())
+    }
 }
 
 impl Writes {
     #[inline]
     pub fn follow(&mut self, frontier: &Frontier) {
         let ended = std::mem::replace(&mut self.worldline, frontier.worldline);
+        if ended != frontier.worldline && matches!(self.others, Others::Awaited(_)) {
+            self.others = Others::MayBeLost;
+        }
         if ended == frontier.worldline || self.newest.is_empty() {
             return;
         }
@@ -84,19 +112,20 @@ impl Writes {
 }
 
 pub struct Wait {
-    is_waitaof: bool,
-    limit: Limit,
+    pub(super) is_waitaof: bool,
+    pub(super) is_cluster_client: bool,
+    pub(super) limit: Limit,
 }
 
 /// A wait's time runs from when the commands before it have been answered.
-enum Limit {
+pub(super) enum Limit {
     For(Duration),
     Until(Time),
 }
 
 impl Wait {
     pub fn of_session(limit: Duration) -> Wait {
-        Wait { is_waitaof: false, limit: Limit::For(limit) }
+        Wait { is_waitaof: false, is_cluster_client: false, limit: Limit::For(limit) }
     }
 
     /// As in Redis, a timeout of 0 is no limit, and asking for no disk at all waits for nothing.
@@ -108,7 +137,7 @@ impl Wait {
             (_, 0) => Limit::Until(Time(u64::MAX)),
             (_, ms) => Limit::For(Duration::from_millis(ms)),
         };
-        Ok(Wait { is_waitaof: true, limit })
+        Ok(Wait { is_waitaof: true, is_cluster_client: false, limit })
     }
 
     /// Writes the reply, or says what it waits for and until when.
@@ -121,6 +150,12 @@ impl Wait {
         if let Some(worldline) = writes.unreported.take() {
             reached("gateway: a wait reports a lost plain write");
             reply.error(Refusal::LostWrite(worldline));
+            writes.others = Others::Ignored;
+            return Ok(());
+        }
+        if let Others::MayBeLost = writes.others {
+            reply.error(Refusal::WaitMayBeParted);
+            writes.others = Others::Ignored;
             return Ok(());
         }
         let until = match self.limit {
@@ -129,10 +164,14 @@ impl Wait {
         };
         self.limit = Limit::Until(until);
         let view = turn.view();
-        let committed = match writes.last_uncommitted(&view.frontier.cut) {
+        let cut = &view.frontier.cut;
+        let committed = match writes.last_uncommitted(cut).or(writes.others.last_uncommitted(cut)) {
             Some(edge) if turn.now.time < until => return Err((edge, until)),
             uncommitted => usize::from(uncommitted.is_none()),
         };
+        if committed == 1 {
+            writes.others = Others::Ignored;
+        }
         if self.is_waitaof {
             reply.array(2).int(committed).int(committed * (view.settings.copies - 1));
         } else {

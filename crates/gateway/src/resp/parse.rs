@@ -186,9 +186,9 @@ impl Parser {
         let count = self.count.unwrap_or_default();
         while self.spans.len() < count {
             let arg = bulk_at(input, self.at)?;
-            // The name is read if it has come, since a refusal may bear on later commands.
-            let is_name = |arg: &Range<usize>| self.spans.is_empty() && arg.end + 2 <= input.len();
-            let has_too_many = count > limits.args && !arg.as_ref().is_some_and(is_name);
+            // The name is awaited, since a refusal may bear on later commands. A stranger has none.
+            let awaits_name = self.spans.is_empty() && limits == Limits::TRUSTED;
+            let has_too_many = count > limits.args && !awaits_name;
             if has_too_many || arg.as_ref().is_some_and(|arg| arg.end > limits.bytes) {
                 return Err(ProtocolError::TooLarge);
             }
@@ -399,7 +399,7 @@ mod tests {
 
     #[test]
     fn a_size_over_the_limit_is_refused_before_its_bytes_arrive() {
-        assert_eq!(parse(b"*2000000\r\n").1, Some(ProtocolError::TooLarge));
+        assert_eq!(parse(b"*2000000\r\n$3\r\nDEL\r\n").1, Some(ProtocolError::TooLarge));
         assert_eq!(parse(b"*3000000000\r\n").1, Some(ProtocolError::Count));
         assert_eq!(parse(b"*1\r\n$99999999999\r\n").1, Some(ProtocolError::Length));
         assert_eq!(parse(b"*1\r\n$-1\r\n").1, Some(ProtocolError::Length));

@@ -136,8 +136,8 @@ fn a_command_that_is_too_large_is_refused_and_passed_over_in_little_memory() {
         rig.gateway.handle_input(id, &mib);
         rig.settle();
     }
-    assert_eq!(rig.say_codes(id, "\r;$2\r;NX\r;MULTI;*1048577\r"), "+OK -ERR");
-    rig.gateway.handle_input(id, &b"$4\r\nPING\r\n".repeat(1_048_577));
+    assert_eq!(rig.say_codes(id, "\r;$2\r;NX\r;MULTI;*1048577\r;$4\r;PING\r"), "+OK -ERR");
+    rig.gateway.handle_input(id, &b"$4\r\nPING\r\n".repeat(1_048_576));
     assert_eq!(rig.say_codes(id, "EXEC; PING"), "-EXECABORT +PONG");
     assert!(rig.requests().is_empty());
 }

@@ -65,7 +65,7 @@ fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     db.charge(0)?;
     for (name, id) in watches() {
         let (observers, key) = db.observe(name);
-        observers.unwatch(key, id);
+        observers.mark_used(key, id);
     }
     Ok(done)
 }

@@ -50,6 +50,19 @@ fn a_refusal_brings_back_no_watch_that_an_earlier_request_ended() {
 }
 
 #[test]
+fn a_used_watch_serves_a_second_attempt_and_crowds_out_no_other() {
+    let mut shard = Shard::new(1);
+    shard.say(WATCH);
+    for n in 2..30 {
+        let watch = format!("watch {{k}}price \0id:{n}");
+        let sale = encode(&[b"exec".to_vec(), words(&format!("un{watch}")), words("incr {k}sold")]);
+        shard.say(&watch);
+        (0..2).for_each(|_| assert!(matches!(shard.execute(&sale), Reply::Array(_))));
+    }
+    assert!(runs(&mut shard));
+}
+
+#[test]
 fn a_watch_that_no_gateway_has_prepared_is_refused() {
     for watch in ["watch a", "watch a b"] {
         assert!(matches!(Shard::new(1).say(watch), Reply::Error(_)));

@@ -360,6 +360,12 @@ impl<'a> Proxy<'a> {
             {
                 Outcome::NotRun
             }
+            // A connection's first wait may decline to answer, as any wait may with `TRYAGAIN`.
+            Reply::Error(error)
+                if error.starts_with("ERR your client may have sent this wait's") =>
+            {
+                Outcome::NotRun
+            }
             _ => outcome(attempt.ask, reply),
         }
     }

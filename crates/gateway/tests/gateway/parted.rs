@@ -1,0 +1,114 @@
+//! Waits that a client may have parted from their writes.
+
+use tidemark_command::Reply;
+use tidemark_gateway::{ConnectionId, Port};
+
+use crate::rig::{OP_TIMEOUT_MS, Rig};
+
+fn connect(rig: &mut Rig, greeting: &str) -> ConnectionId {
+    let id = rig.connect_stock(Port::Fast);
+    rig.say(id, greeting);
+    id
+}
+
+/// Every shard answers, and nothing is committed.
+fn write_and_wait(rig: &mut Rig, id: ConnectionId) -> String {
+    rig.send(id, "INCR {b}; SESSION WAIT 1000");
+    rig.serve_all(|_| Some(&Reply::Int(1)));
+    rig.hear_codes(id)
+}
+
+fn commit(rig: &mut Rig, id: ConnectionId) -> String {
+    rig.commit();
+    rig.confirm();
+    rig.hear_codes(id)
+}
+
+const IOREDIS: &str = "CLIENT SETINFO LIB-NAME ioredis";
+
+#[test]
+fn a_first_wait_that_may_be_a_repeat_is_refused_just_after_a_rollback() {
+    for (greeting, since_ms, is_refused) in [
+        (IOREDIS, 0, true),
+        ("INFO", 0, true),
+        (IOREDIS, 60_000, false),
+        ("CLIENT SETINFO LIB-NAME redis-py", 0, false),
+    ] {
+        let rig = &mut Rig::new();
+        rig.roll_back();
+        for _ in 0..2 {
+            rig.confirm();
+            rig.pass_ms(since_ms / 2);
+        }
+        let id = connect(rig, greeting);
+        assert_eq!(write_and_wait(rig, id), if is_refused { ":1 -ERR" } else { ":1" });
+        commit(rig, id);
+        assert_eq!([write_and_wait(rig, id), commit(rig, id)], [":1", ":1"]);
+    }
+}
+
+#[test]
+fn a_first_wait_still_tells_of_its_own_connections_loss_once() {
+    for waits_first in [false, true] {
+        let rig = &mut Rig::new();
+        let id = connect(rig, IOREDIS);
+        rig.send(id, if waits_first { "INCR a; SESSION WAIT 1000" } else { "INCR a" });
+        rig.serve_all(|_| Some(&Reply::Int(1)));
+        rig.roll_back();
+        rig.confirm();
+        if !waits_first {
+            rig.send(id, "SESSION WAIT 0");
+        }
+        assert_eq!(rig.say_codes(id, "SESSION WAIT 0"), ":1 -ROLLBACK :1");
+    }
+}
+
+#[test]
+fn a_wait_behind_a_pause_is_no_repeat() {
+    let rig = &mut Rig::new();
+    let id = connect(rig, IOREDIS);
+    rig.send(id, "GET a");
+    rig.serve();
+    rig.roll_back();
+    rig.confirm();
+    rig.hear(id);
+    rig.pass_ms(1000);
+    assert_eq!([write_and_wait(rig, id), commit(rig, id)], [":1", ":1"]);
+}
+
+#[test]
+fn a_first_wait_that_may_be_a_repeat_answers_for_every_shard() {
+    for is_rolled_back in [false, true] {
+        let rig = &mut Rig::new();
+        rig.set_second_shard_serving(false);
+        let id = connect(rig, IOREDIS);
+        rig.send(id, "INCR {b}; WAITAOF 1 0 0");
+        rig.serve_all(|_| Some(&Reply::Int(1)));
+        rig.pass_ms(10);
+        assert_eq!(commit(rig, id), ":1");
+        if is_rolled_back {
+            rig.roll_back();
+            rig.set_second_shard_serving(true);
+            rig.serve_all(|_| Some(&Reply::Int(1)));
+        } else {
+            rig.pass_ms(OP_TIMEOUT_MS);
+        }
+        assert_eq!(commit(rig, id), "-ERR");
+    }
+}
+
+#[test]
+fn a_cluster_client_is_never_told_to_try_a_wait_again() {
+    let rig = &mut Rig::without_view(None);
+    let id = rig.connect_stock(Port::Fast);
+    rig.gateway.speak_cluster(id, ([127, 0, 0, 1], 1).into());
+    rig.send(id, "WAITAOF 1 0 0");
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(rig.hear_codes(id), "-ERR");
+    rig.confirm();
+    rig.send(id, "INCR a; WAITAOF 1 0 0");
+    rig.serve();
+    assert_eq!(rig.hear(id), ":1");
+    rig.pass_ms(2 * OP_TIMEOUT_MS);
+    assert_eq!(rig.hear_codes(id), "-ERR");
+}
