@@ -314,7 +314,8 @@ class SessionState:
             self._worker.note_answer()
             return True
         worker, self._worker = self._worker, None
-        if code_of(result) in (None, "BADTOKEN", "NOAUTH"):
+        # One that is cut off from its cluster gives the last two for ever, and never `MOVED`.
+        if code_of(result) in (None, "BADTOKEN", "NOAUTH", "INDOUBT", "TRYAGAIN"):
             worker.note_failure()
         return False
 

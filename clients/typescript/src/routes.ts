@@ -98,7 +98,8 @@ export class Worker {
     const result = await this.server.send(args, mayWait, true);
     if (result.kind === "reply") {
       this.#backoff.pauseMs = FIRST_PAUSE_MS;
-    } else if ([undefined, "BADTOKEN", "NOAUTH"].includes(result.code)) {
+    } else if ([undefined, "BADTOKEN", "NOAUTH", "INDOUBT", "TRYAGAIN"].includes(result.code)) {
+      // One that is cut off from its cluster gives the last two for ever, and never `MOVED`.
       this.isReachable = false;
       this.#backoff.claim();
     }

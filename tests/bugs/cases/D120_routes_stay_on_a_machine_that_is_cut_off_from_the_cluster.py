@@ -1,4 +1,3 @@
-# Expected to fail: open bug D120.
 """While one machine is cut off from the others, every Python or TypeScript command on its old shards takes 3 s, with no end.
 
  A route is "only ever a shortcut", and the gateways take whatever a worker cannot serve. P10.
