@@ -357,6 +357,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A99 | [A stall of 4 s makes each durable `BLPOP` drop a confirmed job](bug-A99-stalled-commit-drops-popped-job.md) |
 | A100 | [A chain destroys gold if its credit overflows or meets another type, or if its pay-back fails](bug-A100-chain-destroys-gold-when-credit-or-pay.md) |
 | A101 | [Near the memory limit, a chain can keep its debit and give nothing](bug-A101-chain-keeps-debit-at-memory-limit.md) |
+| A114 | [A drain or a failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
 | A102 | [A second call during `run` makes gold, or confirms a lost write, in Python, TypeScript and C++](bug-A102-second-call-during-run-makes-gold-or.md) |
 | A103 | [`import` ignores the database in a URL, and with `--overwrite` empties database 0](bug-A103-import-ignores-database-in-urls.md) |
 | A104 | [`import` replaces a library of functions without `--overwrite`](bug-A104-import-replaces-library-without-overwrite.md) |
@@ -804,6 +805,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E156 | [With many shards, one library of functions takes a worker far past its memory limit](bug-E156-one-library-takes-worker-far-past-memory.md) |
 | E157 | [Four appends of one byte can pass the memory limit by 31 MiB](bug-E157-small-appends-take-worker-far-past-max.md) |
 | E158 | [Checking one large chain holds a worker for seconds](bug-E158-checking-one-chain-holds-worker-for-seconds.md) |
+| E169 | [A chain is refused because its debit's key has under a second left](bug-E169-chain-refused-for-debits-short-deadline.md) |
+| E170 | [A write that names many keys of busy chains starves](bug-E170-write-of-many-keys-starves-beside-chains.md) |
 | E159 | [`LREM` and `SPOP` within the stated bounds are refused as too much work](bug-E159-commands-within-stated-bounds-too-much-work.md) |
 | E160 | [A long command on a surviving machine is rolled back with a lost one](bug-E160-long-command-on-survivor-rolled-back.md) |
 | E163 | [A token that is kept alive by renewals is ended as idle, and never told of its loss](bug-E163-renewed-token-expires-and-never-told.md) |
