@@ -674,6 +674,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D166 | [After two dead machines were replaced under new ids, the next failover takes 15 s](bug-D166-dead-ids-on-record-make-next-failover.md) |
 | D167 | [Of two nodes, the sound one's shards never serve again once the store's machine is lost](bug-D167-sound-nodes-shards-never-serve-again-once.md) |
 | D168 | [With one copy, one damaged shard makes `rewind` refuse, so the sound shards never serve](bug-D168-one-damaged-shard-makes-rewind-refuse.md) |
+| D170 | [After a dead machine was replaced under a new id, one empty disk at a restart stops the cluster](bug-D170-a-start-waits-for-a-replaced-node.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |

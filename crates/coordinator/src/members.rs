@@ -27,8 +27,11 @@ pub(super) enum Alone {
 }
 
 pub(super) fn is_drained(layout: &Layout, node: NodeId) -> bool {
-    layout.nodes.get(&node).is_none_or(|it| it.is_draining)
-        && !layout.shards.iter().any(|at| at.copies.contains(&node))
+    layout.nodes.get(&node).is_none_or(|it| it.is_draining) && !holds_a_copy(layout, node)
+}
+
+fn holds_a_copy(layout: &Layout, node: NodeId) -> bool {
+    layout.shards.iter().any(|at| at.copies.contains(&node))
 }
 
 /// The nodes that have not left, including those in the config that have yet to join.
@@ -62,12 +65,14 @@ pub(super) fn nodes_at_work(layout: &Layout, is_present: impl Fn(NodeId) -> bool
 /// The nodes that a check hears, if the record's witnesses alone leave room for doubt.
 ///
 /// One that the record does not know is needed only beside a single witness, which may have been the
-/// whole cluster when that was written.
+/// whole cluster when that was written. One that holds no copy and is no longer in the config has been
+/// replaced, though nobody drained it.
 pub(super) fn nodes_to_hear(
     config: &CoordinatorConfig,
     layout: &Layout,
     marking: &Marking,
 ) -> Nodes {
     let is_needed = |node: &NodeId| layout.nodes.contains_key(node) || marking.witnesses.len() == 1;
-    members(config, layout).filter(is_needed).collect()
+    let is_kept = |node: &NodeId| config.nodes.contains(node) || holds_a_copy(layout, *node);
+    members(config, layout).filter(is_needed).filter(is_kept).collect()
 }
