@@ -1,14 +1,19 @@
 """Stands between a driver and the cluster, and interferes with requests that hold a marker.
 
-It reads neither protocol, so it serves gateways and workers alike. A marker is any bytes of a
+Only `answer` knows a protocol, so it serves gateways and workers alike. A marker is any bytes of a
 request, such as its key.
 """
 
+import re
 import socket
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+
+# An answer must not overtake the replies to earlier requests. So the server echoes it, in hex.
+ECHOED_ANSWER = re.compile(rb"\$\d+\r\nproxy-answer:([0-9a-f]+)\r\n")
+REQUEST_START = re.compile(rb"\*\d+\r\n\$")
 
 
 @dataclass
@@ -20,7 +25,7 @@ class Rule:
     # Hold every such request, or its reply, for as long as the rule stands.
     hold_request: bool = False
     hold_reply: bool = False
-    # Answer every such request with this, in place of the cluster.
+    # Answer every such Redis request with this, in place of the cluster.
     answer: bytes | None = None
     # Leave alone the requests to every other node.
     node: int | None = None
@@ -85,7 +90,7 @@ class Proxy:
                 if rule is not None:
                     rule.matches += 1
                     if rule.answer is not None:
-                        client.sendall(rule.answer)
+                        server.sendall(_with_echo(data, rule.marker, rule.answer))
                         continue
                     if rule.cut_request is not None:
                         _cut(rule, server, data, rule.cut_request)
@@ -105,8 +110,15 @@ class Proxy:
                     break
                 if rule is not None and rule.hold_reply:
                     rule.is_over.wait()
-                client.sendall(data)
+                client.sendall(ECHOED_ANSWER.sub(lambda echo: bytes.fromhex(echo[1].decode()), data))
         _close(client, server)
+
+
+def _with_echo(requests: bytes, marker: bytes, answer: bytes) -> bytes:
+    """Replaces the last of the requests, which has the marker, with an ECHO of the answer."""
+    *_, marked = REQUEST_START.finditer(requests, 0, requests.index(marker))
+    text = b"proxy-answer:" + answer.hex().encode()
+    return requests[: marked.start()] + b"*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n" % (len(text), text)
 
 
 def _cut(rule: Rule, to: socket.socket, data: bytes, length: int) -> None:
