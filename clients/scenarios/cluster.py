@@ -1,4 +1,7 @@
-"""A real cluster of two nodes. Keys tagged {b} are on node 0, and those tagged {a} on node 1."""
+"""A real cluster of two shards. Keys tagged {b} are on node 0, and those tagged {a} on node 1.
+
+Two nodes must both witness each commit, so it takes a third to commit without one, or to drain one.
+"""
 
 import errno
 import json
@@ -55,14 +58,14 @@ def paused(*pids: int) -> Iterator[None]:
 
 
 class Cluster:
-    def __init__(self, *options: str, password: str | None = None):
+    def __init__(self, *options: str, password: str | None = None, nodes: int = 2):
         self._binary = os.environ["TIDEMARK"]
         self._dir = tempfile.TemporaryDirectory()
         self._data = f"{self._dir.name}/data"
         self._password = password
         self.port, self._claim = reserve_ports()
         self.urls = [f"redis://127.0.0.{10 + node}:{self.port}" for node in range(2)]
-        shape = ["--shards", "2", "--nodes", "2", "--workers", "2", "--port", str(self.port)]
+        shape = ["--shards", "2", "--nodes", str(nodes), "--workers", str(nodes), "--port", str(self.port)]
         command = [self._binary, "up", "--dir", self._data, *shape, *options]
         if password is not None:
             Path(self._dir.name, "password").write_text(password)
@@ -89,7 +92,8 @@ class Cluster:
 
     def drain(self, node: int) -> None:
         command = [self._binary, "drain", "--dir", self._data, str(node)]
-        subprocess.run(command, check=True, capture_output=True)
+        drain = subprocess.run(command, check=False, capture_output=True, text=True)
+        assert drain.returncode == 0, drain.stderr
 
     def cluster_ports(self) -> list[tuple[str, int]]:
         """Where the workers take tokens."""

@@ -54,12 +54,14 @@ class Scenarios(unittest.TestCase):
     preload: str
     reaches_cluster_ports = True
 
-    def start(self, *options: str, password: str | None = None, **settings: Any) -> Session:
-        self.cluster = Cluster(*options, password=password)
+    def start(self, *options: str, password: str | None = None, nodes: int = 2, **settings: Any) -> Session:
+        self.cluster = Cluster(*options, password=password, nodes=nodes)
         self.addCleanup(self.cluster.stop)
         servers = self.cluster.processes("gateway") + self.cluster.processes("worker")
         addresses = [server["address"].split(":") for server in servers]
-        addresses += self.cluster.cluster_ports() if self.reaches_cluster_ports else []
+        if self.reaches_cluster_ports:
+            cluster_port = self.cluster.cluster_ports()[0][1]
+            addresses += {(host, cluster_port) for host, _ in addresses}
         self.proxy = Proxy([(host, int(port)) for host, port in addresses])
         self.addCleanup(self.proxy.close)
         self.driver = self.new_driver()
@@ -290,12 +292,12 @@ class Scenarios(unittest.TestCase):
 
     @needs("routes")
     def test_commands_follow_a_shard_that_moves(self):
-        ann = self.start()
+        ann = self.start(nodes=3)
         self.find_route(ann, "{b}", 0)
         self.assertEqual(ann.execute("INCR", "{b}"), 1)
         self.cluster.drain(0)
         self.assertEqual(ann.execute("INCR", "{b}"), 2)
-        self.find_route(ann, "{b}", 1)
+        self.find_route(ann, "{b}", 2)
 
     def outlast_a_silent_machine(self, ann: Session):
         """No timeout ends in this scenario's time, so the library must notice the silence."""
@@ -585,7 +587,7 @@ class Scenarios(unittest.TestCase):
         self.assertEqual(purses, [payer, payee])
 
     def stop_once_the_trade_is_recorded(self, ann: Session) -> int:
-        """Has a pay b, since node 1's worker must witness the commit. Returns the payee's worker."""
+        """Has a pay b, whose worker is paused, so a third node must witness the commit. Returns that worker."""
         self.cluster.commit(("SET", "gold:{a}", 100))
         worker = self.cluster.pid("worker", 0)
         os.kill(worker, signal.SIGSTOP)
@@ -609,7 +611,7 @@ class Scenarios(unittest.TestCase):
         self.assertTrue(re.fullmatch(expected, output), output)
 
     def test_a_trade_pays_once_when_its_record_survived_and_its_credit_did_not(self):
-        ann = self.start_trading(*PATIENT)
+        ann = self.start_trading(*PATIENT, nodes=3)
         worker = self.stop_once_the_trade_is_recorded(ann)
         os.kill(worker, signal.SIGKILL)
         self.assertTrue(self.driver.finish())
@@ -617,7 +619,7 @@ class Scenarios(unittest.TestCase):
         self.assert_purses(130, 70)
 
     def test_a_trade_ends_although_its_client_and_the_payees_worker_die(self):
-        ann = self.start_trading(*PATIENT)
+        ann = self.start_trading(*PATIENT, nodes=3)
         worker = self.stop_once_the_trade_is_recorded(ann)
         self.driver.stop()
         os.kill(worker, signal.SIGKILL)
