@@ -1,16 +1,12 @@
 //! `tidemark import`.
 
-use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::net::SocketAddr;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_import::{ConnectionInfo, Options, Pass};
 
 use crate::target::Target;
-
-/// How long a gateway may take to accept a connection, before the next is tried.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,13 +68,15 @@ fn durable_port(target: &Target) -> anyhow::Result<ConnectionInfo> {
         "the cluster uses TLS. Give --to a rediss:// URL with a name that its certificate has, and \
          put its authority in SSL_CERT_FILE"
     );
-    let mut ports =
-        cluster.machines.values().map(|it| SocketAddr::new(it.ip, it.gateway_ports.durable));
-    let port = ports.find(|port| TcpStream::connect_timeout(port, PROBE_TIMEOUT).is_ok());
-    let port = port.context("no gateway of the cluster answers; see `tidemark status`")?;
-    let mut address = address(&port.to_string())?;
-    address.redis.password = cluster.security().password;
-    Ok(address)
+    let mut gateways = Vec::new();
+    for machine in cluster.machines.values() {
+        let port = SocketAddr::new(machine.ip, machine.gateway_ports.durable);
+        let mut gateway = address(&port.to_string())?;
+        gateway.redis.password = cluster.security().password;
+        gateways.push(gateway);
+    }
+    tidemark_import::first_to_serve(gateways)
+        .context("no gateway of the cluster answers; see `tidemark status`")
 }
 
 fn report(

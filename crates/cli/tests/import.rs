@@ -405,3 +405,60 @@ fn an_import_goes_through_another_gateway_while_the_first_node_is_down() {
     let import = || fleet.command(&format!("import {} --overwrite", redis.address)).output();
     eventually("an import", || import().unwrap().status.success());
 }
+
+#[test]
+fn what_others_remove_during_an_import_stays_away_and_is_named() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let cluster = Cluster::up(FLAGS);
+    let mut target = fast_port(&cluster);
+    run_all(&mut Client::connect(&redis.address), "RPUSH jobs pay; SET voucher 100 EX 9000");
+    let take = |pass: &tidemark_import::Pass| {
+        if pass.number == 1 {
+            run_all(&mut target, "LPOP jobs; GETDEL voucher");
+        }
+    };
+    let last = tidemark_import::import(&options(&redis, &cluster), take).unwrap();
+    assert_eq!((target.call("DBSIZE"), last.failures.len()), (Ok(0), 2));
+}
+
+#[test]
+fn a_write_between_the_reading_and_the_writing_of_a_batch_is_kept() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let mut source = Client::connect(&redis.address);
+    let fill = "for i = 1, 300 do redis.call('HSET', i, 'pass', ARGV[1], 'x', ('x'):rep(8000)) end";
+    // The first pass makes the keys, and the second replaces them.
+    for number in [1, 2] {
+        let cluster = Cluster::up(FLAGS);
+        redis::cmd("EVAL").arg(fill).arg(0).arg(1).exec(&mut source.0).unwrap();
+        let (_, keys): (u64, Vec<String>) = source.call("SCAN 0 COUNT 1000").unwrap();
+        let (mut target, options) = (fast_port(&cluster), options(&redis, &cluster));
+        let change =
+            |_: &_| redis::cmd("EVAL").arg(fill).arg(0).arg(2).exec(&mut source.0).unwrap();
+        std::thread::scope(|scope| {
+            let run = scope.spawn(|| tidemark_import::import(&options, change).unwrap());
+            let ask = format!("HGET {} pass", keys[0]);
+            while !run.is_finished() && target.call::<Option<u8>>(&ask).unwrap() < Some(number) {}
+            run_all(&mut target, &format!("HSET {} gold 100", keys[299]));
+        });
+        assert_eq!(target.call(&format!("HGET {} gold", keys[299])), Ok(Some(100)), "{number}");
+    }
+}
+
+#[test]
+fn a_field_that_expires_is_not_taken_for_another_writers_work() {
+    if Command::new("valkey-server").arg("--version").output().is_err() {
+        return skip_even_in_ci("it needs valkey-server on the PATH");
+    }
+    let place = Cluster::stopped();
+    let Some(valkey) = Redis::start_program("valkey-server", &place, 0, "") else { return };
+    let (mut source, cluster) = (Client::connect(&valkey.address), Cluster::up(FLAGS));
+    run_all(&mut source, "HSET player gold 1 boost 1; HPEXPIRE player 4000 FIELDS 1 boost");
+    let play = |_: &_| {
+        eventually("the deadline", || source.call("HEXISTS player boost") == Ok(0));
+        run_all(&mut source, "HSET player gold 2");
+    };
+    let last = tidemark_import::import(&options(&valkey, &cluster), play).unwrap();
+    assert_eq!((fast_port(&cluster).call("HGET player gold"), last.failures.len()), (Ok(2), 0));
+}

@@ -39,6 +39,29 @@ impl Contents {
         self.commands.is_empty() && self.expiring_fields.is_empty()
     }
 
+    /// The commands that make the value, with the fields that are about to expire.
+    pub fn value_commands(&self) -> impl Iterator<Item = &Words> {
+        self.commands.iter().chain(&self.expiring_fields)
+    }
+
+    pub fn field_deadlines(&self) -> BTreeMap<&[u8], u64> {
+        let commands = self.value_commands().filter(|it| it[0] == b"HPEXPIREAT");
+        let number = |word| str::from_utf8(word).ok()?.parse().ok();
+        commands.map(|it| (&it[5][..], number(&it[2]).expect("read_hash wrote it"))).collect()
+    }
+
+    /// The name of the command that gives such a value's length.
+    pub fn length_command(&self) -> &'static str {
+        match self.value_commands().next().map(|it| &it[0][..]) {
+            None | Some(b"SET") => "STRLEN",
+            Some(b"RPUSH") => "LLEN",
+            Some(b"SADD") => "SCARD",
+            Some(b"HSET") => "HLEN",
+            Some(b"ZADD") => "ZCARD",
+            Some(_) => "XLEN",
+        }
+    }
+
     pub fn matches(&self, copy: &Contents) -> bool {
         self.expiring_fields == copy.expiring_fields && self.matches_but_for_expiring_fields(copy)
     }

@@ -10,18 +10,25 @@ mod libraries;
 mod own_keys;
 mod server;
 mod stream;
+mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::sync::mpsc;
+use std::{slice, thread};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 pub use redis::ConnectionInfo;
 use tidemark_command::{Database, slot_of};
 
-use self::contents::{DEADLINE_TOLERANCE_MS, now_ms, read};
+use self::contents::{Contents, DEADLINE_TOLERANCE_MS, now_ms, read};
 use self::libraries::Libraries;
 use self::own_keys::OwnKeys;
 use self::server::{Server, Words, parse, words};
+use self::writing::Outcome;
+
+const WRITTEN_BY_ANOTHER: &str =
+    "something else has written it in the target. To give that up, add --overwrite";
 
 pub struct Options {
     pub source: ConnectionInfo,
@@ -62,6 +69,28 @@ impl Pass {
     fn note_failure(&mut self, name: String, why: impl Display) {
         self.failures.insert(name, format!("{why:#}"));
     }
+}
+
+/// The first of these durable ports to get an answer from every shard. A paused node still accepts
+/// connections, and so does one that is cut off from the others.
+pub fn first_to_serve(gateways: Vec<ConnectionInfo>) -> anyhow::Result<ConnectionInfo> {
+    let (sender, answers) = mpsc::channel();
+    for gateway in gateways {
+        let sender = sender.clone();
+        thread::spawn(move || {
+            let size = Server::connect(&gateway).and_then(|mut it| it.call(words![b"DBSIZE"]));
+            sender.send(size.map(|_: u64| gateway)).ok();
+        });
+    }
+    drop(sender);
+    let mut last_error = anyhow!("it has none");
+    for answer in answers {
+        match answer {
+            Ok(gateway) => return Ok(gateway),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
 }
 
 /// Makes passes until one changes nothing, or there have been enough. Returns the last.
@@ -277,7 +306,8 @@ impl Import<'_> {
         let soon_ms = now_ms() + DEADLINE_TOLERANCE_MS;
         let originals = read(&mut self.sources.masters[master], keys, soon_ms)?;
         let copies = read(&mut self.target, keys, soon_ms)?;
-        let (mut writes, mut written) = (Vec::new(), Vec::new());
+        let may_overwrite = self.options.may_overwrite;
+        let (mut batch, mut batched, mut done) = (Vec::new(), Vec::new(), Vec::new());
         for ((key, original), copy) in keys.iter().zip(originals).zip(copies) {
             let original = match original {
                 Ok(original) if copy.as_ref().is_ok_and(|it| original.matches(it)) => continue,
@@ -288,28 +318,46 @@ impl Import<'_> {
                 }
             };
             let is_change = !copy.as_ref().is_ok_and(|it| original.matches_but_for_expiry(it));
-            if self.options.may_overwrite
-                || copy.is_ok_and(|copy| self.own_keys.replace((database, key), &copy, &original))
+            // The target's clock may be ahead. That is no reason to bring back what is soon gone.
+            let slack_ms = if is_change { DEADLINE_TOLERANCE_MS } else { 0 };
+            let is_own = |copy: &anyhow::Result<Contents>| {
+                let due_ms = now_ms() + slack_ms;
+                copy.as_ref()
+                    .is_ok_and(|it| self.own_keys.is_untouched((database, key), it, due_ms))
+            };
+            if !may_overwrite && !is_own(&copy) {
+                if is_change {
+                    pass.note_failure(name(database, key), WRITTEN_BY_ANOTHER);
+                }
+                continue;
+            }
+            let write = (key, is_change, (!may_overwrite).then(|| self.own_keys.digest(&original)));
+            if may_overwrite
+                || copy.is_ok_and(|it| it.is_empty() && writing::is_small(key, &original))
             {
-                written.push((key, original.command_count(), is_change));
-                writes.push(original.into_commands(key));
-            } else if is_change {
-                let why =
-                    "something else has written it in the target. To give that up, add --overwrite";
-                pass.note_failure(name(database, key), why);
+                batch.push((&key[..], original));
+                batched.push(write);
+            } else {
+                let is_still_own =
+                    |target: &mut _| Ok(is_own(&read(target, slice::from_ref(key), soon_ms)?[0]));
+                done.push((
+                    write,
+                    writing::replace(&mut self.target, key, original, is_still_own)?,
+                ));
             }
         }
-        let mut replies = self.target.pipeline(writes.into_iter().flatten())?.into_iter();
-        for (key, count, is_change) in written {
-            let errors: Vec<_> = replies.by_ref().take(count).filter_map(server::error).collect();
-            match errors.into_iter().next() {
-                None if is_change => pass.note_change(name(database, key)),
-                None => {}
-                Some(why) => {
-                    // Part of a value would be worse than none.
-                    self.target.call::<u64>(words![b"DEL", key])?;
-                    pass.note_failure(name(database, key), why);
-                }
+        let write_batch = if may_overwrite { writing::overwrite } else { writing::create };
+        done.extend(batched.into_iter().zip(write_batch(&mut self.target, batch)?));
+        for ((key, is_change, digest), outcome) in done {
+            match (&outcome, digest) {
+                (Outcome::Written, Some(it)) => self.own_keys.note_written((database, key), it),
+                (Outcome::Removed(_), _) => self.own_keys.note_deleted((database, key)),
+                _ => {}
+            }
+            if let Outcome::Refused(why) | Outcome::Removed(why) = outcome {
+                pass.note_failure(name(database, key), why);
+            } else if is_change {
+                pass.note_change(name(database, key));
             }
         }
         Ok(())
