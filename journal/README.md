@@ -257,6 +257,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 341 | [Evidence of later commits is never destroyed](341-two-histories.md) |
 | 400 | [Parity within one copy](400-parity-within-one-copy.md) |
 | 401 | [A roll call before each command](401-a-roll-call-before-each-command.md) |
+| 430 | [Guarding an import's writes](430-guarding-an-imports-writes.md) |
 
 ## Bugs
 
@@ -367,6 +368,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A109 | [A backup silently saves another cluster that has one of the config's addresses](bug-A109-backup-saves-another-cluster.md) |
 | A110 | [A restore asks to be run again after it has opened the cluster](bug-A110-restore-asks-to-run-again-after-opening.md) |
 | A111 | [A backup's manifest has no checksum](bug-A111-manifest-has-no-checksum.md) |
+| A112 | [`import` without `--overwrite` replaces a write that lands within its batch](bug-A112-import-overwrites-write-within-its-batch.md) |
+| A113 | [`import` without `--overwrite` brings back what a client deleted or popped](bug-A113-import-brings-back-removed-keys.md) |
 | A107 | [A short stall makes redis-py repeat a blocking pop, and lose a job](bug-A107-short-stall-loses-popped-job.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
@@ -808,6 +811,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E158 | [Checking one large chain holds a worker for seconds](bug-E158-checking-one-chain-holds-worker-for-seconds.md) |
 | E169 | [A chain is refused because its debit's key has under a second left](bug-E169-chain-refused-for-debits-short-deadline.md) |
 | E170 | [A write that names many keys of busy chains starves](bug-E170-write-of-many-keys-starves-beside-chains.md) |
+| E172 | [`import --config` fails while the first node is paused](bug-E172-import-fails-while-first-node-is-paused.md) |
+| E173 | [`import` takes its own hash for another writer's once a field expires](bug-E173-import-blames-another-for-expiring-field.md) |
 | E159 | [`LREM` and `SPOP` within the stated bounds are refused as too much work](bug-E159-commands-within-stated-bounds-too-much-work.md) |
 | E160 | [A long command on a surviving machine is rolled back with a lost one](bug-E160-long-command-on-survivor-rolled-back.md) |
 | E163 | [A token that is kept alive by renewals is ended as idle, and never told of its loss](bug-E163-renewed-token-expires-and-never-told.md) |
