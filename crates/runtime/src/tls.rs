@@ -5,14 +5,15 @@
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::{Arc, LazyLock, Mutex, RwLock};
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::crypto::CryptoProvider;
+use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{SupportedCipherSuite, Tls12CipherSuite};
 use serde::{Deserialize, Serialize};
 
 use super::TlsFiles;
@@ -174,12 +175,13 @@ impl TlsFiles {
 
     fn server(&self, pems: &Pems) -> io::Result<Side> {
         let key = self.private_key(pems)?;
-        let config = ServerConfig::builder_with_provider(provider())
+        let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
             .with_no_client_auth()
             .with_single_cert(certificates(&self.cert, &pems.cert)?, key)
             .map_err(|error| bad_file(&self.cert, error))?;
+        config.ignore_client_order = true;
         Ok(Side::Server(config.into()))
     }
 }
@@ -190,7 +192,31 @@ pub(crate) fn service_name() -> ServerName<'static> {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is the simplest to build")]
 pub(crate) fn provider() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
+    static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+        let mut provider = rustls::crypto::ring::default_provider();
+        provider.cipher_suites.sort_by_key(|&suite| with_record_limit(suite).is_some());
+        provider.cipher_suites.iter_mut().for_each(lift_record_limit);
+        provider.into()
+    });
+    PROVIDER.clone()
+}
+
+/// TLS 1.2 cannot change keys, so rustls closes a connection after 2^24 records of AES-GCM.
+fn with_record_limit(suite: SupportedCipherSuite) -> Option<&'static Tls12CipherSuite> {
+    match suite {
+        SupportedCipherSuite::Tls12(it) if it.common.confidentiality_limit < u64::MAX => Some(it),
+        _ => None,
+    }
+}
+
+/// That close drops a reply, and the client repeats its write. So such a suite is the last choice,
+/// and then goes on. journal/410-tls-1-2-records.md says what margin that gives up.
+fn lift_record_limit(suite: &mut SupportedCipherSuite) {
+    if let Some(limited) = with_record_limit(*suite) {
+        let common = CipherSuiteCommon { confidentiality_limit: u64::MAX, ..limited.common };
+        let lifted = Box::leak(Box::new(Tls12CipherSuite { common, ..*limited }));
+        *suite = SupportedCipherSuite::Tls12(lifted);
+    }
 }
 
 fn certificates(path: &Path, pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {
@@ -205,4 +231,68 @@ fn bad_file(path: &Path, why: impl std::fmt::Display) -> io::Error {
         ErrorKind::InvalidInput,
         format!("cannot use '{}' for TLS: {why}", path.display()),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rustls::CipherSuite::{
+        self, TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256 as AES,
+        TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256 as CHACHA,
+    };
+    use rustls::Connection;
+
+    use super::*;
+
+    fn carry(from: &mut Connection, to: &mut Connection) {
+        let mut records = Vec::new();
+        while from.wants_write() {
+            from.write_tls(&mut records).unwrap();
+        }
+        to.read_tls(&mut &records[..]).unwrap();
+        to.process_new_packets().unwrap();
+    }
+
+    /// The server's end of a connection from a client that offers these suites, in this order.
+    fn accept_tls_1_2(offered: &[CipherSuite]) -> Connection {
+        let key = rcgen::KeyPair::generate().unwrap();
+        let params = rcgen::CertificateParams::new(["tidemark".to_owned()]).unwrap();
+        let cert = params.self_signed(&key).unwrap().pem().into_bytes();
+        let pems = Pems { ca: cert.clone(), cert, key: key.serialize_pem().into_bytes() };
+        let (files, ours) = (TlsFiles::default(), provider());
+        let find = |name: &_| *ours.cipher_suites.iter().find(|it| it.suite() == *name).unwrap();
+        let cipher_suites = offered.iter().map(find).collect();
+        let theirs = CryptoProvider { cipher_suites, ..(*ours).clone() };
+        let config = ClientConfig::builder_with_provider(theirs.into())
+            .with_protocol_versions(&[&rustls::version::TLS12])
+            .unwrap()
+            .with_root_certificates(files.roots(&pems).unwrap())
+            .with_no_client_auth();
+        let mut client = ClientConnection::new(config.into(), service_name()).unwrap().into();
+        let Ok(Side::Server(config)) = files.server(&pems) else { panic!("no server") };
+        let mut server = Connection::from(ServerConnection::new(config).unwrap());
+        while server.is_handshaking() {
+            carry(&mut client, &mut server);
+            carry(&mut server, &mut client);
+        }
+        server
+    }
+
+    #[test]
+    fn tls_1_2_prefers_the_cipher_that_needs_no_change_of_keys() {
+        let server = accept_tls_1_2(&[AES, CHACHA]);
+        assert_eq!(server.negotiated_cipher_suite().unwrap().suite(), CHACHA);
+    }
+
+    #[test]
+    fn tls_1_2_with_aes_is_not_cut_for_its_count_of_records() {
+        let mut server = accept_tls_1_2(&[AES]);
+        let mut send = || {
+            server.writer().write_all(b"x").unwrap();
+            server.write_tls(&mut io::sink()).unwrap()
+        };
+        let record_bytes = send();
+        (0..1 << 24).for_each(|record| assert_eq!(send(), record_bytes, "record {record}"));
+    }
 }
