@@ -36,7 +36,12 @@ pub struct Listing {
     pub posting: Option<PostingId>,
     /// The list that its next command waits for.
     awaited: Option<u64>,
+    /// The library that it has named may have one timeout for writing a whole pipeline.
+    pub times_whole_write: bool,
 }
+
+/// Their asyncio clients give the same names as their blocking ones.
+const TIMED_WRITERS: [&[u8]; 2] = [b"redis-py", b"valkey-py"];
 
 impl Conversation {
     pub fn client_command(
@@ -66,6 +71,8 @@ impl Conversation {
             (b"LIST", filter) => return self.list_clients(turn, filter),
             (b"SETINFO", [field, value]) => {
                 self.note_library(value);
+                self.listing.times_whole_write |=
+                    self.is_go_redis || TIMED_WRITERS.iter().any(|name| value.starts_with(name));
                 if let (Some(client), b"LIB-NAME") =
                     (&mut self.cluster_client, Keyword::of(field).bytes())
                 {

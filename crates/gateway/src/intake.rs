@@ -9,6 +9,7 @@
 //!
 //! When that room is full too, and the stall is one that may last, its oldest unstarted commands are
 //! *shed* to make room for more. Only their kinds are kept, and each is refused when its turn comes.
+//! So are those of a library that is known to time its whole write, once half of that time has gone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -38,6 +39,8 @@ const MAX_SHED_RUNS: usize = 3 << 20;
 /// again only once a good part of its socket's buffer is free, so a trickle is no better than a stop.
 const PROGRESS_BYTES: usize = 512 << 10;
 const STALL: Duration = Duration::from_secs(1);
+/// Half of the default timeout for a whole write. The other half is for reading the rest.
+const MAX_SLOWED: Duration = Duration::from_millis(2500);
 /// How often a connection that is not being read, or is read early, looks at why.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
@@ -69,13 +72,15 @@ pub struct Hindrance {
     pub has_timed_out: bool,
     /// Its client may send them all again if it cannot soon finish writing them.
     pub may_resend: bool,
+    /// It is known to, and its commands run only as fast as they commit.
+    pub must_be_read: bool,
 }
 
 impl Intake {
     #[inline]
     pub fn wants_more(&self, unread: usize) -> bool {
         unread < USUAL_READ_AHEAD_BYTES
-            || (self.reads_far_ahead && unread < MAX_READ_AHEAD_BYTES)
+            || (self.reads_far_ahead && (unread < MAX_READ_AHEAD_BYTES || self.reads_early()))
             || self.kept_bytes.is_some()
     }
 
@@ -117,7 +122,10 @@ impl Intake {
         let kept_bytes = self.kept_bytes.take();
         let is_full = !self.wants_more(unread);
         let may_last = why.has_timed_out || (why.is_backlogged && why.is_overdue);
-        if is_slow && is_full && (may_last || (kept_bytes.is_some() && why.is_backlogged)) {
+        let is_late = self.may_give_up && self.slowed_at.is_some_and(|at| now >= at + MAX_SLOWED);
+        if is_late && why.must_be_read {
+            self.kept_bytes = kept_bytes.or(is_full.then_some(unread));
+        } else if is_slow && is_full && (may_last || (kept_bytes.is_some() && why.is_backlogged)) {
             self.kept_bytes = kept_bytes.or(Some(unread));
         } else if is_slow && (why.has_timed_out || why.is_backlogged) {
             self.kept_bytes = kept_bytes;

@@ -31,7 +31,7 @@ pub const ROOM_POLL: Duration = Duration::from_millis(5);
 /// Past this much input, the connection that has most has it refused. Past half, none reads far ahead.
 const MAX_INPUT_BYTES: usize = 256 << 20;
 /// The most that a thread reads early, for connections that are slowed but have not stalled.
-const MAX_EARLY_INPUT_BYTES: usize = 64 << 20;
+const MAX_EARLY_INPUT_BYTES: usize = 112 << 20;
 /// Past this much of running commands, large ones wait.
 const MAX_RUNNING_BYTES: usize = 192 << 20;
 /// Nothing is reserved past this much of replies. It is twice the longest.

@@ -7,6 +7,7 @@ use super::Connection;
 use crate::deadlines::with_grace;
 use crate::intake::{Hindrance, Shed};
 use crate::limits::LARGE_INPUT_BYTES;
+use crate::port::Port;
 use crate::resp::{Limits, ProtocolError};
 use crate::setup::Setup;
 use crate::turn::Turn;
@@ -23,6 +24,8 @@ impl Connection {
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
             has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
             may_resend: self.conversation.may_resend,
+            must_be_read: self.conversation.listing.times_whole_write
+                && self.conversation.port != Port::Fast,
         };
         if let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) {
             while self.input.bytes().len() > kept_bytes && self.shed_next(false) {}

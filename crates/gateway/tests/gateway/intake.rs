@@ -315,12 +315,50 @@ fn a_library_can_soon_write_a_long_pipeline_that_runs_slowly_but_never_stalls() 
 }
 
 #[test]
-fn a_pipeline_that_is_too_long_to_read_ahead_is_slowed_and_none_of_it_is_refused() {
-    let (sets, every_ms) = (6000, 20);
-    let written_ms = write_to_a_slow_cluster(Port::Session, sets, 1, every_ms);
-    assert!(written_ms >= WRITE_TIMEOUT_MS, "docs/contract.md gives a limit that is gone");
-    let past_read_ahead = (sets - (63 << 20) / 16_000) as u64;
-    assert!(written_ms <= past_read_ahead * every_ms / 2, "the write took {written_ms} ms");
+fn a_library_can_soon_write_a_pipeline_that_is_too_long_to_read_ahead() {
+    let written_ms = write_to_a_slow_cluster(Port::Session, 6000, 1, 20);
+    assert!(written_ms < WRITE_TIMEOUT_MS, "the write took {written_ms} ms");
+}
+
+/// Has `library` write `sets` commands for as long as redis.asyncio would. Returns how many it wrote.
+fn write_until_the_timeout(rig: &mut Rig, id: ConnectionId, library: &str, sets: usize) -> usize {
+    rig.say(id, &format!("CLIENT SETINFO LIB-NAME {library}"));
+    let mut written = 0;
+    for _ in 0..WRITE_TIMEOUT_MS / 20 {
+        written += write_ahead(rig, id, sets - written);
+        if !rig.requests().is_empty() {
+            rig.serve();
+        }
+        rig.commit();
+        rig.publish();
+        rig.pass_ms(20);
+    }
+    written
+}
+
+#[test]
+fn a_library_that_would_send_a_pipeline_again_has_its_excess_refused() {
+    const SETS: usize = 20_000;
+    for port in [Port::Session, Port::Durable] {
+        let mut rig = Rig::new();
+        let id = rig.connect_stock(port);
+        assert_eq!(write_until_the_timeout(&mut rig, id, "redis-py", SETS), SETS, "{port:?}");
+        let mut heard = Vec::new();
+        while heard.len() < SETS {
+            step(&mut rig);
+            heard.extend(rig.read(id));
+        }
+        assert_eq!((count(&heard, ":1"), count(&heard, "-")), (rig.ran, SETS - rig.ran));
+        assert!(port != Port::Session || count(&heard[..rig.ran], ":1") == rig.ran);
+    }
+}
+
+#[test]
+fn a_loader_with_no_timeout_for_its_whole_write_is_only_slowed() {
+    let mut rig = Rig::new();
+    let id = rig.connect_stock(Port::Session);
+    assert!(write_until_the_timeout(&mut rig, id, "loader", 20_000) < 20_000);
+    assert_eq!(count(&rig.read(id), "-"), 0);
 }
 
 /// Writes up to `sets` commands of 16 kB while they are read, and returns how many that was.
