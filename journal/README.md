@@ -258,6 +258,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 400 | [Parity within one copy](400-parity-within-one-copy.md) |
 | 401 | [A roll call before each command](401-a-roll-call-before-each-command.md) |
 | 430 | [Guarding an import's writes](430-guarding-an-imports-writes.md) |
+| 410 | [TLS 1.2 past 2^24 records](410-tls-1-2-records.md) |
+| 411 | [A pause behind a long piece is no end](411-a-pause-is-no-end.md) |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # B45. A library sends a pipeline again that is too long to read ahead
 
-**Not fixed: it is [a limit](../docs/contract.md#limits-that-no-fix-can-remove).** The author of the fix for [B42](bug-B42-slow-pipeline-is-sent-again.md) found it by reading. It was later shown on real processes.
+**Taken for a limit here, and later fixed as [B88](bug-B88-long-pipeline-runs-many-times.md).** The author of the fix for [B42](bug-B42-slow-pipeline-is-sent-again.md) found it by reading. It was later shown on real processes.
 
 **How it shows.** Default `redis.asyncio` sent 200,000 commands, 190 MB in all, to the session port of a sound cluster on a busy machine. It returned with no error, and its 20,000 `RPUSH`es left 32,623 elements.
 The script of [B49](bug-B49-slowed-libraries-take-the-room.md) showed it with 37 MB, beside three long pipelines. Default go-redis repeats a pipeline of four million commands too.

@@ -1,6 +1,6 @@
 # B89. A TLS 1.2 connection is cut at its 2^24th record, and a write runs twice
 
-**Open.** The independent check of the operating system, names and TLS found it on 3dcb6e1e.
+The independent check of the operating system, names and TLS found it on 3dcb6e1e.
 
 **How it shows.** With no fault, a TLS 1.2 connection is cut at its 16,777,216th record, its reply is dropped, and redis-py runs that INCR twice.
 
@@ -12,4 +12,6 @@ It needs redis-py, and ten minutes or more: large reads use up the records first
 
 **Cause.** Rustls stops at 2^24 records for those ciphers, and TLS 1.2 cannot change keys. It sends close_notify in place of the record, though `write` took it. crates/runtime/src/stream.rs accepts such ciphers, and nothing counts records.
 
-**Test.** `B89_a_long_lived_tls_1_2_connection_is_cut_and_a_write_runs_twice.py` in `tests/bugs/cases`.
+**Fix.** Under TLS 1.2 the server prefers ChaCha20, which has no such limit. A client that has only AES-GCM goes on past it. [410](410-tls-1-2-records.md) has the cost.
+
+**Tests.** The two in `crates/runtime/src/tls.rs`, and `B89_a_long_lived_tls_1_2_connection_is_cut_and_a_write_runs_twice.py` in `tests/bugs/cases`.

@@ -25,7 +25,7 @@ use super::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
 use super::limits::{Holdings, ROOM_POLL, Room};
 use super::port::Port;
 use super::resp::{Limits, Parser};
-use super::stopping::HELD_BYTES;
+use super::stopping::{HELD_BYTES, Pieces};
 use super::turn::{Purpose, Turn};
 
 /// A client that takes a whole backlog this soon has not held up its own commands.
@@ -40,6 +40,7 @@ pub struct Connection {
     deadlines: Deadlines,
     intake: Intake,
     shed: ShedCommands,
+    pieces: Pieces,
     /// How much may be unsent, as of its last turn.
     backlog_bytes: usize,
     /// Since when more than that has been unsent, and whether the client has since read any of it.
@@ -83,6 +84,7 @@ impl Connection {
             deadlines: Deadlines::default(),
             intake: Intake::default(),
             shed: ShedCommands::default(),
+            pieces: Pieces::default(),
             backlog_bytes: Room::USUAL.backlog_bytes,
             backlogged_at: None,
             has_read_backlog: false,
@@ -112,6 +114,7 @@ impl Connection {
                 client.is_turned_away &= !was_all_answered;
             }
             (self.has_spoken, self.sightings.has_new_input) = (true, true);
+            self.pieces.note_input(bytes.len());
             if let Some(stopping) = &mut self.conversation.stopping {
                 stopping.note_input(bytes.len());
             }
@@ -300,6 +303,7 @@ impl Connection {
     fn begin_turn(&mut self, turn: &Turn) {
         self.resume_silence(turn);
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
+        self.pieces.begin_turn(now);
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
         self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));
         if std::mem::take(&mut self.has_read_backlog) {
@@ -382,8 +386,9 @@ impl Connection {
     #[inline]
     fn withheld_bytes(&self) -> usize {
         let Conversation { stopping, transaction, .. } = &self.conversation;
-        let is_stopping =
-            stopping.is_some() && transaction.is_none() && self.conversation.is_idle();
+        let is_stopping = stopping.as_ref().is_some_and(|it| it.holds_replies())
+            && transaction.is_none()
+            && self.conversation.is_idle();
         if is_stopping { HELD_BYTES } else { 0 }
     }
 

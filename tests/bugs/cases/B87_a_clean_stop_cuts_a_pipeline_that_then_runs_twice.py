@@ -1,4 +1,3 @@
-# Expected to fail: open bug B87.
 """Promise: a node that stops "lets a pipeline that has written run to its end. So a stock client has nothing to repeat". B61 is listed as
 fixed.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B88.
 """Promise: each operation is applied once (P2), and redis-py is never made to send a pipeline again. The contract calls this a limit (B45).
 
 Trigger: no fault. Default `redis.asyncio` sends one pipeline to the session port: an INCR, and then 190 MB of SETs of 1 kB. The gateway

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B89.
 """With no fault, a TLS 1.2 connection is cut at its 16,777,216th record, its reply is dropped, and redis-py runs that INCR twice.
 
 Promise: P37, P38; P67, since docs/clients.md lists no such limit.

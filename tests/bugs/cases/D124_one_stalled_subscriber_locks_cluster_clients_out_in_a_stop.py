@@ -1,4 +1,3 @@
-# Expected to fail: open bug D124.
 """In a clean stop, one subscriber that has stopped reading costs every other cluster client ten seconds of that worker's slots.
 
 Promise: P48, "nothing that a client sends ... harms another client". CLUSTER SLOTS names an address that answers.

@@ -32,8 +32,16 @@ impl Connection {
     #[cold]
     pub(super) fn end_stopping_turn(&mut self, now: Time) {
         let input = self.input_state();
+        let may_go_on = self.conversation.may_resend && self.pieces.may_go_on(now);
         let Conversation { stopping, is_over, .. } = &mut self.conversation;
-        *is_over = stopping.take_if(|it| *is_over || it.end_turn(now, input)).is_some();
+        *is_over = stopping.take_if(|it| *is_over || it.end_turn(now, input, may_go_on)).is_some();
+    }
+
+    /// In a stop: whether commands are running, or more are expected at any moment.
+    pub fn is_at_work(&self) -> bool {
+        let Conversation { stopping, blocked, leftovers, .. } = &self.conversation;
+        let is_running = !self.conversation.is_idle() || blocked.is_some() || !leftovers.is_empty();
+        is_running || stopping.as_ref().is_some_and(|it| !it.has_paused())
     }
 
     fn input_state(&self) -> Input {

@@ -48,6 +48,11 @@ impl Gateway {
         }
     }
 
+    /// In a stop: whether all that is left is to wait for clients that are slow to read or to send.
+    pub fn only_awaits_clients(&self) -> bool {
+        !self.slots.iter().flatten().any(|slot| slot.connection.is_at_work())
+    }
+
     /// Whether the peer has sent anything.
     pub fn has_spoken(&self, id: ConnectionId) -> bool {
         self.connection(id).has_spoken()

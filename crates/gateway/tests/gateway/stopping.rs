@@ -37,6 +37,17 @@ fn finish(rig: &mut Rig, id: ConnectionId) -> String {
     codes
 }
 
+/// The same behind a long piece. The replies come as soon, but the connection stays open.
+fn finish_late(rig: &mut Rig, id: ConnectionId) -> String {
+    work(rig);
+    pause(rig, PAUSE_MS);
+    let codes = rig.hear_codes(id);
+    assert!(!rig.gateway.is_finished(id), "after {codes}");
+    pause(rig, 9000 - PAUSE_MS);
+    assert!(rig.gateway.is_finished(id), "after {codes}");
+    codes
+}
+
 #[test]
 fn a_connection_ends_only_once_it_has_read_the_replies_to_all_that_ran() {
     on_each_port(|rig, id| {
@@ -80,7 +91,43 @@ fn a_pipeline_that_comes_in_pieces_runs_to_its_end_and_no_other_can_begin() {
             work(rig);
             assert_eq!(rig.gateway.unsent(id), b":1\r\n".repeat(earlier));
         }
-        assert_eq!(finish(rig, id), [":1"; 20].join(" "));
+        assert_eq!(finish_late(rig, id), [":1"; 20].join(" "));
+    });
+}
+
+#[test]
+fn a_pipeline_that_pauses_between_two_pieces_is_answered_whole() {
+    for (pause_ms, reply) in [(400, ":1"), (3000, ":1"), (7000, "-INDOUBT")] {
+        on_each_port(|rig, id| {
+            let piece = format!("SET k {}", "x".repeat(6000));
+            rig.send(id, &piece);
+            work(rig);
+            assert_eq!(rig.hear(id), ":1");
+            rig.stop_gateway();
+            (0..pause_ms / 100).for_each(|_| pause(rig, 99));
+            rig.send(id, &piece);
+            work(rig);
+            pause(rig, 500);
+            assert_eq!(finish_late(rig, id), reply);
+        });
+    }
+}
+
+#[test]
+fn a_busy_client_that_waits_for_each_long_pipeline_is_let_go_with_no_error() {
+    on_each_port(|rig, id| {
+        let pipeline = format!("SET k {}", "x".repeat(6000));
+        rig.send(id, &pipeline);
+        rig.stop_gateway();
+        for _ in 0..80 {
+            work(rig);
+            pause(rig, 49);
+            if !rig.gateway.unsent(id).is_empty() {
+                assert_eq!(rig.hear(id), ":1");
+                rig.send(id, &pipeline);
+            }
+        }
+        assert!(rig.gateway.is_finished(id));
     });
 }
 
@@ -138,7 +185,7 @@ fn the_rest_of_a_pipeline_that_takes_too_long_is_refused_and_not_left_unanswered
             pause(rig, 199);
             rig.send(id, &piece);
         }
-        assert_eq!(finish(rig, id), [&[":1"; 25][..], &["-INDOUBT"; 15]].concat().join(" "));
+        assert_eq!(finish_late(rig, id), [&[":1"; 25][..], &["-INDOUBT"; 15]].concat().join(" "));
         assert_eq!(rig.ran, 25);
     });
 }

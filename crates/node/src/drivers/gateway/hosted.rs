@@ -70,6 +70,8 @@ enum Phase {
     Closed,
     Stopping {
         until: Time,
+        /// The worker has been told to stop too.
+        has_released: bool,
     },
     Stopped,
 }
@@ -234,21 +236,31 @@ impl HostedGateway {
 
     /// Closes the ports, and begins to answer what has started.
     pub fn stop(&mut self, now: Time) -> io::Result<()> {
-        if !matches!(self.phase, Phase::Stopping { .. }) {
-            self.phase = Phase::Stopping { until: now + STOP_TIMEOUT };
+        if !self.is_stopping() {
+            self.phase = Phase::Stopping { until: now + STOP_TIMEOUT, has_released: false };
             self.driver.iter_mut().for_each(Driver::begin_stop);
         }
         self.close_ports()
     }
 
-    /// Says once that its stop is over, so that the worker's may begin.
+    /// Says once that the worker's stop may begin. If another node can take the shards over, they do
+    /// not wait behind closed ports for a slow client.
     #[inline]
-    pub fn poll_stopped(&mut self, now: Time) -> bool {
-        let Phase::Stopping { until } = self.phase else { return false };
-        let has_stopped = now >= until || self.driver.as_mut().is_none_or(Driver::has_stopped);
-        if has_stopped {
+    pub fn poll_release(&mut self, now: Time, worker: &Worker) -> bool {
+        let Phase::Stopping { until, has_released } = self.phase else { return false };
+        if now >= until || self.driver.as_mut().is_none_or(Driver::has_stopped) {
             (self.driver, self.phase) = (None, Phase::Stopped);
+            return !has_released;
         }
-        has_stopped
+        let releases = !has_released
+            && worker.view().is_some_and(|view| view.settings.copies > 1)
+            && self.driver.as_ref().is_some_and(|driver| driver.gateway.only_awaits_clients());
+        self.phase = Phase::Stopping { until, has_released: has_released || releases };
+        releases
+    }
+
+    /// Whether the process must stay for its clients.
+    pub fn is_stopping(&self) -> bool {
+        matches!(self.phase, Phase::Stopping { .. })
     }
 }

@@ -149,7 +149,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         if stop.take() {
             gateway.stop(now.time)?;
         }
-        if gateway.poll_stopped(now.time) {
+        if gateway.poll_release(now.time, &worker) {
             worker.stop(now);
         }
         worker.tick(now);
@@ -171,6 +171,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         match worker.exit() {
             None => {}
             Some(Exit::Refused(reason)) => return Err(WorkerError::Refused(reason)),
+            Some(Exit::Stopped) if gateway.is_stopping() => {}
             Some(Exit::Stopped) => {
                 trunks.send(worker.links());
                 hub.flush(worker.links());
