@@ -1,6 +1,6 @@
 # 410. TLS 1.2 past 2^24 records
 
-rustls allows one AES-GCM key 2^24 records. TLS 1.3 then changes keys. TLS 1.2 cannot, so its connection was closed ([B89](bug-B89-long-lived-tls-1-2-connection-cut.md)). Only the last option was built.
+rustls allows one AES-GCM key 2^24 records. TLS 1.3 then changes keys. TLS 1.2 cannot, so its connection was closed ([B89](bug-B89-long-lived-tls-1-2-connection-cut.md)). The last option was chosen.
 
 | Option | What it leaves |
 | --- | --- |
