@@ -260,6 +260,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 430 | [Guarding an import's writes](430-guarding-an-imports-writes.md) |
 | 410 | [TLS 1.2 past 2^24 records](410-tls-1-2-records.md) |
 | 411 | [A pause behind a long piece is no end](411-a-pause-is-no-end.md) |
+| 420 | [Are the changed tests as strict as those they replace?](420-changed-tests.md) |
 
 ## Bugs
 
