@@ -680,6 +680,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D166 | [After two dead machines were replaced under new ids, the next failover takes 15 s](bug-D166-dead-ids-on-record-make-next-failover.md) |
 | D167 | [Of two nodes, the sound one's shards never serve again once the store's machine is lost](bug-D167-sound-nodes-shards-never-serve-again-once.md) |
 | D168 | [With one copy, one damaged shard makes `rewind` refuse, so the sound shards never serve](bug-D168-one-damaged-shard-makes-rewind-refuse.md) |
+| D169 | [With one zone away, one failed disk stops every shard for good](bug-D169-bad-disk-while-a-zone-is-away.md) |
 | D170 | [After a dead machine was replaced under a new id, one empty disk at a restart stops the cluster](bug-D170-a-start-waits-for-a-replaced-node.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
@@ -816,6 +817,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E170 | [A write that names many keys of busy chains starves](bug-E170-write-of-many-keys-starves-beside-chains.md) |
 | E172 | [`import --config` fails while the first node is paused](bug-E172-import-fails-while-first-node-is-paused.md) |
 | E173 | [`import` takes its own hash for another writer's once a field expires](bug-E173-import-blames-another-for-expiring-field.md) |
+| E171 | [A few durable reads make the fast port wait for etcd](bug-E171-durable-reads-hold-up-the-link.md) |
 | E159 | [`LREM` and `SPOP` within the stated bounds are refused as too much work](bug-E159-commands-within-stated-bounds-too-much-work.md) |
 | E160 | [A long command on a surviving machine is rolled back with a lost one](bug-E160-long-command-on-survivor-rolled-back.md) |
 | E163 | [A token that is kept alive by renewals is ended as idle, and never told of its loss](bug-E163-renewed-token-expires-and-never-told.md) |
@@ -823,5 +825,6 @@ out of service, and E breaks another promise. Those that are still open are also
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |
+| E168 | [With zones, clean stops in turn roll back every shard](bug-E168-stops-in-turn-with-zones.md) |
 | E161 | [A token expires while its own blocking command waits](bug-E161-token-expires-while-its-command-waits.md) |
 | E162 | [In a stall, a Python batch takes its timeout once for every 300 calls](bug-E162-python-batch-takes-its-timeout-for-each-burst.md) |

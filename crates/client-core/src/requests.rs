@@ -225,6 +225,9 @@ impl<T> Core<T> {
     #[inline(always)]
     pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: Reply, body_onward: &[u8]) {
         let Reply { worldline, shard, slot, serial, mut outcome, mut body } = reply;
+        if outcome == Outcome::Held {
+            return;
+        }
         let mut part = Part::ANY;
         if let Outcome::Streamed(version) = outcome {
             let Some(split) = self.take_parts(now, (worldline, shard, version), body) else {
@@ -318,7 +321,7 @@ impl<T> Core<T> {
                 self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
             }
             Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
-            Outcome::Streamed(_) => unreachable!("its parts have been taken off"),
+            Outcome::Streamed(_) | Outcome::Held => unreachable!("they are dealt with above"),
         }
         self.pump(now, shard);
         if let Some(queue) = queue {

@@ -75,8 +75,9 @@ const LEADER_ADDRESS: &str = "leader-address";
 const AHEAD: &str = "witnesses-ahead";
 /// A store from before there were zones lacks this.
 const ZONES: &str = "zones";
-/// A store from before 0.3.0 lacks this.
+/// A store from before 0.3.0 lacks these two.
 const MASTERS: &str = "masters";
+const IN_ONE_ZONE: &str = "in-one-zone";
 /// Only earlier releases wrote these, and a claim deletes them.
 const RETIRED: [&str; 3] = ["store-node", "passed-over", "alone-since"];
 const RECOVERY_PREFIX: &str = "recovery/";
@@ -212,6 +213,7 @@ impl Record {
             restore: None,
             restored: None,
             masters: Default::default(),
+            in_one_zone: Default::default(),
             streams: Default::default(),
             zones: config.site.zones.clone(),
             eras: Default::default(),
@@ -286,6 +288,7 @@ impl Record {
             streams,
             zones,
             masters: read(contents, MASTERS).unwrap_or_default(),
+            in_one_zone: read(contents, IN_ONE_ZONE).unwrap_or_default(),
         };
         let has_mark = contents.entries.contains_key(MARK);
         let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
@@ -423,6 +426,7 @@ impl Record {
             entry(UPTIME, &view.uptime),
             entry(ZONES, &view.zones),
             entry(MASTERS, &view.masters),
+            entry(IN_ONE_ZONE, &view.in_one_zone),
             entry(TOKEN_KEY, sealed_key.as_ref().expect("a key is sealed before it is written")),
             entry(TERM, &marking.term),
             entry(DISKS, &marking.disks),
@@ -486,6 +490,9 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::Zone(..))) {
         swap.puts.push(entry(ZONES, &view.zones));
     }
+    if changes.iter().any(|change| matches!(change, Change::InOneZone(..))) {
+        swap.puts.push(entry(IN_ONE_ZONE, &view.in_one_zone));
+    }
     for change in changes {
         match change {
             Change::RolledBack(ended, recovery) => {
@@ -500,6 +507,7 @@ pub(super) fn write(
             | Change::Shard(..)
             | Change::Streams(_)
             | Change::Zone(..)
+            | Change::InOneZone(..)
             | Change::Restore(_)
             | Change::Restored(_) => {}
         }

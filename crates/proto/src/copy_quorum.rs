@@ -2,10 +2,10 @@
 //!
 //! The owner's writer, the leader's check of a mirror's offer, and placement all ask this.
 
-use tidemark_dpr::NodeId;
 use tidemark_dpr::probe::planted;
+use tidemark_dpr::{NodeId, ShardId};
 
-use crate::{Copies, Placement, View};
+use crate::{Copies, View};
 
 #[derive(Clone, Debug)]
 pub struct CopyQuorum {
@@ -20,13 +20,16 @@ impl CopyQuorum {
         CopyQuorum { needed, twins: Vec::new() }
     }
 
-    /// In a cluster that can outlast a zone, the copies of one zone count as one. That ends only once
-    /// the leader has retired every copy outside it, for want of a live machine in another.
-    pub fn of(View { zones, layout, settings, .. }: &View, placement: &Placement) -> CopyQuorum {
+    /// In a cluster that can outlast a zone, the copies of one zone count as one, unless the leader has
+    /// recorded that no other zone has a working copy.
+    pub fn of(view: &View, shard: ShardId) -> CopyQuorum {
+        let View { zones, layout, settings, in_one_zone, .. } = view;
+        let placement = &layout.shards[shard.index()];
         let twins = zones.twins(&placement.copies).collect();
         let by_zone = CopyQuorum { needed: settings.copies, twins };
         let counted = placement.copies.iter().copied().filter(|&it| Some(it) != placement.retiring);
         let counts_zones = !by_zone.twins.is_empty()
+            && !in_one_zone.contains(&shard)
             && by_zone.is_met_by(counted)
             && zones.are_enough_among(layout.nodes.keys().copied())
             && !planted("commit in one zone");

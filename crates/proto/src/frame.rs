@@ -179,6 +179,8 @@ pub enum Outcome {
     /// Not now: the shard is at a bound, or elsewhere, or in another world-line, or has no lease.
     /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
     Busy,
+    /// The real reply will follow. This one only lets the link send its next batch meanwhile.
+    Held,
     /// Not now, though the shard serves others: this request is long, and long ones have had their
     /// share of the worker's time. Or it would write, and the shard's disks would not take that.
     Deferred,
@@ -339,6 +341,7 @@ impl<'a> RequestFrame<'a> {
         let (code, version) = match answer(out) {
             Outcome::Ran(version) => (0, version.0),
             Outcome::Streamed(version) => (13, version.0),
+            Outcome::Held => (14, 0),
             Outcome::Busy => (1, 0),
             Outcome::OutOfMemory => (2, 0),
             Outcome::Stale => (3, 0),
@@ -372,6 +375,7 @@ impl<'a> Reply<'a> {
             8 => Outcome::TooLong(head.version.get().try_into().ok()?),
             12 => Outcome::Blocked { was_first: head.version.get() != 0 },
             13 => Outcome::Streamed(Version(head.version.get())),
+            14 => Outcome::Held,
             _ => return None,
         };
         Some(Reply {

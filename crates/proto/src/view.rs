@@ -3,7 +3,7 @@
 //! The coordinator feeds the workers, and each worker feeds the clients that subscribe to it, so
 //! the coordinator's work does not grow with the number of clients.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -269,6 +269,8 @@ pub struct View {
     pub streams: BTreeMap<ShardId, MirrorStream>,
     pub zones: Zones,
     pub masters: Masters,
+    /// The shards that may commit in one zone, since they have no working copy in another.
+    pub in_one_zone: BTreeSet<ShardId>,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -289,6 +291,7 @@ pub enum Change {
     Zone(NodeId, Option<Zone>),
     /// The changes before it have added a master, or taken one away.
     Masters,
+    InOneZone(ShardId, bool),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -384,10 +387,11 @@ impl View {
             streams,
             zones,
             masters,
+            in_one_zone,
         } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
-        let rest = (rest, eras.oldest(), streams, zones, masters);
+        let rest = (rest, eras.oldest(), streams, zones, masters, in_one_zone);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 
@@ -429,6 +433,8 @@ impl View {
             Change::Uptime(uptime) => self.uptime = *uptime,
             Change::Streams(streams) => self.streams.extend(streams.iter().copied()),
             Change::Zone(node, zone) => self.zones.set(*node, zone.clone()),
+            Change::InOneZone(shard, true) => drop(self.in_one_zone.insert(*shard)),
+            Change::InOneZone(shard, false) => drop(self.in_one_zone.remove(shard)),
             Change::Masters => self.masters = self.masters.under(&self.layout),
         }
     }

@@ -255,7 +255,7 @@ fn place(shard: &mut Shard, placement: &Placement, view: &View, now: Time) {
         counted.retain(|node| Some(*node) != placement.retiring);
     }
     if shard.adoption.is_none_or(|adoption| adoption.has_blocks) {
-        shard.writer.set_quorum(CopyQuorum::of(view, placement));
+        shard.writer.set_quorum(CopyQuorum::of(view, shard.id));
         shard.writer.set_copies(&counted, now);
     }
 }

@@ -233,6 +233,7 @@ fn founded(member: Member) -> View {
         restore: None,
         restored: None,
         masters: Default::default(),
+        in_one_zone: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

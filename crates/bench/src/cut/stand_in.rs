@@ -165,6 +165,7 @@ impl StandIn {
             | Change::Restored(_)
             | Change::Zone(..)
             | Change::Masters
+            | Change::InOneZone(..)
             | Change::Era(..) => {}
         }
         Ok(())

@@ -36,6 +36,7 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
         restore: None,
         restored: None,
         masters: Default::default(),
+        in_one_zone: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

@@ -215,7 +215,7 @@ impl Context {
     }
 
     pub fn copy_quorum(&self, shard: ShardId) -> CopyQuorum {
-        CopyQuorum::of(&self.view, self.placement(shard))
+        CopyQuorum::of(&self.view, shard)
     }
 
     pub fn in_service(&self) -> impl Iterator<Item = ShardId> + '_ {

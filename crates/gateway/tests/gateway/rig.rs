@@ -495,6 +495,7 @@ fn first_view() -> View {
         restore: None,
         restored: None,
         masters: Default::default(),
+        in_one_zone: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

@@ -244,6 +244,7 @@ mod tests {
             restore: None,
             restored: None,
             masters: Default::default(),
+            in_one_zone: Default::default(),
             streams: Default::default(),
             zones: Default::default(),
             eras,

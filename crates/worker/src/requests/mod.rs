@@ -249,6 +249,7 @@ impl Requests {
         let reply_bytes = out.len() - unsent_bytes;
         if is_durable_read {
             let reply = out.split_off(unsent_bytes);
+            frame.reply(out, |_| Outcome::Held);
             self.durable_reads.hold(cx.uplink.request_renewal(), *link, frame, reply);
             cx.tend_by(now.time);
         }

@@ -108,7 +108,7 @@ fn a_durable_read_waits_for_a_grant_that_was_asked_for_after_it() {
     let earlier = next_renewal(&mut rig, now).unwrap();
     (0..2).for_each(|_| read_durably(&mut rig, now));
     grant(&mut rig, now, earlier);
-    assert_eq!(outcomes(&mut rig), []);
+    assert_eq!(outcomes(&mut rig), [Outcome::Held; 2], "the link is free for other requests");
     renew(&mut rig, now);
     assert_eq!(outcomes(&mut rig), [Outcome::Ran(Version(0)); 2]);
 }
@@ -118,5 +118,5 @@ fn a_durable_read_that_gets_no_grant_is_refused_when_the_lease_ends() {
     let mut rig = serving();
     read_durably(&mut rig, at(200, 200));
     rig.worker.tick(at(5000, 5000));
-    assert_eq!(outcomes(&mut rig), [Outcome::Busy]);
+    assert_eq!(outcomes(&mut rig), [Outcome::Held, Outcome::Busy]);
 }

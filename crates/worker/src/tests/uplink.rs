@@ -46,6 +46,7 @@ fn view_without_members() -> CoordinatorToNode {
         restore: None,
         restored: None,
         masters: Default::default(),
+        in_one_zone: Default::default(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

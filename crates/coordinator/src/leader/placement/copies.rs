@@ -4,14 +4,14 @@
 //! A node that is away has a few seconds to come back before its copies are made again. A shard that
 //! cannot serve without one of them does not wait for that.
 //!
-//! A commit needs [two zones](tidemark_proto::CopyQuorum). If only one has live machines to keep the
-//! shard, its copy on a lost machine retires early, and it goes on in that zone.
+//! A commit needs [two zones](tidemark_proto::CopyQuorum). If only one has working machines to keep the
+//! shard, it goes on in that zone, until a copy in another holds all that is committed.
 
 use std::collections::BTreeMap;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{Copies, CopyState, CopyStatus, Phase, Revision, Stage};
+use tidemark_proto::{Change, Copies, CopyState, CopyStatus, Phase, Revision, Stage};
 
 use super::ailing::Ailments;
 use super::census::{Census, Tally};
@@ -65,7 +65,8 @@ impl CopyPlacer {
             state.stage == Stage::Loading && state.copies.iter().any(has_failed)
         });
         let lacks_a_zone = staying.len() >= cx.view.settings.copies
-            && !cx.copy_quorum(shard).is_met_by(staying.iter().copied());
+            && !span_zones(cx, staying.iter())
+            && cx.view.zones.are_enough_among(cx.view.layout.nodes.keys().copied());
         let is_wanted = |node| staying.len() < full || !cx.domains.share_a_zone(node, staying[0]);
         if (staying.len() < full || lacks_a_zone)
             && (full > 1 || is_stranded)
@@ -90,19 +91,7 @@ impl CopyPlacer {
                 return cx.update(shard, |placement| placement.copies.push(node));
             }
         }
-        let is_lost = |&&node: &&NodeId| {
-            node != placement.owner
-                && !cx.domains.share_a_zone(node, staying[0])
-                && !cx.roster.is_up(now, &cx.view.layout, cx.view.layout.worker_on(node, shard))
-        };
-        if lacks_a_zone
-            && let Some(&lost) = going.iter().find(is_lost)
-            && placement.retiring.is_none()
-        {
-            reached("coordinator: a shard goes on in one zone");
-            self.retiring_since.insert(shard, cx.next_revision);
-            return cx.update(shard, |placement| placement.retiring = Some(lost));
-        }
+        review_zones(cx, ailments, now, shard, lacks_a_zone);
         self.retire_spare_copy(cx, moves, now, shard, (&going, &staying), census);
     }
 
@@ -159,6 +148,41 @@ impl CopyPlacer {
                 cx.update(shard, |placement| placement.retiring = Some(node));
             }
         }
+    }
+}
+
+fn span_zones<'a>(cx: &Context, mut nodes: impl Iterator<Item = &'a NodeId>) -> bool {
+    nodes.next().is_some_and(|&first| nodes.any(|&it| !cx.domains.share_a_zone(first, it)))
+}
+
+/// Lets a shard commit in one zone, or ends that. If it `lacks_a_zone`, the copies that are staying are
+/// all in one, and no other can be added.
+fn review_zones(
+    cx: &mut Context,
+    ailments: &Ailments,
+    now: Time,
+    shard: ShardId,
+    lacks_a_zone: bool,
+) {
+    let (placement, was_alone) = (cx.placement(shard), cx.view.in_one_zone.contains(&shard));
+    // One on a node that is only draining still does.
+    let works = |node: &&NodeId| {
+        placement.copies.contains(node)
+            && placement.retiring != Some(**node)
+            && cx.roster.is_up(now, &cx.view.layout, cx.view.layout.worker_on(**node, shard))
+            && !ailments.is_condemned(shard, **node)
+    };
+    let is_alone = if was_alone {
+        let holders = cx.heard[shard.index()].state.iter().flat_map(|state| &state.holders);
+        !span_zones(cx, holders.filter(works).filter(|&&it| cx.vouched_state(shard, it).is_some()))
+    } else {
+        lacks_a_zone
+            && works(&&placement.owner)
+            && !span_zones(cx, placement.copies.iter().filter(works))
+    };
+    if is_alone != was_alone {
+        reached("coordinator: a shard goes on in one zone, or in two again");
+        cx.decide(Change::InOneZone(shard, is_alone));
     }
 }
 

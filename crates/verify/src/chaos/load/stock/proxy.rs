@@ -75,6 +75,7 @@ struct Attempt {
 struct Connection {
     client: TcpStream,
     gateway: TcpStream,
+    opened: Time,
     state: Mutex<State>,
 }
 
@@ -179,7 +180,8 @@ impl<'a> Proxy<'a> {
         SockRef::from(&gateway).set_tcp_keepalive(&KEEPALIVE)?;
         let (asked, earlier_logs, end, resent) = Default::default();
         let state = State { asked, log: self.new_log(), earlier_logs, last_heard, end, resent };
-        let connection = Arc::new(Connection { client, gateway, state: Mutex::new(state) });
+        let connection =
+            Arc::new(Connection { client, gateway, opened: last_heard, state: Mutex::new(state) });
         self.connections.lock().unwrap().push(connection.clone());
         if self.doors.is_closed() {
             self.end(&connection, End::Proxy);
@@ -251,6 +253,12 @@ impl<'a> Proxy<'a> {
             };
             return PASSED_ON.contains(&&*words[0]).then_some(asked);
         };
+        // This thread may come to a broken connection's last bytes after the client has sent them again.
+        let is_overtaken =
+            latest.as_ref().is_some_and(|it| it.connection.opened > connection.opened);
+        if is_overtaken && connection.state.lock().unwrap().end.is_some() {
+            return None;
+        }
         let mut ask = *ask;
         let reply = latest.as_ref().and_then(|earlier| earlier.reply.lock().unwrap().clone());
         if let Some(earlier) =
