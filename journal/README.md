@@ -362,6 +362,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A100 | [A chain destroys gold if its credit overflows or meets another type, or if its pay-back fails](bug-A100-chain-destroys-gold-when-credit-or-pay.md) |
 | A101 | [Near the memory limit, a chain can keep its debit and give nothing](bug-A101-chain-keeps-debit-at-memory-limit.md) |
 | A114 | [A drain or a failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
+| A116 | [After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops](bug-A116-stale-pops-take-jobs-glide.md) |
+| A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
 | A102 | [A second call during `run` makes gold, or confirms a lost write, in Python, TypeScript and C++](bug-A102-second-call-during-run-makes-gold-or.md) |
 | A103 | [`import` ignores the database in a URL, and with `--overwrite` empties database 0](bug-A103-import-ignores-database-in-urls.md) |
 | A104 | [`import` replaces a library of functions without `--overwrite`](bug-A104-import-replaces-library-without-overwrite.md) |
@@ -498,6 +500,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | B117 | [Cancelling `run` after a rollback hides the loss](bug-B117-cancelled-run-hides-its-rollback.md) |
 | B118 | [A library's `publish` counts nobody once it has routes](bug-B118-routed-publish-counts-nobody.md) |
 | B119 | [`PUBSUB SHARDCHANNELS` is refused as unknown](bug-B119-pubsub-shardchannels-is-refused.md) |
+| B121 | [A signal's ordinary exception ends Python's run and hides its rollback](bug-B121-signals-ordinary-exception-hides-rollback-of.md) |
+| B122 | [A cluster client that knows only juniors sees no keys, and its FLUSHALL removes nothing](bug-B122-client-knows-only-juniors-flushes.md) |
+| B123 | [A pushed-back element outlives a confirmed FLUSHALL or DEL, loses its deadline, and is reordered](bug-B123-pushed-back-element-outlives-flushall-and.md) |
+| B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -682,6 +688,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D168 | [With one copy, one damaged shard makes `rewind` refuse, so the sound shards never serve](bug-D168-one-damaged-shard-makes-rewind-refuse.md) |
 | D169 | [With one zone away, one failed disk stops every shard for good](bug-D169-bad-disk-while-a-zone-is-away.md) |
 | D170 | [After a dead machine was replaced under a new id, one empty disk at a restart stops the cluster](bug-D170-a-start-waits-for-a-replaced-node.md) |
+| D172 | [A script's map with a table as key leaves a Python session in doubt for ever](bug-D172-scripts-map-leaves-python-session-in-doubt-for.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
@@ -817,6 +824,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E170 | [A write that names many keys of busy chains starves](bug-E170-write-of-many-keys-starves-beside-chains.md) |
 | E172 | [`import --config` fails while the first node is paused](bug-E172-import-fails-while-first-node-is-paused.md) |
 | E173 | [`import` takes its own hash for another writer's once a field expires](bug-E173-import-blames-another-for-expiring-field.md) |
+| E174 | [restore --shards leaves out the backup's functions and scripts when no other shard has them](bug-E174-restoring-some-shards-leaves-out-backups-only.md) |
 | E171 | [A few durable reads make the fast port wait for etcd](bug-E171-durable-reads-hold-up-the-link.md) |
 | E159 | [`LREM` and `SPOP` within the stated bounds are refused as too much work](bug-E159-commands-within-stated-bounds-too-much-work.md) |
 | E160 | [A long command on a surviving machine is rolled back with a lost one](bug-E160-long-command-on-survivor-rolled-back.md) |
