@@ -3,11 +3,10 @@
 
 Promise: recovery.md, "A damaged shard, with one copy": "The disk's sound shards go on serving."
 
-Trigger: ten machines, so that one is not among the nine witnesses. It is stopped cleanly, one shard's directory is lost, and it is
-started on its own, newest disk. With --control the same is done to a witness.
+Trigger: ten machines, so that one is not among the nine witnesses. One shard commits until the node is stopped cleanly, that shard's
+directory is lost, and it is started on its own, newest disk. With --control the same is done to a witness.
 """
 
-import glob
 import shutil
 import time
 
@@ -17,22 +16,20 @@ from rig.machines import Machines
 from rig.slots import keys_by_shard
 
 NODES, SHARDS = 10, 30
+WITNESS, NO_WITNESS = 1, 8  # Of ten founders, `in_turn` (coordinator/witnesses) puts node 8 last.
 machines = Machines(NODES, members=(), shards=SHARDS, copies=1).start()
 need(machines.healthy(60), "the cluster did not start")
 keys = keys_by_shard(SHARDS)
 need(Client(DURABLE, address(0)).many([("SET", key, 1) for key in keys]) == ["OK"] * SHARDS, "the cluster took no writes")
 time.sleep(1)
-
-
-def disk(node):
-    return f"{machines.dir}/{node}/node-{node}"
-
-
-others = [node for node in range(1, NODES) if not glob.glob(disk(node) + "/record.*")] or [NODES - 1]
-node = next(node for node in range(1, NODES) if (node in others) != CONTROL)
+node = WITNESS if CONTROL else NO_WITNESS
+need(not machines.log("witnesses of the store are now"), "the witnesses changed")
 damaged, *sound = [shard["id"] for shard in machines.status()["shards"] if shard["node"] == node]
+writer = Client(DURABLE, address(0))
+for _ in range(200):
+    need(writer.many([("SET", keys[damaged], 1)]) == ["OK"], "the shard took no write")
 machines.stop(node)
-shutil.rmtree(f"{disk(node)}/shard-{damaged}")
+shutil.rmtree(f"{machines.dir}/{node}/node-{node}/shard-{damaged}")
 machines.start(node)
 
 
