@@ -177,7 +177,7 @@ fn review_zones(
         !span_zones(cx, holders.filter(works).filter(|&&it| cx.vouched_state(shard, it).is_some()))
     } else {
         lacks_a_zone
-            && works(&&placement.owner)
+            && cx.roster.is_up(now, &cx.view.layout, cx.view.layout.owner(shard))
             && !span_zones(cx, placement.copies.iter().filter(works))
     };
     if is_alone != was_alone {
