@@ -1,11 +1,11 @@
 # A116. After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops
 
-**Open.** The independent check of the fixes to the ports found it.
+The independent check of the fixes to the ports found it.
 
-- **Promise:** P79 (an element is lost only if its client or gateway dies).
-- **Trigger:** default GLIDE loops on `blpop([key], 1)` at the durable port. Its gateway is cut off from the other nodes for 15 s. 20 jobs are pushed and confirmed elsewhere, at the end of that. Ten are lost: one for each 1.5 s of the outage. A pause of the coordinator for 12 s lost 8 of 20.
-- **Cause:** 0117b712 assumes that a client which gives up hangs up. GLIDE fails a blocking call at its timeout + 0.5 s, keeps the connection, and discards the late reply. blocking/mod.rs:127 (`last_moment`) gives a pop no end, so the later calls queue behind the first. Line 170 starts each one's timeout only when it reaches the front, so each takes a job, up to 14 s after its time was up. Nothing is put back. docs/clients.md's "its reply is sent and never read" does not cover it: Redis never pops for a command whose time is up.
-- **Idea:** a pop that has not yet run should not take anything once its timeout, counted from when it was read, has passed. Refuse it as not run.
-- **Repeated:** 2 of 2 at c5ff1759 (10 lost each), and 1 of 1 with the pause. Control 0 of 1. **Much worse than the last release,** which loses 1 in the cut (2 of 2) and 2 in the pause.
+- **How it showed:** default GLIDE looped on `blpop([key], 1)` while its gateway was cut off for 15 s. Ten of 20 confirmed jobs were lost (P79).
+- **Cause:** the gateway assumed that a client which gives up hangs up. GLIDE keeps its connection, asks again, and discards the late reply. So abandoned pops queued up, and each took a job.
+- **Fix:** a pop without a token fails 400 ms after its timeout, or as soon after that as its client is seen to have sent more since the timeout. What it took is put back.
+- **Cost:** in a stall, a patient client that sends anything behind an overdue pop, even `PING`, gets an error instead of a late reply.
+- **Not covered:** a client that gives up and sends nothing still loses the one late reply. Several consumers that share one connection can still queue pops faster than they end. Both were argued, and not run.
 
-**Test.** `A116_stale_pops_take_jobs_that_glide_drops.py` in `tests/bugs/cases`.
+**Tests.** `an_overdue_pop_is_put_back_once_its_client_goes_on_without_it` in the gateway, and `A116_stale_pops_take_jobs_that_glide_drops.py` in `tests/bugs/cases`.

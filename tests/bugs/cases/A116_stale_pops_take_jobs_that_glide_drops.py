@@ -1,4 +1,3 @@
-# Expected to fail: open bug A116.
 """After an outage, pops whose time ran out long ago take confirmed jobs, which default GLIDE drops.
 
 Promise: a blocking pop gives each element to one client, and loses one only if its client or gateway dies (P79).

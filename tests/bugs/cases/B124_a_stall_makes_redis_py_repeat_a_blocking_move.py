@@ -1,4 +1,3 @@
-# Expected to fail: open bug B124.
 """In a commit stall, default redis-py silently repeats a BLMOVE or XREADGROUP that found its job at once, so one call takes several.
 
 Promise: the gateway is never silent for so long that redis-py resends a write (P98), and each element goes to one client (P79, P80).

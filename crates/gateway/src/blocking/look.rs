@@ -13,7 +13,9 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{RanAt, Seq, Session, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{Intent, Pinned, WaiterId};
 
-use super::{Blocked, HeldToken, LAST_LOOK_EVERY, LOOK_EVERY, Progress, State, put_back};
+use super::{
+    Blocked, HeldToken, LAST_LOOK_EVERY, LOOK_EVERY, MAX_OVERRUN, Progress, State, put_back,
+};
 use crate::cluster::Applicant;
 use crate::conversation::Conversation;
 use crate::data::{encode, shard_for};
@@ -230,6 +232,12 @@ impl Conversation {
         {
             blocked.due = None;
         }
+        if let Some(blocked) = &mut self.blocked
+            && blocked.head.waiter == waiter
+        {
+            let due = blocked.due.filter(|&due| now < due);
+            blocked.first_look_due = due.map(|due| due.max(now + MAX_OVERRUN));
+        }
         let look = match self.blocked.as_deref_mut().map(|blocked| &mut blocked.state) {
             Some(State::Looking(look)) if look.waiter == waiter => look,
             _ => self.leftovers.look_of(waiter),
@@ -304,7 +312,12 @@ impl Conversation {
     /// Its last moment has come. In a stop, it is left to be sent again elsewhere if that is safe.
     pub(super) fn give_up_blocked(&mut self) {
         let blocked = self.blocked.as_ref().expect("the caller checked");
-        if !blocked.follows_write && (!blocked.is_write || put_back::is_pop(&blocked.command)) {
+        if blocked.is_passed_over && !blocked.follows_write {
+            let may_have_run = matches!(blocked.state, State::Looking(_));
+            self.fail_look(if may_have_run { Failure::InDoubt } else { Failure::NotRun });
+        } else if !blocked.follows_write
+            && (!blocked.is_write || put_back::is_pop(&blocked.command))
+        {
             self.is_over = true;
         } else if blocked.is_write || blocked.token.is_some() {
             self.fail_look(Failure::InDoubt);

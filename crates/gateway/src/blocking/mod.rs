@@ -8,7 +8,8 @@
 //! leaves first, what was popped for it is [put back](put_back), so it may safely ask again.
 //!
 //! Asking again is not safe if the pipeline has written, or a look has taken what cannot be put back.
-//! Only then does the command fail, soon after its own timeout and before its client's.
+//! Then the command fails, soon after its own timeout and before its client's. So does a pop whose client
+//! sends more after that timeout, since GLIDE gives a call up without leaving.
 
 mod look;
 mod put_back;
@@ -34,6 +35,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const LAST_LOOK_EVERY: Duration = Duration::from_millis(10);
 /// Clients are told to allow a second more than they ask a command to wait.
 const MAX_OVERRUN: Duration = Duration::from_millis(750);
+/// The same for a pop whose client has gone on. GLIDE discards a reply that is half a second late.
+const PASSED_OVERRUN: Duration = Duration::from_millis(400);
 
 pub struct Blocked {
     pub head: BlockingHead,
@@ -43,6 +46,12 @@ pub struct Blocked {
     until: Option<Time>,
     /// When an ordinary command would have been answered, unless its client has proved more patient.
     due: Option<Time>,
+    /// When what its first look took must be answered, if that look came back in time.
+    first_look_due: Option<Time>,
+    /// Since its last turn.
+    has_new_input: bool,
+    /// It is a pop without a token, and its client has sent more since its time ran out.
+    is_passed_over: bool,
     /// Set once the gateway is stopping: when the command ends, whatever has become of its look.
     stops_at: Option<Time>,
     /// Its pipeline has written, and would be sent again if the connection closed.
@@ -105,6 +114,7 @@ impl Blocked {
     }
 
     pub fn note_input(&mut self) {
+        self.has_new_input = true;
         if let State::Checking = self.state {
             self.state = State::Waiting { until: Time(0) };
         }
@@ -128,7 +138,9 @@ impl Blocked {
         let has_taken_for_good = matches!(&self.state, State::Looking(look)
             if self.is_write && look.has_found() && !put_back::is_pop(&self.command));
         let limit = self.client_limit().filter(|_| self.follows_write || has_taken_for_good);
-        limit.into_iter().chain(self.stops_at).min()
+        let first_look = self.first_look_due.filter(|_| has_taken_for_good && !self.has_waited);
+        let passed_over = self.until.filter(|_| self.is_passed_over).map(|at| at + PASSED_OVERRUN);
+        [limit, first_look, passed_over, self.stops_at].into_iter().flatten().min()
     }
 
     /// Soon after this, its client may give up and send it again.
@@ -182,6 +194,9 @@ impl Conversation {
             token: token.map(hold),
             until,
             due: Some(turn.deadline.min(self.last_moment(turn, true))),
+            first_look_due: None,
+            has_new_input: false,
+            is_passed_over: false,
             stops_at: None,
             follows_write: self.resend_limit(turn, true).is_some(),
             has_waited: false,
@@ -223,6 +238,9 @@ impl Conversation {
                 turn.core.withdraw(blocked.head.waiter);
             }
         }
+        if std::mem::take(&mut blocked.has_new_input) && blocked.until.is_some_and(|at| at <= now) {
+            blocked.is_passed_over = blocked.token.is_none() && put_back::is_pop(&blocked.command);
+        }
         let is_late = blocked.last_moment().is_some_and(|at| at <= now);
         let must_answer = is_stopping && blocked.follows_write;
         let has_lost_pin = blocked.has_lost_pin(turn);
@@ -236,7 +254,9 @@ impl Conversation {
             State::Looking(_) => return self.settle_look(turn),
             _ if is_ending && must_answer => self.refuse_shed(turn, shed),
             _ if is_ending => self.is_over = true,
-            State::Starting { .. } if is_late && blocked.has_waited => self.give_up_blocked(),
+            State::Starting { .. } if is_late && (blocked.has_waited || blocked.is_passed_over) => {
+                self.give_up_blocked()
+            }
             State::Starting { .. } => return self.look(turn),
             State::Waiting { until } if now < until && !blocked.is_woken => return Progress::Waits,
             State::Waiting { .. } if is_late => self.give_up_blocked(),

@@ -311,3 +311,34 @@ fn a_stop_closes_a_waiting_connection_unless_a_write_would_then_be_sent_again() 
 fn a_blocking_command_does_not_run_behind_a_refused_setting() {
     on_each_port(|rig, id| assert_eq!(rig.say_codes(id, "SELECT 16; BLPOP q 0"), "-ERR -ERR"));
 }
+
+#[test]
+fn a_move_that_need_not_wait_ends_in_a_stall_as_any_write_does() {
+    for port in [Port::Session, Port::Durable] {
+        for timeout in [0, 60] {
+            let rig = &mut Rig::new();
+            let id = rig.connect_stock(port);
+            rig.send(id, &format!("BLMOVE q q LEFT LEFT {timeout}"));
+            rig.respond(Outcome::Ran(Version(1)), &Reply::Bulk("a".into()));
+            pass_in_touch(rig, OP_TIMEOUT_MS - 250);
+            assert_eq!(rig.hear(id), "");
+            pass_in_touch(rig, 500);
+            assert_eq!(rig.hear_codes(id), "-INDOUBT");
+        }
+    }
+}
+
+#[test]
+fn an_overdue_pop_is_put_back_once_its_client_goes_on_without_it() {
+    for is_overdue in [false, true] {
+        let rig = &mut Rig::new();
+        let id = rig.connect_stock(Port::Durable);
+        rig.send(id, "BLPOP q 1");
+        rig.respond(Outcome::Ran(Version(1)), &words("q a"));
+        pass_in_touch(rig, if is_overdue { 1500 } else { 500 });
+        rig.send(id, "PING");
+        pass_in_touch(rig, 1500);
+        assert_eq!(rig.hear(id).starts_with("-INDOUBT"), is_overdue);
+        assert_eq!(rig.requests() == [["lpush"]], is_overdue);
+    }
+}
