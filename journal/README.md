@@ -227,6 +227,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 327 | [Trying to break the parallel load, the permit and the fence](327-breaking-the-parallel-load.md) |
 | 328 | [Changed and removed tests](328-changed-and-removed-tests.md) |
 | 370 | [A chain is checked before its first step](370-checking-a-chain-first.md) |
+| 425 | [Holds in a move, and writes that wait for many keys](425-holds-in-a-move-and-waiting-writes.md) |
 | 371 | [No shard and no clock is trusted for the functions](371-the-newest-functions.md) |
 | 297 | [Mirrors by default](297-mirrors-by-default.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |
@@ -364,6 +365,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A114 | [A drain or a failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
 | A116 | [After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops](bug-A116-stale-pops-take-jobs-glide.md) |
 | A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
+| A114 | [A failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
+| A115 | [A rival's `DEL` fails the step after a chain's `SET NX`, despite its hold](bug-A115-rival-changes-what-set-nx-does.md) |
 | A102 | [A second call during `run` makes gold, or confirms a lost write, in Python, TypeScript and C++](bug-A102-second-call-during-run-makes-gold-or.md) |
 | A103 | [`import` ignores the database in a URL, and with `--overwrite` empties database 0](bug-A103-import-ignores-database-in-urls.md) |
 | A104 | [`import` replaces a library of functions without `--overwrite`](bug-A104-import-replaces-library-without-overwrite.md) |

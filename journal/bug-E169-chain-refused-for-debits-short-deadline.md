@@ -1,6 +1,6 @@
 # E169. A chain is refused because its debit's key has under a second left
 
-**Open.** The independent check of the chains' fixes found it on real processes.
+**Fixed.** The independent check of the chains' fixes found it on real processes.
 
 **How it shows.** After `SET quota 5 PX 990`, the chain `DEBIT quota 1; LPOP loot` is refused if both keys share a shard, and runs if they do not. The fix of A100 brought this.
 
@@ -8,4 +8,6 @@ Promise: clients.md, which refuses such a chain only if the `LPOP` would fail.
 
 **Cause.** `Rehearsal::of` runs all of a shard's steps again as of a second later, and counts a debit's failure there, although that would only be paid back.
 
-**Test.** `E169_a_chain_is_refused_for_a_debits_short_deadline.py` in `tests/bugs/cases`.
+**Fix.** The second run ignores a condition's failure. It costs nothing.
+
+**Tests.** `a_debits_short_deadline_does_not_refuse_its_chain` in `crates/worker/src/tests/holds.rs`, and `E169_a_chain_is_refused_for_a_debits_short_deadline.py` in `tests/bugs/cases`.

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use tidemark_command::Command;
-use tidemark_command::chain::MAX_STEP_REPLY_BYTES;
+use tidemark_command::chain::{MAX_STEP_REPLY_BYTES, is_condition};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::WallTime;
 
@@ -40,7 +40,7 @@ impl Rehearsal {
         limits: Limits,
     ) -> Rehearsal {
         let mut rehearsal = Rehearsal::default();
-        let near_overflow = rehearsal.run(steps, (store, changes), now, limits);
+        let near_overflow = rehearsal.run(steps, (store, changes), now, limits, |_| false);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
             let steps =
                 steps.iter().enumerate().map(|(at, &it)| (it, near_overflow >> at & 1 == 1));
@@ -55,7 +55,8 @@ impl Rehearsal {
         } else if rehearsal.hold.needs_keys_unchanged()
             && store.next_expiry().is_some_and(|at| at <= later)
         {
-            rehearsal.run(steps, (store, changes), later, limits);
+            // A condition that fails later does no harm, since all before it is paid back.
+            rehearsal.run(steps, (store, changes), later, limits, is_condition);
             if let Some((_, StepFailure::Error(error))) = &mut rehearsal.failure {
                 *error = EXPIRES_TOO_SOON.into();
             }
@@ -70,6 +71,7 @@ impl Rehearsal {
         (store, changes): (&mut Store, &mut Changes),
         now: WallTime,
         limits: Limits,
+        may_fail: fn(Command) -> bool,
     ) -> u64 {
         let Some((&first, others)) = steps.split_first() else { return 0 };
         let (mut replies, last_begun) = (Vec::new(), Cell::new(0));
@@ -82,6 +84,7 @@ impl Rehearsal {
         let (mut unread, mut near_overflow) = (Reader::new(&replies), 0);
         for (place, reply) in std::iter::from_fn(|| unread.skip_value().ok()).enumerate() {
             let failure = match Reader::new(reply).next() {
+                Ok(Item::Error(_)) if may_fail(steps[place]) => continue,
                 Ok(Item::Error(error)) => StepFailure::Error(error.into()),
                 Ok(Item::Int(number)) if !is_counter(number) => {
                     near_overflow |= 1 << place;

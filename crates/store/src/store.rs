@@ -133,6 +133,9 @@ impl Store {
             command = next;
         }
         let mut execution = db.finish(reply.len() - start);
+        if self.holds().end_request(now) && execution.refusal != Some(Refusal::Fatal) {
+            execution.refusal = Some(Refusal::Held);
+        }
         if breaks_promise {
             execution.refusal.get_or_insert(Refusal::Promised);
         }

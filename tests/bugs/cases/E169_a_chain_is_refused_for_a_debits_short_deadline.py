@@ -1,4 +1,3 @@
-# Expected to fail: open bug E169.
 """A chain is refused because a debit's key has under a second left, if any other step on that shard needs its own key to itself.
 
 Promise: such a chain is refused only if that step "would fail once a key has expired" (docs/clients.md, Chains).

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E170.
 """With no fault, a write that names many keys which busy chains share can wait until it fails.
 
 Promise: only a fault gives `TRYAGAIN` or `INDOUBT` (P38), and nothing that a client sends harms another client (P48).

@@ -46,9 +46,14 @@ pub fn is_counter(number: i64) -> bool {
     number.unsigned_abs() < COUNTER_RANGE
 }
 
+/// Whether it is a transaction or a script.
+pub fn is_compound(command: Command) -> bool {
+    matches!(command.spec().keys, Keys::Script | Keys::Nested)
+}
+
 /// Visits the accesses of a write. A transaction or a script has none but those of its commands.
 pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
-    if matches!(command.spec().keys, Keys::Script | Keys::Nested) {
+    if is_compound(command) {
         return;
     }
     let (name, mut args) = (command.spec().name, command.args());

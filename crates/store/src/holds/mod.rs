@@ -4,13 +4,14 @@
 //! another hold that might break that has to wait, so any number of trades can share a purse.
 //!
 //! Overlapping holds could make it wait for ever. So whoever is turned away is noted as *next* at that
-//! key, and younger chains then keep out of its way.
+//! key, and younger chains then keep out of its way. A write is next at all its keys, until it has run.
 //!
 //! None of this is logged. While nothing is held, a command pays two comparisons.
 
 mod access;
 
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 use tidemark_command::Command;
 use tidemark_dpr::{ChainNumber, ShardId, WallTime};
@@ -32,7 +33,30 @@ pub struct Hold(SmallVec<[Access; 2]>);
 
 impl Hold {
     /// With each command comes whether its keys must stay just as they are, whatever it is.
-    pub(crate) fn new<'a>(seed: u64, commands: impl Iterator<Item = (Command<'a>, bool)>) -> Hold {
+    ///
+    /// So must a key at which one step may break what another needs. Whether it does can depend on
+    /// anything, as `SET NX` depends on whether the key exists.
+    pub(crate) fn new<'a>(
+        seed: u64,
+        commands: impl Iterator<Item = (Command<'a>, bool)> + Clone,
+    ) -> Hold {
+        let hold = Hold::merged(seed, commands.clone());
+        let at_risk = hold.0.iter().filter(|it| it.needs & it.breaks & !UNCHANGED != 0);
+        let at_risk: Vec<u64> = at_risk.map(|it| it.id).collect();
+        if at_risk.is_empty() {
+            return hold;
+        }
+        let commands = commands.map(|(command, mut is_delicate)| {
+            access::for_each(command, seed, |it| {
+                is_delicate |= at_risk.binary_search(&it.id).is_ok()
+            });
+            (command, is_delicate)
+        });
+        Hold::merged(seed, commands)
+    }
+
+    /// It has one access for each id, in order.
+    fn merged<'a>(seed: u64, commands: impl Iterator<Item = (Command<'a>, bool)>) -> Hold {
         let mut all = SmallVec::<[Access; 2]>::new();
         for (command, is_delicate) in commands {
             let needs = if is_delicate { UNCHANGED } else { 0 };
@@ -106,8 +130,17 @@ struct Next {
     asked_at: WallTime,
 }
 
+/// The writes of the request that is running.
+#[derive(Default)]
+struct Attempt {
+    accesses: SmallVec<[Access; 4]>,
+    is_compound: bool,
+    must_wait: bool,
+}
+
 #[derive(Default)]
 pub struct Holds {
+    attempt: Option<Attempt>,
     keys: HashMap<u64, HeldKey>,
     next: HashMap<u64, Next>,
     swept_at: WallTime,
@@ -168,29 +201,56 @@ impl Holds {
         }
     }
 
-    /// Whether a write that is no step of a chain may run now.
+    /// Whether a write that is no step of a chain may run now. A transaction or a script that must
+    /// wait first runs to its end, to show all its keys, and is then undone.
     #[cold]
     pub(crate) fn admits(&mut self, command: Command, seed: u64, now: WallTime) -> bool {
         self.sweep(now);
-        let mut is_admitted = true;
+        let mut attempt = self.attempt.take().unwrap_or_default();
+        attempt.is_compound |= access::is_compound(command);
         access::for_each(command, seed, |access| {
-            is_admitted = is_admitted && self.ask(Access { needs: 0, ..access }, None, now);
-            if !is_admitted {
-                return;
-            }
-            if let Some(key) = self.keys.get_mut(&access.id) {
+            let access = Access { needs: 0, ..access };
+            attempt.accesses.push(access);
+            attempt.must_wait |= !self.ask(access, None, now);
+            if let Some(key) = self.keys.get_mut(&access.id).filter(|_| !attempt.must_wait) {
                 key.drift = key.drift.saturating_add(access.amount);
             }
-            let has_had_turn = |next: &Next| {
+        });
+        let attempt = self.attempt.insert(attempt);
+        attempt.is_compound || !attempt.must_wait
+    }
+
+    /// Call it after each request. Returns whether that must be undone, and wait.
+    #[inline(always)]
+    pub(crate) fn end_request(&mut self, now: WallTime) -> bool {
+        self.attempt.is_some() && self.end_attempt(now)
+    }
+
+    /// A request that must wait is next even at its free keys, or chains would take those meanwhile.
+    /// Any other has had its turn.
+    #[cold]
+    fn end_attempt(&mut self, now: WallTime) -> bool {
+        let Attempt { accesses, must_wait, .. } = self.attempt.take().expect("there is one");
+        for access in accesses {
+            let is_own = |next: &Next| {
                 next.chain.is_none()
                     && (next.access.breaks & !access.breaks == 0
                         || !self.keys.contains_key(&access.id) && next.access.amount > 0)
             };
-            if self.next.get(&access.id).is_some_and(has_had_turn) {
-                self.next.remove(&access.id);
+            match self.next.entry(access.id) {
+                Entry::Vacant(place) if must_wait => {
+                    place.insert(Next { chain: None, access, asked_at: now });
+                }
+                Entry::Occupied(place) if must_wait && is_own(place.get()) => {
+                    let next = place.into_mut();
+                    next.access.breaks |= access.breaks;
+                    next.asked_at = now;
+                }
+                Entry::Occupied(place) if is_own(place.get()) => _ = place.remove(),
+                _ => {}
             }
-        });
-        is_admitted
+        }
+        must_wait
     }
 
     /// Whether the holds allow an access. If not, it is next, unless an older one is.

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, ChainRecord, Edge, RanAt, ShardId, Time, WorldLine};
 use tidemark_proto::{
-    ChainClosed, HoldRelease, Link, Member, ReplyLimit, StepResult, View, WorkerToClient, take_step,
+    ChainClosed, HoldRelease, Link, Member, Phase, ReplyLimit, StepResult, View, WorkerToClient,
+    take_step,
 };
 
 use super::checks::{Answered, Shards};
@@ -381,9 +382,12 @@ fn is_here(cx: &Context, shard: ShardId) -> bool {
     cx.shards.get(shard).is_some_and(Shard::is_serving)
 }
 
-/// The other worker that serves a shard.
+/// The other worker that serves a shard. One that is leaving still serves the chains that hold its keys.
 fn peer_with(cx: &Context, shard: ShardId) -> Option<Member> {
-    view_of(cx).layout.route(shard).filter(|&member| member != cx.config.member)
+    let layout = &view_of(cx).layout;
+    let is_loading = matches!(layout.shards[shard.index()].phase, Phase::Loading(_));
+    let member = (!is_loading).then(|| layout.member(layout.owner(shard)))?;
+    member.filter(|&member| member != cx.config.member)
 }
 
 /// Ends all that the shards hold for a chain.

@@ -3,6 +3,7 @@
 //! A *reservation* is a hold on the steps' keys, and the memory that they will take. It ends when its
 //! driver says so. So that none outlives a fault, it also ends with the link that asked for it, with a
 //! rollback, with the shard's epoch, and after [`HOLD_LIFE`]. The driver knows of all those, and checks again.
+//! A shard that is to move grants no new ones, and serves until those that it has are over.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +25,8 @@ pub(crate) const HOLD_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Reservation {
-    hold: Hold,
+    /// `None` while the chain only waits for its turn.
+    hold: Option<Hold>,
     bytes: usize,
     /// `None` if its driver is on this worker.
     from: Option<Link>,
@@ -77,6 +79,9 @@ impl Shard {
         if self.reservations.by_chain.get(&(home, chain)).is_some_and(|kept| round < kept.round) {
             return StepResult::Later;
         }
+        if self.departure.is_some() && !has_begun {
+            return StepResult::Later;
+        }
         let is_final = budget.allows_long();
         if Budget::is_long_to_read(commands.len()) && !is_final {
             return StepResult::TooLong;
@@ -120,10 +125,15 @@ impl Shard {
                 kept.awaited.extend((!kept.awaited.contains(&key)).then_some(key));
                 return StepResult::Contended(key);
             }
-            (kept.bytes, kept.hold) = (memory_bytes + hold.cost(), hold);
+            (kept.bytes, kept.hold) = (memory_bytes + hold.cost(), Some(hold));
             self.reservations.bytes += kept.bytes;
         }
         StepResult::Checked(version, findings)
+    }
+
+    /// A chain that is under way has a hold on each of its shards, even on a home where nothing is left to run.
+    pub fn has_holds(&self) -> bool {
+        self.reservations.by_chain.values().any(|it| it.hold.is_some())
     }
 
     /// `None` if the request is malformed.
@@ -178,7 +188,7 @@ impl Shard {
     /// Gives up a chain's hold and its memory, but not its turn at any key. Returns how much memory.
     fn empty_reservation(&mut self, chain: (ShardId, ChainNumber)) -> usize {
         let Some(reservation) = self.reservations.by_chain.get_mut(&chain) else { return 0 };
-        self.store.holds().remove(std::mem::take(&mut reservation.hold));
+        self.store.holds().remove(reservation.hold.take().unwrap_or_default());
         self.reservations.bytes -= reservation.bytes;
         std::mem::take(&mut reservation.bytes)
     }

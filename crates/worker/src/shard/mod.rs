@@ -72,6 +72,13 @@ pub(super) enum Duty {
     Vacated,
 }
 
+/// A move that waits for the shard's holds to end, since the next owner would not have them.
+#[derive(Clone, Copy)]
+pub(super) struct Departure {
+    pub to: NodeId,
+    pub latest: Time,
+}
+
 /// A copy that has stopped counting, and the last position that it may have vouched for.
 #[derive(Clone, Copy)]
 pub(super) struct Retiring {
@@ -95,6 +102,7 @@ pub(super) struct Shard {
     pub id: ShardId,
     pub epoch: Epoch,
     pub duty: Duty,
+    pub departure: Option<Departure>,
     /// Whether the leader has asked for its release. It then takes no requests.
     pub is_paused: bool,
     pub store: Store,
@@ -158,6 +166,7 @@ impl Shard {
             id,
             epoch,
             duty,
+            departure: None,
             is_paused: false,
             store,
             receipts,

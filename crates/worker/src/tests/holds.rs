@@ -251,3 +251,100 @@ fn a_pay_back_depends_on_the_condition_that_failed() {
         assert!(!probe::observe(Some("chains: a pay-back has no dependency"), depends).0);
     }
 }
+
+#[test]
+fn a_debits_short_deadline_does_not_refuse_its_chain() {
+    let mut bank = Bank::new();
+    bank.call("set {a}quota 5 px 500");
+    bank.call("rpush {a}loot sword");
+    assert_whole(bank.chain("debit {a}quota 1;lpop {a}loot"));
+    assert_error(bank.chain("debit {a}quota 1;rename {a}quota {a}old"), "second, in command 2");
+}
+
+#[test]
+fn nobody_changes_whether_a_step_sets_what_would_fail_a_later_one() {
+    for (setup, steps, rival) in [
+        ("set a 5", "set a word nx;incr a", "del a"),
+        ("rpush a x", "setnx a 1;rpush a y", "lpop a"),
+        ("del a", "set a word xx;incr a", "incr a"),
+        ("hset a f 5", "hsetnx a f word;hincrby a f 1", "hdel a f"),
+        ("hset a f 5", "hsetnx a f word;hincrby a f 1", "flushall"),
+    ] {
+        let mut bank = Bank::new();
+        bank.call(setup);
+        bank.stall(&format!("debit b 30;incr c;{steps}"));
+        let early = bank.call(rival);
+        bank.pass_ms(5);
+        assert_whole(bank.closed.pop());
+        assert!(early.is_none() && bank.call(rival).is_some(), "{rival}");
+    }
+}
+
+#[test]
+fn a_write_that_waits_is_next_at_all_its_keys_until_it_has_run() {
+    let script = "redis.call('set',KEYS[1],'x')redis.call('set',KEYS[2],'x')\
+                  return(redis.call('set',KEYS[3],'x'))";
+    for write in ["mset {c}1 x {c}2 x {c}3 x", &format!("eval {script} 3 {{c}}1 {{c}}2 {{c}}3")] {
+        let mut bank = Bank::new();
+        bank.stall("debit b 30;incr {c}2;incr a");
+        assert_eq!([bank.call(write), bank.call(write)], [None, None], "{write}");
+        assert_eq!(bank.call("exists {c}1 {c}3"), Some(Reply::Int(0)));
+        assert_eq!(bank.chain("debit b 1;incr {c}1"), None, "{write}");
+        assert_eq!(bank.chain("debit b 1;incr {c}3"), None, "{write}");
+        bank.pass_ms(5);
+        assert_whole(bank.closed.pop());
+        assert!(bank.call(write).is_some(), "{write}");
+        bank.pass_ms(5);
+        (0..2).for_each(|_| assert_error(bank.closed.pop(), "not an integer"));
+    }
+}
+
+impl Bank {
+    fn set_phase(&mut self, shard: ShardId, phase: Phase) {
+        self.rig.view.layout.shards[shard.index()].phase = phase;
+        let Worker { ownership, cx, .. } = &mut self.rig.worker;
+        cx.view = Some(self.rig.view.clone());
+        ownership.follow_layout(cx, self.now.time);
+    }
+
+    fn serves_after_ms(&mut self, shard: ShardId, ms: u64) -> bool {
+        let then = self.now.time + Duration::from_millis(ms);
+        crate::ownership::update_stages(&mut self.rig.worker.cx, then);
+        self.shard(shard).is_serving()
+    }
+}
+
+const LEAVING: Phase = Phase::Leaving { to: NodeId(1) };
+
+#[test]
+fn a_shard_grants_no_more_holds_before_a_move_and_leaves_once_it_has_none() {
+    for moved in [SHARD, ShardId(1), LAST] {
+        let mut bank = Bank::new();
+        bank.stall(TRADE);
+        bank.set_phase(moved, LEAVING);
+        assert_eq!(bank.chain(TRADE), None);
+        assert!(bank.serves_after_ms(moved, 0));
+        assert_eq!(bank.gold(), Some(Reply::Int(70)));
+        bank.pass_ms(5);
+        assert_whole(bank.closed.pop());
+        assert!(bank.closed.is_empty() && !bank.serves_after_ms(moved, 0));
+    }
+}
+
+#[test]
+fn a_chain_that_is_stuck_does_not_prevent_a_move() {
+    let mut bank = Bank::new();
+    bank.stall(TRADE);
+    bank.set_phase(LAST, LEAVING);
+    assert!(bank.serves_after_ms(LAST, 999) && !bank.serves_after_ms(LAST, 1000));
+}
+
+#[test]
+fn a_shard_grants_holds_again_if_its_move_is_called_off() {
+    let mut bank = Bank::new();
+    bank.stall(TRADE);
+    bank.set_phase(SHARD, LEAVING);
+    bank.set_phase(SHARD, Phase::Serving);
+    assert_whole(bank.chain("debit b 1;incr c"));
+    assert!(bank.serves_after_ms(SHARD, 2000));
+}

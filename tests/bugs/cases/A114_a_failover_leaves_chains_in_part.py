@@ -1,11 +1,11 @@
 # Expected to fail: open bug A114.
-"""A drain, with no fault, leaves chains in part: the buyer pays and gets nothing.
+"""A failover, even with no rollback, leaves chains in part: the buyer pays and gets nothing.
 
 Promise: a chain is whole or absent (P73), and "a write that could make one of its steps or pay-backs fail waits for it".
 
-Trigger: buyers race for items with `DEBIT buyer; INCRBY seller; RENAME offer owned`, while nodes are drained in turn. No key ever has the wrong type.
+Trigger: buyers race for items with `DEBIT buyer; INCRBY seller; RENAME offer owned`, while workers are killed in turn. No key ever has the wrong type.
 
-With --control nothing is drained. With `--variant kill` a worker is killed instead.
+With --control nothing is killed. With `--variant drain` the nodes are drained instead, which must hold.
 """
 
 import itertools
@@ -52,7 +52,7 @@ for node in itertools.cycle([1, 2, 3]):
         break
     if CONTROL:
         continue
-    if "--kill" in sys.argv:
+    if "--drain" not in sys.argv:
         os.kill(fleet.pids(node, "worker")[0], signal.SIGKILL)
         time.sleep(0.3)
     else:
