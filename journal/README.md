@@ -692,6 +692,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D169 | [With one zone away, one failed disk stops every shard for good](bug-D169-bad-disk-while-a-zone-is-away.md) |
 | D170 | [After a dead machine was replaced under a new id, one empty disk at a restart stops the cluster](bug-D170-a-start-waits-for-a-replaced-node.md) |
 | D172 | [A script's map with a table as key leaves a Python session in doubt for ever](bug-D172-scripts-map-leaves-python-session-in-doubt-for.md) |
+| D173 | [A native call with no timeout waits for ever after a lone node's disk and store both go back](bug-D173-calls-wait-after-a-lone-node-goes-back.md) |
 | D171 | [With etcd, going from two nodes to one can stop the cluster](bug-D171-two-nodes-to-one-with-etcd.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |

@@ -146,3 +146,23 @@ fn with_one_copy_a_disk_from_the_same_start_that_lacks_a_commit_serves_nothing()
     needs_the_rule("an old disk serves", serves_from_an_old_disk);
     needs_the_rule("a record makes an old disk seem new", serves_from_an_old_disk);
 }
+
+/// What it announced on the old disk is then on neither its own disk nor its store.
+#[test]
+#[should_panic(expected = "open bug D173:")]
+fn sessions_settle_after_a_lone_nodes_disk_and_store_have_both_been_changed_back() {
+    for seed in 0..8 {
+        let world = &mut cluster(seed, 1, 1, 1);
+        allow_rollbacks(world);
+        let old = world.env.machines[0].disk.image();
+        restart(world, 0);
+        play(world, 1500);
+        let store = world.env.store.copy();
+        let own = change_disk(world, 0, old);
+        play(world, 1500);
+        world.env.store.put(world.env.now, store);
+        change_disk(world, 0, own);
+        await_health(world).unwrap();
+        assert!(settle(world).is_ok(), "open bug D173: a call with no deadline never ends");
+    }
+}
