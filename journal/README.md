@@ -362,7 +362,6 @@ out of service, and E breaks another promise. Those that are still open are also
 | A99 | [A stall of 4 s makes each durable `BLPOP` drop a confirmed job](bug-A99-stalled-commit-drops-popped-job.md) |
 | A100 | [A chain destroys gold if its credit overflows or meets another type, or if its pay-back fails](bug-A100-chain-destroys-gold-when-credit-or-pay.md) |
 | A101 | [Near the memory limit, a chain can keep its debit and give nothing](bug-A101-chain-keeps-debit-at-memory-limit.md) |
-| A114 | [A drain or a failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
 | A116 | [After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops](bug-A116-stale-pops-take-jobs-glide.md) |
 | A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
 | A114 | [A failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
