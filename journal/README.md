@@ -246,6 +246,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 314 | [The demo trades by chains, and the examples are killed](314-trades-and-kills.md) |
 | 330 | [A read that depends on another shard takes a new part](330-a-read-takes-a-part.md) |
 | 331 | [Two zones for a commit, unless the leader retires the other](331-two-zones-for-a-commit.md) |
+| 332 | [What 0.3.0's fixes cost the main job](332-what-the-fixes-cost.md) |
 | 335 | [Cases for the open bugs](335-cases-for-open-bugs.md) |
 | 360 | [A permit and sources beside a script](360-the-annex.md) |
 | 361 | [Rules that hold](361-rules-that-hold.md) |
