@@ -340,7 +340,14 @@ impl<'a> Proxy<'a> {
                 self.answered_by_workers.fetch_add(self.is_cluster.into(), Relaxed);
                 if self.kind != SessionKind::Token {
                     let outcome = self.judge(&attempt, now, reply);
-                    state.log.record(attempt.sent, now, attempt.ask, outcome);
+                    // A wait that may have been sent again is refused for a minute after a rollback.
+                    let is_refused_wait = matches!(
+                        (attempt.ask, &outcome, reply),
+                        (Ask::Info, Outcome::NotRun, Reply::Error(it)) if it.starts_with("ERR")
+                    );
+                    if !is_refused_wait {
+                        state.log.record(attempt.sent, now, attempt.ask, outcome);
+                    }
                 }
                 return true;
             }
