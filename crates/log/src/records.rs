@@ -20,6 +20,7 @@ pub(crate) struct Records {
     payload: Vec<u8>,
     salvage: Option<Salvage>,
     first_flaw: Option<u64>,
+    flawless_bytes: u64,
     meter: ReadMeter,
 }
 
@@ -28,8 +29,8 @@ impl Records {
     /// is read.
     pub fn strict(file: Box<dyn ReadFile>, salt: Salt, limit: u64) -> Self {
         let limit = limit.min(file.size());
-        let (payload, meter) = Default::default();
-        Self { file, salt, at: 0, limit, payload, salvage: None, first_flaw: None, meter }
+        let (payload, meter, salvage, first_flaw) = Default::default();
+        Self { file, salt, at: 0, limit, payload, salvage, first_flaw, flawless_bytes: 0, meter }
     }
 
     /// For loading a file: it gives all that can be [salvaged](crate::salvage).
@@ -71,13 +72,21 @@ impl Records {
             self.first_flaw = self.file_header()?.is_none().then_some(0);
             self.at = HEADER_BYTES as u64;
         }
+        let (mut follows_parity, mut follows_padding) = (false, false);
         while self.at < self.limit.min(until) {
             let at = self.at;
             let next_sector = (at + 1).next_multiple_of(SECTOR_BYTES as u64);
             let mut found = self.record_at(at)?;
             if found.is_none() && self.is_padding(at, next_sector)? {
-                self.at = next_sector;
+                (self.at, follows_padding) = (next_sector, true);
                 continue;
+            }
+            // Earlier releases ended a write with padding alone.
+            let is_data = found.is_some_and(|record| record.kind != Kind::Parity);
+            let begins_write = at.is_multiple_of(SECTOR_BYTES as u64)
+                && (follows_parity || (follows_padding && is_data));
+            if begins_write && self.first_flaw.is_none() {
+                self.flawless_bytes = at;
             }
             if found.is_none() {
                 self.first_flaw.get_or_insert(at);
@@ -89,6 +98,7 @@ impl Records {
             if let Some(record) = found.filter(|record| record.kind != Kind::Parity) {
                 return Ok(Some((at, record)));
             }
+            follows_parity = found.is_some();
         }
         Ok(None)
     }
@@ -108,9 +118,9 @@ impl Records {
         self.first_flaw
     }
 
-    /// Whether a record may have been readable only thanks to parity.
-    pub fn is_mended(&self, at: u64, record: &Record) -> bool {
-        self.salvage.as_ref().is_some_and(|it| it.has_mended(&(at..record.end_in_file(at))))
+    /// Where the write that holds the first flaw begins.
+    pub fn first_flawed_write(&self) -> Option<u64> {
+        self.first_flaw.map(|_| self.flawless_bytes)
     }
 
     /// Why a sector was stepped over, if one was.

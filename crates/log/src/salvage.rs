@@ -68,10 +68,6 @@ impl Salvage {
         }
     }
 
-    pub fn has_mended(&self, range: &Range<u64>) -> bool {
-        self.patches.iter().any(|(start, patch)| !overlap(range, *start, patch.len()).is_empty())
-    }
-
     /// Tries the parity of the write that holds `at`, and then the next wide parity. Says whether
     /// the record there is worth reading again.
     pub fn mend(

@@ -98,6 +98,19 @@ fn a_flipped_bit_anywhere_is_found_by_a_scrub_and_mended_by_a_load() {
 }
 
 #[test]
+fn a_bit_that_flips_anywhere_while_nobody_runs_calls_for_a_repair() {
+    for (blocks, step) in [(&[1, 3950, 200][..], 1), (&[1, 270_000], 997)] {
+        let (disk, end, _) = written(&[300], blocks);
+        for name in [SNAPSHOT, SEGMENT] {
+            for at in (0..size(&disk, name)).step_by(step) {
+                let rig = successor(&rotten(&disk, name, at..at + 1), end);
+                assert!(rig.writer.needs_refill(), "{name} at {at}");
+            }
+        }
+    }
+}
+
+#[test]
 fn any_run_of_64_rotten_bytes_in_a_small_write_is_mended() {
     let (disk, end, texts) = written(&[], &[5000]);
     for at in 0..=96 + 5000 - 64 {

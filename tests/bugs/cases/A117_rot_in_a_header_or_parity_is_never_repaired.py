@@ -1,4 +1,3 @@
-# Expected to fail: open bug A117.
 """P58: damaged files are found, and written again. docs/design.md: parity mends a run of 64 bytes in any write.
 
 Trigger: with one copy, a bit of a snapshot's header rots while the cluster is stopped. The load says nothing, and the scrub from then on

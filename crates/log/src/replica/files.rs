@@ -15,8 +15,9 @@ pub(super) struct Contents {
     pub stamp: Option<Stamp>,
     /// A segment's intact blocks, each with its offset in the file.
     pub blocks: Vec<(u64, Record)>,
-    /// Those that parity had to mend. They can be loaded, but the copy claims nothing by them.
-    pub mended: Vec<(u64, Record)>,
+    /// Those in or after the first write with a flaw, whose parity may be spent. They can be loaded, but
+    /// the copy claims nothing by them. So rot is repaired, and a torn write, which never counted, is not.
+    pub unprotected: Vec<(u64, Record)>,
     /// Where a survey first met what may be a torn write. From there on only the records are scrubbed.
     pub first_flaw: Option<u64>,
     /// Set for a snapshot that is whole.
@@ -45,7 +46,7 @@ impl Contents {
 
     /// The highest offset that the file says anything about, or `None` if it is of no use.
     pub fn extent(&self) -> Option<u64> {
-        let blocks = self.blocks.iter().chain(&self.mended);
+        let blocks = self.blocks.iter().chain(&self.unprotected);
         let ends = blocks.map(|(_, block)| block.position.offset + block.len);
         ends.chain(self.span.map(|span| span.end.offset)).max()
     }
@@ -121,16 +122,18 @@ pub(super) fn survey(
     while let Some((at, record)) = records.next()? {
         *epoch = record.epoch.max(*epoch);
         see(&record, records.payload());
-        let is_mended = records.is_mended(at, &record);
         if record.kind != Kind::Block {
-            file.is_suspect |= is_mended;
             snapshot.accept(&record, records.payload());
         } else if record.position.offset.checked_add(record.len) > Some(record.position.offset) {
-            if is_mended { &mut file.mended } else { &mut file.blocks }.push((at, record));
+            file.blocks.push((at, record));
         }
     }
-    // A torn snapshot is of no use, however much of it was mended.
-    file.is_suspect &= snapshot.span.is_some();
+    if let Some(flawed) = records.first_flawed_write() {
+        let sound = file.blocks.partition_point(|(at, _)| *at < flawed);
+        file.unprotected = file.blocks.split_off(sound);
+        // A torn snapshot is of no use, however much of it was mended.
+        file.is_suspect = snapshot.span.is_some();
+    }
     Ok(Contents { span: snapshot.span, first_flaw: records.first_flaw(), ..file })
 }
 

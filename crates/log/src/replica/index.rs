@@ -130,8 +130,8 @@ impl Index {
     fn blocks_by_end(&self, using: Using) -> BTreeMap<Position, Place> {
         let mut blocks = BTreeMap::new();
         for (&file, contents) in self.usable(using) {
-            let mended = contents.mended.iter().filter(|_| using == Using::DamagedToo);
-            for &(at, block) in mended.chain(&contents.blocks) {
+            let unprotected = contents.unprotected.iter().filter(|_| using == Using::DamagedToo);
+            for &(at, block) in unprotected.chain(&contents.blocks) {
                 blocks.insert(block.end(), Place { file, at, block });
             }
         }
