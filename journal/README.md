@@ -258,6 +258,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 340 | [Former witnesses must go on refusing an old store](340-former-witnesses.md) |
 | 341 | [Evidence of later commits is never destroyed](341-two-histories.md) |
 | 400 | [Parity within one copy](400-parity-within-one-copy.md) |
+| 440 | [A snapshot for each slow copy](440-a-snapshot-for-each-slow-copy.md) |
 | 401 | [A roll call before each command](401-a-roll-call-before-each-command.md) |
 | 430 | [Guarding an import's writes](430-guarding-an-imports-writes.md) |
 | 410 | [TLS 1.2 past 2^24 records](410-tls-1-2-records.md) |

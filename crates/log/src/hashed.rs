@@ -13,7 +13,7 @@ pub struct Recent {
 
 /// Hashes a block or a chunk while it grows. Its newest bytes are in the cache then, whereas at a
 /// seal the event loop would have to stop and fetch them all again.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct RunningHash {
     state: Xxh3Default,
     bytes: usize,

@@ -37,4 +37,4 @@ pub use fs::{
 pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replica, room_for};
 pub use shared_log::{SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying};
-pub use writer::{Limits, SnapshotPhase, Writer};
+pub use writer::{Limits, Recipient, SnapshotPhase, Writer};

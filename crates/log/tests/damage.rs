@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use common::{DIR, Rig, load, recover, replica};
 use tidemark_dpr::{Epoch, Position};
+use tidemark_log::Recipient::All;
 use tidemark_log::{Limits, MemDisk, SECTOR_BYTES};
 
 const SNAPSHOT: &str = "000000000002.snap";
@@ -162,8 +163,8 @@ fn a_copy_that_was_mended_does_not_count_until_it_is_written_again_however_often
         for _ in 0..3 {
             let mut rig = successor(&disk, end);
             assert!(!rig.writer.is_persisted(end) && rig.writer.needs_refill());
-            rig.writer.begin_snapshot(rig.now);
-            rig.writer.snapshot_chunk("half".into(), rig.now);
+            rig.writer.begin_snapshot(All, rig.now);
+            rig.writer.snapshot_chunk(All, "half".into(), rig.now);
             rig.pump();
             assert_eq!(recover(&disk, end).unwrap(), texts);
         }

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use common::{CLUSTER, Rig, SHARD, load, replica};
 use tempfile::TempDir;
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
+use tidemark_log::Recipient::All;
 use tidemark_log::{DiskFs, Fs, LoadError, Replica};
 use tidemark_proto::CopyState;
 use xxhash_rust::xxh3::xxh3_64;
@@ -257,13 +258,13 @@ fn a_scrub_finds_a_flipped_bit_in_any_record_and_the_file_goes_only_once_replace
     // A snapshot's begin, two chunks and its end, and then two blocks.
     for (file, sector) in [(0, 0), (0, 1), (0, 2), (0, 3), (1, 0), (1, 1)] {
         let (dir, mut rig, _) = Dir::with_abc(ONE_FILE);
-        rig.writer.begin_snapshot(rig.now);
+        rig.writer.begin_snapshot(All, rig.now);
         for chunk in ["one", "two"] {
             rig.pump();
-            rig.writer.snapshot_chunk(chunk.into(), rig.now);
+            rig.writer.snapshot_chunk(All, chunk.into(), rig.now);
         }
         rig.pump();
-        rig.writer.end_snapshot(rig.now);
+        rig.writer.end_snapshot(All, rig.now);
         let [_, e] = ["d", "e"].map(|text| rig.commit(text));
         let is_found = |rig: &mut Rig| {
             rig.writer.scrub(100);

@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use common::{DIR, Rig, load, replica};
 use tidemark_dpr::NodeId;
+use tidemark_log::Recipient::All;
 use tidemark_log::{DiskFs, MemDisk, SnapshotPhase};
 use tidemark_proto::CopyState;
 
@@ -79,12 +80,12 @@ fn a_copys_own_writes_are_not_taken_for_meddling() {
     let mut rig = Rig::new(vec![replica(Box::new(DiskFs::new(dir.path().to_owned())))], 1);
     for _ in 0..3 {
         rig.commit("a");
-        rig.writer.begin_snapshot(rig.now);
-        rig.writer.snapshot_chunk("A".into(), rig.now);
+        rig.writer.begin_snapshot(All, rig.now);
+        rig.writer.snapshot_chunk(All, "A".into(), rig.now);
         rig.commit("b");
         // A stream that reopened would have lost its snapshot.
         rig.wait_ms(1100);
-        assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::WantsChunk);
-        rig.writer.end_snapshot(rig.now);
+        assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::WantsChunk);
+        rig.writer.end_snapshot(All, rig.now);
     }
 }

@@ -61,19 +61,20 @@ fn a_load_in_one_pass_gives_up_on_a_snapshot_that_shows_writes_past_the_target()
     let a = rig.commit("a");
     disk.wipe();
     rig.restart(1, disk.fs(DIR));
-    rig.writer.begin_snapshot(rig.now);
+    let to = rig.writer.wanted_refills().next().unwrap();
+    rig.writer.begin_snapshot(to, rig.now);
     let b = rig.write("b");
-    rig.writer.snapshot_chunk("ab".into(), rig.now);
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.snapshot_chunk(to, "ab".into(), rig.now);
+    rig.writer.end_snapshot(to, rig.now);
     rig.pump();
     assert_eq!(in_one_pass(&disk, b).unwrap(), ["ab", "b"]);
 
     // A later snapshot makes `a` recoverable, but not from the one that comes first.
     rig.writer.roll_back(a);
     rig.pump();
-    rig.writer.begin_snapshot(rig.now);
-    rig.writer.snapshot_chunk("just a".into(), rig.now);
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.begin_snapshot(to, rig.now);
+    rig.writer.snapshot_chunk(to, "just a".into(), rig.now);
+    rig.writer.end_snapshot(to, rig.now);
     rig.pump();
     assert_eq!(in_one_pass(&disk, a), None);
     assert_eq!(load(&mut replica(disk.fs(DIR)), a).unwrap(), ["just a"]);

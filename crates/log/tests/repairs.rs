@@ -4,6 +4,7 @@ mod common;
 
 use common::{DIR, Rig, load, recover, replica};
 use tidemark_dpr::{Epoch, NodeId, Position};
+use tidemark_log::Recipient::All;
 use tidemark_log::{Limits, LoadError, MemDisk};
 use tidemark_proto::CopyState;
 
@@ -26,7 +27,7 @@ fn the_only_copy_commits_no_write_while_it_is_repaired() {
     assert!(rig.writer.is_only_in_memory() && rig.writer.needs_refill());
 
     // A repair that is cut short takes no committed block with it.
-    rig.writer.begin_snapshot(rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
     let c = rig.write("c");
     assert!(!rig.writer.may_commit(c));
     rig.writer.roll_back(a);
@@ -47,7 +48,7 @@ fn a_copy_that_never_had_the_log_commits_nothing_until_it_is_refilled() {
     rig.restart(1, second.fs(DIR));
     rig.take_over(Epoch(2), a, Limits::default());
     first.set_full(true);
-    rig.writer.begin_snapshot(rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
     let b = rig.write("b");
     for _ in 0..300 {
         rig.wait_ms(10);
@@ -88,12 +89,12 @@ fn a_repair_outlasts_a_pause_of_its_disk() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     let a = rig.commit("a");
     find_bad_sector(&mut rig, &disk);
-    rig.writer.begin_snapshot(rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
     rig.stalled = Some(0);
-    rig.writer.snapshot_chunk(vec![b'x'; 4 << 20].into(), rig.now);
+    rig.writer.snapshot_chunk(All, vec![b'x'; 4 << 20].into(), rig.now);
     rig.wait_ms(5000);
     rig.stalled = None;
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.end_snapshot(All, rig.now);
     rig.pump();
     assert!(rig.writer.is_persisted(a));
 }
@@ -192,13 +193,13 @@ fn a_snapshot_that_cannot_be_read_back_replaces_nothing() {
     for chunks in [1, 12] {
         let (mut rig, [disk]) = Rig::in_memory(1);
         let a = rig.commit("a");
-        rig.writer.begin_snapshot(rig.now);
+        rig.writer.begin_snapshot(All, rig.now);
         for chunk in 0..chunks {
-            rig.writer.snapshot_chunk(vec![b'x'; 512 << 10].into(), rig.now);
+            rig.writer.snapshot_chunk(All, vec![b'x'; 512 << 10].into(), rig.now);
             rig.pump();
             assert!(chunk > 0 || disk.break_sector(0, |_, name| name.ends_with(".snap")));
         }
-        rig.writer.end_snapshot(rig.now);
+        rig.writer.end_snapshot(All, rig.now);
         rig.wait_ms(200);
         assert_eq!(disk.file_count(), 1);
         assert_eq!(load(&mut replica(disk.fs(DIR)), a).unwrap(), ["a"]);

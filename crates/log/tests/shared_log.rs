@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use common::{CLUSTER, load};
 use tidemark_dpr::{Epoch, Incarnation, NodeId, Position, ShardId, Time};
+use tidemark_log::Recipient::All;
 use tidemark_log::{
     Footprint, LoadError, MemDisk, Replica, SharedLog, SharedLogDir, SharedLogId, SharedLogLimits,
     Volume, Writer,
@@ -282,7 +283,7 @@ fn what_was_staged_during_a_refill_that_never_ended_is_not_filed() {
     writer.set_copies(&[NODE], Time(0));
     for attempt in 1..=5 {
         process.pump();
-        process.shards[4].0.begin_snapshot(process.now);
+        process.shards[4].0.begin_snapshot(All, process.now);
         process.pump();
         process.checkpoint("a");
         process.checkpoint("b");

@@ -4,7 +4,9 @@ mod common;
 
 use common::{DIR, Rig, load, recover, replica};
 use tidemark_dpr::{Epoch, NodeId, Position};
+use tidemark_log::Recipient::{All, One};
 use tidemark_log::{Limits, MemDisk, SnapshotPhase, Writer};
+use tidemark_proto::copy::{Ack, Reply};
 use tidemark_proto::{CopyState, Job};
 
 const SMALL: Limits = Limits {
@@ -55,12 +57,12 @@ fn a_late_ack_for_an_undone_block_does_not_persist_its_replacement() {
 fn a_load_is_the_chunks_and_then_the_blocks_from_the_snapshots_begin() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     rig.commit("a");
-    rig.writer.begin_snapshot(rig.now);
-    rig.writer.snapshot_chunk("one".into(), rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
+    rig.writer.snapshot_chunk(All, "one".into(), rig.now);
     let b = rig.write("b");
-    rig.writer.snapshot_chunk("two".into(), rig.now);
+    rig.writer.snapshot_chunk(All, "two".into(), rig.now);
     let c = rig.write("c");
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.end_snapshot(All, rig.now);
     rig.pump();
     assert_eq!(recover(&disk, b).unwrap(), ["a", "b"]);
     assert_eq!(recover(&disk, c).unwrap(), ["one", "two", "b", "c"]);
@@ -72,12 +74,12 @@ fn older_files_go_only_when_the_snapshots_end_is_committed() {
     let a = rig.commit("a");
     let b = rig.write("b");
     rig.snapshot(&["ab"]);
-    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Finishing);
+    assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::Finishing);
     assert_eq!(recover(&disk, a).unwrap(), ["a"]);
 
     rig.writer.commit(b);
     rig.pump();
-    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Idle);
+    assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::Idle);
     assert_eq!(disk.file_count(), 1);
     assert_eq!(recover(&disk, b).unwrap(), ["ab"]);
 }
@@ -86,10 +88,10 @@ fn older_files_go_only_when_the_snapshots_end_is_committed() {
 fn a_snapshot_that_a_rollback_cut_through_is_never_used() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     let a = rig.commit("a");
-    rig.writer.begin_snapshot(rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
     rig.write("b");
-    rig.writer.snapshot_chunk("ab".into(), rig.now);
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.snapshot_chunk(All, "ab".into(), rig.now);
+    rig.writer.end_snapshot(All, rig.now);
     rig.pump();
     rig.writer.roll_back(a);
     rig.commit("c");
@@ -101,13 +103,13 @@ fn a_snapshot_that_a_rollback_cut_through_is_never_used() {
 fn a_rollback_aborts_a_snapshot_and_its_file_is_removed() {
     let (mut rig, [disk]) = Rig::in_memory(1);
     let a = rig.commit("a");
-    rig.writer.begin_snapshot(rig.now);
-    rig.writer.snapshot_chunk("dirty".into(), rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
+    rig.writer.snapshot_chunk(All, "dirty".into(), rig.now);
     rig.pump();
     assert_eq!(disk.file_count(), 2);
     rig.writer.roll_back(a);
-    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Idle);
-    rig.writer.end_snapshot(rig.now);
+    assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::Idle);
+    rig.writer.end_snapshot(All, rig.now);
     rig.pump();
     assert_eq!(disk.file_count(), 1);
     assert_eq!(recover(&disk, a).unwrap(), ["a"]);
@@ -159,10 +161,11 @@ fn a_snapshot_whose_end_cannot_commit_does_not_block_a_refill() {
     rig.commit("a");
     rig.write("b");
     rig.snapshot(&["ab"]);
-    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Finishing);
+    assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::Finishing);
     empty.wipe();
     rig.restart(1, empty.fs(DIR));
-    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Idle);
+    rig.snapshot(&["ab"]);
+    assert!(rig.writer.is_persisted(rig.writer.tip()));
 }
 
 #[test]
@@ -201,34 +204,116 @@ fn a_snapshots_window_can_be_widened_and_never_falls_below_the_usual() {
     let (mut rig, _) = Rig::in_memory::<1>(1);
     rig.take_over(Epoch(2), Position::default(), SMALL);
     rig.commit("a");
-    rig.writer.begin_snapshot(rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
     for (bytes, phase) in [(0, SnapshotPhase::WantsChunk), (16 << 10, SnapshotPhase::Blocked)] {
-        rig.writer.snapshot_chunk(vec![0; bytes + 1].into(), rig.now);
-        rig.writer.widen_snapshot_window(1 << 20);
-        assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::WantsChunk);
-        rig.writer.widen_snapshot_window(0);
-        assert_eq!(rig.writer.snapshot_phase(), phase);
+        rig.writer.snapshot_chunk(All, vec![0; bytes + 1].into(), rig.now);
+        rig.writer.widen_snapshot_window(All, 1 << 20);
+        assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::WantsChunk);
+        rig.writer.widen_snapshot_window(All, 0);
+        assert_eq!(rig.writer.snapshot_phase(All), phase);
     }
 }
 
 #[test]
-fn a_copy_that_blocks_a_snapshot_for_a_second_is_left_out_of_it() {
+fn a_copy_that_blocks_a_snapshot_for_ten_seconds_is_left_out_of_it() {
     let (mut rig, [_, disk]) = Rig::in_memory(1);
     rig.take_over(Epoch(2), Position::default(), SMALL);
     let a = rig.commit("a");
     rig.stalled = Some(1);
-    rig.writer.begin_snapshot(rig.now);
-    rig.writer.snapshot_chunk(vec![0; 16 << 10].into(), rig.now);
-    rig.wait_ms(900);
-    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::Blocked);
+    rig.writer.begin_snapshot(All, rig.now);
+    rig.writer.snapshot_chunk(All, vec![0; 16 << 10].into(), rig.now);
+    rig.wait_ms(9900);
+    assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::Blocked);
     rig.wait_ms(200);
-    assert_eq!(rig.writer.snapshot_phase(), SnapshotPhase::WantsChunk);
+    assert_eq!(rig.writer.snapshot_phase(All), SnapshotPhase::WantsChunk);
 
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.end_snapshot(All, rig.now);
     rig.stalled = None;
     rig.pump();
     assert_eq!((rig.state(1), disk.file_count()), (CopyState::Current, 1));
     assert_eq!(recover(&disk, a).unwrap(), ["a"]);
+}
+
+#[test]
+fn a_detached_copy_ends_its_snapshot_while_the_others_are_compacted_again() {
+    let (mut rig, [sound, _, slow]) = Rig::in_memory(2);
+    let limits = Limits { snapshot_window_bytes: 8192, ..Limits::default() };
+    rig.take_over(Epoch(2), Position::default(), limits);
+    let (node, first) = (NodeId(2), "1".repeat(16 << 10));
+    rig.commit("a");
+    rig.stalled = Some(2);
+    rig.writer.begin_snapshot(All, rig.now);
+    rig.writer.snapshot_chunk(All, first.as_str().into(), rig.now);
+    assert_eq!(rig.writer.slowest_in_snapshot(), None, "all are as slow");
+    rig.pump();
+    assert_eq!(rig.writer.slowest_in_snapshot(), Some(node));
+    rig.writer.detach_from_snapshot(node);
+    rig.writer.end_snapshot(All, rig.now);
+    let b = rig.commit("b");
+    rig.snapshot(&["ab"]);
+    assert_eq!((recover(&sound, b).unwrap(), sound.file_count()), (vec!["ab".to_owned()], 1));
+
+    rig.stalled = None;
+    rig.writer.snapshot_chunk(One(node), "2".into(), rig.now);
+    rig.writer.end_snapshot(One(node), rig.now);
+    rig.pump();
+    assert_eq!(recover(&slow, b).unwrap(), [&first, "2", "b"]);
+    assert_eq!([NodeId(0), node].map(|it| rig.writer.uncompacted_bytes(it)), [None, Some(1)]);
+}
+
+#[test]
+fn a_copy_whose_host_answers_but_whose_disk_hangs_in_opening_has_failed() {
+    for (bytes_a_second, has_failed) in [(0, true), (1, false)] {
+        let (mut rig, _) = Rig::in_memory::<1>(1);
+        rig.stalled = Some(0);
+        rig.take_over(Epoch(2), Position::default(), SMALL);
+        let stream = rig.inboxes[0][0].stream;
+        for second in 0..4 {
+            let reply = Reply::Reading { bytes_read: second * bytes_a_second };
+            rig.writer.handle_ack(NodeId(0), Ack { stream, reply }, rig.now);
+            rig.wait_ms(1000);
+        }
+        assert_eq!(matches!(rig.state(0), CopyState::Failed(_)), has_failed);
+    }
+}
+
+#[test]
+fn a_copy_that_hangs_soon_stops_asking_for_fewer_versions() {
+    let (mut rig, _) = Rig::in_memory::<3>(2);
+    rig.stalled = Some(2);
+    (0..1100).for_each(|_| _ = rig.commit("x"));
+    assert!(rig.writer.is_copy_behind());
+    rig.wait_ms(600);
+    assert!(!rig.writer.is_copy_behind());
+}
+
+#[test]
+fn a_copy_is_late_with_a_block_only_a_second_after_it_was_committed() {
+    let (mut rig, _) = Rig::in_memory::<3>(2);
+    rig.stalled = Some(2);
+    rig.commit("large");
+    for (wait_ms, late_bytes) in [(990, 0), (1020, 5)] {
+        rig.wait_ms(wait_ms);
+        let copy = rig.writer.copies().nth(2).unwrap();
+        assert_eq!((copy.lag_bytes, copy.late_bytes), (5, late_bytes));
+    }
+}
+
+#[test]
+fn a_spare_disk_that_fails_its_writes_is_sent_no_blocks_until_it_works() {
+    let (mut rig, [_, _, disk]) = Rig::in_memory(2);
+    disk.fail_syncs(true);
+    let a = rig.commit("a");
+    for _ in 0..1000 {
+        rig.stalled = Some(2);
+        rig.wait_ms(10);
+        assert_eq!(rig.inboxes[2].iter().map(Job::bytes).sum::<usize>(), 0);
+        rig.stalled = None;
+        rig.pump();
+    }
+    disk.heal();
+    rig.wait_ms(1100);
+    assert!(rig.writer.holds(NodeId(2), a));
 }
 
 #[test]
@@ -332,8 +417,8 @@ fn a_rollback_withdraws_a_snapshot_that_a_slow_copy_has_yet_to_be_sent() {
     let (mut rig, _) = Rig::in_memory::<1>(1);
     let a = rig.commit("a");
     rig.writer.append("b".into());
-    rig.writer.begin_snapshot(rig.now);
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
+    rig.writer.end_snapshot(All, rig.now);
     rig.writer.roll_back(a);
     rig.commit("c");
     assert_eq!(rig.state(0), CopyState::Current);
@@ -402,10 +487,10 @@ fn a_block_or_chunk_of_any_size_goes_in_bounded_jobs_and_counts_only_when_whole(
     let (mut rig, [disk]) = Rig::in_memory(1);
     rig.take_over(Epoch(2), Position::default(), SMALL);
     let text = |from: u32| (from..from + 40_000).map(|n| n.to_string()).collect::<String>();
-    rig.writer.begin_snapshot(rig.now);
-    rig.writer.snapshot_chunk(text(0).into(), rig.now);
+    rig.writer.begin_snapshot(All, rig.now);
+    rig.writer.snapshot_chunk(All, text(0).into(), rig.now);
     let end = rig.writer.append(text(7).into());
-    rig.writer.end_snapshot(rig.now);
+    rig.writer.end_snapshot(All, rig.now);
     while !rig.writer.is_persisted(end) {
         let jobs: Vec<_> = std::iter::from_fn(|| Some(rig.writer.poll_job()?.1)).collect();
         assert!(!jobs.is_empty() && jobs.iter().all(|job| job.bytes() <= SMALL.piece_bytes));
@@ -457,7 +542,7 @@ fn a_copy_that_is_left_behind_again_and_again_is_called_slow_until_a_refill_work
     };
     fall_behind(&mut rig);
     assert_eq!(rig.state(2), CopyState::Refilling);
-    rig.writer.begin_snapshot(rig.now);
+    rig.writer.begin_snapshot(One(NodeId(2)), rig.now);
     fall_behind(&mut rig);
     assert!(matches!(rig.state(2), CopyState::Failed(why) if why.contains("slower than")));
     rig.snapshot(&["all"]);
@@ -518,7 +603,7 @@ fn refills_that_never_end_leave_nothing_behind_and_take_nothing_older_with_them(
     fall_behind(&mut rig);
     let bytes = disk.bytes_used();
     for _ in 0..5 {
-        rig.writer.begin_snapshot(rig.now);
+        rig.writer.begin_snapshot(One(NodeId(2)), rig.now);
         rig.commit("meanwhile");
         fall_behind(&mut rig);
     }
@@ -533,12 +618,12 @@ fn a_copy_that_stalls_in_every_snapshot_is_not_left_out_of_two_in_a_row() {
     for _ in 0..6 {
         rig.commit(&"a".repeat(100_000));
         rig.stalled = Some(1);
-        rig.writer.begin_snapshot(rig.now);
-        rig.writer.snapshot_chunk(vec![0; 16 << 10].into(), rig.now);
+        rig.writer.begin_snapshot(All, rig.now);
+        rig.writer.snapshot_chunk(All, vec![0; 16 << 10].into(), rig.now);
         rig.wait_ms(1500);
         rig.stalled = None;
         rig.pump();
-        rig.writer.end_snapshot(rig.now);
+        rig.writer.end_snapshot(All, rig.now);
         rig.wait_ms(100);
         assert!(disk.bytes_used() < 200_000, "{} bytes", disk.bytes_used());
     }
@@ -558,7 +643,7 @@ fn a_stale_copy_is_emptied_for_its_refill_only_if_it_has_no_room_and_others_hold
             first.wipe();
             rig.restart(0, first.fs(DIR));
         }
-        rig.writer.begin_snapshot_within(true, |_| has_room, rig.now);
+        rig.writer.begin_snapshot_within(One(NodeId(2)), |_| has_room, rig.now);
         rig.pump();
         assert_eq!(load(&mut replica(stale.fs(DIR)), a).is_ok(), has_room || !is_held);
     }
@@ -579,7 +664,7 @@ fn a_stale_copy_is_not_emptied_until_all_that_it_vouched_for_is_committed() {
         stale.restore(old_files);
         rig.restart(2, stale.fs(DIR));
         assert!(rig.writer.needs_refill());
-        rig.writer.begin_snapshot_within(true, |_| false, rig.now);
+        rig.writer.begin_snapshot_within(One(NodeId(2)), |_| false, rig.now);
         rig.pump();
         assert_eq!(load(&mut replica(stale.fs(DIR)), a).is_ok(), !is_committed);
     }

@@ -227,6 +227,8 @@ pub struct CopyStatus {
     pub state: CopyState,
     /// How much of the log it is not known to have synced.
     pub lag_bytes: u64,
+    /// The part of that which has been committed for over a second.
+    pub late_bytes: u64,
     /// The later epoch for which it refuses this owner, if it does.
     pub fence: Option<Epoch>,
 }

@@ -470,7 +470,7 @@ impl Worker {
             ownership: &self.ownership,
             subscribers: &mut self.subscribers,
             requests: self.requests.count,
-            compacting: self.compactor.shard(),
+            compactor: &self.compactor,
         };
         self.reporter.report(cx, both_clocks, sources);
         self.backups.drain_taps(cx, now);

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D150.
 """Promise: "With two copies, one slow disk delays nothing." Three times the data plus 32 MiB a worker is enough disk.
 P57: with a spare node, a slow disk is replaced after ten seconds.
 

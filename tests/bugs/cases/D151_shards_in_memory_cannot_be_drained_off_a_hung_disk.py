@@ -1,4 +1,3 @@
-# Expected to fail: open bug D151.
 """Promise: the action that the guide gives for `TidemarkDiskStalled`, "drain its node", mends it. P53: `drain` returns once the node holds
 nothing.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E146.
 """Promise: "With two copies, one slow disk delays nothing."
 
 Trigger: of three nodes, one's disk hangs. It is not the coordinator's. After about a thousand commits of any one shard, every write on

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E147.
 """Promise: `a copy keeps failing` appears for a disk that has been full, frozen or too slow for ten seconds. P44: large values are as small
 ones.
 

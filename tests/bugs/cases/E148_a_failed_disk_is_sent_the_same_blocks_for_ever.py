@@ -1,4 +1,3 @@
-# Expected to fail: open bug E148.
 """Promise: with two copies, one bad disk delays nothing.
 
 Trigger: of three nodes, one's disk begins to fail every write, and stays so. The other two then send it the same blocks again every two

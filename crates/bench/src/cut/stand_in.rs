@@ -299,6 +299,7 @@ impl Shard {
             node,
             state: CopyState::Current,
             lag_bytes: BLOCK_BYTES,
+            late_bytes: 0,
             fence: None,
         };
         ShardState {

@@ -322,6 +322,7 @@ impl Directory {
     /// Deletes files that lead to no position which the owner can continue from.
     pub fn clear(&mut self) -> Result<()> {
         reached("log: old files make room for a refill");
+        self.room.forget_failed_blocks();
         self.drop_staged();
         self.segment = None;
         let names: Vec<_> = self.index.files.keys().copied().collect();

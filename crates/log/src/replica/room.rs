@@ -28,7 +28,7 @@ pub(super) struct Room {
 }
 
 impl Room {
-    /// They have been rolled back. A trial write is still due.
+    /// They will not come again. A trial write is still due.
     pub fn forget_failed_blocks(&mut self) {
         self.failed_bytes = self.failed_bytes.map(|_| 0);
     }

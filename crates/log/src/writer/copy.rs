@@ -37,6 +37,8 @@ const MAX_REPEAT: Duration = Duration::from_secs(1);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A copy that has work, and for this long neither acknowledges any nor makes progress, is reported as failed.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
+/// Nobody is slowed down for a copy that has been silent for this long.
+const WAITED_FOR: Duration = Duration::from_millis(500);
 /// A disk that has had no room for this long is not waiting for a snapshot to end.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
@@ -48,8 +50,8 @@ pub(super) struct Follower {
     /// Whether it had its part of what is committed when it last spoke. `None` if it has not.
     pub is_whole: Option<bool>,
     pub question: Question,
-    /// How many compactions have begun since it last took a whole snapshot.
-    pub snapshots_owed: u32,
+    /// The offset at which the last snapshot began that it took whole from this writer.
+    pub compacted_to: u64,
     /// When it last told its disk's free space, and what that was.
     pub free: Option<(Time, u64)>,
     /// Since when it has said that its disk has no room for the blocks that it lacks.
@@ -96,7 +98,7 @@ impl Follower {
             last_seen: Some(Progress::at(retained.base())),
             is_whole: None,
             question: Question::Unanswerable,
-            snapshots_owed: 0,
+            compacted_to: 0,
             free: None,
             full_since: None,
             unwritable: None,
@@ -128,9 +130,7 @@ impl Follower {
     /// Notes how an open stream stands, so that it is remembered when the stream has closed.
     pub fn review(&mut self, committed: Position) {
         let Link::Open { stream, .. } = &mut self.link else { return };
-        if std::mem::take(&mut stream.has_new_snapshot) {
-            self.snapshots_owed = 0;
-        }
+        self.compacted_to = stream.compacted_to.unwrap_or(self.compacted_to);
         self.is_whole = Some(stream.floor.is_some_and(|floor| floor <= committed));
     }
 
@@ -153,9 +153,39 @@ impl Follower {
         }
     }
 
-    /// Whether a report that is yet to be committed may have counted on it.
-    pub fn may_have_vouched_past(&self, committed: Position) -> bool {
-        self.last_seen.is_some_and(|last| last.synced.offset > committed.offset)
+    /// Has it delete files that lead nowhere, unless a report that is yet to be committed may have
+    /// counted on them. Enough other copies must hold what is `committed`.
+    pub fn clear_for_refill(&mut self, committed: Position) {
+        if self.last_seen.is_none_or(|last| last.synced.offset <= committed.offset) {
+            self.stream_mut().into_iter().for_each(Stream::clear);
+        }
+    }
+
+    /// A stream stays on hold while its disk takes no writes and the other copies are enough. A full
+    /// disk may have room for a refill once its old files are gone.
+    pub fn review_hold(&mut self, is_spare: bool, is_held_by_others: bool, committed: Position) {
+        let stays = is_spare && self.is_unwritable();
+        let Some(stream) = self.stream_mut() else { return };
+        stream.is_on_hold &= stays;
+        if stream.is_on_hold && is_held_by_others && self.full_since.is_some() {
+            self.clear_for_refill(committed);
+        }
+    }
+
+    pub fn takes_blocks(&self) -> bool {
+        !self.is_unwritable() && self.stream().is_some_and(|stream| stream.floor.is_some())
+    }
+
+    /// Whether it is doing its jobs, and has not lately failed or been left behind.
+    pub fn is_working(&self, now: Time) -> bool {
+        self.trouble.is_none() && !self.is_unwritable() && self.silent_for(now) < WAITED_FOR
+    }
+
+    /// Whether its host answers an `Open`, but its disk has long made no progress with it.
+    fn is_hung_in_opening(&self, now: Time) -> bool {
+        let Link::Opening { since, .. } = self.link else { return false };
+        let progressed_at = self.read_at.unwrap_or(since).max(self.worked_at);
+        self.bytes_read.is_some() && now - progressed_at > FROZEN_AFTER
     }
 
     fn end_question(&mut self, outcome: Question) {
@@ -188,13 +218,17 @@ impl Follower {
         self.full_since.is_some_and(|since| now - since > STUCK_AFTER)
     }
 
-    pub fn status(&self, retained: &Retained, now: Time) -> CopyStatus {
+    /// It is late with whatever it lacks before the offset `due`.
+    pub fn status(&self, retained: &Retained, due: u64, now: Time) -> CopyStatus {
         let settled =
             |stream: &Stream| stream.floor.is_some_and(|floor| floor <= retained.committed());
         let state = match (self.stream(), self.unwritable.as_ref().or(self.trouble.as_ref())) {
             (_, Some(reason)) => CopyState::Failed(reason.clone()),
             (None, _) if self.read_at.is_some_and(|at| now - at <= FROZEN_AFTER) => {
                 CopyState::Reading
+            }
+            (None, _) if self.is_hung_in_opening(now) => {
+                CopyState::Failed("its disk has stopped answering; check the disk".to_owned())
             }
             (None, _) => CopyState::Opening,
             (Some(_), _) if self.silent_for(now) > FROZEN_AFTER => CopyState::Failed(
@@ -207,13 +241,17 @@ impl Follower {
             node: self.node,
             state,
             lag_bytes: self.lag_bytes(retained),
+            late_bytes: due.saturating_sub(self.synced_offset()),
             fence: self.fence,
         }
     }
 
     fn lag_bytes(&self, retained: &Retained) -> u64 {
-        let synced = self.progress().map_or(0, |progress| progress.synced.offset);
-        retained.tip().offset.saturating_sub(synced)
+        retained.tip().offset.saturating_sub(self.synced_offset())
+    }
+
+    fn synced_offset(&self) -> u64 {
+        self.progress().map_or(0, |progress| progress.synced.offset)
     }
 
     /// Ends the stream. Another opens at `until`, or when a backoff that is running ends.
@@ -315,7 +353,8 @@ impl Follower {
     ) {
         let wrote = match &mut self.link {
             Link::Opening { .. } if found.is_none_or(|reach| retained.contains(reach.tip)) => {
-                let stream = Box::new(Stream::new(found, retained.committed(), now));
+                let mut stream = Box::new(Stream::new(found, retained.committed(), now));
+                stream.is_on_hold = self.trouble.is_some() && self.is_unwritable();
                 self.link = Link::Open { id, stream, probe_after: now + PROBE_EVERY };
                 false
             }

@@ -11,26 +11,26 @@
 
 mod copy;
 mod retained;
+mod snapshots;
 mod stream;
 
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Epoch, NodeId, Position, Time};
-use tidemark_proto::copy::{Ack, Job, Payload, StreamId};
+use tidemark_proto::copy::{Ack, Job, StreamId};
 use tidemark_proto::{CopyQuorum, CopyStatus};
 
 use self::copy::{Follower, Question};
 use self::retained::Retained;
+use self::snapshots::Compaction;
+pub use self::snapshots::{Recipient, SnapshotPhase};
 use self::stream::Stream;
 use crate::format::{Footprint, chain, padded};
 use crate::hashed::{Hashed, Recent};
 
-/// A copy that holds up a snapshot, and acknowledges nothing for this long, is left out of it.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same, if no other copy wants the snapshot. Leaving it out would only make it start again.
-/// Also if it missed the last snapshot, or a copy that stalls now and then would never be compacted.
-const LONE_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A copy is late with a block once that has been committed for between one and two of these.
+const LATE_AFTER: Duration = Duration::from_secs(1);
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,19 +56,6 @@ impl Default for Limits {
     }
 }
 
-/// What the writer wants of whoever produces snapshots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SnapshotPhase {
-    /// One may begin. If one was being produced, it has been aborted.
-    Idle,
-    /// Give the next chunk, or end the snapshot.
-    WantsChunk,
-    /// A copy's window is full.
-    Blocked,
-    /// The last one has ended, and its end is not yet committed.
-    Finishing,
-}
-
 /// One owner's end of a shard's log, for one epoch.
 pub struct Writer {
     quorum: CopyQuorum,
@@ -77,32 +64,20 @@ pub struct Writer {
     copies: Vec<Follower>,
     last_stream: StreamId,
     footprint: Footprint,
-    /// The snapshot being produced. At least one stream is `in_snapshot`.
+    /// The snapshot for all that is being produced. At least one stream takes it.
     producing: Option<Compaction>,
-    finishing: Option<Finishing>,
+    /// The last such snapshot and its end, until that is committed.
+    finishing: Option<(Position, Compaction)>,
+    /// The offset at which the footprint's snapshot began, if this writer produced it.
+    compacted_to: u64,
+    /// The committed offset as noted the time before last, and last, and when that was.
+    was_committed: (u64, u64, Time),
     /// Whether a disk held the committed position when this writer began.
     began_on_disk: bool,
     /// The most that any attempt at the present repair has produced, and when that last grew.
     repair: (u64, Time),
     /// The latest time given.
     now: Time,
-}
-
-/// What a snapshot will do to the footprint.
-#[derive(Clone, Copy)]
-struct Compaction {
-    /// Whether it is a refill, which does not shrink the other copies' files.
-    is_refill: bool,
-    snapshot_bytes: u64,
-    log_bytes_since: u64,
-    omitted_bytes_since: u64,
-    /// See [`Writer::widen_snapshot_window`].
-    window_bytes: u64,
-}
-
-struct Finishing {
-    end: Position,
-    compaction: Compaction,
 }
 
 impl Writer {
@@ -119,6 +94,8 @@ impl Writer {
             footprint,
             producing: None,
             finishing: None,
+            compacted_to: 0,
+            was_committed: (committed.offset, committed.offset, Time::default()),
             began_on_disk: true,
             repair: Default::default(),
             now: Time::default(),
@@ -188,7 +165,7 @@ impl Writer {
         if !payload.bytes.is_empty() {
             let bytes = padded(payload.bytes.len() as u64);
             self.footprint.log_bytes += bytes;
-            self.compactions().for_each(|compaction| compaction.log_bytes_since += bytes);
+            self.next_footprints().for_each(|next| next.log_bytes += bytes);
             self.retained.push(payload);
         }
         self.tip()
@@ -197,12 +174,12 @@ impl Writer {
     /// Adds to [`Footprint::omitted_bytes`], for the block that is about to be appended.
     pub fn note_omitted(&mut self, bytes: u64) {
         self.footprint.omitted_bytes += bytes;
-        self.compactions().for_each(|compaction| compaction.omitted_bytes_since += bytes);
+        self.next_footprints().for_each(|next| next.omitted_bytes += bytes);
     }
 
-    fn compactions(&mut self) -> impl Iterator<Item = &mut Compaction> {
-        let finishing = self.finishing.as_mut().map(|finishing| &mut finishing.compaction);
-        self.producing.iter_mut().chain(finishing)
+    fn next_footprints(&mut self) -> impl Iterator<Item = &mut Footprint> {
+        let finishing = self.finishing.as_mut().map(|(_, compaction)| compaction);
+        self.producing.iter_mut().chain(finishing).map(|compaction| &mut compaction.footprint)
     }
 
     /// What [`append`](Self::append) would return.
@@ -271,11 +248,9 @@ impl Writer {
     /// False while no disk could recover a new block. Also while a disk is known to take no writes,
     /// and too few others could persist one.
     pub fn is_writable(&self) -> bool {
-        let is_sound = |copy: &Follower| {
-            !copy.is_unwritable() && copy.stream().is_some_and(|stream| stream.floor.is_some())
-        };
         !self.is_only_in_memory()
-            && (!self.copies.iter().any(Follower::is_unwritable) || self.are_enough(is_sound))
+            && (!self.copies.iter().any(Follower::is_unwritable)
+                || self.are_enough(Follower::takes_blocks))
     }
 
     /// A number that changes while sound copies read their files or take what they are sent.
@@ -319,7 +294,7 @@ impl Writer {
         }
     }
 
-    /// Commits `position`, undoes the blocks after it, and aborts a snapshot being produced.
+    /// Commits `position`, undoes the blocks after it, and aborts the snapshots being produced.
     ///
     /// # Panics
     /// If that would undo a committed block, or `position` is not in this log.
@@ -333,9 +308,6 @@ impl Writer {
             if copy.stream().is_some_and(|stream| stream.outruns(position)) {
                 copy.close(self.now);
             }
-        }
-        for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
-            stream.prune(position);
         }
         self.settle();
     }
@@ -360,25 +332,11 @@ impl Writer {
     /// Call this every few milliseconds, and then [`poll_job`](Self::poll_job).
     pub fn tick(&mut self, now: Time) {
         self.now = now;
-        if self.producing.is_none() {
-            return;
+        let (_, last, noted_at) = self.was_committed;
+        if now - noted_at >= LATE_AFTER {
+            self.was_committed = (last, self.committed().offset, now);
         }
-        let wanting = self.streams().filter(|it| it.in_snapshot || it.needs_refill).count();
-        let window_bytes = self.snapshot_window_bytes();
-        for copy in &mut self.copies {
-            let is_needed = wanting == 1 || copy.snapshots_owed > 1;
-            let timeout = if is_needed { LONE_SNAPSHOT_TIMEOUT } else { SNAPSHOT_TIMEOUT };
-            let stalled = |stream: &Stream| {
-                // One that is needed is waited for as long as its disk makes progress.
-                let waited = if is_needed { copy.silent_for(now) } else { now - stream.heard_at };
-                stream.blocks_snapshot(window_bytes) && stream.is_waiting() && waited > timeout
-            };
-            if copy.stream().is_some_and(stalled) {
-                reached("log: a stalled copy is left out of a snapshot");
-                copy.leave_behind(now);
-            }
-        }
-        self.settle();
+        self.time_out_snapshots();
     }
 
     /// The next job to send. Any other call may make more.
@@ -391,7 +349,7 @@ impl Writer {
     }
 
     pub fn copies(&self) -> impl Iterator<Item = CopyStatus> {
-        self.copies.iter().map(|copy| copy.status(&self.retained, self.now))
+        self.copies.iter().map(|copy| copy.status(&self.retained, self.was_committed.0, self.now))
     }
 
     /// What a copy takes on disk, if each block is padded alone. It shrinks when the end of a
@@ -410,176 +368,33 @@ impl Writer {
         self.copies.iter_mut().for_each(Follower::measure_room);
     }
 
-    /// For a snapshot that has yet to replace older files: its size so far, and theirs.
-    pub fn pending_snapshot_bytes(&self) -> Option<(u64, u64)> {
-        let finishing = self.finishing.as_ref().map(|finishing| finishing.compaction);
-        let Compaction { snapshot_bytes, log_bytes_since, .. } = self.producing.or(finishing)?;
-        let files = self.footprint.snapshot_bytes + self.footprint.log_bytes;
-        Some((snapshot_bytes, files.saturating_sub(log_bytes_since)))
-    }
-
-    /// Whether `node` missed the last compaction, so that its files exceed the footprint.
-    pub fn has_missed_snapshot(&self, node: NodeId) -> bool {
-        self.copy(node).is_some_and(|copy| {
-            copy.snapshots_owed > 0 && copy.stream().is_some_and(Stream::is_at_rest)
-        })
-    }
-
     /// Asks each copy to verify about `bytes` more of its files. One that finds damage fails, stops
     /// counting, and then needs a refill.
     pub fn scrub(&mut self, bytes: u64) {
         self.copies.iter_mut().filter_map(Follower::stream_mut).for_each(|it| it.scrub(bytes));
     }
 
-    /// Whether a copy has used half of its window, so that more blocks might leave it behind.
+    /// Whether a copy that works has so many blocks to sync that more might leave it behind. Fewer and
+    /// larger ones would help it.
     pub fn is_copy_behind(&self) -> bool {
-        self.streams().any(|stream| 2 * stream.unacked_log_bytes >= self.limits.log_window_bytes)
-    }
-
-    /// Whether a copy is waiting for a snapshot to begin.
-    pub fn needs_refill(&self) -> bool {
-        self.streams().any(|stream| stream.needs_refill)
-    }
-
-    pub fn snapshot_phase(&self) -> SnapshotPhase {
-        if self.producing.is_some() {
-            let blocked = self.streams().any(|it| it.blocks_snapshot(self.snapshot_window_bytes()));
-            if blocked { SnapshotPhase::Blocked } else { SnapshotPhase::WantsChunk }
-        } else if self.finishing.is_some() && !self.needs_refill() {
-            // Without the refill, there may be too few copies ever to commit the end.
-            SnapshotPhase::Finishing
-        } else {
-            SnapshotPhase::Idle
-        }
-    }
-
-    /// Lets the snapshot that is being produced have this much unacknowledged, if that is more than
-    /// its usual window.
-    pub fn widen_snapshot_window(&mut self, bytes: u64) {
-        self.producing.iter_mut().for_each(|compaction| compaction.window_bytes = bytes);
-    }
-
-    fn snapshot_window_bytes(&self) -> u64 {
-        self.limits.snapshot_window_bytes.max(self.producing.map_or(0, |it| it.window_bytes))
-    }
-
-    /// Begins a snapshot at the tip: for the copies that need a refill if any do, or else for all
-    /// that are open. If none is open, the phase stays `Idle`.
-    ///
-    /// # Panics
-    /// If one is being produced.
-    pub fn begin_snapshot(&mut self, now: Time) {
-        self.begin_snapshot_within(self.needs_refill(), |_| true, now);
-    }
-
-    /// The same, for all that are open unless `only_refills`, so that the log is cut.
-    ///
-    /// A whole copy that has no room for the snapshot is left out. One that needs a refill has its
-    /// old files deleted first, if enough others hold all that those could be wanted for.
-    pub fn begin_snapshot_within(
-        &mut self,
-        only_refills: bool,
-        has_room: impl Fn(NodeId) -> bool,
-        now: Time,
-    ) {
-        assert!(self.producing.is_none(), "one snapshot is produced at a time");
-        self.now = now;
-        let (begin, committed) = (self.tip(), self.committed());
-        let is_held = self.is_persisted(committed);
-        let for_all = !only_refills || self.streams().all(|stream| stream.needs_refill);
-        if !for_all {
-            reached("log: a copy is refilled");
-        }
-        for copy in &mut self.copies {
-            copy.snapshots_owed = copy.snapshots_owed.saturating_add(for_all.into());
-            let has_room = has_room(copy.node) && !copy.is_stuck(now);
-            let is_spare = is_held && !copy.may_have_vouched_past(committed);
-            let Some(stream) = copy.stream_mut() else { continue };
-            if stream.needs_refill && !has_room && is_spare {
-                stream.clear();
-            }
-            if stream.needs_refill || (for_all && has_room) {
-                stream.begin_snapshot(begin);
-            }
-        }
-        self.producing = Some(Compaction {
-            is_refill: !for_all,
-            snapshot_bytes: padded(0),
-            log_bytes_since: 0,
-            omitted_bytes_since: 0,
-            window_bytes: 0,
-        });
-        self.settle();
-    }
-
-    /// Adds a chunk, unless the snapshot has been aborted.
-    pub fn snapshot_chunk(&mut self, chunk: Hashed, now: Time) {
-        self.now = now;
-        let Some(compaction) = &mut self.producing else { return };
-        let chunk = Payload::from(chunk);
-        compaction.snapshot_bytes += padded(chunk.len());
-        let produced = compaction.snapshot_bytes;
-        if produced > self.repair.0 && self.is_only_in_memory() {
-            self.repair = (produced, now);
-        }
-        self.snapshot_streams().for_each(|stream| stream.snapshot_chunk(chunk.clone()));
-    }
-
-    /// Ends the snapshot at the tip, unless it has been aborted. Every write that its chunks
-    /// reflect must have been appended first.
-    pub fn end_snapshot(&mut self, now: Time) {
-        self.end_snapshot_at(self.tip(), now);
-    }
-
-    /// Whether the snapshot that is being produced only shortens the log. Every copy can then do without
-    /// it, so it may be [abandoned](Self::abandon_snapshot) or [ended later](Self::end_snapshot_at).
-    pub fn is_only_compacting(&self) -> bool {
-        self.producing.is_some() && self.streams().all(|it| !it.in_snapshot || it.floor.is_some())
-    }
-
-    /// Has the copies delete what they have of the snapshot that is being produced.
-    pub fn abandon_snapshot(&mut self, now: Time) {
-        self.now = now;
-        let is_in = |copy: &&mut Follower| copy.stream().is_some_and(|it| it.in_snapshot);
-        self.copies.iter_mut().filter(is_in).for_each(|copy| copy.close(now));
-        self.settle();
-    }
-
-    /// `end` is the tip, or for a snapshot that is only compacting, any tip since its last chunk.
-    pub fn end_snapshot_at(&mut self, end: Position, now: Time) {
-        self.now = now;
-        let Some(mut compaction) = self.producing.take() else { return };
-        self.snapshot_streams().for_each(|stream| stream.end_snapshot(end));
-        if let Some(overtaken) = self.finishing.take().filter(|_| compaction.is_refill) {
-            compaction = overtaken.compaction;
-        }
-        self.finishing = Some(Finishing { end, compaction });
-        self.settle();
+        let working = self.copies.iter().filter(|copy| copy.is_working(self.now));
+        let mut streams = working.filter_map(Follower::stream);
+        streams.any(|it| 2 * it.unacked_blocks * padded(0) >= self.limits.log_window_bytes)
     }
 
     /// Updates the writer's state after any change in the copies or in what is committed.
     fn settle(&mut self) {
         self.trim();
-        if !self.streams().any(|stream| stream.in_snapshot) {
-            self.producing = None;
-        }
+        self.settle_snapshots();
         let committed = self.committed();
         self.copies.iter_mut().for_each(|copy| copy.review(committed));
         if !self.is_only_in_memory() {
             self.repair.0 = 0;
         }
-        if let Some(done) = self.finishing.take_if(|finishing| finishing.end <= committed) {
-            let Compaction { is_refill, snapshot_bytes, log_bytes_since, .. } = done.compaction;
-            if !is_refill {
-                self.footprint = Footprint {
-                    snapshot_bytes,
-                    log_bytes: log_bytes_since,
-                    omitted_bytes: done.compaction.omitted_bytes_since,
-                };
-            }
-            for stream in self.copies.iter_mut().filter_map(Follower::stream_mut) {
-                stream.prune(committed);
-            }
+        if self.streams().any(|stream| stream.is_on_hold) {
+            let is_spare = self.are_enough(Follower::takes_blocks);
+            let is_held = self.is_persisted(committed);
+            self.copies.iter_mut().for_each(|it| it.review_hold(is_spare, is_held, committed));
         }
     }
 
@@ -607,9 +422,5 @@ impl Writer {
 
     fn streams(&self) -> impl Iterator<Item = &Stream> {
         self.copies.iter().filter_map(Follower::stream)
-    }
-
-    fn snapshot_streams(&mut self) -> impl Iterator<Item = &mut Stream> {
-        self.copies.iter_mut().filter_map(Follower::stream_mut).filter(|stream| stream.in_snapshot)
     }
 }

@@ -9,8 +9,8 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Time};
 use tidemark_proto::copy::{Payload, Reach, Work};
 
-use super::Limits;
 use super::retained::Retained;
+use super::{Limits, Recipient};
 use crate::format::padded;
 
 pub(super) struct Stream {
@@ -26,17 +26,27 @@ pub(super) struct Stream {
     pub sequence: u64,
     /// When the copy last acknowledged a job, or last had none to acknowledge.
     pub heard_at: Time,
-    pub in_snapshot: bool,
-    /// Set when the copy acknowledges the end of a snapshot.
-    pub has_new_snapshot: bool,
-    /// Whether the copy was given a snapshot and has not been told to prune since.
-    owes_prune: bool,
+    /// Its disk has failed a write and still takes none, so it is sent no block or snapshot.
+    pub is_on_hold: bool,
+    /// The snapshot that it is taking, and how much of that it has been given.
+    pub snapshot: Option<Recipient>,
+    pub produced_bytes: u64,
+    /// That snapshot's window, if it is more than the usual one.
+    pub wide_window_bytes: u64,
+    /// The offsets at which snapshots began whose ends are not yet acknowledged.
+    begun_at: VecDeque<u64>,
+    /// The same for the last one that is.
+    pub compacted_to: Option<u64>,
+    /// The copy is told to prune once this offset is committed.
+    prune_at: Option<u64>,
+    is_cleared: bool,
     /// Snapshot jobs, each with the offset that the blocks must reach first.
     queued: VecDeque<(u64, Work)>,
     /// What is left of a job that is going in pieces. Nothing else is sent until it has gone.
     remainder: Option<(Work, Unacked)>,
     unacked: VecDeque<Unacked>,
-    pub unacked_log_bytes: u64,
+    pub unacked_blocks: u64,
+    unacked_log_bytes: u64,
     pub unacked_piece_bytes: u64,
     /// Snapshot jobs, queued or unacknowledged.
     snapshot_bytes: u64,
@@ -72,13 +82,19 @@ impl Stream {
             floor: found.map(|reach| reach.floor),
             sequence: 0,
             heard_at: now,
-            in_snapshot: false,
-            has_new_snapshot: false,
+            is_on_hold: false,
+            snapshot: None,
+            produced_bytes: 0,
+            wide_window_bytes: 0,
+            begun_at: VecDeque::new(),
+            compacted_to: None,
             // The last prune may have been lost with the last stream.
-            owes_prune: found.is_some_and(|reach| reach.tip != Position::default()),
+            prune_at: found.filter(|reach| reach.tip != Position::default()).map(|_| 0),
+            is_cleared: false,
             queued: VecDeque::new(),
             remainder: None,
             unacked: VecDeque::new(),
+            unacked_blocks: 0,
             unacked_log_bytes: 0,
             unacked_piece_bytes: 0,
             snapshot_bytes: 0,
@@ -107,7 +123,7 @@ impl Stream {
 
     /// Whether a rollback to `position` would undo something that the copy has had or is due.
     pub fn outruns(&self, position: Position) -> bool {
-        self.in_snapshot
+        self.snapshot.is_some()
             || self.progress.is_some_and(|progress| progress.sent.offset > position.offset)
             || self.queued.iter().any(|(after, _)| *after > position.offset)
     }
@@ -116,38 +132,49 @@ impl Stream {
         !self.unacked.is_empty()
     }
 
-    pub fn blocks_snapshot(&self, window_bytes: u64) -> bool {
-        self.in_snapshot && self.snapshot_bytes >= window_bytes
+    pub fn awaits_refill(&self) -> bool {
+        self.needs_refill && !self.is_on_hold
     }
 
+    pub fn blocks_snapshot(&self, limits: &Limits) -> bool {
+        self.snapshot.is_some()
+            && self.snapshot_bytes >= limits.snapshot_window_bytes.max(self.wide_window_bytes)
+    }
+
+    /// Has a copy that waits for a refill delete its files.
     pub fn clear(&mut self) {
-        self.enqueue(0, Work::Clear);
+        if self.needs_refill && !std::mem::replace(&mut self.is_cleared, true) {
+            self.enqueue(0, Work::Clear);
+        }
     }
 
-    pub fn begin_snapshot(&mut self, begin: Position) {
+    pub fn begin_snapshot(&mut self, to: Recipient, begin: Position) {
         self.progress.get_or_insert(Progress::at(begin));
-        (self.in_snapshot, self.needs_refill) = (true, false);
+        (self.snapshot, self.needs_refill) = (Some(to), false);
+        (self.produced_bytes, self.wide_window_bytes) = (0, 0);
+        self.begun_at.push_back(begin.offset);
         self.enqueue(begin.offset, Work::BeginSnapshot { begin });
     }
 
     pub fn snapshot_chunk(&mut self, chunk: Payload) {
+        self.produced_bytes += padded(chunk.len());
         self.enqueue(0, Work::Chunk(chunk));
     }
 
     pub fn end_snapshot(&mut self, end: Position) {
-        (self.in_snapshot, self.owes_prune) = (false, true);
+        (self.snapshot, self.prune_at) = (None, Some(end.offset));
         self.enqueue(end.offset, Work::EndSnapshot { end });
     }
 
     pub fn prune(&mut self, committed: Position) {
-        if std::mem::take(&mut self.owes_prune) {
+        if self.prune_at.take_if(|at| *at <= committed.offset).is_some() {
             self.enqueue(committed.offset, Work::Prune { committed });
         }
     }
 
     /// Whether the copy is whole, and has only blocks to take.
     pub fn is_at_rest(&self) -> bool {
-        self.floor.is_some() && !self.in_snapshot && self.snapshot_bytes == 0
+        self.floor.is_some() && self.snapshot.is_none() && self.snapshot_bytes == 0
     }
 
     /// Only a whole copy with no snapshot job waiting is asked, so scrubs never pile up.
@@ -182,9 +209,8 @@ impl Stream {
 
     /// A queued job if its place in the log has been reached, or else a block.
     fn next(&mut self, retained: &Retained, limits: &Limits) -> Option<(Work, Unacked)> {
-        let progress = self.progress.as_mut()?;
-        let due = self.queued.front().is_some_and(|(after, _)| *after <= progress.sent.offset);
-        if due {
+        let sent = self.progress.map_or(0, |progress| progress.sent.offset);
+        if self.queued.front().is_some_and(|(after, _)| *after <= sent) {
             let (_, work) = self.queued.pop_front()?;
             let mut ends_snapshot = None;
             match work {
@@ -195,10 +221,12 @@ impl Stream {
             }
             let bytes = padded(work.bytes() as u64);
             Some((work, Unacked::Other { bytes, ends_snapshot }))
-        } else if self.unacked_log_bytes < limits.log_window_bytes {
+        } else if self.unacked_log_bytes < limits.log_window_bytes && !self.is_on_hold {
+            let progress = self.progress.as_mut()?;
             let block = retained.after(progress.sent)?;
             let prev = std::mem::replace(&mut progress.sent, block.end);
             let bytes = padded(block.payload.len());
+            self.unacked_blocks += 1;
             self.unacked_log_bytes += bytes;
             let work = Work::Block { prev, payload: block.payload.clone() };
             Some((work, Unacked::Block { bytes, end: block.end }))
@@ -211,18 +239,20 @@ impl Stream {
     pub fn acknowledge(&mut self, sequence: u64, retained: &Retained, now: Time) -> bool {
         let still_unacked = self.sequence.saturating_sub(sequence) as usize;
         let done = self.unacked.len().saturating_sub(still_unacked);
-        let Some(progress) = &mut self.progress else { return false };
-        let before = progress.synced;
+        let before = self.unacked_blocks;
         for job in self.unacked.drain(..done) {
             self.heard_at = now;
             match job {
                 Unacked::Block { bytes, end } => {
                     self.unacked_log_bytes -= bytes;
-                    progress.synced = end;
+                    self.unacked_blocks -= 1;
+                    self.progress.iter_mut().for_each(|progress| progress.synced = end);
                 }
                 Unacked::Other { bytes, ends_snapshot } => {
                     self.snapshot_bytes -= bytes;
-                    self.has_new_snapshot |= ends_snapshot.is_some();
+                    if ends_snapshot.is_some() {
+                        self.compacted_to = self.begun_at.pop_front();
+                    }
                     // A prune may already be on its way, so claim nothing below what is committed.
                     self.floor =
                         self.floor.or(ends_snapshot.map(|end| end.max(retained.committed())));
@@ -231,7 +261,7 @@ impl Stream {
                 Unacked::Check => self.checks -= 1,
             }
         }
-        progress.synced != before
+        self.unacked_blocks != before
     }
 
     fn enqueue(&mut self, after: u64, work: Work) {

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, Epoch, NodeId, Position, ShardId, Time};
+use tidemark_log::Recipient::All;
 use tidemark_log::{Footprint, Fs, Limits, LoadError, MemDisk, Replica, SnapshotPhase, Writer};
 use tidemark_proto::{CopyState, Job};
 
@@ -117,14 +118,16 @@ impl Rig {
         end
     }
 
+    /// A refill if a copy needs one, or else a compaction.
     pub fn snapshot(&mut self, chunks: &[&str]) {
-        self.writer.begin_snapshot(self.now);
+        let to = self.writer.wanted_refills().next().unwrap_or(All);
+        self.writer.begin_snapshot(to, self.now);
         for &chunk in chunks {
-            assert_eq!(self.writer.snapshot_phase(), SnapshotPhase::WantsChunk);
-            self.writer.snapshot_chunk(chunk.into(), self.now);
+            assert_eq!(self.writer.snapshot_phase(to), SnapshotPhase::WantsChunk);
+            self.writer.snapshot_chunk(to, chunk.into(), self.now);
             self.pump();
         }
-        self.writer.end_snapshot(self.now);
+        self.writer.end_snapshot(to, self.now);
         self.pump();
     }
 

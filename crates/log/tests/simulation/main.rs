@@ -19,6 +19,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use shard::{History, Owner};
 use tidemark_dpr::{Epoch, NodeId, Position, Time};
+use tidemark_log::Recipient::All;
 use tidemark_log::{DiskImage, Footprint, Limits, MemDisk, Replica, SnapshotPhase, Writer};
 use tidemark_proto::{Ack, CopyState, Job};
 
@@ -271,7 +272,7 @@ impl World {
     }
 
     fn roll_back(&mut self) {
-        if self.owner.writer.snapshot_phase() != SnapshotPhase::Idle {
+        if self.owner.writer.snapshot_phase(All) != SnapshotPhase::Idle {
             self.count("rollback through a snapshot");
         }
         self.owner.roll_back(self.committed);
@@ -313,7 +314,7 @@ impl World {
     fn is_settled(&self) -> bool {
         let writer = &self.owner.writer;
         writer.committed() == writer.tip()
-            && writer.snapshot_phase() == SnapshotPhase::Idle
+            && writer.snapshot_phase(All) == SnapshotPhase::Idle
             && writer.copies().all(|copy| copy.state == CopyState::Current && copy.lag_bytes == 0)
     }
 

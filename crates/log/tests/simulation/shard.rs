@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::rngs::StdRng;
 use tidemark_dpr::{Position, Time};
-use tidemark_log::{Footprint, LoadError, Replica, SnapshotPhase, Writer};
+use tidemark_log::{Footprint, LoadError, Recipient, Replica, SnapshotPhase, Writer};
 
 const KEYS: usize = 12;
 const BLOCK: u8 = b'b';
@@ -53,12 +53,13 @@ fn state<'a>(payloads: impl Iterator<Item = &'a Vec<u8>>) -> [&'a [u8]; KEYS] {
 pub struct Owner {
     pub writer: Writer,
     pub history: History,
-    next_key: usize,
+    /// Each snapshot that is under way, and its next key.
+    snapshots: Vec<(Recipient, usize)>,
 }
 
 impl Owner {
     pub fn new(writer: Writer, history: History) -> Self {
-        Self { writer, history, next_key: 0 }
+        Self { writer, history, snapshots: Vec::new() }
     }
 
     pub fn write(&mut self, rng: &mut StdRng) {
@@ -80,22 +81,39 @@ impl Owner {
 
     /// Does a worker's next step of snapshot work. Says whether a refill began.
     pub fn tend_snapshot(&mut self, compact: bool, now: Time) -> bool {
-        let refill = self.writer.needs_refill();
-        match self.writer.snapshot_phase() {
-            SnapshotPhase::Idle if refill || compact => {
-                self.next_key = 0;
-                self.writer.begin_snapshot(now);
-                return refill;
+        let Self { writer, history, snapshots } = self;
+        let is_under_way =
+            |phase| matches!(phase, SnapshotPhase::WantsChunk | SnapshotPhase::Blocked);
+        snapshots.retain(|&(to, _)| is_under_way(writer.snapshot_phase(to)));
+        let mut detached = None;
+        for (to, key) in snapshots.iter_mut() {
+            match writer.snapshot_phase(*to) {
+                SnapshotPhase::WantsChunk if *key == KEYS => writer.end_snapshot(*to, now),
+                SnapshotPhase::WantsChunk => {
+                    let value = state(history.0.iter().map(|(_, block)| block))[*key];
+                    writer.snapshot_chunk(*to, [&[CHUNK, *key as u8], value].concat().into(), now);
+                    *key += 1;
+                }
+                _ if *to == Recipient::All && key.is_multiple_of(3) => {
+                    let slowest = writer.slowest_in_snapshot();
+                    slowest.inspect(|&node| writer.detach_from_snapshot(node));
+                    detached = slowest.map(|node| (Recipient::One(node), *key));
+                }
+                _ => {}
             }
-            SnapshotPhase::WantsChunk if self.next_key == KEYS => self.writer.end_snapshot(now),
-            SnapshotPhase::WantsChunk => {
-                let value = state(self.history.0.iter().map(|(_, block)| block))[self.next_key];
-                self.writer
-                    .snapshot_chunk([&[CHUNK, self.next_key as u8], value].concat().into(), now);
-                self.next_key += 1;
-            }
-            _ => {}
         }
-        false
+        snapshots.retain(|&(to, _)| is_under_way(writer.snapshot_phase(to)));
+        snapshots.extend(detached);
+
+        let refill = writer.wanted_refills().next();
+        let missed = writer.copies().find(|copy| writer.uncompacted_bytes(copy.node).is_some());
+        let is_idle = writer.snapshot_phase(Recipient::All) == SnapshotPhase::Idle;
+        let shared = is_idle.then_some(Recipient::All);
+        let compaction = missed.map(|copy| Recipient::One(copy.node)).or(shared);
+        if let Some(to) = refill.or(compaction.filter(|_| compact)) {
+            writer.begin_snapshot(to, now);
+            snapshots.push((to, 0));
+        }
+        refill.is_some()
     }
 }

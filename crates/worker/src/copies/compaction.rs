@@ -1,4 +1,7 @@
-//! Snapshots, taken from memory a few microseconds at a time, one shard after another.
+//! Which [snapshots](super::snapshot) a worker takes, and when.
+//!
+//! It gives each disk one compaction and one refill at a time. The copies of a shard share a compaction,
+//! but a disk that is too slow for that is compacted by itself, so the others' logs are cut on time.
 //!
 //! The trigger is the size of all this worker's files together, and the shard chosen is the one
 //! that has been due for longest. That spreads the shards evenly through the cycle, so each log can
@@ -18,18 +21,15 @@
 //! safely deleted. So on a short disk a snapshot is made whole only once its end is committed, and is
 //! abandoned if its shard's commits stop (journal/bug-D73-idle-workers-give-out-the-same-room.md).
 
-use std::time::Duration;
-
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Epoch, Position, ReceiptsCursor, ShardId, Time, Version};
-use tidemark_log::{RunningHash, SnapshotPhase};
-use tidemark_store::SnapshotCursor;
+use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_log::{Recipient, SnapshotPhase};
 
 use super::pace::{BLOCKED_RETRY, Pace};
-use super::space::{Space, nodes_of};
+use super::snapshot::{Conditions, Snapshot, URGENT_BYTES_PER_S};
+use super::space::{Space, nodes_of, snapshot_bytes};
 use crate::Tuning;
 use crate::context::{Context, Timer};
-use crate::payload::pack;
 use crate::shard::Shard;
 
 /// Compaction starts by the time that the files are this many times the size of the live data.
@@ -53,226 +53,150 @@ const MIN_GAIN_BYTES: f64 = 64e3;
 /// Unless removals are throttled. Many small shards could not all log that much, so this share will do.
 const THROTTLED_GAIN: f64 = 1.0 / 64.0;
 const MIN_THROTTLED_GAIN_BYTES: f64 = 4e3;
-/// The pace while a disk is short of space.
+/// The pace while a disk is short of space, or has compactions to make up for.
 const SHORT_BYTES_PER_S: u64 = 64 << 20;
-/// The pace while a copy is missing, or writes wait for space.
-const REFILL_BYTES_PER_S: u64 = 512 << 20;
-/// How long a shard's commits may stop before its snapshot gives its room back. That leaves a copy
-/// time to try its block again before it is evicted.
-const GIVE_ROOM_BACK_AFTER: Duration = Duration::from_millis(700);
+/// Each refill may take a good part of the worker's time.
+const MAX_REFILLS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Compactor {
-    current: Option<Snapshot>,
-    /// Whether the last snapshot to begin was only a refill.
-    was_refill: bool,
+    snapshots: Vec<Snapshot>,
     /// Whether a snapshot can wait, as of the last planning.
     may_yield: bool,
     /// Whether a disk was short of space then.
     is_short: bool,
 }
 
-struct Snapshot {
-    shard: ShardId,
-    epoch: Epoch,
-    keys: SnapshotCursor,
-    /// Set once the keys are done.
-    receipts: Option<ReceiptsCursor>,
-    chunk: Vec<u8>,
-    hash: RunningHash,
-    /// The padding that it writes out to every copy.
-    padded_bytes: u64,
-    /// Set once all has been read: the version that was open then.
-    read_in: Option<Version>,
-    /// Set once that version has been sealed: the end of the log then.
-    end: Option<Position>,
-    /// The shard's committed position, and since when that has been behind its log.
-    committed: (Position, Time),
-    pace: Pace,
-}
-
-impl Snapshot {
-    fn have_commits_stopped(&mut self, shard: &Shard, now: Time) -> bool {
-        let committed = shard.writer.committed();
-        if committed != self.committed.0 || committed == shard.writer.tip() {
-            self.committed = (committed, now);
-        }
-        now - self.committed.1 > GIVE_ROOM_BACK_AFTER
-    }
-
-    /// Reads a little more. Returns whether that was the end.
-    fn step(&mut self, shard: &mut Shard, tuning: &Tuning, now: Time) -> bool {
-        let budget = tuning.snapshot_step_bytes;
-        let (chunk, is_done) = if let Some(cursor) = &mut self.receipts {
-            pack(Vec::new(), |out| shard.receipts.snapshot_step(cursor, out, budget))
-        } else {
-            if self.chunk.is_empty() {
-                self.chunk.reserve(tuning.snapshot_chunk_bytes + 2 * budget);
-            }
-            if shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget) {
-                self.receipts = Some(ReceiptsCursor::default());
-            } else if self.chunk.len() < tuning.snapshot_chunk_bytes {
-                self.hash.follow(&self.chunk);
-                return false;
-            }
-            pack(std::mem::take(&mut self.chunk), |_| false)
-        };
-        if !chunk.is_empty() {
-            shard.writer.snapshot_chunk(self.hash.finish(chunk), now);
-        }
-        is_done
-    }
-}
-
 impl Compactor {
-    /// The shard whose snapshot is being taken.
-    pub fn shard(&self) -> Option<ShardId> {
-        self.current.as_ref().map(|snapshot| snapshot.shard)
+    /// The shards whose copies are being refilled.
+    pub fn refilling(&self) -> impl Iterator<Item = ShardId> {
+        self.snapshots.iter().filter(|it| it.is_refill).map(|it| it.shard)
     }
 
-    /// A writer that has undone anything has aborted its snapshot.
+    /// A writer that has undone anything has aborted its snapshots.
     pub fn handle_rollback(&mut self, cx: &mut Context) {
-        let is_aborted = |snapshot: &mut Snapshot| {
-            let shard = cx.shards.get(snapshot.shard);
-            shard.is_none_or(|shard| shard.writer.snapshot_phase() == SnapshotPhase::Idle)
-        };
-        if self.current.take_if(is_aborted).is_some() {
-            cx.timers.set(Timer::SnapshotStep, None);
+        if self.snapshots.iter().any(|it| !it.is_under_way(cx)) {
             reached("worker: a rollback interrupts a snapshot");
         }
+        self.schedule(cx);
     }
 
-    /// Begins a snapshot if a copy needs one, or if the logs have grown long.
+    /// Begins the snapshots that copies need, and one more if the logs have grown long.
     pub fn plan(&mut self, cx: &mut Context, now: Time, space: &mut Space) {
-        let is_refill_wanted = shards_with_data(cx).any(|shard| shard.writer.needs_refill());
+        let (files, live) = total_files_and_live_bytes(cx);
+        self.is_short = space.is_any_short() && !planted("keep a snapshot that stops the log");
+        self.may_yield = !space.is_any_short() && files < live * YIELD_AMPLIFICATION;
+        self.snapshots.retain(|it| it.is_under_way(cx));
+        for snapshot in &mut self.snapshots {
+            let haste = cx.shards.get(snapshot.shard).map_or(0, |it| haste(it, space));
+            let own = if snapshot.to == Recipient::All { 0 } else { SHORT_BYTES_PER_S };
+            snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(haste).max(own);
+        }
+        while let Some(refill) = self.next_refill(cx) {
+            self.begin(cx, now, space, refill, true);
+        }
+        while let Some(missed) = self.next_missed(cx, space) {
+            self.begin(cx, now, space, missed, false);
+        }
+        if !self.is_compacting(Recipient::All)
+            && let Some(shard) =
+                longest_due(cx, now, space, &|node| !self.is_compacting(Recipient::One(node)))
+        {
+            self.begin(cx, now, space, (shard, Recipient::All), false);
+        }
+        self.schedule(cx);
+    }
+
+    fn is_compacting(&self, to: Recipient) -> bool {
+        self.snapshots.iter().any(|it| !it.is_refill && it.to == to)
+    }
+
+    /// First come the shards that cannot serve for want of one, and then those that cannot commit.
+    fn next_refill(&self, cx: &Context) -> Option<(ShardId, Recipient)> {
+        let is_free = |to| {
+            self.refilling().count() < MAX_REFILLS
+                && !self.snapshots.iter().any(|it| it.is_refill && it.to == to)
+        };
+        let wanted = shards_with_data(cx)
+            .flat_map(|shard| shard.writer.wanted_refills().map(move |to| (shard, to)));
+        let (shard, to) = wanted.filter(|&(_, to)| is_free(to)).min_by_key(|(shard, _)| {
+            (shard.is_in_service(), shard.writer.is_persisted(shard.writer.committed()))
+        })?;
+        Some((shard.id, to))
+    }
+
+    /// Of the copies that have missed a compaction and could take one now, that with the longest log.
+    fn next_missed(&self, cx: &Context, space: &Space) -> Option<(ShardId, Recipient)> {
+        let shared = self.snapshots.iter().find(|it| !it.is_refill && it.to == Recipient::All);
+        let shared = shared.and_then(|it| cx.shards.get(it.shard));
+        let is_busy = |node| {
+            self.is_compacting(Recipient::One(node))
+                || shared.is_some_and(|shard| shard.writer.takes_snapshot(Recipient::All, node))
+        };
+        let shards = cx.shards.iter().filter(|it| it.is_serving() && it.files.stopped_at.is_none());
+        let copies = shards.flat_map(|shard| nodes_of(shard).map(move |node| (shard, node)));
+        let missed = copies.filter_map(|(shard, node)| {
+            let bytes = shard.writer.uncompacted_bytes(node)?;
+            let can_begin = !is_busy(node) && space.has_room_for(snapshot_bytes(shard), node);
+            can_begin.then_some((bytes, shard.id, node))
+        });
+        missed.max().map(|(_, shard, node)| (shard, Recipient::One(node)))
+    }
+
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        space: &mut Space,
+        (id, to): (ShardId, Recipient),
+        is_refill: bool,
+    ) {
         let bytes_per_s = match &cx.view {
-            _ if is_refill_wanted => REFILL_BYTES_PER_S,
+            _ if is_refill => URGENT_BYTES_PER_S,
             Some(view) if view.settings.copies > 1 => COPIED_BYTES_PER_S,
             _ => BYTES_PER_S,
         };
-        let (files, live) = total_files_and_live_bytes(cx);
-        self.is_short = space.is_any_short() && !planted("keep a snapshot that stops the log");
-        self.may_yield =
-            !is_refill_wanted && !space.is_any_short() && files < live * YIELD_AMPLIFICATION;
-        if let Some(snapshot) = &mut self.current {
-            let haste = cx.shards.get(snapshot.shard).map_or(0, |it| haste(it, space));
-            snapshot.pace.bytes_per_s = snapshot.pace.bytes_per_s.max(bytes_per_s).max(haste);
-            return;
-        }
-        let Some((id, is_refill)) = self.next_snapshot(cx, now, space) else { return };
         let logged = logged_bytes(cx);
         let shard = cx.shards.get_mut(id).expect("it has just been chosen");
-        let (share, step_at) = (share_of_growth(files_and_live_bytes(shard)), now + BLOCKED_RETRY);
+        let share = share_of_growth(files_and_live_bytes(shard));
         let bytes = space.bytes_to_begin(shard, now);
-        space.note_snapshot(shard, cx.config.worker.index, now);
-        let has_room = |node| space.has_room_for(bytes, node);
-        shard.writer.begin_snapshot_within(is_refill, has_room, now);
-        shard.files.due_since.take_if(|_| !is_refill);
-        self.was_refill = is_refill;
-        cx.timers.set(Timer::SnapshotStep, step_at);
-        self.current = Some(Snapshot {
-            shard: shard.id,
-            epoch: shard.epoch,
-            keys: SnapshotCursor::default(),
-            receipts: None,
-            chunk: Vec::new(),
-            hash: RunningHash::default(),
-            padded_bytes: if is_refill { 0 } else { shard.files.padded_bytes },
-            read_in: None,
-            end: None,
-            committed: (shard.writer.committed(), now),
-            pace: Pace::new(bytes_per_s, share, now, logged),
-        });
+        if to == Recipient::All {
+            space.note_snapshot(shard, cx.config.worker.index, now);
+            shard.files.due_since = None;
+        }
+        let is_free = |node| is_refill || !self.is_compacting(Recipient::One(node));
+        let has_room = |node| is_free(node) && space.has_room_for(bytes, node);
+        shard.writer.begin_snapshot_within(to, has_room, now);
+        let mut pace = Pace::new(bytes_per_s, share, now, logged);
+        pace.step_at = now + BLOCKED_RETRY;
+        self.snapshots.push(Snapshot::new(shard, to, is_refill, pace, now));
     }
 
-    /// The shard to take a snapshot of, and whether that is only to refill its copies.
-    ///
-    /// A disk that is too slow or too full wants refills for ever, and they shorten no log. So they
-    /// take turns with compaction, unless a shard cannot serve or commit for want of one.
-    fn next_snapshot(&self, cx: &mut Context, now: Time, space: &Space) -> Option<(ShardId, bool)> {
-        let overdue = longest_due(cx, now, space);
-        let idle =
-            shards_with_data(cx).filter(|s| s.writer.snapshot_phase() == SnapshotPhase::Idle);
-        let can_wait = |shard: &Shard| {
-            shard.is_in_service() && shard.writer.is_persisted(shard.writer.committed())
-        };
-        let refills = idle.filter(|shard| shard.writer.needs_refill());
-        let refill = refills.min_by_key(|shard| (shard.is_in_service(), can_wait(shard)));
-        let may_compact = refill.is_none_or(|shard| self.was_refill && can_wait(shard));
-        let overdue = overdue.filter(|_| may_compact);
-        overdue.map(|id| (id, false)).or(refill.map(|shard| (shard.id, true)))
-    }
-
-    /// Takes the steps that are due, unless the snapshot should give way to a log that is waiting.
+    /// Advances the snapshots that are due.
     pub fn step(&mut self, cx: &mut Context, now: Time, is_log_waiting: bool) {
-        let Some(mut snapshot) = self.current.take() else { return };
-        let (logged, tuning) = (logged_bytes(cx), &cx.config.tuning);
         // A window of fixed size would get ever less of a disk as the logs' queue for it grew.
         let queued = cx.shards.iter().filter(|_| !self.may_yield).map(Shard::unpersisted_bytes);
-        let window_bytes = queued.sum();
-        let Some(shard) = cx.shards.get_mut(snapshot.shard).filter(|s| s.epoch == snapshot.epoch)
-        else {
-            return;
+        let conditions = Conditions {
+            logged_bytes: logged_bytes(cx),
+            window_bytes: queued.sum(),
+            is_disk_short: self.is_short,
+            should_yield: self.may_yield && is_log_waiting,
         };
-        let is_dispensable = self.is_short && shard.writer.is_only_compacting();
-        if snapshot.have_commits_stopped(shard, now) && is_dispensable {
-            reached("worker: a snapshot gives its room back to the log");
-            shard.writer.abandon_snapshot(now);
-            shard.files.stopped_at = Some(shard.writer.committed());
-            return cx.timers.set_by(Timer::Tend, now);
-        }
-        let is_refill = snapshot.pace.bytes_per_s == REFILL_BYTES_PER_S;
-        shard.writer.widen_snapshot_window(if is_refill { 0 } else { window_bytes });
-        let steps = if self.may_yield && is_log_waiting && !is_refill && snapshot.read_in.is_none()
-        {
-            reached("worker: a snapshot gives way to the log");
-            snapshot.pace.pause(now, logged);
-            0
-        } else {
-            snapshot.pace.take_steps(now, logged, tuning.snapshot_step_bytes)
-        };
-        for _ in 0..steps {
-            match (shard.writer.snapshot_phase(), snapshot.read_in) {
-                (SnapshotPhase::Idle | SnapshotPhase::Finishing, _) => return,
-                // The snapshot may show writes of the open version, so it must end after them.
-                (_, Some(version))
-                    if snapshot.end.is_some()
-                        || shard.versions.open() > version
-                        || !shard.versions.is_used()
-                        || planted("end a snapshot before its writes") =>
-                {
-                    let (tip, committed) = (shard.writer.tip(), shard.writer.committed());
-                    let end = if is_dispensable { *snapshot.end.get_or_insert(tip) } else { tip };
-                    if is_dispensable && committed.offset < end.offset {
-                        snapshot.pace.step_at = now + BLOCKED_RETRY;
-                        break;
-                    }
-                    shard.writer.end_snapshot_at(end, now);
-                    shard.files.padded_bytes -= snapshot.padded_bytes;
-                    cx.timers.set_by(Timer::Tend, now);
-                    return cx.timers.set_by(Timer::Chores, now);
-                }
-                // Every shard in the cluster follows a seal, so only a missing copy is worth one.
-                (_, Some(_)) if is_refill => {
-                    shard.seal(now);
-                    cx.highest = cx.highest.max(shard.versions.open());
-                    cx.timers.set_by(Timer::Tend, now);
-                }
-                (SnapshotPhase::Blocked, _) | (_, Some(_)) => {
-                    snapshot.pace.step_at = now + BLOCKED_RETRY;
-                    break;
-                }
-                (SnapshotPhase::WantsChunk, None) => {
-                    snapshot.read_in =
-                        snapshot.step(shard, tuning, now).then(|| shard.versions.open());
-                    if snapshot.chunk.is_empty() {
-                        cx.timers.set_by(Timer::Tend, now);
-                    }
-                }
+        let mut detached = Vec::new();
+        for snapshot in &mut self.snapshots {
+            if snapshot.pace.step_at <= now && snapshot.is_under_way(cx) {
+                snapshot.advance(cx, now, conditions);
+                detached.extend(snapshot.detach_slow_copy(cx, now));
             }
         }
-        cx.timers.set(Timer::SnapshotStep, snapshot.pace.step_at);
-        self.current = Some(snapshot);
+        self.snapshots.append(&mut detached);
+        self.schedule(cx);
+    }
+
+    /// Forgets the snapshots that are over, and sets the timer for the rest.
+    fn schedule(&mut self, cx: &mut Context) {
+        self.snapshots.retain(|it| it.is_under_way(cx));
+        cx.timers.set(Timer::SnapshotStep, self.snapshots.iter().map(|it| it.pace.step_at).min());
     }
 }
 
@@ -281,8 +205,14 @@ fn shards_with_data(cx: &Context) -> impl Iterator<Item = &Shard> + Clone {
 }
 
 /// The shard whose log should be cut now, if any. They go in the order in which they fell due,
-/// so no shard is passed over for ever, however much more another has to gain.
-fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
+/// so no shard is passed over for ever, however much more another has to gain. Only a disk that
+/// `is_free` could take part.
+fn longest_due(
+    cx: &mut Context,
+    now: Time,
+    space: &Space,
+    is_free: &impl Fn(NodeId) -> bool,
+) -> Option<ShardId> {
     let tuning = &cx.config.tuning;
     let (files, live) = total_files_and_live_bytes(cx);
     let trigger = trigger(cx.config.worker.index, cx.config.node_workers);
@@ -292,7 +222,7 @@ fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
         let committed = shard.writer.committed();
         shard.files.stopped_at.take_if(|at| *at != committed || committed == shard.writer.tip());
         if !shard.is_serving()
-            || shard.writer.snapshot_phase() != SnapshotPhase::Idle
+            || shard.writer.snapshot_phase(Recipient::All) != SnapshotPhase::Idle
             || shard.files.stopped_at.is_some()
         {
             continue;
@@ -304,12 +234,12 @@ fn longest_due(cx: &mut Context, now: Time, space: &Space) -> Option<ShardId> {
         // However short it is: a few bytes of log can pad a string with megabytes of zeros.
         let is_slow = is_slow_to_load(shard, tuning);
         let bytes = space.bytes_to_begin(shard, now);
-        let is_in_the_way = is_in_the_way(shard, bytes, space, shards);
+        let takers = || nodes_of(shard).filter(|&it| is_free(it) && space.has_room_for(bytes, it));
+        let is_in_the_way = takers().any(|node| is_in_the_way(shard, node, space, shards));
+        let has_taker = takers().next().is_some();
         let is_due = is_long || is_slow || is_in_the_way;
         shard.files.due_since = is_due.then(|| shard.files.due_since.unwrap_or(now));
-        if ((is_long && is_triggered) || is_slow || is_in_the_way)
-            && nodes_of(shard).any(|node| space.has_room_for(bytes, node))
-        {
+        if ((is_long && is_triggered) || is_slow || is_in_the_way) && has_taker {
             let is_for_effects = is_slow && !(is_long && is_triggered);
             let place = (shard.files.due_since, shard.id, is_for_effects);
             first = Some(first.map_or(place, |first| place.min(first)));
@@ -331,27 +261,27 @@ fn logged_bytes(cx: &Context) -> u64 {
     cx.shards.iter().map(|shard| shard.writer.tip().offset).sum()
 }
 
-/// Whether a disk that is short of space would gain by a snapshot of this one of `shards`.
-fn is_in_the_way(shard: &Shard, snapshot_bytes: u64, space: &Space, shards: usize) -> bool {
-    nodes_of(shard).filter(|&node| space.is_short(node)).any(|node| {
-        let (files, live) = files_and_live_bytes(shard);
-        let mut least_gain = live * SHORT_GAIN;
-        if space.is_pressed {
-            least_gain = 0.0;
-        } else if space.is_at_reserve(node) {
-            // What deletions log in all the shards must not use the reserve up.
-            least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
-        }
-        least_gain = least_gain.max(MIN_GAIN_BYTES);
-        if space.is_throttling {
-            least_gain = least_gain.min((live * THROTTLED_GAIN).max(MIN_THROTTLED_GAIN_BYTES));
-        }
-        let has_changed = shard.writer.footprint().log_bytes > 0;
-        // Padding counts as the log that it stands for.
-        let gain = files - live + shard.files.padded_bytes as f64;
-        space.has_room_for(snapshot_bytes, node)
-            && ((has_changed && gain > least_gain) || shard.writer.has_missed_snapshot(node))
-    })
+/// Whether a node's disk is short of space, and would gain by a snapshot of this one of `shards`.
+fn is_in_the_way(shard: &Shard, node: NodeId, space: &Space, shards: usize) -> bool {
+    if !space.is_short(node) {
+        return false;
+    }
+    let (files, live) = files_and_live_bytes(shard);
+    let mut least_gain = live * SHORT_GAIN;
+    if space.is_pressed {
+        least_gain = 0.0;
+    } else if space.is_at_reserve(node) {
+        // What deletions log in all the shards must not use the reserve up.
+        least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
+    }
+    least_gain = least_gain.max(MIN_GAIN_BYTES);
+    if space.is_throttling {
+        least_gain = least_gain.min((live * THROTTLED_GAIN).max(MIN_THROTTLED_GAIN_BYTES));
+    }
+    let has_changed = shard.writer.footprint().log_bytes > 0;
+    // Padding counts as the log that it stands for.
+    let gain = files - live + shard.files.padded_bytes as f64;
+    (has_changed && gain > least_gain) || shard.writer.uncompacted_bytes(node).is_some()
 }
 
 /// The pace that a lack of space calls for. The fastest is not for a snapshot that frees next to nothing.
@@ -359,7 +289,7 @@ fn haste(shard: &Shard, space: &Space) -> u64 {
     let (files, live) = files_and_live_bytes(shard);
     match nodes_of(shard).any(|node| space.is_short(node)) {
         true if shard.files.full_since.is_some() && files - live > live / 16.0 => {
-            REFILL_BYTES_PER_S
+            URGENT_BYTES_PER_S
         }
         true => SHORT_BYTES_PER_S,
         false => 0,

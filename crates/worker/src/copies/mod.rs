@@ -10,6 +10,7 @@ mod outflow;
 mod pace;
 mod replication;
 mod scrubbing;
+mod snapshot;
 mod space;
 
 pub(super) use self::compaction::Compactor;

@@ -13,6 +13,7 @@ const MAX_STEPS: u64 = 8;
 const BATCH_TIME_A_STEP: Duration = Duration::from_micros(200);
 pub(super) const BLOCKED_RETRY: Duration = Duration::from_millis(1);
 
+#[derive(Clone)]
 pub(super) struct Pace {
     pub bytes_per_s: u64,
     /// How much is read for each byte that is logged.

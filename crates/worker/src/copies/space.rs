@@ -518,7 +518,7 @@ pub(super) fn nodes_of(shard: &Shard) -> impl Iterator<Item = NodeId> + Clone {
 }
 
 /// About the most that a snapshot of the shard would take.
-fn snapshot_bytes(shard: &Shard) -> u64 {
+pub(super) fn snapshot_bytes(shard: &Shard) -> u64 {
     let unlogged_bytes = shard.files.padded_bytes + shard.writer.footprint().omitted_bytes;
     (file_bytes(shard) + unlogged_bytes).min(shard.memory_bytes() as u64)
 }

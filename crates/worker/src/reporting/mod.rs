@@ -8,7 +8,7 @@ mod detour;
 use std::collections::BTreeMap;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Now, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{Now, Time, Version, WorldLine};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Progress};
 use tidemark_proto::{Lost, LostCounts, ProgressReport, ShardReport, ShardState, View};
 
@@ -17,6 +17,7 @@ use self::detour::Detoured;
 pub(super) use self::detour::send_last_reports;
 use super::backlog::Backlog;
 use super::context::Context;
+use super::copies::Compactor;
 use super::ownership::Ownership;
 use super::shard::Duty;
 use super::subscribers::Subscribers;
@@ -27,8 +28,7 @@ pub(super) struct Sources<'a> {
     pub ownership: &'a Ownership,
     pub subscribers: &'a mut Subscribers,
     pub requests: u64,
-    /// The shard whose snapshot is being taken.
-    pub compacting: Option<ShardId>,
+    pub compactor: &'a Compactor,
 }
 
 #[derive(Default)]
@@ -146,7 +146,7 @@ impl Reporter {
         cx: &mut Context,
         now: Time,
         full_copies: usize,
-        Sources { ownership, subscribers, compacting, .. }: Sources,
+        Sources { ownership, subscribers, compactor, .. }: Sources,
         message: &mut ProgressReport,
     ) {
         cx.shards.iter_mut().for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
@@ -162,7 +162,7 @@ impl Reporter {
             ..shard.state(now, full_copies)
         }));
         message.states.extend(ownership.loads.states());
-        message.work_done = Some(work_done(cx, compacting));
+        message.work_done = Some(work_done(cx, compactor));
         message.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
         message.readings = subscribers.readings.take();
         message.unreachable.extend(std::mem::take(&mut subscribers.unreachable));
@@ -177,12 +177,12 @@ impl Reporter {
 }
 
 /// A number that changes while this worker brings shards closer to service: it reads their
-/// files, their copies read theirs or are refilled, or it ends a snapshot that a refill waits for.
-fn work_done(cx: &Context, compacting: Option<ShardId>) -> u64 {
+/// files, their copies read theirs or are refilled, or it ends a refill that theirs waits for.
+fn work_done(cx: &Context, compactor: &Compactor) -> u64 {
     let waiting = cx.shards.iter().filter(|shard| shard.duty == Duty::AwaitingCopies);
     let is_refill_queued = waiting.clone().any(|shard| shard.writer.needs_refill());
-    let ahead = compacting.filter(|_| is_refill_queued);
-    let shards = waiting.chain(ahead.and_then(|id| cx.shards.get(id)));
+    let ahead = compactor.refilling().filter(|_| is_refill_queued);
+    let shards = waiting.chain(ahead.filter_map(|id| cx.shards.get(id)));
     cx.disk.bytes_read + shards.map(|shard| shard.writer.work_done()).sum::<u64>()
 }
 

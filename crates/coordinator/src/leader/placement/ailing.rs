@@ -99,7 +99,7 @@ impl Ailments {
 fn is_failing(copy: &&CopyStatus) -> bool {
     match copy.state {
         CopyState::Failed(_) | CopyState::Opening => true,
-        CopyState::Current => copy.lag_bytes >= NOTABLE_LAG_BYTES,
+        CopyState::Current => copy.late_bytes >= NOTABLE_LAG_BYTES,
         CopyState::Refilling | CopyState::Reading => false,
     }
 }

@@ -14,7 +14,7 @@ use crate::leader::context::Context;
 
 /// A disk slower than this is worth an operator's attention.
 pub const NOTABLE_STALL: Duration = Duration::from_secs(1);
-/// A copy further behind than this is not counted as a full one.
+/// A copy that is late with this much is not counted as a full one.
 pub const NOTABLE_LAG_BYTES: u64 = 16 << 20;
 
 const UNFINISHED_RESTORE: &str =
@@ -159,9 +159,11 @@ impl Problems<'_> {
     }
 }
 
-fn copy_problem(CopyStatus { node, state, lag_bytes, .. }: &CopyStatus) -> Option<String> {
+fn copy_problem(
+    CopyStatus { node, state, lag_bytes, late_bytes, .. }: &CopyStatus,
+) -> Option<String> {
     Some(match state {
-        CopyState::Current if *lag_bytes < NOTABLE_LAG_BYTES => return None,
+        CopyState::Current if *late_bytes < NOTABLE_LAG_BYTES => return None,
         CopyState::Current => format!("node {node} is {lag_bytes} bytes behind"),
         CopyState::Opening => format!("node {node} has not answered"),
         CopyState::Reading => format!("node {node} is reading its files"),

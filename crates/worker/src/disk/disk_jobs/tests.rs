@@ -1,6 +1,7 @@
 //! Disk jobs on a disk in memory: what shares a sync, and what becomes of the shared log.
 
 use tidemark_dpr::{ClusterId, Epoch, Incarnation, NodeId, Position, Time};
+use tidemark_log::Recipient::All;
 use tidemark_log::{Footprint, MemDisk, Writer};
 use tidemark_proto::{Member, WorkerId};
 
@@ -136,10 +137,10 @@ fn a_frozen_disk_keeps_no_blocks_of_a_stream_that_its_owner_has_given_up() {
 #[test]
 fn a_block_is_acknowledged_before_the_snapshot_that_follows_it_is_synced() {
     let mut rig = Rig::new(1, SharedLogLimits::default());
-    rig.writers[0].begin_snapshot(Time(0));
+    rig.writers[0].begin_snapshot(All, Time(0));
     rig.checkpoint(1);
     let (syncs, tip) = (rig.disk.syncs(), rig.writers[0].append(vec![7; 100].into()));
-    rig.writers[0].end_snapshot(Time(0));
+    rig.writers[0].end_snapshot(All, Time(0));
     rig.turn();
     assert!(rig.writers[0].is_persisted(tip));
     assert_eq!(rig.disk.syncs() - syncs, 1);
