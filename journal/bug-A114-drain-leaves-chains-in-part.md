@@ -1,15 +1,13 @@
 # A114. A failover leaves racing chains in part
 
-**Open.** Only the part for moves is fixed. The independent check of the chains' fixes found it on real processes.
+The independent check of the chains' fixes found it on real processes.
 
-**How it shows.** Buyers race with `DEBIT buyer; INCRBY seller; RENAME offer owned` while an operator drains nodes. One pays, and gets `ERR no such key`. A killed worker does the same, even with no rollback.
+**How it showed.** Buyers race with `DEBIT buyer; INCRBY seller; RENAME offer owned` while workers are killed, or nodes are drained. One pays, and gets `ERR no such key` (P73).
 
-Promise: P73.
+**Cause.** Holds were only in the owner's memory. The next owner had none, and passed a rival's check at once. They also ended with a rollback, with the home's link, and after 5 s.
 
-**Cause.** Holds are only in the owner's memory. The next owner has none, and passes a rival's check at once. A chain whose credit has run is not checked again, so its last step races that rival.
+**Fix.** A check [logs its hold](480-logged-holds.md), and only the chain's home ends it. A first fix had a move [wait for the holds](425-holds-in-a-move-and-waiting-writes.md), which did nothing for a failover. That wait is gone.
 
-**Fixed so far.** A shard that is to move grants no new holds, and serves until its holds have ended, for up to 1 s. [The options](425-holds-in-a-move-and-waiting-writes.md).
+**Cost.** A chain logs about 30 more bytes on each of its shards. While its home is down, a write that could fail one of its steps waits, even on a sound shard.
 
-**What is left.** Holds are still lost when a worker dies, when it stops or gives up a shard with no move, and when a chain outlasts that second. The next owner would have to learn the holds of begun chains before it takes a write.
-
-**Tests.** `a_shard_grants_no_more_holds_before_a_move_and_leaves_once_it_has_none` in `crates/worker/src/tests/holds.rs` guards the fix. What is left is shown by `A114_a_failover_leaves_chains_in_part.py` in `tests/bugs/cases`.
+**Tests.** `a_chain_that_has_begun_keeps_its_holds_through_a_rollback_and_any_wait` and its neighbours in `crates/worker/src/tests/holds.rs`, and `A114_a_failover_leaves_chains_in_part.py` in `tests/bugs/cases`.

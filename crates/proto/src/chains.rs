@@ -17,11 +17,13 @@ pub const ONE_CHAIN_CLAIM: u64 = 0;
 pub struct Steps {
     pub worldline: WorldLine,
     /// These come before the requests.
-    pub releases: Vec<HoldRelease>,
+    pub releases: Vec<(HoldId, HoldRelease)>,
     /// Each a [`ChainRequest`].
     pub requests: Bytes,
     /// The receiver's shards whose floors the sender would like to know.
     pub floors_of: Vec<ShardId>,
+    /// What the sender has held for a while for the receiver's chains, and would like to end.
+    pub old_holds: Vec<HoldId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub struct StepResults {
     /// A [`StepResult`] for each request.
     pub results: Bytes,
     pub floors: Vec<(ShardId, ChainNumber)>,
+    /// Those of the old holds that no chain needs, even after a rollback.
+    pub needless_holds: Vec<(HoldId, HoldRelease)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,14 +42,16 @@ pub enum ChainRequest<'a> {
     Step(#[serde(borrow)] StepRequest<'a>),
 }
 
+/// Orders the checks of one chain. It has the home's epoch, and a count within that and the world-line.
+pub type CheckRound = (WorldLine, Epoch, u64);
+
 /// Asks a shard whether a chain's steps there would succeed, and to hold what they need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckRequest<'a> {
     pub shard: ShardId,
     pub home: ShardId,
     pub chain: ChainNumber,
-    /// Orders the checks of one chain: the home's epoch, and a count within it.
-    pub round: (Epoch, u64),
+    pub round: CheckRound,
     pub opened_at: WallTime,
     /// Whether its first step has run. No limit on memory then applies.
     pub has_begun: bool,
@@ -55,14 +61,22 @@ pub struct CheckRequest<'a> {
     pub commands: &'a [u8],
 }
 
-/// Ends what a shard holds for a chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HoldRelease {
+/// What a shard holds for a chain, unless it has checked that in a later round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HoldId {
     pub shard: ShardId,
     pub home: ShardId,
     pub chain: ChainNumber,
-    /// Otherwise it will be checked again, and keeps its turn at the keys that it has waited for.
-    pub is_over: bool,
+    pub round: CheckRound,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldRelease {
+    /// The chain will be checked again, and keeps its turn at the keys that it has waited for.
+    ForNow,
+    /// It is closed, but a rollback could still have a debit on this shard paid back.
+    AllButDebits,
+    All,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,8 +41,8 @@ pub use backup::{BackupAsk, BackupPart, RestoreStep};
 pub use blocking::{BlockingHead, Intent, Pinned, WaiterId};
 pub use bundle::{Bundle, RelayChannel, RelayChannels};
 pub use chains::{
-    ChainClosed, ChainCounts, ChainRequest, CheckRequest, HoldRelease, ONE_CHAIN_CLAIM,
-    StepRequest, StepResult, StepResults, Steps, put_step, take_step,
+    ChainClosed, ChainCounts, ChainRequest, CheckRequest, CheckRound, HoldId, HoldRelease,
+    ONE_CHAIN_CLAIM, StepRequest, StepResult, StepResults, Steps, put_step, take_step,
 };
 pub use copy::{Ack, CopyState, CopyStatus, Job};
 pub use copy_quorum::CopyQuorum;

@@ -1,25 +1,20 @@
 //! Following the view: loading, serving, committing, rolling back and letting go.
 
-use std::time::Duration;
-
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Epoch, Frontier, Losses, Position, ShardId, Time, Versions, long_turn};
 use tidemark_log::{TailMemory, Writer};
 use tidemark_proto::{CopyQuorum, Phase, Placement, Revision, View};
 
-use super::context::{CHORES_EVERY, Context, Timer};
+use super::context::{Context, Timer};
 use super::disk::{Recovered, Work};
 use super::loads::Loads;
 use super::preloads::Preloads;
 use super::remote_preloads::RemotePreloads;
-use super::shard::{Departure, Duty, Retiring, Shard};
+use super::shard::{Duty, Retiring, Shard};
 use super::tail::{Inheritance, Tail};
 
 /// A copy that lacks no more than this of what a new owner has loaded is sent only what it lacks.
 const RECENT_BYTES: u64 = 4 << 20;
-/// How long a move waits for chains, which may be stuck until it is done. The leader calls it off
-/// after twice as long.
-const MAX_WAIT_FOR_HOLDS: Duration = Duration::from_secs(1);
 
 /// The shards that are on their way into or out of this worker, and what it would leave a
 /// successor.
@@ -243,16 +238,11 @@ fn adopt(cx: &mut Context, now: Time, tail: &mut Tail) {
 
 /// Brings a loaded shard in line with its placement, which is of the same epoch.
 fn place(shard: &mut Shard, placement: &Placement, view: &View, now: Time) {
-    let latest = shard.departure.take().map_or(now + MAX_WAIT_FOR_HOLDS, |it| it.latest);
     shard.duty = match (shard.duty, placement.phase) {
         (duty @ (Duty::Adopted | Duty::Released | Duty::Vacated), _)
         | (duty, Phase::Loading(_)) => duty,
         (duty @ Duty::Vacating(_), Phase::Leaving { to }) if to == placement.owner => duty,
         (_, Phase::Serving) => Duty::Serving,
-        (Duty::Serving, Phase::Leaving { to }) if shard.has_holds() => {
-            shard.departure = Some(Departure { to, latest });
-            Duty::Serving
-        }
         (_, Phase::Leaving { to }) => Duty::Leaving { to },
     };
     if shard.retiring.map(|copy| copy.node) != placement.retiring {
@@ -292,13 +282,6 @@ pub(super) fn update_stages(cx: &mut Context, now: Time) {
         // Disks that make progress have not stalled, however long they take over a block.
         if shard.unpersisted_bytes() > 0 {
             shard.reported.1 = shard.reported.1.max(shard.writer.worked_at(shard.reported.0));
-        }
-        if let Some(Departure { to, latest }) = shard.departure.filter(|_| shard.is_serving()) {
-            if shard.has_holds() && now < latest {
-                cx.timers.set_by(Timer::Tend, now + CHORES_EVERY);
-            } else {
-                (shard.duty, shard.departure) = (Duty::Leaving { to }, None);
-            }
         }
         let committed = shard.versions.committed_position();
         let is_committed = shard.versions.oldest_uncommitted().is_none();

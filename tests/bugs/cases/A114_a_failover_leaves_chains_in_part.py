@@ -1,4 +1,3 @@
-# Expected to fail: open bug A114.
 """A failover, even with no rollback, leaves chains in part: the buyer pays and gets nothing.
 
 Promise: a chain is whole or absent (P73), and "a write that could make one of its steps or pay-backs fail waits for it".

@@ -7,7 +7,7 @@
 use super::notes::note_entries;
 use super::{ChainRecord, Chains, Claim, Receipts, StepId};
 use crate::probe::planted;
-use crate::{ChainNumber, Version};
+use crate::{ChainNumber, ShardId, Version};
 
 /// The first byte of a placeholder. No reply or recorded refusal starts with it.
 const OPEN: u8 = 0xFC;
@@ -57,6 +57,16 @@ impl Receipts {
     pub fn record_step(&mut self, id: StepId, result: &[u8], notes: Option<&mut Vec<u8>>) {
         let notes = notes.filter(|_| !planted("chains: save no step's receipt"));
         note_entries(notes, |note| self.chains.record_step(id, result, note));
+    }
+
+    /// Remembers what a check holds for a chain, in place of any earlier hold under that number.
+    pub fn record_hold(
+        &mut self,
+        chain: (ShardId, ChainNumber),
+        hold: &[u8],
+        notes: Option<&mut Vec<u8>>,
+    ) {
+        note_entries(notes, |note| self.chains.record_hold(chain, hold, note));
     }
 
     /// Removes a chain's record, and gives its caller's receipt the reply. `failure` is what to

@@ -4,6 +4,8 @@
 //! it is *closed*. Each shard that runs a step keeps a receipt of that step, so whoever drives the
 //! chain may always start again from the record.
 //!
+//! A shard that checks a chain also logs what it *holds* for it, and keeps that as one more receipt.
+//!
 //! Those receipts never expire by time. A home's *floor* is the lowest number whose closing is not
 //! committed. No chain below it will ever be driven again, so other shards drop its receipts and
 //! refuse its steps. A floor is true in every later world-line, and so is never undone.
@@ -21,6 +23,8 @@ use crate::{ChainNumber, SessionId, ShardId, WallTime};
 /// About what a map spends on a record or a failure, and on a step's receipt.
 const RECORD_BYTES: usize = 128;
 const STEP_BYTES: usize = 64;
+/// A hold is stored as the result of a step with this index, which no chain reaches. An empty one removes it.
+const HOLD_INDEX: u8 = u8::MAX;
 
 /// Names one step or pay-back of one chain, in every world-line in which its first step stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,6 +88,8 @@ enum Change {
     Opened(ChainNumber),
     Closed(ChainNumber, ChainRecord),
     Stepped(StepId),
+    /// With the hold that it replaced.
+    Held(StepId, Box<[u8]>),
     Failed(ChainNumber),
     Reported(ChainNumber, Box<str>),
 }
@@ -96,6 +102,14 @@ pub(super) struct ChainsUndo {
     pub bytes: usize,
     /// The floor, once the version is committed.
     floor: ChainNumber,
+}
+
+impl ChainsUndo {
+    pub fn closings(&self) -> impl Iterator<Item = ChainNumber> {
+        let closed =
+            |it: &Change| if let Change::Closed(number, _) = *it { Some(number) } else { None };
+        self.changes.iter().filter_map(closed)
+    }
 }
 
 /// The steps that have run here for one home.
@@ -159,6 +173,15 @@ impl Chains {
         self.records.iter().map(|(&number, record)| (number, record))
     }
 
+    pub fn is_open(&self, number: ChainNumber) -> bool {
+        self.records.contains_key(&number)
+    }
+
+    /// The chains that the open version has closed.
+    pub fn unsealed_closings(&self) -> impl Iterator<Item = ChainNumber> {
+        self.undo.closings()
+    }
+
     pub fn record_bytes(&self) -> usize {
         self.record_bytes
     }
@@ -204,8 +227,21 @@ impl Chains {
     /// The result of each of a chain's steps and pay-backs that has run here, with its index.
     pub fn results(&self, home: ShardId, chain: ChainNumber) -> impl Iterator<Item = (u8, &[u8])> {
         let steps = self.steps.get(&home).into_iter();
-        let results = steps.flat_map(move |it| it.results.range((chain, 0)..=(chain, u8::MAX)));
+        let results = steps.flat_map(move |it| it.results.range((chain, 0)..(chain, HOLD_INDEX)));
         results.filter_map(|(&(_, index), result)| Some((index, result.get()?)))
+    }
+
+    /// Every logged hold, with its chain's home and number. The chain may be over.
+    pub fn holds(&self) -> impl Iterator<Item = ((ShardId, ChainNumber), &[u8])> {
+        self.steps.iter().flat_map(|(&home, steps)| {
+            let holds = steps.results.iter().filter(|((_, index), _)| *index == HOLD_INDEX);
+            holds.filter_map(move |(&(chain, _), hold)| Some(((home, chain), hold.get()?)))
+        })
+    }
+
+    /// Drops a hold that no floor may ever pass, since a rollback may have taken its chain's record.
+    pub fn drop_hold(&mut self, chain: (ShardId, ChainNumber)) {
+        self.record_hold(chain, &[], None);
     }
 
     /// Drops the receipts of `home`'s chains below `floor`. It does nothing for a home that has
@@ -255,6 +291,23 @@ impl Chains {
         self.put_step(id, Some(result));
         self.log(&ChainEntry::Step(id, result), Some(Change::Stepped(id)));
         note.into_iter().for_each(|note| note.extend_from_slice(&self.log[start..]));
+    }
+
+    pub(super) fn record_hold(
+        &mut self,
+        (home, chain): (ShardId, ChainNumber),
+        hold: &[u8],
+        note: Option<&mut Vec<u8>>,
+    ) {
+        let (id, start) = (StepId { home, chain, index: HOLD_INDEX }, self.log.len());
+        let old = self.steps.get(&home).and_then(|it| it.results.get(&(chain, HOLD_INDEX))?.get());
+        let old: Box<[u8]> = old.unwrap_or_default().into();
+        if *old != *hold {
+            self.undo.bytes += old.len();
+            self.put_step(id, Some(hold));
+            self.log(&ChainEntry::Step(id, hold), Some(Change::Held(id, old)));
+            note.into_iter().for_each(|note| note.extend_from_slice(&self.log[start..]));
+        }
     }
 
     /// Returns the chain's caller.
@@ -325,6 +378,7 @@ impl Chains {
                 Change::Stepped(_)
                     if planted("chains: keep a step's receipt through a rollback") => {}
                 Change::Stepped(id) => self.put_step(id, None),
+                Change::Held(id, old) => self.put_step(id, Some(&old)),
                 Change::Failed(number) => {
                     self.put_failure(number, None);
                     self.failed -= 1;
@@ -439,6 +493,7 @@ impl Chains {
 
     fn put_step(&mut self, id: StepId, result: Option<&[u8]>) {
         let steps = steps_of(&mut self.steps, id.home, &mut self.other_bytes);
+        let result = result.filter(|it| !(id.index == HOLD_INDEX && it.is_empty()));
         let old = match result.filter(|_| id.chain >= steps.floor).map(Replies::new) {
             Some(result) => {
                 self.other_bytes += step_bytes(&result);

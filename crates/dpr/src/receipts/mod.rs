@@ -117,6 +117,11 @@ pub enum Verdict<'a> {
 pub struct ReceiptsUndo(Changes, Filled, ChainsUndo);
 
 impl ReceiptsUndo {
+    /// The chains that its version has closed.
+    pub fn closings(&self) -> impl Iterator<Item = crate::ChainNumber> {
+        self.2.closings()
+    }
+
     pub fn bytes(&self) -> usize {
         self.0.memory_bytes() + self.2.bytes
     }

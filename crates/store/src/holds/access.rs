@@ -12,7 +12,7 @@ pub type Properties = u8;
 pub const UNCHANGED: Properties = 1 << 0;
 /// An integer that was below [`COUNTER_RANGE`] in size when it was last checked or set.
 pub const COUNTER: Properties = 1 << 1;
-const HASH: Properties = 1 << 2;
+pub const HASH: Properties = 1 << 2;
 const LIST: Properties = 1 << 3;
 const SET: Properties = 1 << 4;
 const ZSET: Properties = 1 << 5;

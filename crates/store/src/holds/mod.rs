@@ -6,18 +6,20 @@
 //! Overlapping holds could make it wait for ever. So whoever is turned away is noted as *next* at that
 //! key, and younger chains then keep out of its way. A write is next at all its keys, until it has run.
 //!
-//! None of this is logged. While nothing is held, a command pays two comparisons.
+//! The worker logs each hold, but not who is next. While nothing is held, a command pays two comparisons.
 
 mod access;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
-use tidemark_command::Command;
+use tidemark_command::{Command, varint};
 use tidemark_dpr::{ChainNumber, ShardId, WallTime};
 
 pub(crate) use self::access::is_counter;
-use self::access::{Access, COUNTER, COUNTER_RANGE, EVERY_KEY, PROPERTIES, Properties, UNCHANGED};
+use self::access::{
+    Access, COUNTER, COUNTER_RANGE, EVERY_KEY, HASH, PROPERTIES, Properties, UNCHANGED,
+};
 
 /// Whoever is next loses its place if it has not asked again for this long.
 const NEXT_LIFE_MS: u64 = 250;
@@ -82,6 +84,37 @@ impl Hold {
     /// Whether even the removal of a key could fail one of its steps.
     pub(crate) fn needs_keys_unchanged(&self) -> bool {
         self.0.first().is_some_and(|it| it.id == EVERY_KEY)
+    }
+
+    /// Appends its form in a log. Its ids mean the same to any store with the same seed.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        for access in &self.0 {
+            out.extend(access.id.to_le_bytes());
+            out.extend([access.needs, access.breaks]);
+            varint::put(out, access.amount);
+        }
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Hold {
+        let next = || {
+            let (&id, rest) = bytes.split_first_chunk()?;
+            let (&[needs, breaks], rest) = rest.split_first_chunk()?;
+            bytes = rest;
+            let amount = varint::take(&mut bytes)?;
+            Some(Access { id: u64::from_le_bytes(id), needs, breaks, amount })
+        };
+        Hold(std::iter::from_fn(next).collect())
+    }
+
+    /// The part that a pay-back needs: that its counter, and the hash with that, keep their types.
+    pub fn for_pay_backs(&self) -> Hold {
+        let needs = |it: &Access| Access {
+            needs: it.needs & (COUNTER | HASH),
+            breaks: 0,
+            amount: 0,
+            ..*it
+        };
+        Hold(self.0.iter().map(needs).filter(|it| it.needs != 0).collect())
     }
 
     /// About the memory that it takes, and the work.
@@ -172,12 +205,17 @@ impl Holds {
                 return Err(access.id);
             }
         }
+        self.restore(hold);
+        Ok(())
+    }
+
+    /// Adds a hold that was granted earlier, whoever else holds its keys or waits for them.
+    pub fn restore(&mut self, hold: &Hold) {
         for &access in &hold.0 {
             let key = self.keys.entry(access.id).or_default();
             key.count(access, 1);
             key.drift = key.drift.saturating_add(access.amount);
         }
-        Ok(())
     }
 
     /// Ends a hold that was added.

@@ -6,22 +6,18 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidemark_command::chain::Course;
+use tidemark_command::chain::{Course, is_condition};
 use tidemark_command::shard_of;
 use tidemark_dpr::{Epoch, ShardId, Time};
-use tidemark_proto::{Link, Links, View};
+use tidemark_proto::{HoldRelease, View};
 
-use crate::shard::HOLD_LIFE;
-
-/// A hold is relied on only while it has this long to live.
-const HOLD_MARGIN: Duration = Duration::from_secs(2);
+/// No hold keeps a key from expiring, so a check is relied on only for this long.
+const CHECK_LIFE: Duration = Duration::from_secs(3);
 
 /// How a check was answered.
 #[derive(Clone, Copy)]
 pub(super) struct Answered {
     pub epoch: Epoch,
-    /// `None` if the shard is here.
-    pub link: Option<Link>,
     pub at: Time,
 }
 
@@ -29,6 +25,8 @@ struct Check {
     shard: ShardId,
     /// A bit for each of the chain's commands there.
     indices: u64,
+    /// How the closing releases it. On the home, no later write survives without the closing.
+    at_closing: HoldRelease,
     /// Whether the shard may have something to release.
     was_asked: bool,
     answered: Option<Answered>,
@@ -46,20 +44,31 @@ impl Checks {
             let (shard, indices) = (shard_of(step.slot(), shards), 1 << index);
             match checks.iter_mut().find(|check| check.shard == shard) {
                 Some(check) => check.indices |= indices,
-                None => checks.push(Check { shard, indices, was_asked: false, answered: None }),
+                None => {
+                    let at_closing = HoldRelease::All;
+                    checks.push(Check {
+                        shard,
+                        indices,
+                        at_closing,
+                        was_asked: false,
+                        answered: None,
+                    });
+                }
+            }
+            if is_condition(step.command) {
+                let earlier = checks[1..].iter_mut().filter(|it| it.indices & (indices - 1) != 0);
+                earlier.for_each(|check| check.at_closing = HoldRelease::AllButDebits);
             }
         }
         Checks(checks)
     }
 
-    /// The shards that hold nothing for the chain, or may not for long, and that have one of the
+    /// The shards whose checks are missing or out of date, and that have one of the
     /// commands before index `end`.
-    pub fn due(&self, view: &View, links: &Links, now: Time, end: u32) -> Shards {
+    pub fn due(&self, view: &View, now: Time, end: u32) -> Shards {
         let stands = |check: &Check| {
-            check.answered.is_some_and(|Answered { epoch, link, at }| {
-                view.layout.shards[check.shard.index()].epoch == epoch
-                    && link.is_none_or(|link| links.is_open(link))
-                    && now + HOLD_MARGIN < at + HOLD_LIFE
+            check.answered.is_some_and(|Answered { epoch, at }| {
+                view.layout.shards[check.shard.index()].epoch == epoch && now < at + CHECK_LIFE
             })
         };
         let due = self.0.iter().filter(|it| it.indices.trailing_zeros() < end && !stands(it));
@@ -76,9 +85,15 @@ impl Checks {
         (check.was_asked, check.answered) = (true, answered);
     }
 
-    /// Forgets every answer, and returns the shards that are to be told so.
-    pub fn give_up(&mut self) -> Shards {
-        let asked = self.0.iter().filter(|it| it.was_asked).map(|check| check.shard).collect();
+    pub fn was_asked(&self, shard: ShardId) -> bool {
+        self.0.iter().any(|check| check.shard == shard && check.was_asked)
+    }
+
+    /// Forgets every answer, and returns what the shards are to be told.
+    pub fn give_up(&mut self, is_closed: bool) -> SmallVec<[(ShardId, HoldRelease); 4]> {
+        let release = |it: &Check| if is_closed { it.at_closing } else { HoldRelease::ForNow };
+        let asked =
+            self.0.iter().filter(|it| it.was_asked).map(|it| (it.shard, release(it))).collect();
         self.0.iter_mut().for_each(|check| (check.was_asked, check.answered) = (false, None));
         asked
     }

@@ -6,9 +6,10 @@ use tidemark_command::shard_of;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
     ChainNumber, ChainRecord, Edge, Epoch, RanAt, ShardId, StepId, Time, Version, WallTime,
+    WorldLine,
 };
 use tidemark_proto::{
-    ChainRequest, CheckRequest, Link, Links, ReplyLimit, Request, StepRequest, View, put_step,
+    ChainRequest, CheckRequest, CheckRound, Link, ReplyLimit, Request, StepRequest, View, put_step,
 };
 use tidemark_store::set_bits;
 
@@ -72,14 +73,14 @@ impl Driver {
     }
 
     /// The shards that must check the chain before it goes on.
-    pub fn due_checks(&self, view: &View, links: &Links, now: Time) -> Shards {
+    pub fn due_checks(&self, view: &View, now: Time) -> Shards {
         let end = match self.course.foreseen_failure() {
             _ if self.course.index() > 0 && !self.course.is_undecided() => 0,
             // It has no receipts to find, and only an earlier failure could change its reply.
             Some(index) if !self.has_begun => index.into(),
             _ => u32::MAX,
         };
-        let due = self.checks.due(view, links, now, end);
+        let due = self.checks.due(view, now, end);
         // Nothing is held elsewhere for a check that is likely to be refused again.
         match self.waited_for.map(Wait::shard).filter(|shard| due.contains(shard)) {
             Some(shard) => Shards::from_slice(&[shard]),
@@ -87,13 +88,22 @@ impl Driver {
         }
     }
 
-    pub fn check_request<'a>(&self, shard: ShardId, buffer: &'a mut Vec<u8>) -> CheckRequest<'a> {
+    pub fn round(&self, worldline: WorldLine) -> CheckRound {
+        (worldline, self.epoch, self.rounds)
+    }
+
+    pub fn check_request<'a>(
+        &self,
+        view: &View,
+        shard: ShardId,
+        buffer: &'a mut Vec<u8>,
+    ) -> CheckRequest<'a> {
         let (&Driver { id: (home, chain), opened_at, has_begun, .. }, indices) =
             (self, self.checks.indices(shard));
         for index in set_bits(indices) {
             buffer.extend_from_slice(self.course.command_bytes(index as u8));
         }
-        let round = (self.epoch, self.rounds);
+        let round = self.round(view.frontier.worldline);
         CheckRequest { shard, home, chain, round, opened_at, has_begun, indices, commands: buffer }
     }
 
@@ -119,7 +129,10 @@ impl Driver {
     /// Appends what it has to ask of another worker's shard.
     pub fn write_request(&self, view: &View, shard: ShardId, out: &mut Vec<u8>) {
         if self.unanswered > 0 {
-            return put_step(&ChainRequest::Check(self.check_request(shard, &mut Vec::new())), out);
+            return put_step(
+                &ChainRequest::Check(self.check_request(view, shard, &mut Vec::new())),
+                out,
+            );
         }
         let (Operation { after, versions_waited, .. }, step) = self.next_operation(view);
         let Step { command, role } = step.expect("a closing is never sent");

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, ChainRecord, Edge, RanAt, ShardId, Time, WorldLine};
 use tidemark_proto::{
-    ChainClosed, HoldRelease, Link, Member, Phase, ReplyLimit, StepResult, View, WorkerToClient,
+    ChainClosed, HoldId, HoldRelease, Link, Member, ReplyLimit, StepResult, View, WorkerToClient,
     take_step,
 };
 
@@ -43,21 +43,17 @@ struct Places {
 impl Drivers {
     /// Drives exactly the chains that this worker's shards now have. Every driver is made ready, so
     /// the peers must have forgotten theirs.
-    pub fn follow(&mut self, cx: &mut Context, peers: &mut Peers) {
+    pub fn follow(&mut self, cx: &Context) {
         let Some(view) = &cx.view else { return };
         let (worldline, shards) = (view.frontier.worldline, view.settings.shards);
         let is_same_worldline = std::mem::replace(&mut self.worldline, worldline) == worldline;
         self.drivers.retain(|&(home, number), driver| {
             let shard = cx.shards.get(home).filter(|shard| shard.epoch == driver.epoch);
-            let is_open =
-                |shard: &Shard| shard.receipts.chains().records().any(|it| it.0 == number);
+            let is_open = |shard: &Shard| shard.receipts.chains().is_open(number);
             let is_kept = shard.is_some_and(|shard| {
                 is_same_worldline
                     || (planted("chains: a driver ignores rollbacks") && is_open(shard))
             });
-            if !is_kept && is_same_worldline {
-                release(cx, peers, driver, true);
-            }
             (driver.waits_since, driver.unanswered, driver.obstacle) = (None, 0, None);
             is_kept
         });
@@ -86,6 +82,25 @@ impl Drivers {
             driver.publisher = cx.visitor(link).and_then(|it| Some(it.client?.process()));
             driver.waiters.push((link, limit));
         }
+    }
+
+    /// Which of these holds may end, and how. Each answer stays true after a rollback or a failover of
+    /// the home, since a chain that has not begun is then checked again in a later round.
+    pub fn find_needless(&self, cx: &mut Context, holds: &[HoldId]) -> Vec<(HoldId, HoldRelease)> {
+        let mut closings = BTreeMap::new();
+        let release_of = |&id: &HoldId| {
+            let (_, epoch, _) = id.round;
+            let home = cx.shards.get_untouched(id.home);
+            let home = home.filter(|home| home.is_serving() && home.epoch >= epoch)?;
+            if home.receipts.chains().is_open(id.chain) {
+                let driver = self.drivers.get(&(id.home, id.chain))?;
+                let is_needed = driver.has_begun || driver.checks.was_asked(id.shard);
+                return (!is_needed).then_some((id, HoldRelease::ForNow));
+            }
+            let closings = closings.entry(id.home).or_insert_with(|| home.uncommitted_closings());
+            (!closings.contains(&id.chain)).then_some((id, HoldRelease::All))
+        };
+        holds.iter().filter_map(release_of).collect()
     }
 
     pub fn handle_mirrored(&mut self, cx: &Context) {
@@ -128,7 +143,6 @@ impl Drivers {
         &mut self,
         cx: &mut Context,
         now: Time,
-        link: Link,
         asked: Vec<Asked>,
         mut results: &[u8],
     ) {
@@ -137,7 +151,7 @@ impl Drivers {
             let result = take_step(&mut results).unwrap_or(StepResult::Later);
             if driver.unanswered > 0 {
                 driver.unanswered -= 1;
-                self.places.note_check(view_of(cx), now, driver, (shard, Some(link)), result);
+                self.places.note_check(view_of(cx), now, driver, shard, result);
                 self.places.ready.extend((driver.unanswered == 0).then_some(chain));
             } else if let StepResult::Ran(version, result) = result
                 && driver.course.advance(result).is_ok()
@@ -167,13 +181,13 @@ impl Places {
         view: &View,
         now: Time,
         driver: &mut Driver,
-        (shard, link): (ShardId, Option<Link>),
+        shard: ShardId,
         result: StepResult,
     ) {
         let obstacle = match result {
             StepResult::Checked(version, findings) => {
                 let epoch = view.layout.shards[shard.index()].epoch;
-                driver.checks.note(shard, Some(Answered { epoch, link, at: now }));
+                driver.checks.note(shard, Some(Answered { epoch, at: now }));
                 driver.checked.retain(|earlier| earlier.shard != shard);
                 driver.checked.push(Edge { shard, version });
                 driver.course.learn(findings);
@@ -219,7 +233,7 @@ impl Drive<'_, '_> {
     /// Runs the chain's operations for as long as their shards are here.
     fn run(&mut self) -> Halt {
         loop {
-            let due = self.driver.due_checks(view_of(self.cx), &self.cx.links, self.with.now.time);
+            let due = self.driver.due_checks(view_of(self.cx), self.with.now.time);
             let flow = if let Some(wait) = self.driver.obstacle.take()
                 && !due.is_empty()
             {
@@ -259,14 +273,14 @@ impl Drive<'_, '_> {
             let operation = Operation::on(shard, view_of(self.cx).frontier.worldline);
             self.driver.checks.note(shard, None);
             self.buffer.clear();
-            let request = self.driver.check_request(shard, self.buffer);
-            let result = operation.check(self.cx, self.with, request, None);
+            let request = self.driver.check_request(view_of(self.cx), shard, self.buffer);
+            let result = operation.check(self.cx, self.with, request);
             if matches!(result, StepResult::Checked(..)) {
                 self.driver.unmirrored.retain(|earlier| earlier.shard != shard);
                 self.driver.unmirrored.extend(operation.unmirrored(self.cx));
             }
             let (view, now) = (view_of(self.cx), self.with.now.time);
-            self.places.note_check(view, now, self.driver, (shard, None), result);
+            self.places.note_check(view, now, self.driver, shard, result);
         } else if let Some(shard) = due.iter().copied().find(is_down) {
             self.driver.obstacle = Some(Wait::Check(shard));
         } else {
@@ -323,9 +337,6 @@ impl Drive<'_, '_> {
         let must_queue = self.must_queue(Wait::Step(shard));
         self.is_probe = false;
         let Some(step) = step else {
-            release(self.cx, self.peers, self.driver, true);
-            let queue = self.driver.waited_for.take();
-            self.places.ready.extend(queue.and_then(|it| self.places.queues.take_first(it)));
             return if must_queue {
                 self.put_off(Wait::Step(shard))
             } else {
@@ -369,6 +380,9 @@ impl Drive<'_, '_> {
             let closed = ChainClosed { worldline, home, chain, version, reply };
             self.cx.links.send(link, &WorkerToClient::ChainClosed(closed));
         }
+        release(self.cx, self.peers, self.driver, true);
+        let queue = self.driver.waited_for.take();
+        self.places.ready.extend(queue.and_then(|it| self.places.queues.take_first(it)));
         self.places.ready.extend(self.places.queues.take_all(Wait::Step(home)));
         Break(Halt::Closed)
     }
@@ -382,22 +396,20 @@ fn is_here(cx: &Context, shard: ShardId) -> bool {
     cx.shards.get(shard).is_some_and(Shard::is_serving)
 }
 
-/// The other worker that serves a shard. One that is leaving still serves the chains that hold its keys.
+/// The other worker that serves a shard.
 fn peer_with(cx: &Context, shard: ShardId) -> Option<Member> {
-    let layout = &view_of(cx).layout;
-    let is_loading = matches!(layout.shards[shard.index()].phase, Phase::Loading(_));
-    let member = (!is_loading).then(|| layout.member(layout.owner(shard)))?;
-    member.filter(|&member| member != cx.config.member)
+    view_of(cx).layout.route(shard).filter(|&member| member != cx.config.member)
 }
 
-/// Ends all that the shards hold for a chain.
-fn release(cx: &mut Context, peers: &mut Peers, driver: &mut Driver, is_over: bool) {
-    for shard in driver.checks.give_up() {
-        let release = HoldRelease { shard, home: driver.id.0, chain: driver.id.1, is_over };
+/// Ends what the shards hold for a chain that is closed, or has not begun.
+fn release(cx: &mut Context, peers: &mut Peers, driver: &mut Driver, is_closed: bool) {
+    let ((home, chain), round) = (driver.id, driver.round(view_of(cx).frontier.worldline));
+    for (shard, release) in driver.checks.give_up(is_closed) {
+        let id = HoldId { shard, home, chain, round };
         if let Some(member) = peer_with(cx, shard) {
-            peers.release(member, release);
+            peers.release(member, id, release);
         } else if let Some(shard) = cx.shards.get_untouched(shard) {
-            shard.release_chain(release, None);
+            shard.release_chain(id, release);
         }
     }
 }

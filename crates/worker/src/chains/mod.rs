@@ -7,7 +7,7 @@
 //! the home from that cut drives the chain again. Steps that survived are answered by their receipts.
 //! So recovery runs the same code as normal operation.
 //!
-//! Drivers and holds are only in memory, and may be dropped or repeated at any point.
+//! Drivers are only in memory, and may be dropped or repeated at any point. Holds are logged.
 //!
 //! | Part | What it does |
 //! | --- | --- |
@@ -17,7 +17,7 @@
 //! | [`drivers`] | Takes this worker's chains from step to step |
 //! | [`peers`] | Carries steps to other workers, in batches |
 //! | [`queues`] | Keeps the chains that wait for a shard or a key |
-//! | [`serve`] | Runs other workers' steps, and drops the receipts that are no longer needed |
+//! | [`serve`] | Runs other workers' steps, and drops the receipts and holds that are no longer needed |
 //! | [`withheld`] | Keeps those steps' results until they are mirrored |
 
 mod begin;
@@ -62,7 +62,7 @@ impl Chains {
     /// Call it whenever the layout or the world-line has changed, once the shards have followed.
     pub fn follow(&mut self, cx: &mut Context, now: Time) {
         self.peers.follow(cx);
-        self.drivers.follow(cx, &mut self.peers);
+        self.drivers.follow(cx);
         if self.has_work() {
             cx.timers.set_by(Timer::Chains, now);
         }
@@ -72,8 +72,9 @@ impl Chains {
         let Some(asked) = self.peers.take_answered(link, now) else { return };
         if cx.view.as_ref().is_some_and(|view| view.frontier.worldline == reply.worldline) {
             serve::raise_floors(cx, now, &reply.floors);
+            serve::end_holds(cx, now, &reply.needless_holds);
         }
-        self.drivers.handle_results(cx, now, link, asked, &reply.results);
+        self.drivers.handle_results(cx, now, asked, &reply.results);
     }
 
     /// Call it whenever more may be mirrored or committed.
@@ -85,8 +86,7 @@ impl Chains {
 
     pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {
         let waiting = self.peers.hang_up(cx, link);
-        self.drivers.handle_results(cx, now, link, waiting, &[]);
-        cx.shards.for_each_untouched(|shard| shard.end_reservations(|from, _| from == Some(link)));
+        self.drivers.handle_results(cx, now, waiting, &[]);
         if self.has_work() {
             cx.timers.set_by(Timer::Chains, now);
         }
@@ -223,15 +223,14 @@ impl Operation {
         .ok()
     }
 
-    /// Checks a chain's steps here. `from` is the link that asks, unless this worker does.
+    /// Checks a chain's steps here.
     fn check(
         self,
         cx: &mut Context,
         turn: &mut Turn,
         request: CheckRequest,
-        from: Option<Link>,
     ) -> StepResult<'static> {
-        self.admit(cx, turn, Cost::Nothing, |shard, with| shard.check_chain(with, request, from))
+        self.admit(cx, turn, Cost::Nothing, |shard, with| shard.check_chain(with, request))
             .unwrap_or(StepResult::Later)
     }
 }

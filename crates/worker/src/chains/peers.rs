@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ChainNumber, Incarnation, ShardId, Time, WorldLine};
-use tidemark_proto::{HoldRelease, Link, Member, Steps, WorkerToWorker};
+use tidemark_proto::{HoldId, HoldRelease, Link, Member, Steps, WorkerToWorker};
 
 use crate::context::{Context, Timer};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 2;
 const MAX_BATCH_STEPS: usize = 512;
+const MAX_BATCH_HOLDS: usize = 8192;
 /// A batch ends with the step that takes it past this size.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// A link that owes an answer for this long is replaced. After a partition, the kernel could take
@@ -36,7 +37,8 @@ type PeerId = (SocketAddr, Incarnation);
 struct Peer {
     link: Option<Link>,
     unsent: VecDeque<Asked>,
-    releases: Vec<HoldRelease>,
+    releases: Vec<(HoldId, HoldRelease)>,
+    old_holds: BTreeSet<HoldId>,
     floors_of: BTreeSet<ShardId>,
     /// The batches in flight, oldest first, each with its size in bytes.
     in_flight: VecDeque<(Vec<Asked>, usize)>,
@@ -51,7 +53,10 @@ impl Peer {
     }
 
     fn has_unsent(&self) -> bool {
-        !(self.unsent.is_empty() && self.releases.is_empty() && self.floors_of.is_empty())
+        !(self.unsent.is_empty()
+            && self.releases.is_empty()
+            && self.floors_of.is_empty()
+            && self.old_holds.is_empty())
     }
 }
 
@@ -96,9 +101,13 @@ impl Peers {
         self.peer_to_send_to(to).floors_of.insert(home);
     }
 
+    pub fn ask_about_hold(&mut self, to: Member, id: HoldId) {
+        self.peer_to_send_to(to).old_holds.insert(id);
+    }
+
     /// It overtakes whatever is unsent, so none of the chain's checks may be.
-    pub fn release(&mut self, at: Member, release: HoldRelease) {
-        self.peer_to_send_to(at).releases.push(release);
+    pub fn release(&mut self, at: Member, id: HoldId, release: HoldRelease) {
+        self.peer_to_send_to(at).releases.push((id, release));
     }
 
     fn peer_to_send_to(&mut self, member: Member) -> &mut Peer {
@@ -146,7 +155,10 @@ impl Peers {
                 peer.in_flight.push_back((asked, requests.len()));
                 let releases = std::mem::take(&mut peer.releases);
                 let floors_of = std::mem::take(&mut peer.floors_of).into_iter().collect();
-                let steps = Steps { worldline, releases, requests: requests.into(), floors_of };
+                let old_holds = std::iter::from_fn(|| peer.old_holds.pop_first());
+                let (old_holds, requests) =
+                    (old_holds.take(MAX_BATCH_HOLDS).collect(), requests.into());
+                let steps = Steps { worldline, releases, requests, floors_of, old_holds };
                 cx.links.send(link, &WorkerToWorker::Steps(steps));
             }
             peer.gives_up_at().into_iter().for_each(|at| cx.timers.set_by(Timer::Chains, at));

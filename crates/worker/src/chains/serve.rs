@@ -1,7 +1,7 @@
 //! Running other workers' steps, and dropping what finished chains have left behind.
 //!
 //! A shard that holds steps' receipts asks their homes for their floors. So a home need not remember
-//! whom to tell, and a floor that a crash has lost is simply asked for again.
+//! whom to tell, and a floor that a crash has lost is simply asked for again. It asks about old holds likewise.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use tidemark_command::chain::Step;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ChainNumber, Now, ShardId, Time};
 use tidemark_proto::{
-    ChainRequest, Link, StepRequest, StepResult, StepResults, Steps, put_step, take_step,
+    ChainRequest, HoldId, HoldRelease, Link, StepRequest, StepResult, StepResults, Steps, put_step,
+    take_step,
 };
 use tidemark_store::{MAX_BATCH, Store};
 
@@ -83,9 +84,9 @@ impl Chains {
         let worldline = ours
             .filter(|_| planted("chains: no fence between world-lines"))
             .unwrap_or(steps.worldline);
-        for &release in steps.releases.iter().filter(|_| ours == Some(worldline)) {
-            if let Some(shard) = cx.shards.get_untouched(release.shard) {
-                shard.release_chain(release, Some(link));
+        for &(id, release) in steps.releases.iter().filter(|_| ours == Some(worldline)) {
+            if let Some(shard) = cx.shards.get_untouched(id.shard) {
+                shard.release_chain(id, release);
             }
         }
         let mut last_steps = LastSteps::new();
@@ -96,7 +97,7 @@ impl Chains {
             let (operation, answer) = match request {
                 ChainRequest::Check(check) => {
                     let operation = Operation::on(check.shard, worldline);
-                    (operation, operation.check(cx, &mut with, check, Some(link)))
+                    (operation, operation.check(cx, &mut with, check))
                 }
                 ChainRequest::Step(StepRequest {
                     shard,
@@ -130,9 +131,15 @@ impl Chains {
             }
             put_step(&answer, &mut results);
         }
-        let floors =
-            if ours == Some(worldline) { floors_here(cx, &steps.floors_of) } else { Vec::new() };
-        let results = StepResults { worldline: steps.worldline, results: results.into(), floors };
+        let (floors, needless_holds) = match ours == Some(worldline) {
+            true => (
+                floors_here(cx, &steps.floors_of),
+                self.drivers.find_needless(cx, &steps.old_holds),
+            ),
+            false => Default::default(),
+        };
+        let (worldline, results) = (steps.worldline, results.into());
+        let results = StepResults { worldline, results, floors, needless_holds };
         self.withheld.send(cx, link, last_steps, results);
     }
 
@@ -142,7 +149,17 @@ impl Chains {
         }
         let Some(view) = cx.view.as_ref().filter(|_| now >= self.floors_due) else { return };
         self.floors_due = now + ASK_FLOORS_EVERY;
-        cx.shards.for_each_untouched(|shard| shard.end_reservations(|_, until| until <= now));
+        let mut own_holds = Vec::new();
+        cx.shards.for_each_untouched(|shard| {
+            for id in shard.may_log().then(|| shard.old_holds()).into_iter().flatten() {
+                let is_known = id.home.index() < view.settings.shards;
+                match is_known.then(|| view.layout.route(id.home)).flatten() {
+                    Some(member) if member == cx.config.member => own_holds.push(id),
+                    Some(member) => self.peers.ask_about_hold(member, id),
+                    None => {}
+                }
+            }
+        });
         let serving = cx.shards.iter().filter(|shard| shard.may_log());
         let homes: BTreeSet<_> =
             serving.flat_map(|shard| shard.receipts.chains().homes()).collect();
@@ -155,6 +172,8 @@ impl Chains {
             }
         }
         raise_floors(cx, now, &floors_here(cx, &own));
+        let needless = self.drivers.find_needless(cx, &own_holds);
+        end_holds(cx, now, &needless);
         if self.has_work() {
             cx.timers.set_by(Timer::Chains, now);
         }
@@ -173,6 +192,20 @@ pub(super) fn raise_floors(cx: &mut Context, now: Time, floors: &[(ShardId, Chai
                 .iter()
                 .for_each(|&(home, floor)| shard.receipts.chains_mut().raise_floor(home, floor));
         });
+    }
+}
+
+/// A shard that cannot log that now will ask again.
+pub(super) fn end_holds(cx: &mut Context, now: Time, needless: &[(HoldId, HoldRelease)]) {
+    let is_open = cx.is_open_for_work();
+    for &(id, release) in needless.iter().filter(|_| is_open) {
+        if let Some(shard) = cx.shards.get_mut(id.shard).filter(|it| it.may_log())
+            && shard.release_chain(id, release)
+        {
+            shard.receipts.chains_mut().drop_hold((id.home, id.chain));
+            shard.note_changes(now);
+            cx.tend_by(now + CHORES_EVERY);
+        }
     }
 }
 

@@ -1,37 +1,36 @@
 //! Checking a chain's steps before they run, and keeping what they need until the chain is over.
 //!
-//! A *reservation* is a hold on the steps' keys, and the memory that they will take. It ends when its
-//! driver says so. So that none outlives a fault, it also ends with the link that asked for it, with a
-//! rollback, with the shard's epoch, and after [`HOLD_LIFE`]. The driver knows of all those, and checks again.
-//! A shard that is to move grants no new ones, and serves until those that it has are over.
+//! A *reservation* is a hold on the steps' keys, and the memory that they will take. The check logs the
+//! hold, and the first step depends on every check. So any cut that has a step has all the holds, and a
+//! shard that is loaded or rolled back takes them up before it runs anything.
+//!
+//! Only the chain's home ends a hold. Its release is not logged, and may be lost, so a shard also asks the
+//! home about each hold that it has taken up, or has had for a while.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 use tidemark_command::Command;
 use tidemark_command::chain::{Findings, is_condition};
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ChainNumber, Epoch, ShardId, StepId, Time, WallTime};
-use tidemark_proto::{CheckRequest, HoldRelease, Link, StepResult};
+use tidemark_dpr::{ChainNumber, ShardId, StepId, WallTime};
+use tidemark_proto::{
+    CheckRequest, CheckRound, HoldId, HoldRelease, StepResult, put_step, take_step,
+};
 use tidemark_store::{Hold, Limits, Refusal, Rehearsal, StepFailure, set_bits};
 
 use super::{Shard, StepContext};
 use crate::budget::Budget;
 use crate::run::Run;
 
-/// The longest that a chain which is held up elsewhere makes others wait.
-pub(crate) const HOLD_LIFE: Duration = Duration::from_secs(5);
-
 #[derive(Default)]
 struct Reservation {
     /// `None` while the chain only waits for its turn.
     hold: Option<Hold>,
     bytes: usize,
-    /// `None` if its driver is on this worker.
-    from: Option<Link>,
-    round: (Epoch, u64),
-    until: Time,
+    round: CheckRound,
+    /// Whether its home is to be asked about it.
+    is_old: bool,
     opened_at: WallTime,
     /// The keys at which the chain may be next.
     awaited: Vec<u64>,
@@ -72,14 +71,10 @@ impl Shard {
         &mut self,
         StepContext { now, budget, .. }: &mut StepContext,
         request: CheckRequest,
-        from: Option<Link>,
     ) -> StepResult<'static> {
         let CheckRequest { home, chain, round, opened_at, has_begun, commands, .. } = request;
-        // It has come late, on a link that its sender has given up, whose end would then end the hold.
+        // It has come late, on a link that its sender has given up.
         if self.reservations.by_chain.get(&(home, chain)).is_some_and(|kept| round < kept.round) {
-            return StepResult::Later;
-        }
-        if self.departure.is_some() && !has_begun {
             return StepResult::Later;
         }
         let is_final = budget.allows_long();
@@ -93,7 +88,12 @@ impl Shard {
         if needs_room && self.files.room_bytes < commands.len() as u64 {
             return StepResult::Later;
         }
-        let own_bytes = self.empty_reservation((home, chain));
+        let own = self.reservations.by_chain.get(&(home, chain));
+        let own_bytes = own.map_or(0, |it| it.bytes);
+        let keeps_hold = has_begun && own.is_some_and(|it| it.hold.is_some());
+        if !keeps_hold {
+            self.empty_reservation((home, chain));
+        }
         let limits = budget.limits(is_final, || self.store.memory_bytes() + own_bytes);
         let memory_bytes = if has_begun { usize::MAX } else { limits.memory_bytes };
         let limits = Limits { memory_bytes, keeps_holds: false, ..limits };
@@ -115,25 +115,56 @@ impl Shard {
             None => None,
         };
         let version = self.depend_on(None, now.time);
-        if has_begun || findings.failure.is_none() {
+        if !keeps_hold && (has_begun || findings.failure.is_none()) {
             let kept = self.reservations.by_chain.entry((home, chain)).or_default();
-            (kept.from, kept.round, kept.opened_at) = (from, round, opened_at);
-            kept.until = now.time + HOLD_LIFE;
+            (kept.round, kept.opened_at, kept.is_old) = (round, opened_at, false);
             let asker = ((opened_at, home, chain), has_begun);
             if let Err(key) = self.store.holds().add(&hold, asker, now.wall) {
                 reached("chains: one waits for a key");
                 kept.awaited.extend((!kept.awaited.contains(&key)).then_some(key));
                 return StepResult::Contended(key);
             }
+            let mut logged = Vec::with_capacity(64);
+            put_step(&round, &mut logged);
+            hold.encode(&mut logged);
+            let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
+            self.receipts.record_hold((home, chain), &logged, notes);
             (kept.bytes, kept.hold) = (memory_bytes + hold.cost(), Some(hold));
             self.reservations.bytes += kept.bytes;
         }
         StepResult::Checked(version, findings)
     }
 
-    /// A chain that is under way has a hold on each of its shards, even on a home where nothing is left to run.
-    pub fn has_holds(&self) -> bool {
-        self.reservations.by_chain.values().any(|it| it.hold.is_some())
+    /// Replaces every reservation with the holds that are logged.
+    pub(super) fn restore_holds(&mut self) {
+        let holds = self.store.holds();
+        (*holds, self.reservations) = Default::default();
+        for (chain, mut logged) in self.receipts.chains().holds() {
+            let round = take_step(&mut logged).filter(|_| !planted("chains: restore no hold"));
+            let Some(round) = round else { continue };
+            let hold = Hold::decode(logged);
+            holds.restore(&hold);
+            let (bytes, hold) = (hold.cost(), Some(hold));
+            let restored = Reservation { hold, bytes, round, is_old: true, ..Default::default() };
+            self.reservations.by_chain.insert(chain, restored);
+            self.reservations.bytes += bytes;
+        }
+    }
+
+    /// The reservations that were restored, or were there at the last call too.
+    pub fn old_holds(&mut self) -> impl Iterator<Item = HoldId> {
+        let shard = self.id;
+        self.reservations.by_chain.iter_mut().filter_map(move |(&(home, chain), it)| {
+            let id = HoldId { shard, home, chain, round: it.round };
+            std::mem::replace(&mut it.is_old, true).then_some(id)
+        })
+    }
+
+    /// This shard's chains that a rollback could open again.
+    pub fn uncommitted_closings(&mut self) -> BTreeSet<ChainNumber> {
+        let mut numbers: BTreeSet<_> = self.receipts.chains().unsealed_closings().collect();
+        self.versions.undos().for_each(|(_, undo)| numbers.extend(undo.receipts.closings()));
+        numbers
     }
 
     /// `None` if the request is malformed.
@@ -156,25 +187,27 @@ impl Shard {
         Some(progress)
     }
 
-    /// Only whoever checked last is heeded, since an earlier driver's word may come late.
-    pub fn release_chain(&mut self, release: HoldRelease, from: Option<Link>) {
-        let chain = (release.home, release.chain);
-        if self.reservations.by_chain.get(&chain).is_none_or(|it| it.from != from) {
-            return;
+    /// Returns whether it was heeded. It is not after a later check, since it may have come late.
+    pub fn release_chain(&mut self, id: HoldId, release: HoldRelease) -> bool {
+        let chain = (id.home, id.chain);
+        let kept = self.reservations.by_chain.get_mut(&chain).filter(|it| it.round <= id.round);
+        let Some(kept) = kept else { return false };
+        match release {
+            HoldRelease::ForNow => self.empty_reservation(chain),
+            HoldRelease::All => self.end_reservation(chain),
+            HoldRelease::AllButDebits => {
+                let whole = kept.hold.take().unwrap_or_default();
+                self.store.holds().restore(kept.hold.insert(whole.for_pay_backs()));
+                self.store.holds().remove(whole);
+                for key in kept.awaited.drain(..) {
+                    self.store.holds().stop_waiting((kept.opened_at, id.home, id.chain), key);
+                }
+                let freed_bytes = kept.bytes.saturating_sub(kept.hold.iter().map(Hold::cost).sum());
+                (kept.bytes, kept.is_old) = (kept.bytes - freed_bytes, true);
+                self.reservations.bytes -= freed_bytes;
+            }
         }
-        if release.is_over {
-            self.end_reservation(chain);
-        } else {
-            self.empty_reservation(chain);
-        }
-    }
-
-    /// `is_over` is given the link that each was asked for on, and the end of its life.
-    pub fn end_reservations(&mut self, is_over: impl Fn(Option<Link>, Time) -> bool) {
-        let over = self.reservations.by_chain.iter().filter(|(_, it)| is_over(it.from, it.until));
-        for chain in over.map(|(&chain, _)| chain).collect::<Vec<_>>() {
-            self.end_reservation(chain);
-        }
+        true
     }
 
     fn end_reservation(&mut self, chain @ (home, number): (ShardId, ChainNumber)) {
@@ -185,11 +218,10 @@ impl Shard {
         }
     }
 
-    /// Gives up a chain's hold and its memory, but not its turn at any key. Returns how much memory.
-    fn empty_reservation(&mut self, chain: (ShardId, ChainNumber)) -> usize {
-        let Some(reservation) = self.reservations.by_chain.get_mut(&chain) else { return 0 };
+    /// Gives up a chain's hold and its memory, but not its turn at any key.
+    fn empty_reservation(&mut self, chain: (ShardId, ChainNumber)) {
+        let Some(reservation) = self.reservations.by_chain.get_mut(&chain) else { return };
         self.store.holds().remove(reservation.hold.take().unwrap_or_default());
-        self.reservations.bytes -= reservation.bytes;
-        std::mem::take(&mut reservation.bytes)
+        self.reservations.bytes -= std::mem::take(&mut reservation.bytes);
     }
 }

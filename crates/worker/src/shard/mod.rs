@@ -27,7 +27,6 @@ use tidemark_store::{Audience, Changes, Store, Undo};
 
 use self::adoption::Adoption;
 use self::bound::Bound;
-pub(super) use self::checks::HOLD_LIFE;
 use self::checks::Reservations;
 use self::files::Files;
 pub(super) use self::steps::StepContext;
@@ -72,13 +71,6 @@ pub(super) enum Duty {
     Vacated,
 }
 
-/// A move that waits for the shard's holds to end, since the next owner would not have them.
-#[derive(Clone, Copy)]
-pub(super) struct Departure {
-    pub to: NodeId,
-    pub latest: Time,
-}
-
 /// A copy that has stopped counting, and the last position that it may have vouched for.
 #[derive(Clone, Copy)]
 pub(super) struct Retiring {
@@ -102,7 +94,6 @@ pub(super) struct Shard {
     pub id: ShardId,
     pub epoch: Epoch,
     pub duty: Duty,
-    pub departure: Option<Departure>,
     /// Whether the leader has asked for its release. It then takes no requests.
     pub is_paused: bool,
     pub store: Store,
@@ -162,11 +153,10 @@ impl Shard {
         // It may have served in an earlier epoch.
         store.forget_observers();
         let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
-        Shard {
+        let mut shard = Shard {
             id,
             epoch,
             duty,
-            departure: None,
             is_paused: false,
             store,
             receipts,
@@ -192,7 +182,9 @@ impl Shard {
             throttle: Throttle::default(),
             receipt_bytes: 0,
             counts: Counts::default(),
-        }
+        };
+        shard.restore_holds();
+        shard
     }
 
     pub fn with_audience(self, audience: &Audience) -> Shard {
@@ -486,7 +478,7 @@ impl Shard {
             }
         });
         self.throttle = Throttle::default();
-        self.end_reservations(|_, _| true);
+        self.restore_holds();
         let committed = self.versions.committed_position();
         // If nothing was undone, a snapshot that is under way can go on.
         if self.writer.tip() != committed {

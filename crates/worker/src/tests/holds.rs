@@ -1,7 +1,7 @@
 //! What a chain's check refuses, and what it keeps for the steps.
 
 use tidemark_command::{shard_of, slot_of};
-use tidemark_dpr::{Deps, probe};
+use tidemark_dpr::{Deps, Seq, WallTime, probe};
 
 use super::*;
 
@@ -186,29 +186,82 @@ fn a_key_that_a_step_needs_is_not_even_removed() {
     assert_whole(bank.closed.pop());
 }
 
-#[test]
-fn no_hold_outlives_a_rollback_or_its_own_life() {
-    let outlive = |bank: &mut Bank| {
-        let Worker { chains, cx, .. } = &mut bank.rig.worker;
-        chains.do_chores(cx, Time(0) + crate::shard::HOLD_LIFE);
-    };
-    for end in [|bank: &mut Bank| bank.rig.roll_back(), outlive] {
-        let mut bank = Bank::new();
-        bank.stall(TRADE);
-        assert_eq!(bank.call("set a word"), None);
-        end(&mut bank);
-        assert!(bank.call("set a word").is_some());
+impl Bank {
+    /// Commits all that has run. A rollback keeps it.
+    fn commit(&mut self) {
+        let open = ShardId::all(3).map(|id| self.shard(id).versions.open()).max().unwrap();
+        for id in ShardId::all(3) {
+            self.shard(id).advance_to(open.next(), Time(0));
+            self.rig.view.frontier.cut.set_end(id, Seq::whole(open));
+        }
+        self.rig.announce();
     }
 }
 
 #[test]
-fn a_chain_whose_hold_was_lost_is_checked_again_and_paid_back_before_any_credit() {
+fn a_chain_that_has_begun_keeps_its_holds_through_a_rollback_and_any_wait() {
+    let rival_waits = || {
+        let mut bank = Bank::new();
+        bank.call("set {a}1 sword");
+        bank.stall("debit b 30;incr c;rename {a}1 {a}2");
+        bank.shard(LAST).is_paused = true;
+        bank.commit();
+        bank.shard(LAST).is_paused = false;
+        // The home does not get to check the chain again.
+        bank.shard(SHARD).is_paused = true;
+        let Frontier { worldline, cut, .. } = bank.rig.view.frontier.clone();
+        bank.shard(LAST).roll_back(cut[LAST], worldline, Time(0), &mut Vec::new());
+        bank.now.time = Time(0) + Duration::from_secs(5);
+        for _ in 0..3 {
+            if bank.call("del {a}1").is_some() {
+                return false;
+            }
+            bank.pass_ms(10_000);
+        }
+        bank.shard(SHARD).is_paused = false;
+        (0..3).for_each(|_| bank.pass_ms(200));
+        assert_whole(bank.closed.pop());
+        assert_eq!(bank.call("exists {a}2"), Some(Reply::Int(1)));
+        assert_eq!(bank.call("del {a}1"), Some(Reply::Int(0)));
+        true
+    };
+    assert!(rival_waits());
+    if cfg!(debug_assertions) {
+        assert!(!probe::observe(Some("chains: restore no hold"), rival_waits).0);
+    }
+}
+
+#[test]
+fn a_restored_hold_ends_once_its_home_says_that_the_chain_is_over() {
     let mut bank = Bank::new();
-    bank.stall("debit b 30;incr {a}first;incrby a 30");
-    bank.shard(LAST).end_reservations(|_, _| true);
-    bank.call("set a word");
+    assert_whole(bank.chain(TRADE));
+    bank.commit();
+    bank.rig.roll_back();
+    bank.pass_ms(100);
+    assert!(bank.call("set a word").is_some());
+    assert_eq!(bank.shard(LAST).chain_counts().step_receipts, 0);
+}
+
+#[test]
+fn a_debit_that_another_follows_is_held_until_the_closing_is_committed() {
+    let mut bank = Bank::new();
+    assert_whole(bank.chain("debit b 0;debit c 0;debit a 0;incrbyfloat {c}fee 0.5"));
+    bank.pass_ms(100);
+    assert_eq!(bank.call("set c word"), None);
+    assert!(bank.call("set a word").is_some() && bank.call("set {c}fee word").is_some());
+    bank.commit();
+    bank.pass_ms(100);
+    assert!(bank.call("set c word").is_some());
+}
+
+#[test]
+fn a_chain_whose_key_has_expired_is_checked_again_and_paid_back_before_any_credit() {
+    let mut bank = Bank::new();
+    bank.call("set {a}1 sword px 2000");
+    bank.stall("debit b 30;incr {a}first;rename {a}1 {a}2");
+    bank.shard(LAST).store.expire(WallTime(5000), &mut Default::default(), 10);
     bank.pass_ms(5000);
-    assert_error(bank.closed.pop(), "not an integer or out of range, in command 3");
+    assert_error(bank.closed.pop(), "no such key, in command 3");
     assert_eq!(
         [bank.gold(), bank.call("exists {a}first")],
         [100, 0].map(|it| Some(Reply::Int(it)))
@@ -297,54 +350,4 @@ fn a_write_that_waits_is_next_at_all_its_keys_until_it_has_run() {
         bank.pass_ms(5);
         (0..2).for_each(|_| assert_error(bank.closed.pop(), "not an integer"));
     }
-}
-
-impl Bank {
-    fn set_phase(&mut self, shard: ShardId, phase: Phase) {
-        self.rig.view.layout.shards[shard.index()].phase = phase;
-        let Worker { ownership, cx, .. } = &mut self.rig.worker;
-        cx.view = Some(self.rig.view.clone());
-        ownership.follow_layout(cx, self.now.time);
-    }
-
-    fn serves_after_ms(&mut self, shard: ShardId, ms: u64) -> bool {
-        let then = self.now.time + Duration::from_millis(ms);
-        crate::ownership::update_stages(&mut self.rig.worker.cx, then);
-        self.shard(shard).is_serving()
-    }
-}
-
-const LEAVING: Phase = Phase::Leaving { to: NodeId(1) };
-
-#[test]
-fn a_shard_grants_no_more_holds_before_a_move_and_leaves_once_it_has_none() {
-    for moved in [SHARD, ShardId(1), LAST] {
-        let mut bank = Bank::new();
-        bank.stall(TRADE);
-        bank.set_phase(moved, LEAVING);
-        assert_eq!(bank.chain(TRADE), None);
-        assert!(bank.serves_after_ms(moved, 0));
-        assert_eq!(bank.gold(), Some(Reply::Int(70)));
-        bank.pass_ms(5);
-        assert_whole(bank.closed.pop());
-        assert!(bank.closed.is_empty() && !bank.serves_after_ms(moved, 0));
-    }
-}
-
-#[test]
-fn a_chain_that_is_stuck_does_not_prevent_a_move() {
-    let mut bank = Bank::new();
-    bank.stall(TRADE);
-    bank.set_phase(LAST, LEAVING);
-    assert!(bank.serves_after_ms(LAST, 999) && !bank.serves_after_ms(LAST, 1000));
-}
-
-#[test]
-fn a_shard_grants_holds_again_if_its_move_is_called_off() {
-    let mut bank = Bank::new();
-    bank.stall(TRADE);
-    bank.set_phase(SHARD, LEAVING);
-    bank.set_phase(SHARD, Phase::Serving);
-    assert_whole(bank.chain("debit b 1;incr c"));
-    assert!(bank.serves_after_ms(SHARD, 2000));
 }
