@@ -1,10 +1,12 @@
 # B121. A signal's ordinary exception ends Python's run and hides its rollback
 
-**Open.** The independent check of the fixes to the libraries found it.
+The independent check of the fixes to the libraries found it.
 
-- Promise: P4, P69, P237, and run's docstring ("If this is abandoned after a rollback, the next call raises a RollbackError"). Sibling of B117.
-- Trigger: one rollback keeps the debit and takes the answered credit. During the replay a SIGALRM handler raises TimeoutError. run raises that, wait_committed gives True, the purses hold (70, 0), and no loss is told. With KeyboardInterrupt it is told.
-- Cause: clients/python/tidemark/_blocking.py:142 takes any Exception for the action's own end, and _action.py:83 clears the record. Journal 380 chose that for an action that "decided anew", but an interruption decided nothing. By reading, asyncio.timeout inside an action and an AbortSignal in TypeScript go the same way.
-- Repeated 3 of 3 on c5ff1759; the control holds. The last release has it too.
+- **How it showed:** a rollback kept an action's debit and took its answered credit. During the replay a signal's handler raised `TimeoutError`. `wait_committed` then gave `True`, and no loss was told (P4, P69, P237).
+- **Cause:** every library took the end of a replay for [a new decision](380-run-owns-its-session.md), and dropped its record of the lost commands. An interruption decides nothing.
+- **Fix:** an action sends the same commands when it gets the same replies. So the record is dropped only if a command that ran anew was another, or got another reply. That holds in all six libraries.
+  Python and TypeScript keep it even then after their standard errors for a timeout or an abort.
+- **Not chosen:** keeping the record after any error. An action whose debit now fails would be told that it had lost its credit, and redoing that makes gold.
+- **Not covered:** any other error that interrupts a replay after a changed reply. A library cannot tell that from a decision.
 
-**Test.** `B121_a_signals_ordinary_exception_hides_the_rollback_of_run.py` in `tests/bugs/cases`.
+**Tests.** `test_an_action_that_stops_short_on_the_same_replies_leaves_its_loss_to_be_told` and the next in `clients/scenarios/actions.py`, and `B121_a_signals_ordinary_exception_hides_the_rollback_of_run.py` in `tests/bugs/cases`.

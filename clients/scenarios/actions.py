@@ -93,6 +93,21 @@ class WithActions(Scenarios):
             ann("end")
         self.assert_told_until_acknowledged(ann, kept=1)
 
+    def test_an_action_that_stops_short_on_the_same_replies_leaves_its_loss_to_be_told(self) -> None:
+        ann = self.begin_with_a_committed_debit()
+        self.lose(ann, CREDIT, FEE)
+        self.assertFalse(ann("end"))
+        self.assertEqual((ann.step(*DEBIT), ann.step(*CREDIT), ann("end")), (70, 25, True))
+        self.assert_told_until_acknowledged(ann, kept=2)
+
+    def test_an_action_that_gets_another_reply_need_not_send_what_it_had_lost(self) -> None:
+        ann = self.begin_with_a_committed_debit()
+        self.lose(ann, CREDIT, FEE)
+        self.assertFalse(ann("end"))
+        self.cluster.commit(("INCR", "gold:{a}"))
+        self.assertEqual((ann.step(*DEBIT), ann.step(*CREDIT), ann("end")), (70, 26, True))
+        self.assertEqual((ann("wait"), ann("issued")), (True, 2))
+
     def cancel_after_repeating(self, count: int) -> Session:
         ann = self.begin_with_a_committed_debit()
         self.lose(ann, CREDIT, FEE)

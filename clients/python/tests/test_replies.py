@@ -1,6 +1,7 @@
 """The reader of replies, with no cluster."""
 
 import unittest
+from contextlib import suppress
 
 import redis
 from tidemark._replies import Replies, text_of
@@ -19,3 +20,9 @@ class Reading(unittest.TestCase):
         [[nested]] = Replies().read(b"*1\r\n-NOAUTH no\r\n")
         self.assertEqual(text_of(nested), "NOAUTH no")
         self.assertRaises(redis.AuthenticationError, list, Replies().read(b"-NOAUTH no\r\n"))
+
+    def test_a_table_that_is_a_key_becomes_a_tuple(self) -> None:
+        wire = b"%2\r\n*2\r\n:3\r\n*0\r\n+a\r\n%1\r\n:1\r\n*1\r\n:2\r\n+b\r\n"
+        with suppress(redis.InvalidResponse):  # With hiredis, only the retry's reply is read.
+            list(Replies().read(wire))
+        self.assertEqual(list(Replies().read(wire)), [{(3, ()): b"a", ((1, (2,)),): b"b"}])

@@ -3,8 +3,13 @@
 After a rollback the caller's code runs again from its start. The commands that survived are not sent
 again: each is answered from the log. So the code reaches the first lost command in the state that it
 was in before, and goes on from there.
+
+The session tells of a lost command that is not sent again, unless the action has *changed course*: a
+command that ran anew was another, or got another reply. With the same replies it would have gone on, so
+something has interrupted it.
 """
 
+import asyncio
 from copy import deepcopy
 from typing import Any, NamedTuple
 
@@ -38,6 +43,9 @@ class ActionLog:
         self._entries: list[Entry] = []
         # How many of them this run of the action has reached.
         self._reached = 0
+        # Those that a rollback took, and whose places no command has taken yet.
+        self._lost: list[Entry] = []
+        self._has_changed_course = False
         # What this run of the action was given. No other may send commands.
         self.sender: object = None
 
@@ -58,14 +66,18 @@ class ActionLog:
             outcome = yield from self._send(command, conversion)
             number = outcome.progress.issued if outcome.progress.issued > before else None
             self._entries.append(Entry(command, outcome.raw_reply if number else outcome.result, number))
+            # Errors are equal only as text.
+            self._has_changed_course |= bool(self._lost) and repr(self._lost.pop(0)) != repr(self._entries[-1])
         self._reached += 1
         return outcome
 
-    def finish(self) -> Steps[bool]:
+    def finish(self, raised: Exception | None) -> Steps[bool]:
         """Ends one run of the action. Returns True once that is committed, or False if a rollback
         has been acknowledged and the action must run again."""
         if self._reached < len(self._entries):
             raise ResponseError(DIVERGED)
+        if self._has_changed_course and not isinstance(raised, (TimeoutError, asyncio.TimeoutError)) and self._state.drop_unfinished():
+            self._lost, self._has_changed_course = [], False
         try:
             return (yield from self._commit_or_rewind())
         except RollbackError:
@@ -80,15 +92,15 @@ class ActionLog:
             raise InDoubtError(self._state.progress.in_doubt or ran[-1], is_final=True) from error
 
     def _commit_or_rewind(self) -> Steps[bool]:
-        self._state.note_action_ended()
         try:
-            return (yield from self._state.wait_committed(None))
+            return (yield from self._state.wait_committed(None, is_action=True))
         except RollbackError as rollback:
             numbers = enumerate((entry.number for entry in self._entries), 1)
             ends = [end for end, number in numbers if number and number <= rollback.kept]
             if self._start + len(ends) != rollback.kept:
                 raise  # It has taken earlier work.
-        del self._entries[max(ends, default=0) :]
+        kept = max(ends, default=0)
+        self._entries, self._lost = self._entries[:kept], self._entries[kept:] + self._lost
         self._reached = 0
         while True:
             try:

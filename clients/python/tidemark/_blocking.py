@@ -139,8 +139,8 @@ class Session(BaseSession):
                 try:
                     log.sender = sender = Action(self, log)
                     result = action(sender)
-                except Exception:
-                    if self._finish(log):
+                except Exception as error:
+                    if self._finish(log, error):
                         raise
                 else:
                     if self._finish(log):
@@ -170,11 +170,11 @@ class Session(BaseSession):
         self._batch = batch
         self._check_alone()
 
-    def _finish(self, log: ActionLog) -> bool:
+    def _finish(self, log: ActionLog, raised: Exception | None = None) -> bool:
         log.sender = None
         while self._is_sending_for(log):  # The action has left a command to another thread.
             time.sleep(PAUSE_S)
-        return self._drive(log.finish(), log)
+        return self._drive(log.finish(raised), log)
 
     def _drive(self, steps: Steps[T], log: ActionLog | None = None) -> T:
         self._calls[steps] = log

@@ -157,8 +157,8 @@ class Gateways:
         """Applies `decode_responses`. A value that is not text stays bytes, so none is lost."""
         if not self._encoder.decode_responses:
             return reply
-        if isinstance(reply, list):
-            return [self.decode(item) for item in reply]
+        if isinstance(reply, (list, tuple)):
+            return type(reply)(map(self.decode, reply))
         if isinstance(reply, dict):
             return {self.decode(key): self.decode(value) for key, value in reply.items()}
         try:

@@ -236,7 +236,7 @@ class SessionState:
             raise result
         return result
 
-    def wait_committed(self, timeout_s: float | None) -> Steps[bool]:
+    def wait_committed(self, timeout_s: float | None, is_action: bool = False) -> Steps[bool]:
         self._check_usable()
         self.sending = None
         deadline = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
@@ -252,7 +252,8 @@ class SessionState:
                 yield FIRST_PAUSE_S
             if time.monotonic() >= deadline:
                 break
-        self._tell_unfinished()
+        if not is_action:
+            self._tell_unfinished()
         return self.progress.committed == self.progress.issued
 
     def check_ready(self, timeout_s: float | None) -> Steps[None]:
@@ -262,10 +263,12 @@ class SessionState:
             yield from self.wait_committed(timeout_s)
             raise UnavailableError(_LOSS_TO_TELL)
 
-    def note_action_ended(self) -> None:
-        """A run of an action that has reached its end replaces the earlier ones."""
-        if self.progress.rolled_back_to is None and self.progress.in_doubt is None:
+    def drop_unfinished(self) -> bool:
+        """For an action that has ended on another course. Does nothing, and says so, if a fault cut that short."""
+        is_whole = self.progress.rolled_back_to is None and self.progress.in_doubt is None
+        if is_whole:
             self.progress = self.progress._replace(unfinished=None)
+        return is_whole
 
     def acknowledge(self, is_action: bool = False) -> Steps[None]:
         self._check_alive()

@@ -44,6 +44,13 @@ def _as_value(text: str) -> Exception:
     return error
 
 
+def _as_key(value: Any) -> Any:
+    """A script's map may have a table as a key. That becomes a tuple, of pairs if it is a map."""
+    if isinstance(value, dict):
+        value = list(value.items())
+    return tuple(map(_as_key, value)) if isinstance(value, (list, tuple)) else value
+
+
 class _Parser:
     """Stands in for `hiredis.Reader`."""
 
@@ -88,16 +95,18 @@ class _Parser:
             if len(items) < length:
                 return _INCOMPLETE
             self._open.pop()
-            value = dict(zip(items[::2], items[1::2], strict=True)) if kind == _MAP else items
+            value = dict(zip(map(_as_key, items[::2]), items[1::2], strict=True)) if kind == _MAP else items
         return value
 
 
 class Replies:
     """Those of one connection."""
 
+    _uses_hiredis = HIREDIS_AVAILABLE
+
     def __init__(self) -> None:
         self._parser = _Parser()
-        if HIREDIS_AVAILABLE:
+        if Replies._uses_hiredis:
             import hiredis  # type: ignore[import-not-found,unused-ignore]
 
             self._parser = hiredis.Reader(protocolError=ValueError, replyError=_as_value, notEnoughData=_INCOMPLETE)
@@ -112,5 +121,9 @@ class Replies:
                 if isinstance(reply, Exception) and isinstance(error := _classified(text_of(reply)), exceptions.ConnectionError):
                     raise error
                 yield reply
+        except TypeError as unhashable:
+            # hiredis has met a map with a table as a key. The retry's reply is read without it.
+            Replies._uses_hiredis = False
+            raise exceptions.InvalidResponse(str(unhashable)) from unhashable
         except ValueError as malformed:
             raise exceptions.InvalidResponse(str(malformed)) from malformed

@@ -114,8 +114,8 @@ class Session(BaseSession):
                 try:
                     log.sender = sender = Action(self, log)
                     result = await action(sender)
-                except Exception:
-                    if await self._finish(log):
+                except Exception as error:
+                    if await self._finish(log, error):
                         raise
                 else:
                     if await self._finish(log):
@@ -134,11 +134,11 @@ class Session(BaseSession):
     async def _execute(self, command: Command, conversion: Conversion | None) -> Any:
         return self._state.deliver(await self._drive(self._state.execute(command, conversion)))
 
-    async def _finish(self, log: ActionLog) -> bool:
+    async def _finish(self, log: ActionLog, raised: Exception | None = None) -> bool:
         log.sender = None
         while self._is_sending_for(log):  # The action has left a command to another task.
             await asyncio.sleep(PAUSE_S)
-        return await self._drive(log.finish(), log)
+        return await self._drive(log.finish(raised), log)
 
     async def _drive(self, steps: Steps[T], log: ActionLog | None = None) -> T:
         self._calls[steps] = log

@@ -4,6 +4,10 @@
  * After a rollback the caller's code runs again from its start. The commands that survived are not
  * sent again: each is answered from the log. So the code reaches the first lost command in the state
  * that it was in before, and goes on from there.
+ *
+ * The session tells of a lost command that is not sent again, unless the action has *changed course*:
+ * a command that ran anew was another, or got another reply. With the same replies it would have gone
+ * on, so something has interrupted it.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -28,7 +32,8 @@ export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "cha
 export interface HeldSession {
   send(call: Call): Promise<unknown>;
   resolve(): Promise<unknown>;
-  /** Waits for the commit of a run of the action that has reached its end. */
+  /** For an action that has ended on another course. Does nothing, and says so, if a rollback cut that short. */
+  dropUnfinished(): boolean;
   commit(): Promise<boolean>;
   acknowledge(): Promise<void>;
   isClosed(): boolean;
@@ -51,8 +56,13 @@ export async function runAction<T>(session: Session, held: HeldSession, body: (a
     });
     const result = await settle(() => body(action));
     hasEnded = true;
-    if (await log.finish()) return unwrap(result);
+    if (await log.finish(isInterruption(result))) return unwrap(result);
   }
+}
+
+/** As an AbortSignal makes. */
+function isInterruption(result: PromiseSettledResult<unknown>): boolean {
+  return result.status === "rejected" && ["AbortError", "TimeoutError"].includes(result.reason?.name);
 }
 
 function actionOf(execute: (call: Call) => Promise<unknown>): Action {
@@ -71,6 +81,9 @@ class ActionLog {
   readonly #entries: Entry[] = [];
   /** How many of them this run of the action has reached. */
   #reached = 0;
+  /** Those that a rollback took, and whose places no command has taken yet. */
+  #lost: Entry[] = [];
+  #hasChangedCourse = false;
   #sending?: Promise<PromiseSettledResult<unknown>>;
 
   constructor(
@@ -87,7 +100,10 @@ class ActionLog {
       const result = await (this.#sending = settle(() => this.#send({ ...call, command })));
       this.#sending = undefined;
       const { issued } = this.session;
-      this.#entries.push({ command, result, number: issued > before ? issued : undefined });
+      const entry = { command, result, number: issued > before ? issued : undefined };
+      const lost = isAnswered(entry) && this.#lost.shift();
+      if (lost && !isDeepStrictEqual(lost, entry)) this.#hasChangedCourse = true;
+      this.#entries.push(entry);
     }
     if (!isDeepStrictEqual(this.#entries[this.#reached].command, command)) throw new ReplyError(DIVERGED);
     return copyOfReply(unwrap(this.#entries[this.#reached++].result));
@@ -97,9 +113,12 @@ class ActionLog {
    * Ends one run of the action. Returns true once that is committed, or false if a rollback has been
    * acknowledged and the action must run again.
    */
-  async finish(): Promise<boolean> {
+  async finish(isInterrupted: boolean): Promise<boolean> {
     await this.#sending; // The action may not have waited for its last command.
     if (this.#reached < this.#entries.length) throw new ReplyError(DIVERGED);
+    if (this.#hasChangedCourse && !isInterrupted && this.held.dropUnfinished()) {
+      [this.#lost, this.#hasChangedCourse] = [[], false];
+    }
     try {
       return await this.#commitOrRewind();
     } catch (cause) {
@@ -117,7 +136,8 @@ class ActionLog {
       const ends = this.#entries.flatMap(({ number }, at) => (number && number <= error.kept ? [at + 1] : []));
       // Otherwise it has taken earlier work.
       if (this.#start + ends.length !== error.kept) throw error;
-      [this.#entries.length, this.#reached] = [ends.at(-1) ?? 0, 0];
+      this.#lost = [...this.#entries.splice(ends.at(-1) ?? 0).filter(isAnswered), ...this.#lost];
+      this.#reached = 0;
     }
     for (; ; await sleep(PAUSE_MS)) {
       try {
@@ -139,6 +159,10 @@ class ActionLog {
       }
     }
   }
+}
+
+function isAnswered({ result }: Entry): boolean {
+  return result.status === "fulfilled" || !(result.reason instanceof RollbackError);
 }
 
 async function settle<T>(call: () => Promise<T>): Promise<PromiseSettledResult<T>> {

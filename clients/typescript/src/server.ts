@@ -89,10 +89,17 @@ class Pipeline {
       stream.cork();
       setImmediate(() => stream.uncork());
     }
-    return this.#redis.callBuffer(name, args as string[]).then(this.#takeReply, this.#takeError);
+    const take = args[0] === "DO" || args[0] === "RETRY" ? this.#takeTokenAndReply : this.#takeReply;
+    return this.#redis.callBuffer(name, args as string[]).then(take, this.#takeError);
   }
 
   readonly #takeReply = (reply: unknown) => this.#answered({ kind: "reply", reply });
+
+  /** Any other shape shows that replies are out of step with requests. */
+  readonly #takeTokenAndReply = (reply: unknown) =>
+    Array.isArray(reply) && reply.length === 2 && Buffer.isBuffer(reply[0])
+      ? this.#takeReply(reply)
+      : this.#takeError(new Error("a command's reply has no token"));
 
   readonly #takeError = (error: Error): Result => {
     if (error.name === "ReplyError") {

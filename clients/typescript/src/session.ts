@@ -176,11 +176,12 @@ export class Session {
     const held: HeldSession = {
       send: (call) => this.#execute(call),
       resolve: () => this.#resolve(this.#inDoubt!),
-      commit: () => {
-        // This run of the action replaces the earlier ones.
-        if (this.#rolledBackTo === undefined) this.#unfinished.commands = [];
-        return this.#waitCommitted(Infinity);
+      dropUnfinished: () => {
+        const isWhole = this.#rolledBackTo === undefined;
+        if (isWhole) this.#unfinished.commands = [];
+        return isWhole;
       },
+      commit: () => this.#waitCommitted(Infinity),
       acknowledge: () => this.#acknowledge(),
       isClosed: () => this.gateways.isClosed,
     };
@@ -227,7 +228,7 @@ export class Session {
       }
       if (performance.now() >= deadline) break;
     }
-    this.#tellUnfinished();
+    if (!this.#isActing) this.#tellUnfinished();
     return this.#committed === this.#issued;
   }
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B121.
 """If a signal's handler ends Python's `run` with an ordinary exception after a rollback, the session is never told of its loss.
 
 Promises: P4 and P69 (a session is told which operations it lost), P237 (a call may be interrupted at any moment).

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D172.
 """P235: Python has each command with its reply. P236: each deferred call returns or raises as the plain call would.
 
 Trigger: with no fault, a script returns a map whose key is a table, in RESP3, which is redis-py 8's default. The library's parser raises

@@ -3,6 +3,12 @@
 //! After a rollback the caller's code runs again from its start. The commands that survived are not
 //! sent again: each is answered from the [`ActionLog`]. So the code reaches the first lost command in the
 //! state that it was in before, and goes on from there.
+//!
+//! The session tells of a lost command that is not sent again, unless the action has *changed course*: a
+//! command that ran anew was another, or got another reply. With the same replies it would have gone on,
+//! so something has interrupted it.
+
+use std::collections::VecDeque;
 
 use tidemark_command::{CommandWriter, Reply};
 
@@ -58,17 +64,27 @@ pub struct ActionLog {
     entries: Vec<Entry>,
     /// How many of them this run of the action has reached.
     reached: usize,
+    /// Those that a rollback took, and whose places no command has taken yet.
+    lost: VecDeque<Entry>,
+    has_changed_course: bool,
     /// Whether the session had a loss before, which is not the action's to acknowledge.
     follows_loss: bool,
     /// Whether the session could make a call before. If so, any doubt is the action's own.
     was_usable: bool,
 }
 
+#[derive(PartialEq)]
 struct Entry {
     request: Vec<u8>,
     result: Result<Replies, Error>,
     /// A command that was refused has none.
     number: Option<u64>,
+}
+
+impl Entry {
+    fn is_answered(&self) -> bool {
+        !matches!(self.result, Err(Error::Rollback(_)))
+    }
 }
 
 impl ActionLog {
@@ -77,6 +93,8 @@ impl ActionLog {
             start: session.issued(),
             entries: Vec::new(),
             reached: 0,
+            lost: VecDeque::new(),
+            has_changed_course: false,
             follows_loss: session.has_loss(),
             was_usable: session.check_current().is_ok(),
         }
@@ -164,7 +182,10 @@ impl Action<'_> {
             }
         };
         let number = Some(session.issued()).filter(|&number| number > before);
-        log.entries.push(Entry { request, result: result.clone(), number });
+        let entry = Entry { request, result: result.clone(), number };
+        log.has_changed_course |=
+            entry.is_answered() && log.lost.pop_front().is_some_and(|lost| lost != entry);
+        log.entries.push(entry);
         log.reached += 1;
         result
     }
@@ -176,9 +197,8 @@ impl Action<'_> {
         if log.reached < log.entries.len() {
             return Err(Error::Invalid(DIVERGED.into()));
         }
-        if !log.follows_loss && session.check_current().is_ok() {
-            // This run of the action has reached its end, so it replaces the earlier ones.
-            session.unfinished = None;
+        if log.has_changed_course && session.check_current().is_ok() {
+            (session.unfinished, log.lost, log.has_changed_course) = Default::default();
         }
         let rollback = loop {
             match log.own(session).wait_committed().await {
@@ -193,7 +213,13 @@ impl Action<'_> {
         if log.follows_loss || logged != rollback.kept {
             return Err(Error::Rollback(rollback));
         }
-        log.entries.truncate(log.entries.iter().rposition(is_kept).map_or(0, |last| last + 1));
+        let kept = log.entries.iter().rposition(is_kept).map_or(0, |last| last + 1);
+        log.lost = log
+            .entries
+            .drain(kept..)
+            .filter(Entry::is_answered)
+            .chain(log.lost.drain(..))
+            .collect();
         log.reached = 0;
         session.acknowledge(&rollback).await.map_err(|error| log.explain(error))?;
         session.unfinished = Some(Box::new(Unfinished::new(rollback.lost)));
