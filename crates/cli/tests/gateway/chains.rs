@@ -168,13 +168,15 @@ fn stop_midway(cluster: &Cluster, commands: &str) -> Raw {
 fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let flags = three_patient_nodes();
     let (mut cluster, note) = (Cluster::up(&flags), "x".repeat(40_000));
-    let commands = format!("DEBIT {{b}}gold 30; INCR {{c}}n; INCR {{a}}n; RPUSH {{b}}inv {note}");
+    let commands = format!(
+        "DEBIT {{b}}gold 30; SET {{b}}inv x PX 5000; INCR {{c}}n; INCR {{a}}n; RENAME {{b}}inv {{b}}{note}"
+    );
     let mut raw = stop_midway(&cluster, &commands);
     let mut other = Raw::on(&cluster, 0, Durable);
-    eventually("the hold to end", || other.call("SET {b}inv spoilt") == "+OK");
+    eventually("the key to expire", || other.call("EXISTS {b}inv") == ":0");
     signal(pid(&cluster, "worker", 2), Signal::CONT);
     let reply = raw.read();
-    assert!(reply.starts_with("[:70 :") && reply.contains(" -WRONGTYPE"), "{reply}");
+    assert!(reply.starts_with("[:70 +OK :") && reply.contains(" -ERR no such key"), "{reply}");
     eventually("the log to have the chain", || {
         cluster.running().output().contains("part=6 parts=6")
     });
@@ -182,7 +184,9 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let part = |line| str::split_once(line, "by hand: ")?.1.rsplit_once(" shard=");
     let account: String = output.lines().filter_map(part).map(|(text, _)| text).collect();
     assert!(account.starts_with(r#"DEBIT "{b}gold" "30" ran (70)"#));
-    assert!(account.contains(&format!(r#"RPUSH "{{b}}inv" "{note}" FAILED (WRONGTYPE"#)));
+    assert!(
+        account.contains(&format!(r#"RENAME "{{b}}inv" "{{b}}{note}" FAILED (ERR no such key"#))
+    );
 
     cluster.crash();
     cluster.start(&flags);

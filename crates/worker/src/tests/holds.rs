@@ -204,13 +204,10 @@ fn a_chain_that_has_begun_keeps_its_holds_through_a_rollback_and_any_wait() {
         let mut bank = Bank::new();
         bank.call("set {a}1 sword");
         bank.stall("debit b 30;incr c;rename {a}1 {a}2");
-        bank.shard(LAST).is_paused = true;
-        bank.commit();
-        bank.shard(LAST).is_paused = false;
         // The home does not get to check the chain again.
         bank.shard(SHARD).is_paused = true;
-        let Frontier { worldline, cut, .. } = bank.rig.view.frontier.clone();
-        bank.shard(LAST).roll_back(cut[LAST], worldline, Time(0), &mut Vec::new());
+        let version = bank.shard(LAST).versions.open();
+        bank.shard(LAST).roll_back(version, WorldLine::default(), Time(0), &mut Vec::new());
         bank.now.time = Time(0) + Duration::from_secs(5);
         for _ in 0..3 {
             if bank.call("del {a}1").is_some() {
@@ -221,7 +218,7 @@ fn a_chain_that_has_begun_keeps_its_holds_through_a_rollback_and_any_wait() {
         bank.shard(SHARD).is_paused = false;
         (0..3).for_each(|_| bank.pass_ms(200));
         assert_whole(bank.closed.pop());
-        assert_eq!(bank.call("exists {a}2"), Some(Reply::Int(1)));
+        assert_eq!(bank.call("del {a}2"), Some(Reply::Int(1)));
         assert_eq!(bank.call("del {a}1"), Some(Reply::Int(0)));
         true
     };
