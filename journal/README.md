@@ -264,6 +264,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 430 | [Guarding an import's writes](430-guarding-an-imports-writes.md) |
 | 410 | [TLS 1.2 past 2^24 records](410-tls-1-2-records.md) |
 | 411 | [A pause behind a long piece is no end](411-a-pause-is-no-end.md) |
+| 460 | [Judging health by work done](460-health-by-work-done.md) |
 | 420 | [Are the changed tests as strict as those they replace?](420-changed-tests.md) |
 
 ## Bugs
@@ -837,6 +838,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E160 | [A long command on a surviving machine is rolled back with a lost one](bug-E160-long-command-on-survivor-rolled-back.md) |
 | E163 | [A token that is kept alive by renewals is ended as idle, and never told of its loss](bug-E163-renewed-token-expires-and-never-told.md) |
 | E164 | [One native client's broken link makes the cluster unhealthy, or empties a sound node](bug-E164-game-servers-broken-link-empties-sound-node.md) |
+| E175 | [A new leader keeps a worker's dead link, and closes its live one](bug-E175-new-leader-keeps-a-dead-link.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |

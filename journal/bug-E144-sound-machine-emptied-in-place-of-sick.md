@@ -1,6 +1,6 @@
 # E144. A sound machine is emptied in place of the sick one
 
-**Open.** The independent check of the leader and its witnesses found it on 3dcb6e1e.
+The independent check of the leader and its witnesses found it on 3dcb6e1e.
 
 **How it shows.** While one coordinator's machine is stopped, a sick machine gets a sound one blamed: the sound one is emptied, and the sick one is given its shards.
 
@@ -10,4 +10,6 @@ Trigger: five machines, of which the first three run coordinators. Node 2 is sto
 
 **Cause.** `Heartbeats::lateness` (membership/heartbeats.rs) is that of the promptest coordinator on another machine. For node 0 only node 1's is left, so node 0 reports node 1's losses as its own. `Sickness::review` (leader/failures/sickness.rs) keeps out whichever passes the threshold first, and then has no room for the other, for as long as the fault lasts. That is a toss-up, so this tries up to five clusters.
 
-**Test.** `E144_a_sound_machine_is_emptied_in_place_of_the_sick_one.py` in `tests/bugs/cases`.
+**Fix.** A heartbeat says which hearer it timed if it has only one, and which hearers are four times as late as its promptest. The leader ignores lateness towards an only hearer that another worker finds slow.
+
+**Test.** `E144_a_sound_machine_is_emptied_in_place_of_the_sick_one.py` in `tests/bugs/cases`. The story `the_sick_one_of_the_last_two_coordinators_machines_is_blamed`.

@@ -339,8 +339,9 @@ fn the_cluster_stays_healthy_while_shards_move_between_the_workers_of_a_node() {
 #[test]
 fn workers_go_through_relays_and_each_relay_can_be_restarted_with_no_rollback() {
     // Each worker has a link for the coordinator, and two for its heartbeat. A supervisor has two.
-    restart_each_relay("rollback", 9);
-    restart_each_relay("recover", 15);
+    // A heartbeat also probes each of the two relays that is on another node, which makes four more.
+    restart_each_relay("rollback", 13);
+    restart_each_relay("recover", 19);
 }
 
 fn restart_each_relay(on_crash: &str, links: usize) {

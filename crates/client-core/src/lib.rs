@@ -157,6 +157,12 @@ impl<T> Core<T> {
         self.subscription.seeds = seeds;
     }
 
+    /// For a gateway, whose first seed is a worker of its own node. It then tells the leader of the workers
+    /// that it cannot reach. Any other client's links say nothing about the cluster's network.
+    pub fn report_broken_links(&mut self) {
+        self.subscription.is_on_a_node = true;
+    }
+
     /// Makes this the client of one restore. It must not have sent a request yet.
     pub fn restore_as(&mut self, id: RestoreId) {
         self.peers.restore = Some(id);

@@ -24,7 +24,8 @@ impl<T> Core<T> {
         let peers = routes.iter().filter_map(|(_, route)| route.map(|route| route.peer));
         let unreachable = self.peers.keep_only(&peers.collect(), &mut self.links);
         // After a rollback it is the leader that has given up on them, and it knows when they are back.
-        for member in unreachable.into_iter().filter(|_| !is_new_worldline) {
+        let may_probe = self.subscription.is_on_a_node && !is_new_worldline;
+        for member in unreachable.into_iter().filter(|_| may_probe) {
             self.probes.begin(now, member);
         }
         self.probes.follow(&view.layout, |member| self.peers.knows(member), &mut self.links);

@@ -77,6 +77,8 @@ pub struct Subscription {
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
     pub seeds: Vec<SocketAddr>,
+    /// Whether it runs on the node of its first seed, so that its broken links are that node's.
+    pub is_on_a_node: bool,
     /// When a worker of its cluster last spoke, or else when it first called one.
     pub heard_at: Option<Time>,
     source: Option<Source>,
@@ -247,7 +249,7 @@ impl Subscription {
     }
 
     pub fn report_unreachable(&self, process: Incarnation, links: &mut Links) {
-        if let Some(&nearest) = self.seeds.first() {
+        if let Some(&nearest) = self.seeds.first().filter(|_| self.is_on_a_node) {
             self.send(&ClientToWorker::Unreachable(process, nearest), links);
         }
     }

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, Time};
-use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Links};
+use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Links, Message};
 
 const REDIAL_EVERY: Duration = Duration::from_millis(100);
 const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
@@ -84,7 +84,7 @@ impl Colleagues {
         self.listeners.remove(&link);
     }
 
-    pub fn tell(&mut self, now: Time, message: &CoordinatorToCoordinator, links: &mut Links) {
+    pub fn tell(&mut self, now: Time, message: &impl Message, links: &mut Links) {
         for colleague in &mut self.all {
             colleague.link.take_if(|link| !links.is_open(*link));
             if colleague.link.is_none() && now >= colleague.dial_at {

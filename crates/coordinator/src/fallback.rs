@@ -8,7 +8,8 @@
 //!   own memory. To the witnesses' rules that is only an old or empty store.
 //! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
 //!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
-//! - While it leads so, it keeps trying to write its record to the real store. Once it has, it steps
+//! - A leader whose store is [too slow](crate::store_timing) copies that into its memory, and leads on.
+//! - While it leads so, it keeps trying to write its record to the real store. Once that is quick, it steps
 //!   down, and the next claim is an ordinary one. So it does, with nothing written, if that store
 //!   [shows commits](crate::disputes) that its record lacks.
 //! - Workers that are stopping are asked to stay until it leads, so that all they answered commits.
@@ -99,6 +100,11 @@ impl Fallback {
 
     pub fn is_active(&self) -> bool {
         self.memory.is_some()
+    }
+
+    /// Whether a leader may take the store in memory, with no claim.
+    pub fn is_open_to_leader(&self) -> bool {
+        self.timeout.is_some() && !self.is_only_for_stops && !self.is_active()
     }
 
     /// What is wrong with the real store, while the one in memory is in use.
@@ -277,7 +283,7 @@ impl Fallback {
         self.failure.take_if(|(.., was_writing)| shows_leader || !*was_writing);
     }
 
-    fn note_failure(&mut self, now: Time, reason: &str) {
+    pub fn note_failure(&mut self, now: Time, reason: &str) {
         self.failure = Some((now, reason.to_owned(), self.is_writing));
         self.is_readable &= self.is_writing;
     }

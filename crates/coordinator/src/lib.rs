@@ -8,7 +8,7 @@
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
 //! `witnesses` keep the record too, in case the store goes back, and `members` says which nodes count.
 //! `disputes` stops a history that lacks another's commits. `site` and `wrong_disk` keep out clones and other nodes' disks.
-//! `fallback` does without a shared store that has stopped working.
+//! `fallback` does without a shared store that has stopped working, or that `store_timing` finds too slow.
 
 mod abdications;
 mod colleagues;
@@ -29,6 +29,7 @@ mod site;
 mod standby;
 mod store;
 mod store_access;
+mod store_timing;
 mod succession;
 mod witnesses;
 mod write_failure;
@@ -57,6 +58,7 @@ pub use self::sealing::SealingKey;
 pub use self::site::Site;
 use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
+use self::store_timing::StoreTiming;
 pub use self::witnesses::MAX_WITNESSES;
 use self::write_failure::WriteFailure;
 
@@ -70,6 +72,8 @@ pub struct Coordinator {
     links: Links,
     /// Every accepted link, with its `Join` if it is a worker's.
     visitors: BTreeMap<Link, Option<Join>>,
+    /// The one on which each worker last joined. Its earlier ones may have died with a relay, unnoticed.
+    newest_links: BTreeMap<WorkerId, Link>,
     /// Those that the leader will admit once they have reported their records.
     questioned: BTreeSet<Link>,
     /// Those that wait to see whether another run of their node is still going, and since when.
@@ -90,6 +94,7 @@ pub struct Coordinator {
     setbacks: Setbacks,
     log_checks: LogChecks,
     write_failure: WriteFailure,
+    store_timing: StoreTiming,
     fallback: Fallback,
     refusal: Option<String>,
     is_stopping: bool,
@@ -105,6 +110,7 @@ impl Coordinator {
             config,
             links: Links::default(),
             visitors: BTreeMap::new(),
+            newest_links: BTreeMap::new(),
             questioned: BTreeSet::new(),
             held_back: BTreeMap::new(),
             channels: RelayChannels::default(),
@@ -118,6 +124,7 @@ impl Coordinator {
             setbacks: Setbacks::default(),
             log_checks: LogChecks::default(),
             write_failure: WriteFailure::default(),
+            store_timing: StoreTiming::default(),
             refusal: None,
             is_stopping: false,
             exit_at: None,
@@ -191,7 +198,12 @@ impl Coordinator {
             visitors.filter_map(|(&link, it)| Some((link, it.clone()?))).collect();
         let on_record = joins.iter().map(|(_, it)| it).filter(|it| leader.is_on_record(it));
         let runs: BTreeSet<_> = on_record.map(|it| (it.worker.node, it.supervisor)).collect();
-        joins.sort_by_key(|(_, it)| !runs.contains(&(it.worker.node, it.supervisor)));
+        // Of one worker's links the newest must come last, since each replaces the one before.
+        joins.sort_by_key(|(link, it)| {
+            let is_newest = self.newest_links.get(&it.worker) == Some(link);
+            let is_newest = is_newest != planted("keep a worker's older link");
+            (!runs.contains(&(it.worker.node, it.supervisor)), is_newest)
+        });
         self.role = Role::Leader(Box::new(leader));
         for (link, join) in joins {
             self.welcome(now.time, link, join);
@@ -248,8 +260,10 @@ impl Coordinator {
             standby.turn_away_wrong_disks(&mut self.visitors, &mut self.links);
             standby.ask_witnesses(now.time, &self.visitors, &mut self.links);
         }
-        if request.is_some() {
-            (self.request, self.is_store_busy) = (request, true);
+        if let Some(request) = request {
+            self.ask_store(now.time, request);
+        } else if self.must_await_store() {
+            self.store_timing.log_hang(now.time);
         }
         self.channels.send(&mut self.links);
     }

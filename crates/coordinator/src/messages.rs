@@ -4,7 +4,7 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
     Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link,
-    NodeToCoordinator, OperatorToCoordinator, Risk,
+    NodeToCoordinator, OperatorToCoordinator, Probe, Risk,
 };
 
 use crate::{Coordinator, Role};
@@ -17,6 +17,8 @@ impl Coordinator {
             self.handle_colleague(now.time, message);
         } else if let Some(message) = message.decode() {
             self.handle_operator(now.time, link, message);
+        } else if let Some(probe) = message.decode::<Probe>() {
+            self.links.send(link, &probe);
         } else {
             self.close(link);
         }
@@ -41,13 +43,17 @@ impl Coordinator {
             (NodeToCoordinator::Late(worker, lateness), Role::Leader(leader)) => {
                 leader.handle_lateness(now, worker, lateness)
             }
-            (NodeToCoordinator::Late(..), Role::Standby(_)) => {}
+            (NodeToCoordinator::ProbeLost(worker), Role::Leader(leader)) => {
+                leader.handle_probe_lost(now, worker)
+            }
+            (NodeToCoordinator::Late(..) | NodeToCoordinator::ProbeLost(_), Role::Standby(_)) => {}
             (NodeToCoordinator::Ping(sent), _) => {
                 self.links.send(link, &CoordinatorToNode::Echo(sent))
             }
             (NodeToCoordinator::Join(join), _) => {
                 let worker = join.worker;
                 self.visitors.insert(link, Some(join.clone()));
+                self.newest_links.insert(worker, link);
                 self.questioned.remove(&link);
                 self.welcome(now, link, join);
                 if self.visitors.get(&link).is_some_and(Option::is_some) {
@@ -182,8 +188,12 @@ impl Coordinator {
             let answer = CoordinatorToOperator::Colleagues(self.colleagues.introduced());
             return self.links.send(link, &answer);
         }
+        let hang = self.store_timing.hang(now).filter(|_| self.must_await_store());
         if let Role::Leader(leader) = &mut self.role {
-            return leader.handle_operator(now, link, message, &mut self.links);
+            return match hang {
+                Some(hang) => self.links.send(link, &CoordinatorToOperator::Refused(hang)),
+                None => leader.handle_operator(now, link, message, &mut self.links),
+            };
         }
         match (&message, &mut self.role) {
             (OperatorToCoordinator::Accept(Risk::NoEtcd), _) => self.fallback.accept_risk(now),

@@ -18,8 +18,14 @@ impl Coordinator {
         Some(request)
     }
 
+    pub(super) fn ask_store(&mut self, now: Time, request: StoreRequest) {
+        self.store_timing.note_request(now, &request, self.config.settings.lease);
+        (self.request, self.is_store_busy) = (Some(request), true);
+    }
+
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
+        self.store_timing.note_reply(now.time);
         self.write_failure.handle_reply(now.time, &reply);
         if !self.fallback.is_active() {
             self.fallback.note_reply(now.time, &reply);
@@ -27,9 +33,26 @@ impl Coordinator {
         } else if self.awaits_etcd() && matches!(reply, StoreReply::Contents(_)) {
             self.fallback.leave(now.time);
             self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
-        } else if self.fallback.handle_probe(now.time, reply) {
-            self.step_down(now.time, "its store works again, so it claims that");
+        } else {
+            let reply = self.fail_if_slow(reply);
+            if self.fallback.handle_probe(now.time, reply) {
+                self.step_down(now.time, "its store works again, so it claims that");
+            }
         }
+    }
+
+    /// A write that succeeds slowly is no reason to go back to the store.
+    fn fail_if_slow(&self, reply: StoreReply) -> StoreReply {
+        let slowness = self.store_timing.slowness().filter(|_| reply == StoreReply::Swapped);
+        slowness.map_or(reply, StoreReply::Failed)
+    }
+
+    /// A leader then reads the store once more, and goes on with those contents in memory.
+    fn should_leave_store(&self) -> bool {
+        self.store_timing.is_too_slow()
+            && self.may_fall_back()
+            && self.fallback.is_open_to_leader()
+            && !planted("keep to a slow store")
     }
 
     fn handle_reply(&mut self, now: Now, reply: StoreReply) {
@@ -39,6 +62,22 @@ impl Coordinator {
             (Role::Leader(leader), StoreReply::Swapped) => {
                 leader.handle_swapped(now.time, &mut self.links);
                 self.send_heartbeat(now.time);
+                if self.should_leave_store() {
+                    self.ask_store(now.time, StoreRequest::Read);
+                }
+            }
+            (Role::Leader(leader), StoreReply::Contents(contents))
+                if leader.has_written(&contents) =>
+            {
+                reached("coordinator: leaves a slow store");
+                let slowness = self.store_timing.slowness().unwrap_or_default();
+                tracing::warn!(
+                    "the coordinator's store is too slow, since {slowness}; going on with the \
+                     witnesses alone"
+                );
+                self.fallback.note_failure(now.time, &slowness);
+                self.fallback.enter(now.time);
+                leader.set_store_problem(self.fallback.problem(), self.fallback.fewest_witnesses());
             }
             (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
             (Role::Leader(_), _) => {
@@ -49,6 +88,8 @@ impl Coordinator {
                 );
             }
             (Role::Standby(standby), reply) => {
+                standby.store_delay =
+                    self.store_timing.delay().filter(|_| !self.fallback.is_active());
                 let outcome = standby.handle_store(now, &self.config, self.setbacks, reply);
                 self.refusal = self.refusal.take().or(outcome.err());
                 if is_unchecked {

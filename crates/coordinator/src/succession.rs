@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, NodeId, Time};
-use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Survey, Term};
+use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Probe, Survey, Term};
 
 use crate::abdications::Cause;
 use crate::leader::nodes_heard;
@@ -68,12 +68,14 @@ impl Coordinator {
         }
     }
 
-    /// Only while its store answers, since a claim that waits for that should be overtaken.
+    /// Only while its store answers, since a claim that waits for that should be overtaken. So should one
+    /// whose machine loses large packets, and the record with them, so the notice follows a probe.
     pub(super) fn send_claim_notice(&mut self, now: Time) {
         let (true, Role::Standby(standby)) = (self.may_fall_back(), &mut self.role) else { return };
         if let Some((cluster, term)) = standby.poll_notice(now) {
             let notice =
                 CoordinatorToCoordinator::Claiming(cluster, term, self.nodes_in_touch(now).len());
+            self.colleagues.tell(now, &Probe::default(), &mut self.links);
             self.colleagues.tell(now, &notice, &mut self.links);
         }
     }

@@ -10,7 +10,8 @@
 //! link that brings none. In a large cluster it speaks through two relays at once instead, so that
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
 //!
-//! A worker's heartbeat also times the echoes, and says so if those of every other machine are often late.
+//! A worker's heartbeat also times the echoes, and says so if they are often late. Echoes are small, so
+//! now and then it sends a large [probe](PathProbe) too. While that is lost, every echo counts as late.
 //!
 //! A supervisor's heartbeat also speaks for any of its workers whose memory the kernel is still freeing,
 //! and says whether that has made progress lately. It keeps saying so, since a new leader must know it too.
@@ -21,15 +22,24 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidemark_dpr::Time;
-use tidemark_dpr::probe::reached;
-use tidemark_proto::{CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, WorkerId};
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_proto::{
+    CoordinatorToNode, Event, Frames, Lateness, Link, Links, NodeToCoordinator, WorkerId,
+};
 
 use crate::lapses::{Expected, Lapses};
+use crate::path_probe::PathProbe;
 use crate::relay::MAX_ECHO_GAP;
 
 /// Less lateness than this share of a lease is not worth a message.
 const NOTABLE_SHARE_OF_LEASE: u32 = 2;
+/// A hearer is slow if it has been this many times as late as the promptest.
+const TIMES_THE_PROMPTEST: u32 = 4;
 const SIGNS_PER_LEASE: u32 = 4;
+// These count only signs that were answered, so a pause at either end loses no probe.
+const SIGNS_PER_PROBE: u32 = 12;
+/// After so many, a probe is sent again on a new link. After twice as many it counts as lost.
+const SIGNS_FOR_A_PROBE: u32 = 4;
 /// How long progress in freeing a dead worker is reported for. The leader waits 3 leases more.
 const LEASES_FOR_PROGRESS: u32 = 12;
 const RELAYS: usize = 2;
@@ -49,6 +59,11 @@ struct Hearer {
     lapses: Lapses,
     /// The count that a link last had.
     retransmissions: Option<(Link, u32)>,
+    /// Whether an echo has come since the last sign.
+    has_answered: bool,
+    probe: PathProbe,
+    /// How many signs it has answered since that was first sent.
+    answered_signs: u32,
 }
 
 impl Hearer {
@@ -60,6 +75,9 @@ impl Hearer {
             echoes_owed: 0,
             lapses: Lapses::default(),
             retransmissions: None,
+            has_answered: false,
+            probe: PathProbe::default(),
+            answered_signs: 0,
         }
     }
 
@@ -80,6 +98,30 @@ impl Hearer {
         self.tell(&NodeToCoordinator::Ping(now), links);
     }
 
+    fn is_probe_lost(&self) -> bool {
+        self.probe.is_owed() && self.answered_signs >= 2 * SIGNS_FOR_A_PROBE
+    }
+
+    /// Call it with each sign.
+    fn review_probe(&mut self, links: &mut Links) {
+        if !std::mem::take(&mut self.has_answered) {
+            return;
+        }
+        self.answered_signs += 1;
+        if self.probe.is_owed() {
+            if self.answered_signs >= SIGNS_FOR_A_PROBE && self.answered_signs.is_power_of_two() {
+                self.probe.close(links);
+            }
+            if self.is_probe_lost() {
+                self.lapses.note_loss();
+            }
+            self.probe.send(self.address, links);
+        } else if self.answered_signs >= SIGNS_PER_PROBE {
+            self.answered_signs = 0;
+            self.probe.send(self.address, links);
+        }
+    }
+
     /// Returns whether it has answered.
     fn handle_event(
         &mut self,
@@ -89,6 +131,9 @@ impl Hearer {
         links: &mut Links,
     ) -> bool {
         let (&Event::Received(link, _) | &Event::Closed(link)) = event else { return false };
+        if matches!(event, Event::Received(..)) && self.probe.handle_answer(link) {
+            return false;
+        }
         let other = match Some(link) {
             it if it == self.link => self.spare.take(),
             it if it == self.spare => self.spare.take().and(self.link),
@@ -97,7 +142,7 @@ impl Hearer {
         let has_answered = matches!(event, Event::Received(..));
         if has_answered {
             other.into_iter().for_each(|other| links.close(other));
-            (self.link, self.echoes_owed) = (Some(link), 0);
+            (self.link, self.echoes_owed, self.has_answered) = (Some(link), 0, true);
         } else {
             self.link = other;
         }
@@ -123,6 +168,8 @@ pub struct Heartbeats {
     links: Links,
     coordinators: Vec<Hearer>,
     relays: Vec<Hearer>,
+    /// The next in its order.
+    third_relay: Option<SocketAddr>,
     /// Whether a relay has answered since the last sign.
     is_relayed: bool,
     unrelayed_at: Time,
@@ -147,6 +194,7 @@ impl Heartbeats {
             links: Links::default(),
             coordinators: coordinators.iter().map(Hearer::new).collect(),
             relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
+            third_relay: relays.get(RELAYS).copied(),
             is_relayed: !relays.is_empty(),
             unrelayed_at: Time::default(),
             timed_from: None,
@@ -161,19 +209,33 @@ impl Heartbeats {
     }
 
     /// Has it say how late its echoes are. It runs on the machine with this address.
-    pub fn timing_from(self, own: IpAddr) -> Heartbeats {
+    pub fn timing_from(mut self, own: IpAddr) -> Heartbeats {
+        // It takes two other machines to tell which end of a path is slow.
+        if self.relays.iter().any(|it| it.address.ip() == own) {
+            self.relays.extend(self.third_relay.iter().map(Hearer::new));
+        }
         Heartbeats { timed_from: Some(own), ..self }
     }
 
-    /// That of the promptest hearer, since any one may be slow itself. A coordinator on its own machine says
-    /// nothing about the network, and counts only if there is no other.
-    fn lateness(&self, now: Time) -> Option<Duration> {
+    /// If it is worth a message. A hearer on its own machine says nothing about the network, and counts
+    /// only if there is no other.
+    fn lateness(&self, now: Time) -> Option<Lateness> {
         let (own, lease) = (self.timed_from?, self.interval * SIGNS_PER_LEASE);
         let hearers = if self.relays.is_empty() { &self.coordinators } else { &self.relays };
-        let has_other = self.relays.is_empty() && hearers.iter().any(|it| it.address.ip() != own);
+        let has_other = hearers.iter().any(|it| it.address.ip() != own)
+            && !planted("time a relay on the same machine");
         let timed = hearers.iter().filter(|it| it.address.ip() != own || !has_other);
-        let least = timed.filter_map(|it| it.lapses.total(now, lease)).min();
-        least.filter(|&it| it >= lease / NOTABLE_SHARE_OF_LEASE)
+        let totals: Vec<_> =
+            timed.filter_map(|it| Some((it.lapses.total(now, lease)?, it.address))).collect();
+        let (&(total, promptest), notable) = (totals.iter().min()?, lease / NOTABLE_SHARE_OF_LEASE);
+        let slow = totals.iter().filter(|it| it.0 >= notable.max(total * TIMES_THE_PROMPTEST));
+        let slow_hearers: Vec<_> = slow.map(|&(_, address)| address).collect();
+        let only_hearer = (totals.len() == 1).then_some(promptest);
+        (total >= notable || !slow_hearers.is_empty()).then_some(Lateness {
+            total: total * (total >= notable).into(),
+            only_hearer,
+            slow_hearers,
+        })
     }
 
     pub fn links(&mut self) -> &mut Links {
@@ -236,6 +298,15 @@ impl Heartbeats {
             signs.iter().for_each(|sign| hearer.tell(sign, links));
         };
         let links = &mut self.links;
+        if self.timed_from.is_some() && !planted("time only small packets") {
+            let timed =
+                if self.relays.is_empty() { &mut self.coordinators } else { &mut self.relays };
+            let others = timed.iter_mut().filter(|it| Some(it.address.ip()) != self.timed_from);
+            others.for_each(|it| it.review_probe(links));
+        }
+        for coordinator in self.coordinators.iter_mut().filter(|it| it.is_probe_lost()) {
+            coordinator.tell(&NodeToCoordinator::ProbeLost(self.worker), links);
+        }
         for relay in &mut self.relays {
             sign(relay, links);
             relay.tell(&NodeToCoordinator::Ping(now), links);

@@ -35,6 +35,7 @@ pub(crate) struct Expected {
 }
 
 impl Lapses {
+    /// The next answer counts as late.
     pub fn note_loss(&mut self) {
         self.has_lost = true;
     }

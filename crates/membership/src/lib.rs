@@ -4,11 +4,13 @@
 
 mod heartbeats;
 mod lapses;
+mod path_probe;
 mod relay;
 mod routes;
 mod uplink;
 
 pub use heartbeats::{BeingFreed, Heartbeats};
+pub use path_probe::PathProbe;
 pub use relay::Relay;
 pub use routes::{choose_nodes, order_for};
 pub use uplink::{Progress, Uplink, UplinkEvent};

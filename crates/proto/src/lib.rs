@@ -13,6 +13,7 @@ mod copy_quorum;
 mod eras;
 mod frame;
 mod functions;
+mod health;
 mod join;
 mod leb128;
 mod links;
@@ -52,6 +53,7 @@ pub use frame::{
     Pieces, Reply, ReplyLimit, Request, RequestFrame, TokenClaim, whole_frames,
 };
 pub use functions::{FunctionsHeld, FunctionsOffer};
+pub use health::{Lateness, Probe};
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};

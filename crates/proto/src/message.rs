@@ -12,10 +12,10 @@ use tidemark_dpr::{
 
 use crate::{
     Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed,
-    FromMirror, FunctionsHeld, FunctionsOffer, Job, Join, KeptOffer, LastReports, Listen, LogCheck,
-    Lost, Message, NewStream, Outline, ProgressReport, Published, Readings, RenewalRequest,
-    RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps, StopMirror, Survey, Term,
-    ToMirror, Verdict, WaiterId, WorkerId,
+    FromMirror, FunctionsHeld, FunctionsOffer, Job, Join, KeptOffer, LastReports, Lateness, Listen,
+    LogCheck, Lost, Message, NewStream, Outline, Probe, ProgressReport, Published, Readings,
+    RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps, StopMirror,
+    Survey, Term, ToMirror, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -36,6 +36,7 @@ kinds! {
     OperatorToCoordinator = 7,
     CoordinatorToOperator = 8,
     CoordinatorToCoordinator = 9,
+    Probe = 19,
     ToMirror = 20,
     FromMirror = 21,
 }
@@ -60,9 +61,8 @@ pub enum ClientToWorker {
     /// To the shard's owner, and the worker that feeds it: a session waits for this version to commit.
     /// It is only a hint, and may be lost.
     Awaited(WorldLine, Version),
-    /// To the worker that feeds it: its links to this process keep breaking, with nothing
-    /// answered. Only a peer is believed. The address is its first seed, which for a gateway is a worker
-    /// of its own node.
+    /// A gateway to the worker that feeds it: its links to this process keep breaking, with nothing
+    /// answered. Only a peer is believed. The address is that of a worker of its own node.
     Unreachable(Incarnation, SocketAddr),
     /// To the worker that feeds it: what it was answered in this world-line, and has lost.
     Lost(WorldLine, Lost),
@@ -152,8 +152,8 @@ pub enum NodeToCoordinator {
     /// A supervisor's heartbeat to every coordinator: this worker has died, and the kernel has made
     /// progress in freeing its memory lately. A successor will start once that is done.
     Freeing(WorkerId),
-    /// A worker's heartbeat to every coordinator: it has lately waited this long in all for answers.
-    Late(WorkerId, Duration),
+    /// A worker's heartbeat to every coordinator: some of its answers have lately been late.
+    Late(WorkerId, Lateness),
     /// A worker to a relay, first on the link: carry the rest to this coordinator.
     Via(SocketAddr),
     /// From a relay.
@@ -168,6 +168,8 @@ pub enum NodeToCoordinator {
     RecordStreams(Vec<NewStream>),
     /// A mirror to the leader, after `StopMirror`.
     Offers(Vec<KeptOffer>),
+    /// A worker's heartbeat to one coordinator, with each sign: that one echoes, but answers no [`Probe`].
+    ProbeLost(WorkerId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

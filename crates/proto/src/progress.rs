@@ -56,6 +56,10 @@ pub struct ProgressReport {
     pub unreachable: Vec<(NodeId, Incarnation)>,
     /// Its link is slow, but that may be a relay's fault, and it has others left to try.
     pub is_rerouting: bool,
+    /// Every grant has lately come after the lease that it gave was over.
+    pub lacks_lease: bool,
+    /// Sent with `states`: the replica hosts to which a link has broken, and that have answered no probe since.
+    pub unreached_hosts: Option<Vec<WorkerId>>,
 }
 
 /// The part of a [`ProgressReport`] that commits wait for. It may come late, twice or out of order.

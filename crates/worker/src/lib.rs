@@ -469,6 +469,7 @@ impl Worker {
         let sources = Sources {
             ownership: &self.ownership,
             subscribers: &mut self.subscribers,
+            unreached: &self.replication.unreached,
             requests: self.requests.count,
             compactor: &self.compactor,
         };
@@ -534,6 +535,7 @@ impl Worker {
         let cx = &mut self.cx;
         self.ownership.start_loads(cx, now.time);
         self.ownership.remote_preloads.drop_unasked(cx, now.time);
+        self.replication.unreached.send_probes(cx, now.time);
         self.host.read_copies(cx);
         self.host.tidy_shared_logs(cx, now.time);
         let has_more_to_expire = self.requests.expire(cx, now);

@@ -6,7 +6,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Caller, ClientId, ClusterId, Now, RanAt, SessionId, Time};
 use tidemark_proto::{
     ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, Notice, ONE_CHAIN_CLAIM,
-    Pieces, ToMirror, Trust, TrustedToWorker, View, WorkerToClient, WorkerToWorker,
+    Pieces, Probe, ToMirror, Trust, TrustedToWorker, View, WorkerToClient, WorkerToWorker,
 };
 
 use super::context::{Context, Timer, Visitor};
@@ -43,6 +43,8 @@ impl Worker {
             self.handle_trusted(now, link, visitor, message);
         } else if is_peer && let Some(message) = message.decode() {
             self.handle_owner(clocks, link, visitor, message);
+        } else if is_peer && let Some(probe) = message.decode::<Probe>() {
+            self.cx.links.send(link, &probe);
         } else if let Some(pieces) = Pieces::of(message).filter(|_| visitor.owner_in.is_some()) {
             if !self.mirror.handle_pieces(&mut self.cx, link, pieces) {
                 self.close(now, link);
@@ -74,6 +76,8 @@ impl Worker {
             self.handle_from_mirror(now, link, answer);
         } else if let Some(notices) = Notice::all_in(message) {
             mirrors::handle_returned(&mut self.cx, notices);
+        } else if message.decode::<Probe>().is_some() {
+            self.replication.unreached.handle_answer(&mut self.cx, link);
         } else {
             self.close(now, link);
         }

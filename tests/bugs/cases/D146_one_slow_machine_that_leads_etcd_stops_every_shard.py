@@ -1,4 +1,3 @@
-# Expected to fail: open bug D146.
 """One machine with a slow link stops every shard for as long as it is slow, if its member of etcd happens to lead etcd.
 
 Promise: contract.md, "A sick machine loses its shards": with two copies, a machine that answers slowly is named by `status`,

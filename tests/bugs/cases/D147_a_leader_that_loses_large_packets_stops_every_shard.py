@@ -1,4 +1,3 @@
-# Expected to fail: open bug D147.
 """If the leader's machine loses only its large packets, it keeps the lead, and no shard serves for as long as that lasts.
 
 Promises: a machine that loses packets is named by `status`, and the cluster goes on without it, and P62 (with etcd, any one

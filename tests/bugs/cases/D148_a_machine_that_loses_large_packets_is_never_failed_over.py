@@ -1,4 +1,3 @@
-# Expected to fail: open bug D148.
 """A machine that loses only its large packets keeps its shards for ever, and none of them serves.
 
 Promises: a machine that loses packets is named by `status`, and its shards leave within about ten seconds, and P62 (any one

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D149.
 """After a one-way cut, the leader keeps taking shards that serve and moving them back to the machine on which they cannot, so they are down
 most of the time.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E142.
 """Promise: `healthy` is true when every shard serves, and only then. `status` names each problem.
 `TidemarkNoLeader` fires when the coordinator's "store fails".
 

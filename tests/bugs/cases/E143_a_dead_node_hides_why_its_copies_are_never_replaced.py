@@ -1,4 +1,3 @@
-# Expected to fail: open bug E143.
 """Promise: `status` names each problem, and each message appears for its stated cause.
 
 Trigger: four nodes with two copies. Another program fills node 3's disk, so its copies go to the other three, and the cluster is

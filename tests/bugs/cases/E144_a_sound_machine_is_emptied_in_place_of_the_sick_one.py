@@ -1,4 +1,3 @@
-# Expected to fail: open bug E144.
 """While one coordinator's machine is stopped, a sick machine gets a sound one blamed: the sound one is emptied, and the sick one is given
 its shards.
 

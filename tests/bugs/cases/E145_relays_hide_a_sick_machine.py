@@ -1,4 +1,3 @@
-# Expected to fail: open bug E145.
 """In a cluster with relays, a sick machine that runs both a relay and a coordinator is never found sick, and keeps its shards.
 
 Promises: a machine that loses packets is named by `status`, and its shards leave within about ten seconds, and above

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E164.
 """One game server that cannot reach one worker makes a sound cluster unhealthy, and has that worker's node emptied.
 
 Promises: `healthy` is true when every shard serves and has all its copies, P48 (no client harms another). The status blames a gateway

@@ -49,14 +49,15 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
     ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskState, Join,
-    KeptOffer, LastReports, Link, Links, NewStream, OperatorToCoordinator, ProgressReport,
-    Revision, Risk, Show, Term, Verdict, WorkerId,
+    KeptOffer, LastReports, Lateness, Link, Links, NewStream, OperatorToCoordinator,
+    ProgressReport, Revision, Risk, Show, Term, Verdict, WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
 pub(super) use self::admission::Admission;
 use self::commits::Commits;
 use self::context::{Context, Timer};
+use self::failures::CutOffs;
 use self::feeds::Feeds;
 use self::histories::History;
 use self::marks::Marks;
@@ -73,7 +74,7 @@ use self::survey::Surveys;
 use crate::members::nodes_at_work;
 use crate::record::Record;
 use crate::witnesses::Witnesses;
-use crate::{CoordinatorConfig, Swap};
+use crate::{Contents, CoordinatorConfig, Swap};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
 const ABDICATE_AFTER: Duration = Duration::from_secs(1);
@@ -82,6 +83,7 @@ pub(super) struct Leader {
     cx: Context,
     commits: Commits,
     rollbacks: Rollbacks,
+    cut_offs: CutOffs,
     mirrors: Mirrors,
     placer: Placer,
     stops: Stops,
@@ -110,6 +112,7 @@ impl Leader {
         Leader {
             commits: Commits::new(now.time),
             rollbacks: Rollbacks::default(),
+            cut_offs: CutOffs::default(),
             mirrors: Mirrors::default(),
             placer: Placer::default(),
             stops: Stops::default(),
@@ -151,11 +154,15 @@ impl Leader {
             && !self.stops.must_lead(&self.cx, &self.publisher.marks, now)
     }
 
-    /// Whether its own machine is sick, and another coordinator's is up and well.
+    /// Whether its own machine is sick, and another coordinator's is well. That one's reports may be
+    /// among what a sick machine loses, so its heartbeats will do.
     pub fn is_sick(&self, now: Time) -> bool {
         let (cx, own) = (&self.cx, self.cx.config.node);
-        let is_well =
-            |&node: &NodeId| !cx.sickness.is_out(now, node) && cx.does_node_stay(now, node);
+        let stays = |node| {
+            cx.does_node_stay(now, node)
+                || (cx.roster.is_node_talking(now, node) && !cx.roster.is_any_stopping(node))
+        };
+        let is_well = |&node: &NodeId| !cx.sickness.is_out(now, node) && stays(node);
         cx.sickness.is_sick(now, own)
             && cx.config.site.coordinators.iter().any(is_well)
             && !self.stops.must_lead(cx, &self.publisher.marks, now)
@@ -167,6 +174,12 @@ impl Leader {
 
     pub fn witnessed_term(&self) -> Term {
         self.publisher.marks.stored().term
+    }
+
+    /// Whether a store is as this leader's last swap left it.
+    pub fn has_written(&self, contents: &Contents) -> bool {
+        contents.revision == self.publisher.stored
+            && Record::decode(contents).is_ok_and(|it| it.marking.term == self.witnessed_term())
     }
 
     /// Whether a worker has heard of a revision or a change that this leader never wrote.
@@ -278,6 +291,9 @@ impl Leader {
         for &(from, process) in &report.unreachable {
             self.placer.complaints.handle_unreachable(cx, now, from, process);
         }
+        if let Some(hosts) = report.unreached_hosts.take() {
+            self.cut_offs.handle_report(now, worker, hosts);
+        }
         report.readings.iter().for_each(|readings| self.notes.readings.add(readings));
         for (ended, counts) in std::mem::take(&mut report.lost) {
             self.publisher.lost.note(member.incarnation, ended, counts, cx.view.frontier.worldline);
@@ -318,8 +334,12 @@ impl Leader {
         self.cx.roster.workers.entry(worker).or_default().freeing_at = Some(now);
     }
 
-    pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Duration) {
+    pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Lateness) {
         self.cx.sickness.handle_lateness(now, worker, lateness);
+    }
+
+    pub fn handle_probe_lost(&mut self, now: Time, worker: WorkerId) {
+        self.cut_offs.handle_probe_lost(now, worker.node);
     }
 
     pub fn handle_hears_more(&mut self, now: Time, standby: NodeId) {
@@ -414,6 +434,7 @@ impl Leader {
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + REVIEW_EVERY);
         cx.sickness.review(now, &cx.view);
+        self.cut_offs.review(cx, now);
         placer.review_complaints(cx, now);
         commits.count_connections(cx, links);
         cx.allowance.renew(now);
@@ -439,6 +460,7 @@ impl Leader {
         }
         self.space.review(cx, now, links);
         publisher.review(cx, now, stops.is_resigning());
+        publisher.overtake_late_swap(cx, now);
         publisher.marks.review(cx, both_clocks);
         stops.review(cx, &publisher.marks, now, links);
         self.surveys.review(cx, &publisher.marks, now, signs, links);

@@ -4,6 +4,9 @@
 //! came before it began. A round of the witnesses begins with it, and proves that this coordinator still
 //! led after they were made. While a change waits for them ([`Marks`]), swaps carry only such requests,
 //! and what the [`Backlog`] has for the store.
+//!
+//! That round alone makes a lease safe. Requests wait for the swap only so that their grants can share a
+//! packet with its change, so they go ahead of one that is late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,7 +25,7 @@ use super::retention::Retention;
 use super::stops::is_in_service;
 use crate::lost::LostOperations;
 use crate::record::{Deltas, Watched};
-use crate::witnesses::Marking;
+use crate::witnesses::{ENOUGH_WITNESSES, Marking};
 use crate::{Swap, record};
 
 /// A lease request that nobody is waiting for can wait this long to share a write with others.
@@ -33,6 +36,8 @@ const WRITE_EVERY: Duration = Duration::from_millis(100);
 const SAVE_LOST_EVERY: Duration = Duration::from_secs(1);
 /// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
+/// Requests go ahead of a swap that has taken this share of a lease.
+const LATE_WRITE_SHARE_OF_LEASE: u32 = 6;
 
 pub(super) struct LeaseRequest {
     pub link: Link,
@@ -126,6 +131,34 @@ impl Publisher {
         }
         if self.must_save(cx, now, is_resigning) && !cx.is_holding() {
             cx.write_within(now, Duration::ZERO);
+        }
+    }
+
+    /// Begins a round for the leases that wait for a late swap. With fewer witnesses, an operator may let
+    /// one go on alone, and only the store then shows that it has a rival.
+    pub fn overtake_late_swap(&mut self, cx: &Context, now: Time) {
+        let waiting_since = match self.writing {
+            Some(_) => Some(self.wrote_at),
+            None => self.requests.leases.values().map(|it| it.arrived).min(),
+        };
+        if now - waiting_since.unwrap_or(now) < cx.view.settings.lease / LATE_WRITE_SHARE_OF_LEASE
+            || self.marks.groups().any(|group| group.len() < ENOUGH_WITNESSES)
+            || planted("leases wait for the store")
+        {
+            return;
+        }
+        let carried = self.writing.as_mut().map(|(_, batch)| &mut batch.requests.leases);
+        // A worker that is stopping leaves its last reports only once its lease has lapsed.
+        let is_stopping = |(worker, _): &(WorkerId, _)| cx.roster.workers[worker].is_stopping;
+        let mut leases = BTreeMap::new();
+        for waiting in carried.into_iter().chain([&mut self.requests.leases]) {
+            let (stopping, staying) = std::mem::take(waiting).into_iter().partition(is_stopping);
+            *waiting = stopping;
+            leases.extend(staying);
+        }
+        if !leases.is_empty() {
+            let round = self.marks.witnesses.begin_lease_round();
+            self.marks.hold_requests(now, Requests { leases, round, ..Requests::default() });
         }
     }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
 use tidemark_proto::{Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId, Zones};
 
@@ -66,6 +67,8 @@ pub(super) struct Presence {
     pub slow_since: Option<Time>,
     /// Whether it is still trying other relays for a better one.
     pub is_rerouting: bool,
+    /// Whether its grants come too late to be of use, through whoever's fault.
+    lacks_lease: bool,
     /// Its count of the work done on loads, and when that last changed.
     pub work_done: (u64, Time),
     /// The first revision that records that process.
@@ -184,8 +187,11 @@ impl Roster {
         let is_same = presence.join.as_ref().is_some_and(|it| it.member == join.member);
         presence.is_stopping &= is_same;
         presence.slow_since.take_if(|_| !is_same);
-        (presence.join, presence.heard) = (Some(join), now);
-        presence.has_answered = false;
+        // A process whose reports never arrive joins over and over, and that is no work done.
+        if !is_same || presence.has_answered || planted("every join is a sign of work") {
+            presence.heard = now;
+        }
+        (presence.join, presence.has_answered) = (Some(join), false);
         presence.link.replace(link).filter(|&replaced| replaced != link)
     }
 
@@ -206,7 +212,7 @@ impl Roster {
         let presence = self.workers.get_mut(&worker).filter(|it| it.link == Some(link))?;
         (presence.heard, presence.is_stopping) = (now, report.is_stopping);
         presence.note_link(now, report.is_link_slow);
-        presence.is_rerouting = report.is_rerouting;
+        (presence.is_rerouting, presence.lacks_lease) = (report.is_rerouting, report.lacks_lease);
         presence.has_waiters = report.awaited.next().next() >= report.highest;
         if let Some(count) = report.work_done.filter(|&count| count != presence.work_done.0) {
             presence.work_done = (count, now);
@@ -293,6 +299,10 @@ impl Roster {
         self.workers.get(&worker).is_some_and(|presence| presence.slow_since.is_some())
     }
 
+    pub fn lacks_lease(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(|presence| presence.lacks_lease)
+    }
+
     /// Whether its link has been too slow for so long that another node should have its shards.
     pub fn is_out_of_reach(&self, now: Time, worker: WorkerId) -> bool {
         self.evidence(now, worker).slowness().is_overdue(self.lease)
@@ -356,7 +366,7 @@ impl Roster {
         !self.is_node_talking(now, worker.node) && !self.is_detouring(now, worker)
     }
 
-    fn is_node_talking(&self, now: Time, node: NodeId) -> bool {
+    pub fn is_node_talking(&self, now: Time, node: NodeId) -> bool {
         self.workers_of(node).any(|presence| now - presence.alive < self.lease / 2)
             || self.is_supervised(now, node)
     }

@@ -123,6 +123,8 @@ pub(super) struct Standby {
     pub needs_sound_witness: bool,
     /// Nor may it then claim a record that has fewer witnesses than this.
     pub fewest_witnesses: usize,
+    /// How long the store took over its last request, if that was slow.
+    pub store_delay: Option<Duration>,
     /// The cluster's copies, if the config does not set them and implies another number.
     pub other_copies: Option<usize>,
     /// Witnesses' marks, which become evidence when the store is next asked.
@@ -164,6 +166,7 @@ impl Standby {
             origins: Origins::default(),
             needs_sound_witness: false,
             fewest_witnesses: 0,
+            store_delay: None,
             other_copies: None,
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
@@ -536,7 +539,9 @@ impl Standby {
                 } else if now < self.precedes_until {
                     (TIMEOUT + for_rank) / 2
                 } else {
-                    TIMEOUT * (1 << setbacks.at(now)) + for_rank
+                    // The leader's writes take longer than this read, and so would a successor's.
+                    let for_store = self.store_delay.unwrap_or_default() * 2;
+                    TIMEOUT * (1 << setbacks.at(now)) + for_rank + for_store
                 };
                 let due = self.note_revision(now, revision) + timeout;
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
-use tidemark_proto::{Bundle, Link, Links, NodeToCoordinator, RelayChannel, WorkerId};
+use tidemark_proto::{Bundle, Lateness, Link, Links, NodeToCoordinator, RelayChannel, WorkerId};
 
 /// The least time between two bundles, and so the most that one delays a report.
 const BUNDLE_GAP: Duration = Duration::from_millis(5);
@@ -45,7 +45,7 @@ pub(super) struct Line {
     closed: Vec<RelayChannel>,
     signs: BTreeSet<WorkerId>,
     freeing: BTreeSet<WorkerId>,
-    late: BTreeMap<WorkerId, Duration>,
+    late: BTreeMap<WorkerId, Lateness>,
     has_news: bool,
     bundle_at: Time,
     echo_at: Time,
@@ -109,7 +109,7 @@ impl Line {
         self.freeing.insert(worker);
     }
 
-    pub fn note_lateness(&mut self, worker: WorkerId, lateness: Duration) {
+    pub fn note_lateness(&mut self, worker: WorkerId, lateness: Lateness) {
         self.late.insert(worker, lateness);
     }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_proto::{
-    CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, RelayChannel, Trust,
+    CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, Probe, RelayChannel, Trust,
 };
 
 use self::line::Line;
@@ -90,14 +90,21 @@ impl Relay {
                 }
                 return;
             }
-            match frames.next_message() {
+            let Some(Ok(frame)) = frames.next() else { return self.close(link) };
+            if let Some(probe) = frame.message::<Probe>() {
+                self.links.send(link, &probe);
+                continue;
+            }
+            match frame.message() {
                 Some(NodeToCoordinator::Ping(sent)) => {
                     if let Visitor::Idle = visitor {
                         *visitor = Visitor::Signed(now, sent);
                     }
                 }
                 Some(NodeToCoordinator::Late(worker, lateness)) => {
-                    self.lines.iter_mut().for_each(|line| line.note_lateness(worker, lateness));
+                    self.lines
+                        .iter_mut()
+                        .for_each(|line| line.note_lateness(worker, lateness.clone()));
                 }
                 Some(NodeToCoordinator::Alive(worker)) => {
                     self.lines.iter_mut().for_each(|line| line.note_sign(worker));

@@ -32,6 +32,8 @@ pub(super) struct Lag {
     rerouted: u32,
     /// Whether a grant has come late.
     is_late: bool,
+    /// When the first and the last of a run of grants arrived whose leases were over.
+    useless: Option<(Time, Time)>,
 }
 
 impl Lag {
@@ -49,12 +51,17 @@ impl Lag {
         self.slow = None;
     }
 
-    pub fn handle_grant(&mut self, took: Duration, lease: Duration) {
+    pub fn handle_grant(&mut self, now: Time, took: Duration, lease: Duration) {
+        self.useless = (took >= lease).then(|| (self.useless.map_or(now, |(first, _)| first), now));
         if took + lease / TIMELY_SHARE_OF_LEASE <= lease {
             *self = Lag::default();
         } else {
             self.is_late = true;
         }
+    }
+
+    pub fn lacks_lease(&self, lease: Duration) -> bool {
+        self.useless.is_some_and(|(first, last)| last - first >= lease * SLOW_FOR_LEASES)
     }
 
     pub fn wants_echoes(&self) -> bool {

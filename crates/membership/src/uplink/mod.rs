@@ -460,7 +460,7 @@ impl Uplink {
     fn handle_grant(&mut self, now: Time, renewal: RenewalRequest, lease: Duration) {
         self.lease.handle_grant(renewal, lease);
         self.unanswered_since = None;
-        self.lag.handle_grant(now - renewal.sent, lease);
+        self.lag.handle_grant(now, now - renewal.sent, lease);
         self.is_urgent_renewal_out &= renewal.number + 1 < self.next_renewal;
     }
 
@@ -493,6 +493,7 @@ impl Uplink {
             reports: self.schedule.take_reports(progress.highest, is_flushed),
             is_link_slow: self.lag.is_slow(lease),
             is_rerouting: self.lag.is_rerouting(lease),
+            lacks_lease: self.lag.lacks_lease(lease),
             ..ProgressReport::default()
         };
         Some((message, self.schedule.poll_states(now.time)))

@@ -81,6 +81,8 @@ pub struct Store {
     /// Requests whose callers have given up, and when each takes effect all the same.
     pub late: Vec<(Time, StoreRequest)>,
     pub stalled_until: Time,
+    /// Added to each request, and twice to a swap.
+    pub delay: Duration,
     pub failing_until: Time,
     /// It can be read, and takes no writes.
     pub is_read_only: bool,

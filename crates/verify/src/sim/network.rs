@@ -20,6 +20,7 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 /// It doubles with each loss of the same packet.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSIONS: u32 = 3;
+const PACKET_BYTES: usize = 1400;
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A machine. Nodes come first, then the clients' machines.
@@ -102,6 +103,8 @@ pub struct Network {
     pub lags: BTreeMap<(Host, Host), Duration>,
     /// The share of the packets that a host loses, of those that it sends to another.
     pub losses: BTreeMap<Host, f64>,
+    /// Nothing larger than a packet passes from the first host to the second, as with a wrong MTU.
+    pub narrow_paths: Vec<(Host, Host)>,
     /// The second host has been given the address that the first one had.
     pub readdressed: BTreeMap<Host, Host>,
     max_latency_us: u64,
@@ -232,10 +235,13 @@ impl Network {
         if alarm == Alarm::Break {
             return self.give_up(socket, now, dice);
         }
-        let sent_at = end.outbound.front()?.0;
+        let &(sent_at, ref packet) = end.outbound.front()?;
         let to = self.ends[socket.peer().0].host;
+        let is_large = matches!(packet, Packet::Data(bytes) if bytes.len() > PACKET_BYTES);
         let is_walled = |at: SocketAddr| self.firewalls.contains(&(end.host, to, at.port()));
-        let is_cut = self.is_cut(end.host, to) || end.dialled.is_some_and(is_walled);
+        let is_cut = self.is_cut(end.host, to)
+            || end.dialled.is_some_and(is_walled)
+            || (is_large && self.narrow_paths.contains(&(end.host, to)));
         if is_cut || now < end.held_until {
             let retry_at = if is_cut { now + dice.millis(20..200) } else { end.held_until };
             self.alarms.push(Reverse((retry_at, socket, Alarm::Carry)));

@@ -1,7 +1,7 @@
 //! A worker's part in replicating logs. As an owner it sends jobs out and takes their acks
 //! ([`replication`]), and as a replica [`host`] it has its disk do other owners' jobs.
 //! [`compaction`] keeps the copies short, and [`scrubbing`] has them read back.
-//! [`space`] keeps them from filling a disk.
+//! [`space`] keeps them from filling a disk, and [`unreached`] probes the hosts that are out of reach.
 
 mod compaction;
 mod host;
@@ -12,9 +12,11 @@ mod replication;
 mod scrubbing;
 mod snapshot;
 mod space;
+mod unreached;
 
 pub(super) use self::compaction::Compactor;
 pub(super) use self::host::ReplicaHost;
 pub(super) use self::replication::Replication;
 pub(super) use self::scrubbing::Scrubber;
 pub(super) use self::space::{Allowance, Removals, Space};
+pub(super) use self::unreached::UnreachedHosts;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{Ack, Job, Link, Member, WorkerId, WorkerToWorker};
 
+use super::UnreachedHosts;
 use super::outflow::Outflow;
 use crate::context::{Context, Timer};
 use crate::disk::Work;
@@ -15,6 +16,7 @@ pub(crate) struct Replication {
     /// The links that this worker has opened to replica hosts.
     hosts: BTreeMap<WorkerId, (Link, Member)>,
     outflow: Outflow<(Link, WorkerToWorker)>,
+    pub unreached: UnreachedHosts,
 }
 
 impl Replication {
@@ -90,6 +92,7 @@ impl Replication {
             return;
         };
         self.hosts.remove(&host);
+        self.unreached.add(host);
         // A node that restarted with more or fewer workers has dealt its shards out afresh.
         let is_replaced = !self.hosts.keys().any(|other| other.node == host.node)
             || view.layout.member(host).is_none();

@@ -17,7 +17,7 @@ use self::detour::Detoured;
 pub(super) use self::detour::send_last_reports;
 use super::backlog::Backlog;
 use super::context::Context;
-use super::copies::Compactor;
+use super::copies::{Compactor, UnreachedHosts};
 use super::ownership::Ownership;
 use super::shard::Duty;
 use super::subscribers::Subscribers;
@@ -27,6 +27,7 @@ use crate::load_meter::Saturation;
 pub(super) struct Sources<'a> {
     pub ownership: &'a Ownership,
     pub subscribers: &'a mut Subscribers,
+    pub unreached: &'a UnreachedHosts,
     pub requests: u64,
     pub compactor: &'a Compactor,
 }
@@ -146,7 +147,7 @@ impl Reporter {
         cx: &mut Context,
         now: Time,
         full_copies: usize,
-        Sources { ownership, subscribers, compactor, .. }: Sources,
+        Sources { ownership, subscribers, unreached, compactor, .. }: Sources,
         message: &mut ProgressReport,
     ) {
         cx.shards.iter_mut().for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
@@ -166,6 +167,7 @@ impl Reporter {
         message.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
         message.readings = subscribers.readings.take();
         message.unreachable.extend(std::mem::take(&mut subscribers.unreachable));
+        message.unreached_hosts = Some(unreached.all());
         let unpersisted_bytes = cx.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
         let longest = message.states.iter().map(|state| state.stalled_for).max();
         let allowance = self.backlog.allowance(unpersisted_bytes, longest.unwrap_or_default());

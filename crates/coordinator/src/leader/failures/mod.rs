@@ -5,6 +5,7 @@
 //! that the same fault would fail a little later are failed with it: those of every machine that has
 //! gone silent too or has yet to start, and those that have too few copies left to persist anything.
 
+mod cut_off;
 mod evidence;
 mod sickness;
 
@@ -14,6 +15,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::{CopyState, CopyStatus, Placement, ShardState, Stage, WorkerId};
 
+pub(super) use self::cut_off::CutOffs;
 pub(super) use self::evidence::{Evidence, Excuse};
 pub(super) use self::sickness::Sickness;
 use super::context::Context;

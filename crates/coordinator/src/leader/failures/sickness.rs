@@ -3,7 +3,11 @@
 //! Each worker's heartbeat adds up how long it has waited for answers in the last sixteen leases. A
 //! machine is sick once that *lateness* is over two leases, and four times the median machine's. So a
 //! cluster that is slow everywhere blames nobody. It is also sick once it has twice cost a rollback by
-//! its silence and come back, or once by a link too slow for a lease.
+//! its silence and come back, or once by a link too slow for a lease, and while it is
+//! [cut off](super::cut_off) from its copies.
+//!
+//! A worker that has only one hearer cannot tell whose fault its lateness is. So that does not count if a
+//! worker that has several finds the same hearer slow.
 //!
 //! Its shards then move to their other copies, with no rollback unless that takes too long. It *stays
 //! out* until it has been well for a time that doubles with each relapse. It keeps any shard or copy that
@@ -13,11 +17,12 @@
 //! and the two silences must fall within ten minutes.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Incarnation, NodeId, Time};
-use tidemark_proto::{View, WorkerId};
+use tidemark_proto::{Lateness, View, WorkerId};
 
 use super::evidence::{Excuse, Lapse};
 
@@ -25,6 +30,8 @@ use super::evidence::{Excuse, Lapse};
 /// One lapse counts for a lease at most, so this takes three.
 const SICK_ABOVE: u32 = 2;
 const REPORT_LASTS: u32 = 3;
+/// As long as a heartbeat remembers a lapse.
+const HEARER_STAYS_SLOW: u32 = 16;
 const FIRST_STAY: u32 = 50;
 /// How long a silence or a stay is held against it.
 const REMEMBERED: u32 = 1000;
@@ -48,6 +55,8 @@ pub struct Sickness {
     since: Time,
     /// Of the workers that have any to speak of, with when they said so.
     lateness: BTreeMap<WorkerId, (Time, Duration)>,
+    /// With when a worker last found each slow.
+    slow_hearers: BTreeMap<SocketAddr, Time>,
     /// The nodes that were sick at the last review.
     sick: Vec<NodeId>,
     stays: BTreeMap<NodeId, Stay>,
@@ -57,16 +66,23 @@ pub struct Sickness {
 
 impl Sickness {
     pub fn new(lease: Duration, since: Time) -> Sickness {
-        let (lateness, sick, stays, silences) = Default::default();
-        Sickness { lease, since, lateness, sick, stays, silences }
+        let (lateness, slow_hearers, sick, stays, silences) = Default::default();
+        Sickness { lease, since, lateness, slow_hearers, sick, stays, silences }
     }
 
-    pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Duration) {
-        self.lateness.insert(worker, (now, lateness));
+    pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Lateness) {
+        self.slow_hearers.extend(lateness.slow_hearers.into_iter().map(|it| (it, now)));
+        let is_hearers_fault =
+            lateness.only_hearer.is_some_and(|it| self.slow_hearers.contains_key(&it))
+                && !planted("blame a worker for its only hearer");
+        if !is_hearers_fault && !lateness.total.is_zero() {
+            self.lateness.insert(worker, (now, lateness.total));
+        }
     }
 
     pub fn review(&mut self, now: Time, view: &View) {
         let lease = self.lease;
+        self.slow_hearers.retain(|_, at| now - *at < lease * HEARER_STAYS_SLOW);
         self.lateness.retain(|_, (at, _)| now - *at < lease * REPORT_LASTS);
         self.stays.retain(|_, stay| now - stay.until < lease * REMEMBERED);
         self.sick.clear();
@@ -91,6 +107,15 @@ impl Sickness {
             {
                 self.keep_out(now, node);
             }
+        }
+    }
+
+    /// Call it after each review, for as long as the node is cut off. Its shards have stalled, so they
+    /// are worth a rollback only if the leader `may_evict` such shards.
+    pub fn note_cut_off(&mut self, now: Time, view: &View, node: NodeId, may_evict: bool) {
+        self.sick.extend(may_evict.then_some(node));
+        if self.is_out(now, node) || self.has_room(now, view) {
+            self.keep_out(now, node);
         }
     }
 

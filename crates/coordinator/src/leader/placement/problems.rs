@@ -95,15 +95,24 @@ impl Problems<'_> {
             let why = why.map(|why| format!(": {why}")).unwrap_or_default();
             return Some(format!("about to move to node {to}{why}"));
         }
-        let both =
-            [self.durability_problem(now, shard, state), self.complaints.problem(self.cx, worker)];
-        both.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+        let lease = self.cx.roster.lacks_lease(worker).then(|| {
+            format!(
+                "{worker} answers nothing, since its leases come too late; check the coordinator's \
+                 store and the network"
+            )
+        });
+        let all = [
+            lease,
+            self.durability_problem(now, shard, state),
+            self.complaints.problem(self.cx, worker),
+        ];
+        all.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
     }
 
     /// What is wrong with the copies of a shard that serves.
     fn durability_problem(&self, now: Time, shard: ShardId, state: &ShardState) -> Option<String> {
         let (layout, placement) = (&self.cx.view.layout, self.cx.placement(shard));
-        let trouble = || self.copy_problems(shard, &state.copies);
+        let trouble = || self.copy_problems(shard, state.copies.iter());
         if state.stalled_for > NOTABLE_STALL {
             let why = trouble()
                 .unwrap_or_else(|| format!("the disk of node {} is slow", placement.owner));
@@ -141,15 +150,22 @@ impl Problems<'_> {
         let (good, full) =
             (state.copies.iter().filter(is_good).count(), self.cx.view.settings.full_copies());
         (good < full).then(|| {
-            let down = placement.copies.iter().find(|&&node| !is_up(node));
-            let why = down.map(|node| format!("node {node} is down")).or_else(trouble);
+            // A dead node's copy stays placed until its replacement is whole, so that one's trouble matters most.
+            let down = placement.copies.iter().filter(|&&node| !is_up(node));
+            let others = self.copy_problems(shard, state.copies.iter().filter(|it| is_up(it.node)));
+            let why = (down.map(|node| format!("node {node} is down")).chain(others))
+                .reduce(|first, second| format!("{first}; {second}"));
             format!("{good} of {full} copies: {}", why.unwrap_or("one is being added".to_owned()))
         })
     }
 
     /// What is wrong with each copy, and whether the operator has to do something about it.
-    fn copy_problems(&self, shard: ShardId, copies: &[CopyStatus]) -> Option<String> {
-        let mut problems: Vec<_> = copies.iter().filter_map(copy_problem).collect();
+    fn copy_problems<'c>(
+        &self,
+        shard: ShardId,
+        copies: impl Iterator<Item = &'c CopyStatus>,
+    ) -> Option<String> {
+        let mut problems: Vec<_> = copies.filter_map(copy_problem).collect();
         let placed = &self.cx.view.layout.shards[shard.index()].copies;
         let sound = placed.iter().filter(|&&node| !self.ailments.is_condemned(shard, node)).count();
         if !problems.is_empty() && sound < placed.len().min(self.cx.view.settings.full_copies()) {

@@ -102,7 +102,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        reactor: Reactor<Tag>,
+        mut reactor: Reactor<Tag>,
         registry: Registry,
         gateway: Gateway,
         arrivals: mpsc::Receiver<Arrival>,
@@ -110,6 +110,7 @@ impl Driver {
         tls: Option<Tls>,
         max_strangers: usize,
     ) -> Driver {
+        reactor.core().report_broken_links();
         let (clients, to_read, lingering, challenged) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
         Driver {

@@ -90,6 +90,7 @@ fn ask(env: &mut Env, me: Me, request: StoreRequest) -> (Time, Call) {
         let failed = StoreReply::Failed("a simulated failure".into());
         return (env.now + env.dice.millis(1..1000), Call::Answering(failed));
     }
+    let delay = env.store.delay * if matches!(request, StoreRequest::Swap(_)) { 2 } else { 1 };
     let reply = match &mut env.store.split {
         _ if env.store.is_read_only && matches!(request, StoreRequest::Swap(_)) => {
             let failed = StoreReply::Failed("a simulated lack of space".into());
@@ -98,7 +99,7 @@ fn ask(env: &mut Env, me: Me, request: StoreRequest) -> (Time, Call) {
         Some((host, contents)) if *host == me.host => contents.call(request),
         _ => env.store.call(env.now, request),
     };
-    (env.now + env.dice.micros(50..env.shape.max_store_us), Call::Answering(reply))
+    (env.now + delay + env.dice.micros(50..env.shape.max_store_us), Call::Answering(reply))
 }
 
 /// Nobody will hear how a request ended. A shared store may act on it at any later time.

@@ -84,6 +84,8 @@ impl GatewayProcess {
     ) -> GatewayProcess {
         let (op_timeout, ports) = (env.shape.op_timeout, Ports::above(GATEWAY_PORT));
         kinds.keys().for_each(|&port| env.network.listen(address(me.host, port), me.pid));
+        let mut core = Core::new(ClientId(env.dice.wide_bits()), seeds);
+        core.report_broken_links();
         GatewayProcess {
             kinds,
             gateway: Gateway::new(GatewayConfig {
@@ -92,7 +94,7 @@ impl GatewayProcess {
                 ports,
                 first_client_id: 1,
             }),
-            core: Core::new(ClientId(env.dice.wide_bits()), seeds),
+            core,
             wires: Wires::default(),
             ids: BTreeMap::new(),
             sockets: Vec::new(),

@@ -193,3 +193,55 @@ fn a_snapshot_of_every_disk_is_not_served_while_the_store_is_out_of_reach() {
         guards_against(bug, start_a_snapshot_without_the_store);
     }
 }
+
+/// As when the member that leads etcd is on a machine with a slow link.
+#[test]
+fn the_leader_does_without_a_store_that_is_slow_until_it_is_quick_again() {
+    guards_against("keep to a slow store", |seed| {
+        let world = &mut three_nodes(seed);
+        world.env.store.delay = Duration::from_millis(400 + 100 * seed);
+        if leads_within(world, 12_000) {
+            return Err("a standby took over, though its store is as slow".into());
+        }
+        for _ in 0..3 {
+            if !commits_steadily(world) {
+                return Err("commits wait for the slow store".into());
+            }
+            let problem = status(world).shards[0].problem.as_ref().unwrap();
+            assert!(problem.contains("store is not working: each write takes"), "{problem}");
+        }
+        world.env.store.delay = Duration::ZERO;
+        await_health(world)?;
+        assert_eq!(status(world).worldline, WorldLine(1));
+        end(world)
+    });
+}
+
+#[test]
+fn leases_do_not_wait_for_a_store_that_hangs() {
+    guards_against("leases wait for the store", |seed| {
+        const GRANTS: &str = "coordinator: grants a lease";
+        let world = &mut three_nodes(seed);
+        world.env.store.stalled_until = world.env.now + Duration::from_secs(3);
+        play(world, 500);
+        let before = probe::times_reached(GRANTS);
+        play(world, 2000);
+        if probe::times_reached(GRANTS) < before + 15 {
+            return Err("the leases lapse".into());
+        }
+        end(world)
+    });
+}
+
+/// With one witness, leases do wait for it.
+#[test]
+fn a_cluster_is_not_healthy_while_a_slow_store_makes_every_lease_late() {
+    let world = &mut cluster_with(0, 1, 1, 1, |shape| shape.max_think_us = 400_000);
+    allow_rollbacks(world);
+    world.env.store.delay = Duration::from_millis(400);
+    play(world, 5000);
+    let problem = status(world).shards[0].problem.as_ref().expect("it is called healthy");
+    assert!(problem.contains("its leases come too late"), "{problem}");
+    world.env.store.delay = Duration::ZERO;
+    end(world).unwrap();
+}

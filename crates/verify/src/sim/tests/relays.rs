@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidemark_dpr::{ShardId, probe};
 use tidemark_proto::Trust;
 
+use super::zones::{guards_in_some_seed, within};
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::{COORDINATOR_PORT, PLAYER_HOSTS};
 use crate::sim::network::{Host, Pid};
@@ -93,6 +94,21 @@ fn workers_do_without_relays_while_all_are_down_and_then_go_back_to_them() {
         await_only_relays(world);
         end(world);
     }
+}
+
+#[test]
+fn a_new_leader_keeps_the_links_that_workers_made_after_their_relays_stopped() {
+    guards_in_some_seed("keep a worker's older link", |seed| {
+        let world = &mut large_cluster(seed);
+        let old = leader(world);
+        pause(world, old, Role::Coordinator, 6000);
+        (3..5).for_each(|host| pause(world, host, Role::Relay, 6000));
+        let term = |world: &World| world.env.store.copy().entries["term"].clone();
+        let before = term(world);
+        within(world, 4000, "a standby has claimed", |world| term(world) != before)?;
+        // A status takes a round of the witnesses.
+        within(world, 500, "it gives a status", |world| leader(world) != old)
+    });
 }
 
 #[test]

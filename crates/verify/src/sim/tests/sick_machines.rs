@@ -12,7 +12,7 @@ use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::nemesis::pause_node;
 use crate::sim::network::Host;
 use crate::sim::run::finish;
-use crate::sim::world::World;
+use crate::sim::world::{Role, World};
 
 type Outcome = Result<(), String>;
 
@@ -61,6 +61,7 @@ fn delay(world: &mut World, host: Host, ms: u64) {
 fn heal_and_finish(world: &mut World, most_rollbacks: u64) -> Outcome {
     world.env.network.lags.clear();
     world.env.network.losses.clear();
+    world.env.network.narrow_paths.clear();
     world.env.history.faults[0].ended = world.env.now;
     let rollbacks = finish(world)?.rollbacks;
     ensure(rollbacks <= most_rollbacks, &format!("there were {rollbacks} rollbacks"))
@@ -115,6 +116,93 @@ fn a_machine_that_loses_packets_is_out_within_ten_seconds_even_if_it_leads() {
         assert!(is_left(world), "seed {seed}");
         assert_eq!(heal_and_finish(world, 2), Ok(()), "seed {seed}");
     }
+}
+
+#[test]
+fn a_machine_that_loses_only_large_packets_either_way_is_out_even_if_it_leads() {
+    for leads in [false, true] {
+        guards_against("time only small packets", |seed| {
+            let world = &mut six_nodes(seed);
+            allow_rollbacks(world);
+            let host = if leads { leader(world) } else { SICK };
+            for other in (0..NODES).filter(|&other| other != host) {
+                let paths = &mut world.env.network.narrow_paths;
+                paths.extend((seed != 0).then_some((host, other)));
+                paths.extend((seed != 2).then_some((other, host)));
+            }
+            within(world, 12_000, "it is out", |world| is_out(world, host))?;
+            play(world, 5000);
+            ensure(is_out(world, host) && status(world).healthy, "the rest do not go on")?;
+            heal_and_finish(world, 1)
+        });
+    }
+}
+
+/// Only its path to the leader loses them, so it is not sick. Its joins are small, and keep arriving.
+#[test]
+fn a_worker_whose_reports_are_too_large_to_arrive_is_given_up_on() {
+    guards_against("every join is a sign of work", |seed| {
+        let world = &mut cluster_with(seed, 4, 2, 3, |shape| {
+            (shape.settings.shards, shape.is_large, shape.max_think_us) = (160, false, 1_000_000);
+            shape.retune = |_| Default::default();
+        });
+        allow_rollbacks(world);
+        let path = (3, leader(world));
+        world.env.network.narrow_paths.push(path);
+        within(world, 12_000, "it has lost its shards", |world| !owns_any(world, 3))?;
+        heal_and_finish(world, 1)
+    });
+}
+
+/// As an egress rule would do it. Everybody reaches the machine, and it reaches the coordinators.
+#[test]
+fn a_machine_that_cannot_reach_its_copies_gets_no_shard_until_it_can() {
+    guards_against("overlook a one-way cut", |seed| {
+        let world = &mut six_nodes(seed);
+        allow_rollbacks(world);
+        let workers = status(world).workers.iter().map(|it| (it.worker.node.0.into(), it.member));
+        let walls = workers.filter(|it| it.0 != SICK).map(|(to, it)| (SICK, to, it.address.port()));
+        world.env.network.firewalls = walls.collect();
+        within(world, 12_000, "it is out", |world| is_out(world, SICK))?;
+        for _ in 0..45 {
+            play(world, 1000);
+            ensure(is_out(world, SICK), "it has a shard again")?;
+        }
+        ensure(status(world).healthy, "the rest are not healthy")?;
+        world.env.network.firewalls.clear();
+        within(world, 40_000, "it has shards again", |world| owns_any(world, SICK))?;
+        heal_and_finish(world, 2)
+    });
+}
+
+/// Node 0 then times only its path to node 1, and node 1 only its path to node 0.
+#[test]
+fn the_sick_one_of_the_last_two_coordinators_machines_is_blamed() {
+    guards_against("blame a worker for its only hearer", |seed| {
+        let world = &mut six_nodes(3 * seed);
+        allow_rollbacks(world);
+        world.power_off(2);
+        play(world, 4000);
+        delay(world, 1, 140);
+        within(world, 10_000, "it is out", |world| is_out(world, 1))?;
+        ensure(!is_named(world, 0), "the sound one is blamed")?;
+        world.boot(2);
+        heal_and_finish(world, 1)
+    });
+}
+
+#[test]
+fn a_machines_own_relay_does_not_hide_that_it_is_slow() {
+    guards_against("time a relay on the same machine", |seed| {
+        let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
+            (shape.settings.shards, shape.is_large, shape.max_think_us) = (3, true, 1_000_000);
+        });
+        allow_rollbacks(world);
+        let relay = world.processes().find(|it| it.role == Role::Relay).unwrap().me.host;
+        delay(world, relay, 160);
+        within(world, 10_000, "it is out", |world| is_out(world, relay))?;
+        heal_and_finish(world, 0)
+    });
 }
 
 #[test]
