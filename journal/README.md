@@ -262,6 +262,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 440 | [A snapshot for each slow copy](440-a-snapshot-for-each-slow-copy.md) |
 | 401 | [A roll call before each command](401-a-roll-call-before-each-command.md) |
 | 430 | [Guarding an import's writes](430-guarding-an-imports-writes.md) |
+| 490 | [The fault runs on a busy machine](490-fault-runs-on-a-busy-machine.md) |
 | 410 | [TLS 1.2 past 2^24 records](410-tls-1-2-records.md) |
 | 411 | [A pause behind a long piece is no end](411-a-pause-is-no-end.md) |
 | 460 | [Judging health by work done](460-health-by-work-done.md) |
