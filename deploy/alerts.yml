@@ -31,16 +31,24 @@ groups:
         annotations:
           summary: "{{ $value }} shards refuse writes, because their disks are full or failing"
 
+      # These two counts move between nodes, and are absent in an outage. So each is joined up, and
+      # keeps its last value meanwhile.
+      - record: tidemark:rollbacks:last
+        expr: max(tidemark_rollbacks_total) or last_over_time(tidemark:rollbacks:last[1d])
+
+      - record: tidemark:failed_chains:last
+        expr: max by (shard) (tidemark_shard_failed_chains_total) or tidemark:failed_chains:last
+
       - alert: TidemarkRollback
-        # The series moves with the leader, so it is joined up before it is compared.
-        expr: delta(max(tidemark_rollbacks_total)[10m:15s]) > 0
+        # Prometheus may have been down too.
+        expr: tidemark:rollbacks:last > last_over_time(tidemark:rollbacks:last[1d] offset 10m) or delta(tidemark:rollbacks:last[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: The cluster rolled back. The leading coordinator's log gives the cause.
 
       - alert: TidemarkChainStepFailed
         # Not `increase`: the count is durable, and if a rollback lowers it, that is no reset.
-        expr: sum(clamp_min(delta((max by (shard) (tidemark_shard_failed_chains_total))[1h:15s]), 0)) > 0
+        expr: sum(clamp_min(delta(tidemark:failed_chains:last[1h]), 0)) > 0
         labels: {severity: page}
         annotations:
           summary: A step of a chain failed on the data. Its worker's log has the chain, to be repaired by hand.

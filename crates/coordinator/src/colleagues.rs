@@ -45,6 +45,12 @@ impl Colleagues {
         Colleagues { all: addresses.iter().map(Colleague::new).collect(), ..Colleagues::default() }
     }
 
+    pub fn add(&mut self, address: SocketAddr) {
+        if self.all.iter().all(|colleague| colleague.address != address) {
+            self.all.push(Colleague::new(&address));
+        }
+    }
+
     pub fn introduce(&mut self, now: Time, cluster: ClusterId, own: SocketAddr, links: &mut Links) {
         if now >= self.introduce_at {
             self.introduce_at = now + INTRODUCE_EVERY;
@@ -60,9 +66,7 @@ impl Colleagues {
         address: SocketAddr,
         links: &mut Links,
     ) {
-        if self.all.iter().all(|colleague| colleague.address != address) {
-            self.all.push(Colleague::new(&address));
-        }
+        self.add(address);
         if self.introduced.insert(address, now).is_none() {
             let news = CoordinatorToNode::Coordinators(cluster, vec![address]);
             links.broadcast(self.listeners.iter().copied(), &news);

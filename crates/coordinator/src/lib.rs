@@ -36,6 +36,7 @@ mod write_failure;
 mod wrong_disk;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
@@ -133,6 +134,11 @@ impl Coordinator {
 
     pub fn links(&mut self) -> &mut Links {
         &mut self.links
+    }
+
+    /// For another coordinator whose name has only now resolved, or has moved.
+    pub fn add_colleague(&mut self, address: SocketAddr) {
+        self.colleagues.add(address);
     }
 
     /// Why it will never lead, if it has found that it must not.

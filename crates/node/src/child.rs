@@ -12,6 +12,8 @@ use std::os::unix::process::{CommandExt, parent_id};
 use std::panic::{set_hook, take_hook};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, Mode, memfd_create};
@@ -28,6 +30,7 @@ use tidemark_worker::Tuning;
 
 use super::{Cluster, Machine, Role};
 use crate::access::{Credentials, Subscription, subscribe};
+use crate::addresses::Addresses;
 use crate::drivers::coordinator::{self, CoordinatorOptions};
 use crate::drivers::gateway::hosted::HostedOptions;
 use crate::drivers::gateway::{self, GatewayOptions};
@@ -202,9 +205,10 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         node.and_then(|node| node.workers).unwrap_or(config.workers)
     };
     let evict_stalled_after = Duration::from_millis(config.tuning.evict_stalled_ms);
+    let coordinators = Vec::from_iter(config.coordinators());
     let config = CoordinatorConfig {
         node,
-        rank: cluster.machines.range(..node).filter(|(_, other)| other.runs_coordinator).count(),
+        rank: coordinators.iter().filter(|&&other| other < node).count(),
         colleagues: cluster
             .coordinators()
             .into_iter()
@@ -216,9 +220,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
                 .iter()
                 .map(|(&id, it)| (id, it.address(Role::Worker(0))))
                 .collect(),
-            coordinators: (cluster.machines.iter())
-                .filter_map(|(&id, it)| it.runs_coordinator.then_some(id))
-                .collect(),
+            coordinators,
             address: Some(machine.address(Role::Coordinator)),
             is_copy: machine.is_copy,
             zones: config.zones(),
@@ -245,6 +247,8 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         entropy: rand::random(),
     };
     let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());
+    let (found, new_colleagues) = channel();
+    Addresses::follow(Arc::new(cluster.clone()), &[node], move |address| _ = found.send(address))?;
     Ok(coordinator::run(
         CoordinatorOptions {
             config,
@@ -254,6 +258,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             security,
         },
         store,
+        new_colleagues,
     )?)
 }
 

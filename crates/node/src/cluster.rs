@@ -1,7 +1,7 @@
 //! A [`Config`] made ready to use: checked, its names resolved and its secrets read.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use super::{NodeError, Role};
 use crate::admin::roll_call::Roll;
 use crate::data_dir::{Claimant, DataDir, LockId, Mount};
 use crate::drivers::gateway::ports_of;
+use crate::names::{Lookup, look_up_all};
 
 /// It holds secrets, so it has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,7 +61,13 @@ impl Machine {
         config: &Config,
         node: &NodeConfig,
         runs_coordinator: bool,
+        look_up: impl Fn(&str) -> Lookup,
     ) -> Result<Machine, NodeError> {
+        // IPv4 comes first, so that every node picks the same address for a name that has both kinds.
+        let resolve = |host: &str| match look_up(host) {
+            Ok(ips) => Ok(ips.into_iter().min().expect("there is at least one")),
+            Err(error) => Err(NodeError::Resolve { host: host.into(), error }),
+        };
         let ip = resolve(&node.address)?;
         require(
             !ip.is_unspecified(),
@@ -133,12 +140,14 @@ impl Cluster {
         config.validate()?;
         let (mut machines, mut unresolved_coordinator) = (BTreeMap::new(), None);
         let coordinators = config.coordinators();
+        let hosts = config.nodes.iter().flat_map(|it| it.listen.iter().chain([&it.address]));
+        let found = look_up_all(hosts.map(String::as_str))?;
         for node in &config.nodes {
             let runs_coordinator = coordinators.contains(&node.id);
-            match Machine::resolve(&config, node, runs_coordinator) {
+            match Machine::resolve(&config, node, runs_coordinator, |host| found[host].clone()) {
                 Ok(machine) => drop(machines.insert(node.id, machine)),
                 // A dead machine's name may be gone, and must not keep the others from starting.
-                // If it comes back, its coordinator introduces itself.
+                // Coordinators go on looking for each other.
                 Err(error @ NodeError::Resolve { .. }) => {
                     tracing::warn!("node {}: {error}", node.id);
                     if runs_coordinator {
@@ -151,6 +160,7 @@ impl Cluster {
         if !machines.values().any(|machine| machine.runs_coordinator) {
             unresolved_coordinator.map_or(Ok(()), Err)?;
         }
+        check_reachable(&machines)?;
         let peer_secret = config.peer_secret_file.as_deref().map(read_secret).transpose()?;
         let password = config.password_file.as_deref().map(read_secret).transpose()?;
         for (id, Machine { listen_ip, .. }) in &machines {
@@ -223,25 +233,28 @@ impl Cluster {
         machines.map(|machine| machine.address(Role::Coordinator)).collect()
     }
 
-    /// The nodes whose relays workers use. A small cluster has none.
+    /// The nodes whose relays workers use. A small cluster has none. Every node chooses the same,
+    /// whichever names it could resolve.
     fn relay_nodes(&self) -> Vec<NodeId> {
-        let workers = self.machines.values().map(|machine| usize::from(machine.workers)).sum();
-        if workers <= self.config.tuning.relay_above {
+        let Config { nodes, workers, tuning, .. } = &self.config;
+        let workers = nodes.iter().map(|it| usize::from(it.workers.unwrap_or(*workers))).sum();
+        if workers <= tuning.relay_above {
             return Vec::new();
         }
         // They are chosen at even steps, which in this order gives each zone its share.
-        let mut nodes: Vec<NodeId> = self.machines.keys().copied().collect();
-        nodes.sort_by_key(|node| &self.machines[node].zone);
-        let coordinates = |node| self.machines[&node].runs_coordinator;
-        tidemark_membership::choose_nodes(&nodes, coordinates, workers)
+        let by_zone = BTreeSet::from_iter(nodes.iter().map(|it| (&it.zone, it.id)));
+        let nodes = Vec::from_iter(by_zone.into_iter().map(|(_, id)| id));
+        let coordinators = self.config.coordinators();
+        tidemark_membership::choose_nodes(&nodes, |node| coordinators.contains(&node), workers)
     }
 
     /// The relays, in the order in which `worker` tries them.
     pub fn relays_for(&self, worker: WorkerId) -> Vec<SocketAddr> {
         let relay = |node| {
-            (node, SocketAddr::new(self.machines[&node].ip, self.machines[&node].relay_port()))
+            let machine = self.machines.get(&node)?;
+            Some((node, SocketAddr::new(machine.ip, machine.relay_port())))
         };
-        let relays = self.relay_nodes().into_iter().map(relay).collect();
+        let relays = self.relay_nodes().into_iter().filter_map(relay).collect();
         tidemark_membership::order_for(worker, &relays, &self.config.zones())
     }
 
@@ -287,11 +300,19 @@ impl Cluster {
     }
 }
 
-/// Prefers IPv4, so that every node picks the same address for a name that has both kinds.
-fn resolve(host: &str) -> Result<IpAddr, NodeError> {
-    let failed = |error| NodeError::Resolve { host: host.into(), error };
-    let ips = (host, 0).to_socket_addrs().map_err(failed)?.map(|address| address.ip());
-    ips.min().ok_or_else(|| failed(std::io::ErrorKind::NotFound.into()))
+/// Another machine that dialled a loopback address would reach only itself.
+fn check_reachable(machines: &BTreeMap<NodeId, Machine>) -> Result<(), NodeError> {
+    let Some((id, Machine { ip, .. })) = machines.iter().find(|(_, it)| it.ip.is_loopback()) else {
+        return Ok(());
+    };
+    let is_here = |it: &Machine| it.ip.is_loopback() || UdpSocket::bind((it.ip, 0)).is_ok();
+    require(
+        machines.values().all(is_here),
+        format!(
+            "other machines cannot reach node {id} at {ip}. Give it its real `address`, or take \
+             its name off the line for {ip} in /etc/hosts"
+        ),
+    )
 }
 
 pub(crate) fn read_secret(path: &Path) -> Result<String, NodeError> {
@@ -360,5 +381,24 @@ mod tests {
     fn a_config_can_be_used_while_the_name_of_any_coordinator_resolves() {
         assert_eq!(with_names_gone(&[2]).unwrap().coordinators().len(), 2);
         assert!(matches!(with_names_gone(&[0, 1, 2]), Err(NodeError::Resolve { .. })));
+    }
+
+    #[test]
+    fn the_choice_of_relays_does_not_depend_on_which_names_resolve() {
+        let [whole, partial] = [&[][..], &[1, 2]].map(|gone| {
+            let mut cluster = with_names_gone(gone).unwrap();
+            cluster.config.tuning.relay_above = 3 * usize::from(cluster.config.workers);
+            cluster.relay_nodes()
+        });
+        assert!(!whole.is_empty());
+        assert_eq!(partial, whole);
+    }
+
+    #[test]
+    fn a_loopback_address_is_refused_beside_another_machines() {
+        let text = "dir = 'data'\n[[node]]\nid = 0\naddress = '127.0.1.1'\n\
+                    [[node]]\nid = 1\naddress = '192.0.2.1'\n";
+        let refusal = Cluster::new(toml::from_str(text).unwrap()).err().unwrap().to_string();
+        assert!(refusal.contains("cannot reach node 0 at 127.0.1.1"), "{refusal}");
     }
 }

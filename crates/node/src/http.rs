@@ -11,10 +11,12 @@ use hyper::{Request, StatusCode, Uri, header};
 use hyper_util::rt::TokioIo;
 use tidemark_runtime::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
+
+use crate::names::KnownHost;
 
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// How much of a refusal is repeated in the error.
@@ -27,6 +29,9 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
 
 pub(crate) struct Endpoint {
     pub url: Uri,
+    host: KnownHost,
+    /// Which of the host's addresses is dialled next. It passes over one that gave no answer.
+    turn: usize,
     source_ip: Option<IpAddr>,
     tls: Option<Tls>,
     idle: Option<SendRequest<Full<Bytes>>>,
@@ -34,7 +39,8 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     pub fn new(url: Uri, source_ip: Option<IpAddr>, tls: Option<Tls>) -> Endpoint {
-        Endpoint { url, source_ip, tls, idle: None }
+        let host = KnownHost::new(url.host().unwrap_or_default().trim_matches(['[', ']']));
+        Endpoint { url, host, turn: 0, source_ip, tls, idle: None }
     }
 
     /// Dropping the future closes the connection, so a late answer is never taken for the next.
@@ -58,20 +64,25 @@ impl Endpoint {
         Ok(body)
     }
 
-    async fn connect(&self) -> io::Result<SendRequest<Full<Bytes>>> {
-        let host = self.url.host().unwrap_or_default().trim_matches(['[', ']']);
+    async fn connect(&mut self) -> io::Result<SendRequest<Full<Bytes>>> {
+        let stream = self.dial_any().await?;
+        let Some(tls) = &self.tls else { return speak(stream).await };
+        let name = ServerName::try_from(self.host.name().to_owned()).map_err(io::Error::other)?;
+        speak(TlsConnector::from(tls.client_config()?).connect(name, stream).await?).await
+    }
+
+    async fn dial_any(&mut self) -> io::Result<TcpStream> {
         let port = self.url.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
-        let mut outcome = Err(io::Error::other(format!("{host} has no address")));
-        for address in lookup_host((host, port)).await? {
-            outcome = self.dial(address).await;
-            if outcome.is_ok() {
-                break;
+        let ips = self.host.addresses().await?;
+        let last = self.turn + ips.len() - 1;
+        loop {
+            let turn = self.turn;
+            self.turn += 1;
+            match self.dial(SocketAddr::new(ips[turn % ips.len()], port)).await {
+                Err(_) if turn < last => {}
+                outcome => return outcome.inspect(|_| self.turn = turn),
             }
         }
-        let stream = outcome?;
-        let Some(tls) = &self.tls else { return speak(stream).await };
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        speak(TlsConnector::from(tls.client_config()?).connect(name, stream).await?).await
     }
 
     async fn dial(&self, to: SocketAddr) -> io::Result<TcpStream> {

@@ -22,6 +22,7 @@ mod log_forwarder;
 mod membership;
 mod monitor;
 mod mount_note;
+mod names;
 mod processes;
 mod sealing_keys;
 pub mod stores;
@@ -65,7 +66,7 @@ pub enum NodeError {
     #[error("cannot {action} {path}: {error}")]
     File { action: &'static str, path: PathBuf, error: io::Error },
     #[error("cannot resolve `{host}`: {error}")]
-    Resolve { host: String, error: io::Error },
+    Resolve { host: String, error: String },
     #[error("{address} is already in use; stop what listens there, or choose another port")]
     PortInUse { address: SocketAddr },
     #[error("cannot listen on {address}: {error}")]

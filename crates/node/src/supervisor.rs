@@ -159,7 +159,7 @@ pub fn supervise(
     let _pinner = pin_event_loops(list.clone())?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor = Supervisor {
-        addresses: Addresses::follow(cluster.clone(), nodes)?,
+        addresses: Addresses::follow(cluster.clone(), nodes, drop)?,
         access,
         cluster,
         me,
@@ -613,7 +613,7 @@ mod tests {
             let input = post.running.as_mut().unwrap().child.stdin.take();
             let cluster = Arc::new(Cluster::new(config).unwrap());
             let mut supervisor = Supervisor {
-                addresses: Addresses::follow(cluster.clone(), &[NodeId(0)]).unwrap(),
+                addresses: Addresses::follow(cluster.clone(), &[NodeId(0)], drop).unwrap(),
                 access: Publisher::default(),
                 cluster,
                 me: post.process.clone(),

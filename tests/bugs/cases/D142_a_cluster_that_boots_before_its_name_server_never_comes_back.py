@@ -1,4 +1,3 @@
-# Expected to fail: open bug D142.
 """After a blackout, a cluster whose machines start three seconds before their name server stays down for good.
 
 Promise: P20 (healthy within 30 s of the last fault, with no operator), P18's blackout.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D143.
 """If etcd is given by name and the first of two name servers is down, a 0.3 s pause of etcd stops every shard for good.
 
 Promise: P20 and the contract's "Progress" (every shard has a copy, and the store and its witnesses work), P51.

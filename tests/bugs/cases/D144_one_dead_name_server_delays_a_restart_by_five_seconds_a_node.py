@@ -1,4 +1,3 @@
-# Expected to fail: open bug D144.
 """While the first of two name servers is down, a node takes five seconds for each node in the config before it starts anything.
 
 Promise: P20, P15. `status`, `drain` and `backup` wait as long.

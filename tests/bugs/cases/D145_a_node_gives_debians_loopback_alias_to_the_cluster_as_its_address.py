@@ -1,4 +1,3 @@
-# Expected to fail: open bug D145.
 """On Debian or Ubuntu, a node that is listed by its host name tells the cluster that it is at 127.0.1.1. `status` says healthy, and no
 gateway can use another node's shards.
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E140.
 """`TidemarkRollback` never fires for the rollback that ends an outage of ten minutes or more.
 
  docs/monitoring.md says to "alert on `rollbacks_total`" for lost work.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E141.
 """A newcomer who follows the README, and then "the tutorial goes on from here", gets an error at the tutorial's first command.
 
 Promise: each step of the tutorial gives the output shown.

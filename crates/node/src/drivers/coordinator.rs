@@ -1,7 +1,7 @@
 //! The coordinator as a process: one thread for the event loop, and one that waits on the store.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -39,6 +39,7 @@ pub enum CoordinatorError {
 pub fn run(
     CoordinatorOptions { config, listen, advertised_ip, source_ip, security }: CoordinatorOptions,
     mut store: Box<dyn CoordinatorStore>,
+    new_colleagues: Receiver<SocketAddr>,
 ) -> Result<(), CoordinatorError> {
     let mut hub = Hub::new(source_ip, &security, Trust::Peer)?;
     hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
@@ -63,6 +64,7 @@ pub fn run(
         watchdog.tick(now.time, || Condition::Ordinary);
         events.drain(..).for_each(|event| coordinator.handle_event(now, event));
         replies.try_iter().for_each(|reply| coordinator.handle_store(clock.now(), reply));
+        new_colleagues.try_iter().for_each(|address| coordinator.add_colleague(address));
         if stop.take() {
             coordinator.stop(now);
         }
