@@ -1,4 +1,3 @@
-# Expected to fail: open bug E174.
 """P77: a loaded script or library is in backups. P178: `restore --shards` gives lost shards what a backup has.
 
 Trigger: the only backup was taken `--without 3`, and then every shard is lost. `restore --shards 0-3` is refused, so the operator gives

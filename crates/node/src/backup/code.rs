@@ -55,6 +55,11 @@ impl Code {
         Ok(())
     }
 
+    /// A catalog that has been flushed keeps a version, so it is not empty.
+    pub fn is_empty(&self) -> bool {
+        self.scripts.is_empty() && self.version() == 0
+    }
+
     fn version(&self) -> u64 {
         Catalog(&self.functions).version()
     }

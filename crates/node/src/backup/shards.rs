@@ -34,8 +34,12 @@ pub fn lost_shards(status: &ClusterStatus) -> Vec<ShardId> {
 pub fn start_empty(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupError> {
     give_up(cluster, shards)?;
     let mut target = Target::connect(cluster, None)?;
-    let shared = give_others_code(&mut target, shards).and_then(|()| target.commit());
-    shared.map_err(|stop| BackupError::NoFunctions(stop.to_string()))
+    let lost = lost_shards(&status(cluster)?);
+    let mut share = || {
+        present_code(&mut target, shards, &lost)?.give(&mut target, shards)?;
+        target.commit()
+    };
+    share().map_err(|stop| BackupError::NoFunctions(stop.to_string()))
 }
 
 /// Finishes a [`start_empty`] that was interrupted once its shards served. Returns whether any shard
@@ -55,13 +59,29 @@ pub fn share_code(cluster: &Cluster) -> Result<bool, BackupError> {
     share().map_err(|stop| BackupError::NoFunctions(stop.to_string()))
 }
 
-/// Gives these shards the scripts and functions of all that serve. It waits for one other at least.
-fn give_others_code(target: &mut Target, shards: &[ShardId]) -> Result<(), Stop> {
+/// The scripts and functions of all that serve. It waits for one other than `shards`, unless all are `lost`.
+fn present_code(target: &mut Target, shards: &[ShardId], lost: &[ShardId]) -> Result<Code, Stop> {
     let mut sources = target.serving_shards();
     if sources.iter().all(|it| shards.contains(it)) {
-        sources.extend(target.all_shards().into_iter().find(|it| !shards.contains(it)));
+        let may_serve = |it: &ShardId| !shards.contains(it) && !lost.contains(it);
+        sources.extend(target.all_shards().into_iter().find(may_serve));
     }
-    Code::of(target, &sources)?.give(target, shards).map(drop)
+    Code::of(target, &sources)
+}
+
+/// Gives restored `shards` the cluster's code. If that has all been lost, every shard gets the backup's.
+fn give_code(
+    target: &mut Target,
+    backups: Code,
+    shards: &[ShardId],
+    lost: &[ShardId],
+) -> Result<(), Stop> {
+    let (present, mut serving) = (present_code(target, shards, lost)?, target.serving_shards());
+    if !present.is_empty() {
+        return present.give(target, shards).map(drop);
+    }
+    serving.extend(shards);
+    backups.give(target, &serving).map(drop)
 }
 
 /// Replaces the keys of these shards, lost or not, with those that the backup has for their slots.
@@ -116,7 +136,7 @@ pub fn restore_shards(
     }
     let given = match chosen.len() == count {
         true => code.restore(&mut target),
-        false => give_others_code(&mut target, shards),
+        false => give_code(&mut target, code, shards, &lost),
     };
     given.map_err(BackupError::partial)?;
     target.finish()?;
