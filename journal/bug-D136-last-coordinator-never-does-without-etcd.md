@@ -1,6 +1,6 @@
 # D136. Losing two of the first three machines stops a cluster of any size
 
-**Open.** The independent check of the leader and its witnesses found it on 3dcb6e1e.
+The independent check of the leader and its witnesses found it on 3dcb6e1e.
 
 **How it shows.** Losing two of the first three machines stops a large cluster for good, though a coordinator, most witnesses and every shard are left.
 
@@ -10,4 +10,9 @@ Trigger: nine machines as operations.md deploys them, so that the first three ea
 
 **Cause.** `Fallback::is_needed` (fallback.rs) wants most of the coordinators in the config to say that they know no leader, and dead ones say nothing. `accept no-etcd` is not offered either. The witnesses, which are all in reach, could say the same.
 
-**Test.** `D136_the_last_coordinator_never_does_without_etcd.py` in `tests/bugs/cases`.
+**Fix.** A worker that has had no leader for five seconds says so to every coordinator. Most of the nodes that a standby hears, and at least two, now count as most coordinators do (`coordinator/src/leaderless.rs`).
+That only lets it try a claim, which still needs most witnesses.
+
+**Test.** `D136_the_last_coordinator_never_does_without_etcd.py` in `tests/bugs/cases`. Also `nodes_agree_only_while_…`.
+
+**Cost.** A standby that is cut off together with two nodes now tries such a claim. As the cut heals, it may take the lead once for nothing.

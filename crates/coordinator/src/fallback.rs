@@ -4,7 +4,7 @@
 //! witnesses' rules trust no store, and only need one to show the standbys that a leader lives. So:
 //!
 //! - A leader tells the other coordinators whenever a swap succeeds, and they do not claim meanwhile.
-//! - If most coordinators have known no leader for a while, one whose store fails takes a store in its
+//! - If most coordinators or nodes have [known no leader](crate::leaderless) for a while, one whose store fails takes a store in its
 //!   own memory. To the witnesses' rules that is only an old or empty store.
 //! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
 //!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
@@ -17,11 +17,10 @@
 //! With one copy, an operator may let one witness go on alone, and then only the store shows that its
 //! disk has gone back. So such a cluster does this only for a stop, and only while it has three.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_dpr::Time;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Revision, Term};
 
 use super::record::Record;
@@ -33,7 +32,7 @@ pub const FALL_BACK_AFTER: Duration = Duration::from_secs(10);
 /// Standbys take turns to fail at a claim, and each may take seconds over it.
 const FAILURE_LASTS: Duration = Duration::from_secs(30);
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// How long it counts that the store has moved, that a coordinator knows no leader, or that an
+/// How long it counts that the store has moved, or that an
 /// operator accepts the risk. So that order ends with the command that repeats it.
 const SIGN_LASTS: Duration = Duration::from_secs(1);
 /// A stopping worker repeats its last reports each second.
@@ -54,8 +53,6 @@ pub(super) struct Fallback {
     answered_at: Time,
     /// When it last led, or had a sign that another does.
     led_at: Time,
-    /// When each other coordinator last said that it knows no leader.
-    leaderless: BTreeMap<NodeId, Time>,
     /// The highest revision that the real store has shown, and when it first did.
     highest: (Revision, Time),
     /// What the real store last gave.
@@ -127,10 +124,6 @@ impl Fallback {
         self.led_at = now;
     }
 
-    pub fn note_leaderless(&mut self, now: Time, colleague: NodeId) {
-        self.leaderless.insert(colleague, now);
-    }
-
     /// For a leader whose swap has succeeded.
     pub fn is_heartbeat_due(&mut self, now: Time) -> bool {
         let is_due = now >= self.heartbeat_at;
@@ -147,21 +140,16 @@ impl Fallback {
     }
 
     /// Whether a standby should take the store in memory. One that is only cut off from the store and
-    /// the leader must not, so most of the `coordinators` have to agree that there is none.
-    pub fn is_needed(&self, now: Time, coordinators: usize) -> bool {
+    /// the leader must not, so others have to agree that there is none.
+    pub fn is_needed(&self, now: Time, others_agree: bool) -> bool {
         self.is_long(now - self.led_at.max(self.switched_at))
             && self.has_failed(now)
-            && self.do_most_agree(now, coordinators)
+            && others_agree
             && (!self.is_only_for_stops || self.stop_began(now).is_some())
     }
 
     fn has_failed(&self, now: Time) -> bool {
         self.failure.as_ref().is_some_and(|(at, ..)| now - *at < FAILURE_LASTS)
-    }
-
-    fn do_most_agree(&self, now: Time, coordinators: usize) -> bool {
-        let others = self.leaderless.values().filter(|&&at| now - at < SIGN_LASTS);
-        2 * (others.count() + 1) > coordinators
     }
 
     fn stop_began(&self, now: Time) -> Option<Time> {
@@ -170,14 +158,14 @@ impl Fallback {
 
     /// Takes note of a stopping worker's last reports. Gives `true` if it should stay, since the store
     /// does not work and a coordinator may soon lead without it.
-    pub fn handle_stop(&mut self, now: Time, coordinators: usize) -> bool {
+    pub fn handle_stop(&mut self, now: Time, others_agree: bool) -> bool {
         let began = self.stop_began(now).unwrap_or(now);
         self.stop = Some((began, now));
         let Some(timeout) = self.timeout else { return false };
         let leaderless_for = now - self.led_at;
         (self.has_failed(now) || now - self.answered_at > SIGN_LASTS)
             && leaderless_for > SIGN_LASTS
-            && (leaderless_for < timeout + SIGN_LASTS || self.do_most_agree(now, coordinators))
+            && (leaderless_for < timeout + SIGN_LASTS || others_agree)
             && now - began.max(self.led_at) < TIMEOUTS_FOR_A_STOP * timeout
             && !planted("a stop does not wait for a leader without the store")
     }
@@ -338,7 +326,7 @@ fn may_replace(found: &Contents, memory: &Contents) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_dpr::{WallTime, probe};
+    use tidemark_dpr::{NodeId, WallTime, probe};
 
     use super::*;
     use crate::Rewind;

@@ -18,6 +18,7 @@ mod domains;
 mod fallback;
 mod founding;
 mod leader;
+mod leaderless;
 mod log_checks;
 mod lost;
 mod members;
@@ -53,6 +54,7 @@ pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
 pub use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife};
+use self::leaderless::Leaderless;
 use self::log_checks::LogChecks;
 pub use self::rewind::Rewind;
 pub use self::sealing::SealingKey;
@@ -97,6 +99,7 @@ pub struct Coordinator {
     write_failure: WriteFailure,
     store_timing: StoreTiming,
     fallback: Fallback,
+    leaderless: Leaderless,
     refusal: Option<String>,
     is_stopping: bool,
     /// Set once it is stopping and does not lead.
@@ -126,6 +129,7 @@ impl Coordinator {
             log_checks: LogChecks::default(),
             write_failure: WriteFailure::default(),
             store_timing: StoreTiming::default(),
+            leaderless: Leaderless::default(),
             refusal: None,
             is_stopping: false,
             exit_at: None,

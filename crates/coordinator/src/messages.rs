@@ -100,9 +100,14 @@ impl Coordinator {
                     leader.handle_last_reports(now, &last);
                 }
                 self.last_reports.insert(last.detour.worker, last);
-                let coordinators = self.config.site.coordinators.len();
-                if self.may_fall_back() && self.fallback.handle_stop(now, coordinators) {
+                let others_agree = self.do_others_lack_a_leader(now);
+                if self.may_fall_back() && self.fallback.handle_stop(now, others_agree) {
                     self.ask_workers_to_stay(now);
+                }
+            }
+            (NodeToCoordinator::Leaderless, _) => {
+                if let Some(Some(join)) = self.visitors.get(&link) {
+                    self.leaderless.note_node(now, join.worker.node);
                 }
             }
             (NodeToCoordinator::Survey(survey), _) => self.handle_survey(now, link, &survey),
@@ -159,7 +164,7 @@ impl Coordinator {
                 }
             }
             (CoordinatorToCoordinator::Leaderless(_, node), _) => {
-                self.fallback.note_leaderless(now, node)
+                self.leaderless.note_colleague(now, node)
             }
             (CoordinatorToCoordinator::Claiming(_, term, heard), _) => {
                 self.handle_claim_notice(now, term, heard)

@@ -129,6 +129,11 @@ impl Coordinator {
             && matches!(&self.role, Role::Standby(standby) if standby.lacks_sound_witness())
     }
 
+    pub(super) fn do_others_lack_a_leader(&self, now: Time) -> bool {
+        self.leaderless.do_colleagues_agree(now, self.config.site.coordinators.len())
+            || self.leaderless.do_nodes_agree(now, &self.nodes_in_touch(now))
+    }
+
     /// Has a standby take the store in memory, or give it up.
     pub(super) fn review_fallback(&mut self, now: Time) {
         let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
@@ -146,11 +151,11 @@ impl Coordinator {
         let mut has_record =
             || self.fallback.has_record() || marks.any(|it| it.term != Term::default());
         if self.fallback.is_active() {
-            if !self.fallback.has_expired(now) {
+            if !self.fallback.has_expired(now) && self.do_others_lack_a_leader(now) {
                 return;
             }
             self.fallback.leave(now);
-        } else if self.fallback.is_needed(now, self.config.site.coordinators.len())
+        } else if self.fallback.is_needed(now, self.do_others_lack_a_leader(now))
             && has_record()
             && !planted("never lead without the store")
         {

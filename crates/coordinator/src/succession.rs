@@ -117,7 +117,7 @@ impl Coordinator {
     }
 
     /// The nodes that have joined it, and have spoken within half a lease.
-    fn nodes_in_touch(&self, now: Time) -> BTreeSet<NodeId> {
+    pub(super) fn nodes_in_touch(&self, now: Time) -> BTreeSet<NodeId> {
         let alive = nodes_heard(&self.signs, now, self.config.settings.lease / 2);
         let joined = self.visitors.values().flatten().map(|it| it.worker.node);
         joined.filter(|node| alive.contains(node)).collect()

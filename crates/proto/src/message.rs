@@ -164,6 +164,8 @@ pub enum NodeToCoordinator {
     Survey(Survey),
     /// A worker passes on a standby's `HearsMore` to the leader.
     HearsMore(NodeId),
+    /// A worker to every coordinator, again and again, once it has had no leader for some seconds.
+    Leaderless,
     /// An owner to the leader, until the view shows them.
     RecordStreams(Vec<NewStream>),
     /// A mirror to the leader, after `StopMirror`.

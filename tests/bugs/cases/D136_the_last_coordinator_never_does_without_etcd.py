@@ -1,4 +1,3 @@
-# Expected to fail: open bug D136.
 """Losing two of the first three machines stops a large cluster for good, though a coordinator, most witnesses and every shard are left.
 
 Promises: recovery.md: "With two copies, a cluster of `tidemark node` does without etcd after ten seconds", and contract.md: after any

@@ -36,6 +36,9 @@ const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 const FOREIGN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A message that is leaving anyway carries a renewal that is due within this share of a lease.
 const EARLY_RENEWAL_SHARE_OF_LEASE: u32 = 10;
+/// A worker that has had no leader for this long says so, and this often.
+const LEADERLESS_AFTER: Duration = Duration::from_secs(5);
+const LEADERLESS_EVERY: Duration = Duration::from_millis(250);
 
 /// What the worker must do for its uplink.
 pub enum UplinkEvent {
@@ -67,6 +70,8 @@ pub struct Uplink {
     /// When the oldest renewal was sent that the leader has answered none since. Its other messages
     /// do not count, for a link can stall one way only.
     unanswered_since: Option<Time>,
+    /// When it is next to say that it has no leader.
+    leaderless_at: Option<Time>,
     chores_done_at: Time,
     /// When the event loop last came back from being held up.
     resumed_at: Time,
@@ -209,6 +214,7 @@ impl Uplink {
         self.note_hold_up(now);
         self.leave_silent_leader(now, view, links);
         self.review_foreign(now, view);
+        self.tell_if_leaderless(now, links);
         for index in 0..self.routes.len() {
             self.review_trial(now, index, links);
             let has_leader = self.has_leader();
@@ -232,6 +238,17 @@ impl Uplink {
                 self.routes[index].dial(now, relays, &taken);
                 self.routes[index].link = Some(self.open_route(now, index, links));
             }
+        }
+    }
+
+    /// So the last coordinator can tell that the others are gone, and not just cut off from it.
+    fn tell_if_leaderless(&mut self, now: Time, links: &mut Links) {
+        if self.has_leader() {
+            self.leaderless_at = None;
+        } else if now >= *self.leaderless_at.get_or_insert(now + LEADERLESS_AFTER) {
+            self.leaderless_at = Some(now + LEADERLESS_EVERY);
+            let joined = self.routes.iter().filter(|route| route.way != Way::Probe);
+            links.broadcast(joined.filter_map(|route| route.link), &NodeToCoordinator::Leaderless);
         }
     }
 
