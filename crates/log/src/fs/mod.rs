@@ -11,7 +11,7 @@ mod shared_memory;
 use std::io;
 
 pub use buffers::give_back_buffers;
-pub use disk::{DiskFs, DiskVolume};
+pub use disk::{DiskFs, DiskVolume, write_in_place};
 pub use memory::{DiskImage, MemDisk};
 pub use meter::ReadMeter;
 pub use progress::DiskProgress;

@@ -19,7 +19,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
@@ -28,16 +28,15 @@ use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use rustix::fs::{Advice, fadvise, inotify};
 use tidemark_coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
-use tidemark_log::{DiskFs, Fs, is_media_error};
+use tidemark_log::is_media_error;
 use tidemark_proto::Revision;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::checksum;
-use super::reserve::Reserve;
+use super::reserve::{Reserve, private_file};
 
 const STORE_FILE: &str = "store.redb";
 const DAMAGED_FILE: &str = "store.redb.damaged";
-const FRESH_FILE: &str = "store.redb.new";
 /// Its name is older than the nodes that are called witnesses.
 const REVISION_FILE: &str = "witness";
 
@@ -139,7 +138,7 @@ impl EmbeddedStore {
     pub fn open(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
         let mut store = EmbeddedStore::open_to_rewind(dir)?;
         store.check_revision()?;
-        store.open = Some(store.with_room(Self::write_afresh)?);
+        store.open = Some(store.write_afresh()?);
         Ok(store)
     }
 
@@ -147,38 +146,24 @@ impl EmbeddedStore {
     /// a swap has taken it past them.
     pub fn open_to_rewind(dir: &Path) -> Result<EmbeddedStore, EmbeddedError> {
         let (revision_file, (contents, noted)) = (lock(dir)?, Default::default());
-        let (dir, reserve) = (dir.into(), Reserve::open(dir));
+        let (dir, reserve) = (dir.into(), Reserve::default());
         let mut store = EmbeddedStore { dir, revision_file, contents, noted, open: None, reserve };
         give_to_owner_of(&store.dir).map_err(|error| store.disk(error.into()))?;
         store.recover()?;
         Ok(store)
     }
 
-    /// Repeats `attempt` with more of the reserve, for as long as it fails for want of space.
-    fn with_room<T>(
-        &mut self,
-        mut attempt: impl FnMut(&mut Self) -> Result<T, EmbeddedError>,
-    ) -> Result<T, EmbeddedError> {
-        loop {
-            match attempt(self) {
-                Err(EmbeddedError::Disk { error: redb::Error::Io(error), .. })
-                    if error.kind() == io::ErrorKind::StorageFull && self.reserve.release() => {}
-                result => return result.inspect(|_| self.reserve.refill()),
-            }
-        }
-    }
-
     fn write_afresh(&mut self) -> Result<Open, EmbeddedError> {
         let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| stamp(it).0);
         if inode(self.dir.join(REVISION_FILE).metadata()) != inode(self.revision_file.metadata()) {
             self.revision_file = lock(&self.dir)?;
-            self.reserve = Reserve::open(&self.dir);
         }
         // An empty store has nothing to write again, and the real one may just have been mounted.
         if self.contents.revision == Revision::default() {
             self.recover()?;
         }
-        let database = rewrite(&self.dir, &self.contents).map_err(|error| self.disk(error))?;
+        let database = rewrite(&self.dir, &self.contents, &mut self.reserve)
+            .map_err(|error| self.disk(error))?;
         let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC);
         let path = self.dir.join(STORE_FILE);
         let is_set =
@@ -259,7 +244,8 @@ impl EmbeddedStore {
 
 impl CoordinatorStore for EmbeddedStore {
     fn call(&mut self, request: StoreRequest) -> StoreReply {
-        match self.with_room(|store| store.write(&request)) {
+        self.reserve.refill(&self.dir);
+        match self.write(&request) {
             Ok(()) => self.contents.call(request),
             Err(error) => StoreReply::Failed(error.to_string()),
         }
@@ -279,11 +265,6 @@ fn lock(dir: &Path) -> Result<File, EmbeddedError> {
         }
     }
     Ok(file)
-}
-
-/// The store holds the key that signs tokens.
-fn private_file(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 /// The head's checksum covers its revision too.
@@ -360,16 +341,20 @@ fn give_to_owner_of(dir: &Path) -> io::Result<()> {
 }
 
 /// Durably replaces the store's file with a new one that holds `contents`.
-fn rewrite(dir: &Path, contents: &Contents) -> Result<Database, redb::Error> {
-    let fresh = dir.join(FRESH_FILE);
-    private_file(&fresh)?.set_len(0)?;
+fn rewrite(
+    dir: &Path,
+    contents: &Contents,
+    reserve: &mut Reserve,
+) -> Result<Database, redb::Error> {
+    let entry_bytes = contents.entries.iter().map(|(name, value)| name.len() + value.len()).sum();
+    let database = Database::builder().create_with_backend(reserve.take(dir, entry_bytes)?)?;
     give_to_owner_of(dir)?;
-    let database = Database::create(&fresh)?;
     let puts = contents.entries.clone().into_iter().collect();
     let swap = Swap { expected: Revision(0), next: contents.revision, puts, deletes: Vec::new() };
     commit(&database, &swap)?;
-    fs::rename(fresh, dir.join(STORE_FILE))?;
-    DiskFs::new(dir.into()).sync_dir()?;
+    reserve.install(dir, &dir.join(STORE_FILE))?;
+    reserve.refill(dir);
+    give_to_owner_of(dir)?;
     Ok(database)
 }
 
