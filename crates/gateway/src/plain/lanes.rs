@@ -26,6 +26,8 @@ use crate::turn::{Purpose, Turn};
 /// Bounds a batch's commands. The size of its replies is not known beforehand, so batches start
 /// short, and lengthen only while their replies stay under this too.
 const MAX_BATCH_BYTES: usize = 64 << 10;
+/// A worker may defer writes of this size for as long as its disks are behind.
+const LARGE_WRITE_BYTES: usize = 1 << 10;
 const FIRST_BATCH_PARTS: u32 = 4;
 const MAX_BATCH_PARTS: u32 = 256;
 /// The parts of one read must all be held at once, so past this it fails.
@@ -86,6 +88,9 @@ struct Lane {
     grace_until: Time,
     /// When a batch last failed because its shard had deferred it.
     deferred_at: Time,
+    /// Its large writes were deferred, and are held back until they are at the front. So a burst goes
+    /// in order at the disks' pace, and none of it times out while the pipeline moves.
+    awaits_front: bool,
 }
 
 struct Batch {
@@ -94,6 +99,8 @@ struct Batch {
     /// While it is in flight, all of its parts. Then, those that still refer to its replies.
     parts: u32,
     has_write: bool,
+    /// Whether a deferral makes its lane await the front.
+    gives_way: bool,
     /// For its replies, while it is in flight.
     reserved_bytes: usize,
     /// What must be committed for its replies to be final, unless that is known to be so.
@@ -106,6 +113,8 @@ pub struct Lanes {
     /// Unless it `needs_review`, every lane and reply is of this world-line or is committed.
     worldline: WorldLine,
     needs_review: bool,
+    /// Whether a part has timed out since the pipeline was last empty. No lane then awaits the front.
+    pub has_timed_out: bool,
     lanes: HashMap<ShardId, Lane>,
     /// The lanes that have parts waiting and nothing in flight.
     ready: Vec<ShardId>,
@@ -125,6 +134,7 @@ impl Lanes {
             is_durable,
             worldline: WorldLine::default(),
             needs_review: false,
+            has_timed_out: false,
             lanes: HashMap::new(),
             ready: Vec::new(),
             batches: Slab::new(),
@@ -205,7 +215,8 @@ impl Lanes {
         let Bounds { front_end, is_joined, end, .. } = bounds;
         let (first, earliest) = loop {
             let Some((id, _)) = lane.queued else { return true };
-            if id >= end {
+            lane.awaits_front &= id >= front_end && !self.has_timed_out;
+            if id >= end || lane.awaits_front {
                 return false;
             }
             let earliest = lane.earliest_due(id, queue.part(id), bounds, turn.config.op_timeout);
@@ -271,14 +282,29 @@ impl Lanes {
         turn.reserve(grant);
         self.reply_bytes += reserved_bytes;
         self.reserved_bytes += reserved_bytes;
-        let batch = Batch { shard, first, parts, has_write, reserved_bytes, needs: None, replies };
+        let gives_way = has_write
+            && turn.scratch.len() >= parts as usize * LARGE_WRITE_BYTES
+            && first >= front_end
+            && bounds.cutoff == Time(u64::MAX)
+            && !(self.has_timed_out || is_last_try);
+        let batch = Batch {
+            shard,
+            first,
+            parts,
+            has_write,
+            gives_way,
+            reserved_bytes,
+            needs: None,
+            replies,
+        };
         let tag = turn.tag(Purpose::Batch(BatchId(self.batches.insert(batch) as u32)));
         let mode = if is_read_only { Mode::Read } else { Mode::Native };
         // The client counts operations to report how many answered ones a rollback lost.
         let operations = if self.is_durable { 0 } else { parts };
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
-        let on_deferral = if is_last_try { OnDeferral::Fail } else { OnDeferral::WaitAndTell };
+        let on_deferral =
+            if is_last_try || gives_way { OnDeferral::Fail } else { OnDeferral::WaitAndTell };
         turn.core.submit_batch(turn.now, session, call, grant.limit, on_deferral, tag);
         if self.is_durable && has_write && queue.ids().count() == parts as usize {
             turn.core.expect_wait(shard);
@@ -311,6 +337,11 @@ impl Lanes {
             lane.grace_until = with_grace(Time(0), turn.now.time, turn.config.op_timeout);
         }
         if let Err(Failure::Deferred) = result {
+            if batch.gives_way {
+                reached("gateway: a large write waits for those ahead of it");
+                lane.awaits_front = true;
+                return self.put_back(queue, id, |_| State::Queued);
+            }
             lane.deferred_at = turn.now.time;
         }
         let Answer { at, replies } = match result {

@@ -300,7 +300,7 @@ impl Pipeline {
         }
         let has_answered = self.queue.ids().start != front;
         if has_answered && self.is_empty() {
-            self.is_exclusive = false;
+            (self.is_exclusive, self.lanes.has_timed_out) = (false, false);
             self.queue.shrink();
             self.lanes.shrink();
         }
@@ -472,6 +472,7 @@ impl Pipeline {
             }
             if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
                 self.timeouts.note(turn, Some(part.shard));
+                self.lanes.has_timed_out = true;
             }
             return;
         };
