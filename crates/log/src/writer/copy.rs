@@ -16,6 +16,7 @@ use tidemark_proto::copy::{Ack, CopyState, CopyStatus, Job, Reach, Reply, Stream
 
 use super::Limits;
 use super::retained::Retained;
+use super::speed::Speed;
 use super::stream::{Progress, Stream};
 use crate::replica::{MIN_FREE_BYTES, room_for};
 
@@ -65,6 +66,7 @@ pub(super) struct Follower {
     worked_at: Time,
     /// Grows while it reads its files or takes what it is sent, unless it has been failing.
     pub work_done: u64,
+    pub speed: Speed,
     trouble: Option<String>,
     may_be_pardoned: bool,
     /// The later epoch for which it has refused this owner.
@@ -106,6 +108,7 @@ impl Follower {
             read_at: None,
             worked_at: Time::default(),
             work_done: 0,
+            speed: Speed::default(),
             trouble: None,
             may_be_pardoned: true,
             fence: None,
@@ -179,6 +182,14 @@ impl Follower {
     /// Whether it is doing its jobs, and has not lately failed or been left behind.
     pub fn is_working(&self, now: Time) -> bool {
         self.trouble.is_none() && !self.is_unwritable() && self.silent_for(now) < WAITED_FOR
+    }
+
+    /// Whether it has been left behind before, and is now working with more blocks than its window holds.
+    pub fn is_outrun_again(&self, tip: Position, now: Time) -> bool {
+        self.left_behind_at.is_some()
+            && self.stream().and_then(|it| it.progress).is_some_and(|at| at.sent != tip)
+            && !self.is_unwritable()
+            && self.silent_for(now) < WAITED_FOR
     }
 
     /// Whether its host answers an `Open`, but its disk has long made no progress with it.
@@ -360,7 +371,9 @@ impl Follower {
             }
             Link::Open { stream, .. } if stream.found == found => {
                 let piece_bytes = stream.unacked_piece_bytes;
+                let (bytes, since) = (stream.pending_bytes(), stream.heard_at);
                 let wrote = stream.acknowledge(sequence, retained, now);
+                self.speed.note(bytes - stream.pending_bytes(), stream.heard_at - since);
                 // Blocks wait while a large payload crosses the link, and no disk works on it yet.
                 if stream.unacked_piece_bytes < piece_bytes {
                     self.worked_at = now;

@@ -132,6 +132,11 @@ impl Stream {
         !self.unacked.is_empty()
     }
 
+    /// The size of the jobs that are queued or unacknowledged.
+    pub fn pending_bytes(&self) -> u64 {
+        self.unacked_log_bytes + self.unacked_piece_bytes + self.snapshot_bytes
+    }
+
     pub fn awaits_refill(&self) -> bool {
         self.needs_refill && !self.is_on_hold
     }

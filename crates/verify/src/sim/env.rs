@@ -12,7 +12,6 @@ use tidemark_gateway::{Port, Ports};
 use tidemark_log::MemDisk;
 use tidemark_membership::BeingFreed;
 use tidemark_proto::{ClusterStatus, WorkerId, Zone, Zones};
-use tidemark_worker::Tuning;
 
 use super::dice::Dice;
 use super::network::{Host, Me, Network, Pid, Socket, address};
@@ -159,8 +158,6 @@ pub struct Env {
     pub is_storming: bool,
     /// The faults are over, and players do only what it takes to learn their operations' fate.
     pub is_settling: bool,
-    /// What each worker's newest process has drawn.
-    pub tunings: BTreeMap<WorkerId, Tuning>,
     /// Where each process that has a cluster library reaches it, for the fast port and the durable one.
     pub libraries: BTreeMap<Pid, [SocketAddr; 2]>,
     /// The operator's latest answer, and when it was asked for.
@@ -220,7 +217,6 @@ impl Env {
             is_storming: false,
             is_settling: false,
             libraries: BTreeMap::new(),
-            tunings: BTreeMap::new(),
             status: None,
             draining: None,
             still_draining: Vec::new(),

@@ -6,7 +6,7 @@ use tidemark_coordinator::{ETCD_BYTES_PER_SWAP, MAX_WITNESSES};
 use tidemark_dpr::probe::{reached, times_reached};
 use tidemark_dpr::{Time, WorldLine};
 use tidemark_gateway::Port;
-use tidemark_proto::{CopyState, ShardState, ShardStatus, Stage, Trust};
+use tidemark_proto::{ShardState, ShardStatus, Stage, Trust};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Campaign;
@@ -22,7 +22,7 @@ use super::players::queues::QueueClient;
 use super::players::redis::RedisClient;
 use super::players::shared::SharedConnection;
 use super::process::Program;
-use super::shape::{Shape, Weather, may_outrun, may_throttle};
+use super::shape::{Shape, Weather};
 use super::world::{Role, World};
 use crate::checker::{Tally, check};
 use crate::history::{Fault, SessionKind};
@@ -30,9 +30,6 @@ use crate::queues::{self, Actor};
 
 /// How long the cluster may take over each step, once no fault is left.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// A copy that only a tiny window holds back gets this much longer, still under load, on the quickest disks.
-const QUICK_TIMEOUT: Duration = Duration::from_secs(5);
-const QUICK_DISK_US: u64 = 400;
 /// With no fault, a commit takes less: the longest checkpoint interval, and the slowest disk and store.
 pub const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 /// One seed in this many runs its cluster as a large cluster, and another commits only by its timers.
@@ -45,8 +42,6 @@ const ZONES_EVERY: u64 = 5;
 const MIRRORS_IN: (u64, u64) = (8, 11);
 const STATES_AGE: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// What the status says of a copy that has been left behind twice running.
-const OUTRUN: &str = "slower than the shard's writes";
 pub const DISPUTE: &str = "coordinator: finds commits that its history lacks";
 
 /// What a clean run came to.
@@ -278,7 +273,7 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
     wait(world, "every shard has committed a new write", World::are_clients_done).map(drop)
 }
 
-/// Under load, unless the limits drawn let a copy be outrun and one is. Then the writes pause.
+/// The players go on meanwhile.
 pub fn await_health(world: &mut World) -> Result<Duration, String> {
     let began = world.env.now;
     match wait_until_healthy(world) {
@@ -291,26 +286,6 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
             world.env.history.faults.push(Fault { what, began, ended, may_roll_back: true });
             Ok(TIMEOUT + await_health(world)?)
         }
-        Err(_) if is_only_throttled(&world.env) => {
-            reached("sim: the disks speed up for a copy that a tiny window holds back");
-            let drawn_us = std::mem::replace(&mut world.env.shape.max_disk_us, QUICK_DISK_US);
-            let healed_in = wait_until_healthy(world)?;
-            world.env.shape.max_disk_us = drawn_us;
-            if healed_in > QUICK_TIMEOUT {
-                return Err(format!(
-                    "Progress: even with quick disks, a copy took {healed_in:?} more"
-                ));
-            }
-            Ok(TIMEOUT + healed_in)
-        }
-        Err(_) if !world.env.is_settling && is_only_outrun(&world.env) => {
-            reached("sim: the writes stop for a copy that is outrun");
-            settle(world)?;
-            let healed_in = TIMEOUT + wait_until_healthy(world)?;
-            world.env.is_settling = false;
-            add_players(world);
-            Ok(healed_in)
-        }
         result => result,
     }
 }
@@ -319,42 +294,6 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
 fn is_replacement_asked_for(env: &Env) -> bool {
     let is_recent = |at: Time| env.now - at < Duration::from_secs(1);
     env.lost.is_some() && env.replacement_asked_at.is_some_and(is_recent)
-}
-
-/// Whether all that is wrong is slow copies, of shards whose owners have such limits.
-fn is_only_outrun(env: &Env) -> bool {
-    let shards = env.status.iter().flat_map(|(_, status)| &status.shards);
-    let problems = shards.filter_map(|it| Some((it.worker, it.problem.as_ref()?.contains(OUTRUN))));
-    // A drain waits for a fourth copy. While the other three are sound, the shard has no problem.
-    let drains = undrained(env).filter(|it| has_outrun_copy(it)).map(|it| (it.worker, true));
-    let mut troubled = problems.chain(drains).peekable();
-    troubled.peek().is_some()
-        && troubled
-            .all(|(owner, is_outrun)| may_outrun(&env.tunings[&owner], &env.shape) && is_outrun)
-}
-
-/// Whether every shard that is not well has a copy that is catching up, through a tiny window over slow disks.
-fn is_only_throttled(env: &Env) -> bool {
-    let shards = env.status.iter().flat_map(|(_, status)| &status.shards);
-    let mut troubled = shards.filter(|it| it.problem.is_some()).chain(undrained(env)).peekable();
-    troubled.peek().is_some()
-        && troubled.all(|shard| {
-            shard.state.as_ref().is_some_and(|state| {
-                let is_refilling = state.copies.iter().any(|it| it.state == CopyState::Refilling);
-                (is_refilling || has_outrun_copy(shard))
-                    && may_throttle(
-                        &env.tunings[&shard.worker],
-                        &env.shape,
-                        state.memory_bytes,
-                        TIMEOUT,
-                    )
-            })
-        })
-}
-
-fn has_outrun_copy(shard: &ShardStatus) -> bool {
-    let mut copies = shard.state.iter().flat_map(|state| &state.copies);
-    copies.any(|copy| matches!(&copy.state, CopyState::Failed(why) if why.contains(OUTRUN)))
 }
 
 /// The shards that still have a copy on the node that is being drained.

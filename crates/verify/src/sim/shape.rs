@@ -250,22 +250,3 @@ pub fn tune_for_chains(tuning: &mut Tuning, op_timeout: Duration, dice: &mut Dic
         tuning.max_unsettled_chains = 4;
     }
 }
-
-/// Whether an owner with this tuning may outrun a sound copy for as long as the writes go on.
-///
-/// The small window and the small retention are seven blocks, and a job may take four turns of a disk.
-/// Some chain is always waiting for its commit, so with chains no version waits for the checkpoint.
-pub fn may_outrun(tuning: &Tuning, shape: &Shape) -> bool {
-    let version_lasts =
-        if shape.extras.has_chains { Duration::from_millis(10) } else { tuning.checkpoint };
-    (tuning.log.log_window_bytes, tuning.log.retained_bytes) == (8192, 20_000)
-        && version_lasts * 7 < Duration::from_micros(4 * shape.max_disk_us)
-}
-
-/// Whether an owner's windows alone may keep a shard of so many `bytes` from being copied `within` this time.
-///
-/// A refill may have to wait for another snapshot, and a job may take four turns of a disk.
-pub fn may_throttle(tuning: &Tuning, shape: &Shape, bytes: u64, within: Duration) -> bool {
-    let window_bytes = tuning.log.snapshot_window_bytes.min(tuning.log.log_window_bytes);
-    Duration::from_micros(2 * bytes / window_bytes * 4 * shape.max_disk_us) > within
-}

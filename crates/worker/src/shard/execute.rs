@@ -134,7 +134,9 @@ impl Shard {
                 false => self.refuse_at_limit(now, claim(), &frame.decode(), run, budget, out),
             });
         }
-        let is_deferred = budget.disks.defers(&frame.decode(), run.count);
+        let request = frame.decode();
+        let is_deferred =
+            self.files.defers_write(&request) || budget.disks.defers(&request, run.count);
         is_deferred.then(|| self.not_run(now, claim(), Outcome::Deferred))
     }
 

@@ -1,7 +1,9 @@
 //! What the worker's upkeep of the disks knows of one shard: the room that is left for it, and when
 //! its files are due for compaction and for a scrub.
 
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Time};
+use tidemark_proto::Request;
 
 use crate::copies::Allowance;
 
@@ -18,8 +20,22 @@ pub(crate) struct Files {
     pub due_since: Option<Time>,
     /// Where its commits had stopped when a snapshot was abandoned. None begins until they go on.
     pub stopped_at: Option<Position>,
+    /// Whether writes wait for a copy to catch up.
+    pub is_copy_outrun: bool,
     /// When its files are next scrubbed, counted in passes over all the worker's files.
     pub scrub_turn: f64,
+}
+
+impl Files {
+    /// The shard commits without that copy, so no write times out for its sake.
+    #[inline]
+    pub fn defers_write(&self, request: &Request) -> bool {
+        let is_deferred = self.is_copy_outrun && !request.is_near_deadline;
+        if is_deferred {
+            reached("worker: defers a write for a copy that is outrun");
+        }
+        is_deferred
+    }
 }
 
 impl Default for Files {
@@ -31,6 +47,7 @@ impl Default for Files {
             full_since: None,
             due_since: None,
             stopped_at: None,
+            is_copy_outrun: false,
             scrub_turn: 0.0,
         }
     }

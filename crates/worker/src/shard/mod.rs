@@ -22,7 +22,7 @@ use tidemark_dpr::{
     Time, Version, Versions, WallTime, WorldLine, long_turn,
 };
 use tidemark_log::{Footprint, RunningHash, Writer};
-use tidemark_proto::{CopyState, Mirroring, Revision, ShardState, Stage};
+use tidemark_proto::{CopyState, CopyStatus, Mirroring, Revision, ShardState, Stage};
 use tidemark_store::{Audience, Changes, Store, Undo};
 
 use self::adoption::Adoption;
@@ -514,7 +514,15 @@ impl Shard {
         let nodes = copies.iter().map(|copy| copy.node).filter(|_| self.adoption.is_none());
         let holders: Vec<_> = nodes.filter(|&node| self.writer.holds(node, committed)).collect();
         let is_covered = |copy: &Retiring| {
-            copy.vouched.offset <= committed.offset && holders.len() >= full_copies
+            let since_bytes = self.writer.tip().offset.saturating_sub(copy.vouched.offset);
+            let covers = |it: &&CopyStatus| {
+                holders.contains(&it.node)
+                    || (it.state == CopyState::Current && it.lag_bytes <= since_bytes)
+            };
+            copy.vouched.offset <= committed.offset
+                && (holders.len() >= full_copies
+                    || (!holders.is_empty() && self.writer.is_persisted(committed)))
+                && copies.iter().filter(covers).count() >= full_copies
         };
         let footprint = self.writer.footprint();
         ShardState {

@@ -125,10 +125,16 @@ impl CopyPlacer {
         } else if moves.target_of(shard).is_none() {
             // A worker that is stopping may have been let go because of the copy that would retire.
             let stays = |held: &&NodeId| cx.stays(now, cx.view.layout.worker_on(**held, shard));
+            // Under load a sound copy may always be a few blocks short of what is committed.
+            let keeps_up = |it: &&CopyStatus| it.state == CopyState::Current && it.late_bytes == 0;
+            let sound =
+                state.copies.iter().filter(|it| state.holders.contains(&it.node) || keeps_up(it));
+            let sound = sound.map(|it| &it.node).filter(stays);
             let is_spare = |node: &NodeId| {
+                let holders = state.holders.iter().filter(stays).filter(|held| *held != node);
                 *node != placement.owner
-                    && state.holders.iter().filter(stays).filter(|held| *held != node).count()
-                        >= full
+                    && holders.count() >= cx.view.settings.copies
+                    && sound.clone().filter(|held| *held != node).count() >= full
             };
             let urgency = |&node: &NodeId| {
                 let tally = census.get(node);

@@ -88,7 +88,6 @@ impl WorkerProcess {
         if env.shape.extras.has_chains {
             tune_for_chains(&mut config.tuning, env.shape.op_timeout, &mut env.dice);
         }
-        env.tunings.insert(config.worker, config.tuning.clone());
         env.network.listen(address, me.pid);
         let mut process = WorkerProcess {
             heartbeats: Heartbeats::new(

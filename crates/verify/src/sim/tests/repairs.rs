@@ -86,21 +86,10 @@ pub(super) fn copies_on(world: &World, host: usize) -> usize {
     copies.filter(|&&node| node == NodeId(host as u16)).count()
 }
 
-/// On the slowest disks, the small window with the small retention leaves sound copies behind with no fault.
-fn retain_enough(mut tuning: Tuning) -> Tuning {
-    if (tuning.log.log_window_bytes, tuning.log.retained_bytes) == (8192, 20_000) {
-        tuning.log.retained_bytes = Limits::default().retained_bytes;
-    }
-    tuning
-}
-
 #[test]
 fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback() {
-    let mut cases: Vec<_> = (0..8).flat_map(|seed| [(seed, 1, false), (seed, 3, false)]).collect();
-    while let Some((seed, coordinators, is_retuned)) = cases.pop() {
-        let world = &mut cluster_with(seed, 4, 2, coordinators, |shape| {
-            shape.retune = if is_retuned { retain_enough } else { shape.retune };
-        });
+    for (seed, coordinators) in (0..8).flat_map(|seed| [(seed, 1), (seed, 3)]) {
+        let world = &mut cluster_with(seed, 4, 2, coordinators, |_| {});
         let host = seed as usize / 2;
         assert!(copies_on(world, host) > 0);
         let machine = &mut world.env.machines[host];
@@ -113,15 +102,6 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
         if (seed, coordinators) == (1, 1) {
             play(world, 5000);
             world.env.history.faults[0].ended = world.env.now;
-        } else if !is_retuned && !status(world).healthy && world.env.shape.max_disk_us == 30_000 {
-            // Unless those limits were drawn, this repeats the very same run, and fails.
-            assert_eq!(copies_on(world, host), 0);
-            let is_behind =
-                |it: &String| it.contains("slower than") || it.contains("being refilled");
-            assert!(status(world).shards.iter().flat_map(|it| &it.problem).all(is_behind));
-            cases.push((seed, coordinators, true));
-            // With those limits a sound copy may never keep up, so this run heals with no writes.
-            settle(world).unwrap();
         } else {
             assert!(status(world).healthy && copies_on(world, host) == 0, "{:?}", status(world));
         }
@@ -175,7 +155,7 @@ fn a_disk_that_is_merely_slow_loses_its_copies_with_no_rollback_unless_it_keeps_
 
 /// Random runs seldom draw these limits, and then only for some workers.
 #[test]
-fn copies_that_are_all_outrun_break_no_promise_and_are_whole_once_the_writes_stop() {
+fn copies_that_are_all_outrun_break_no_promise_and_catch_up_while_the_writes_go_on() {
     let ((), reached) = probe::observe(None, || {
         for seed in 0..16 {
             let world = &mut cluster_with(seed, 4, 2, 1, |shape| {
@@ -195,11 +175,11 @@ fn copies_that_are_all_outrun_break_no_promise_and_are_whole_once_the_writes_sto
                 play(world, 3000);
                 world.env.history.faults[0].ended = world.env.now;
             }
-            settle(world).unwrap();
             finish(world).unwrap();
         }
     });
     assert!(reached["log: a copy falls too far behind"] >= 16);
+    assert!(reached.contains_key("worker: defers a write for a copy that is outrun"));
 }
 
 #[test]
