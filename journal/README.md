@@ -260,6 +260,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 341 | [Evidence of later commits is never destroyed](341-two-histories.md) |
 | 400 | [Parity within one copy](400-parity-within-one-copy.md) |
 | 440 | [A snapshot for each slow copy](440-a-snapshot-for-each-slow-copy.md) |
+| 441 | [Copies that the writes outrun](441-copies-that-are-outrun.md) |
 | 401 | [A roll call before each command](401-a-roll-call-before-each-command.md) |
 | 430 | [Guarding an import's writes](430-guarding-an-imports-writes.md) |
 | 490 | [The fault runs on a busy machine](490-fault-runs-on-a-busy-machine.md) |
@@ -678,6 +679,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D151 | [Shards that are whole in memory cannot be drained off a hung disk](bug-D151-shards-in-memory-cannot-be-drained-off.md) |
 | D152 | [A program that keeps the disk full drains the store's reserve](bug-D152-log-keeps-disk-full-drains-stores-reserve.md) |
 | D153 | [A full btrfs disk serves no reads](bug-D153-full-btrfs-disk-serves-no-reads.md) |
+| D175 | [A full disk that cannot overwrite in place serves no reads](bug-D175-full-disk-that-copies-on-write.md) |
 | D154 | [With one machine down, a pause of 0.3 s floods the cluster and takes gigabytes](bug-D154-with-one-machine-down-short-pause-makes.md) |
 | D155 | [Mirrors fill the memory of a node whose disk hangs](bug-D155-mirrors-fill-memory-of-node-whose-disk.md) |
 | D156 | [While one node is stopped, the others outgrow `max_memory` tenfold](bug-D156-while-node-stopped-others-outgrow-max-memory.md) |

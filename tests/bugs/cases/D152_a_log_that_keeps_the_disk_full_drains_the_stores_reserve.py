@@ -1,4 +1,3 @@
-# Expected to fail: open bug D152.
 """On an ext4 disk that another program keeps full, the store leaks its whole reserve in 20 s. Then reads and backups stop.
 
 Promise: P57 ("On a full disk, reads, backups and drains work").

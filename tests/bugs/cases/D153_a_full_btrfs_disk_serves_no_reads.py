@@ -1,4 +1,3 @@
-# Expected to fail: open bug D153.
 """When a btrfs disk fills, reads and backups stop too, and `status` suggests that the disk may be gone for good.
 
 Promise: P57 ("On a full disk, reads, backups and drains work"). No document names a file system.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E149.
 """Promise: "No shard can wait for disk before answering" (P9). `INDOUBT` is what a fault gives (P38). E75 is listed as fixed.
 
 Trigger: no fault. One worker has a sound disk of 12 MB/s, its share of 200 MB/s among 16, as in E75. One pipeline on the fast port sets
