@@ -370,6 +370,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A101 | [Near the memory limit, a chain can keep its debit and give nothing](bug-A101-chain-keeps-debit-at-memory-limit.md) |
 | A116 | [After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops](bug-A116-stale-pops-take-jobs-glide.md) |
 | A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
+| A125 | [Two rotten bytes where a block meets its parity lose an only copy's shard](bug-A125-two-rotten-bytes-beside-parity-lose-a-shard.md) |
 | A114 | [A failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
 | A115 | [A rival's `DEL` fails the step after a chain's `SET NX`, despite its hold](bug-A115-rival-changes-what-set-nx-does.md) |
 | A102 | [A second call during `run` makes gold, or confirms a lost write, in Python, TypeScript and C++](bug-A102-second-call-during-run-makes-gold-or.md) |

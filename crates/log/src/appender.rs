@@ -7,7 +7,7 @@ use tidemark_proto::copy::Payload;
 
 use crate::format::{FileHeader, FileName, HEADER_BYTES, Header, Identity, Kind, Record, Salt};
 use crate::fs::{SECTOR_BYTES, Stamp, WriteFile};
-use crate::parity::{NARROW_BYTES, Parity, WIDE_BYTES, WIDE_STRIPE_BYTES};
+use crate::parity::{NARROW_BYTES, Parity, SPACER_BYTES, WIDE_BYTES, WIDE_STRIPE_BYTES};
 
 static PADDING: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 
@@ -31,7 +31,7 @@ impl Appender {
     pub fn append(&mut self, records: &[(Record, Payload)]) -> io::Result<Vec<(u64, Record)>> {
         let salt = Salt::new(self.identity, self.name);
         let file_header = FileHeader::encode(self.identity, self.name);
-        let mut parts: Vec<&[u8]> = Vec::with_capacity(2 * records.len() + 4);
+        let mut parts: Vec<&[u8]> = Vec::with_capacity(2 * records.len() + 5);
         let mut at = self.size;
         if at == 0 {
             parts.push(&file_header);
@@ -48,6 +48,10 @@ impl Appender {
         for (header, (_, payload)) in headers.iter().zip(records) {
             parts.extend([&header[..], &payload.bytes[..]]);
         }
+
+        let spacer = encode_parity(Parity::new(SPACER_BYTES), at, salt, at);
+        parts.push(&spacer);
+        at += spacer.len() as u64;
 
         let ends_stripe = at - self.stripe_start >= WIDE_STRIPE_BYTES;
         let parity = if ends_stripe {

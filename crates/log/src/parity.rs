@@ -9,10 +9,14 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::format::HEADER_BYTES;
 use crate::fs::SECTOR_BYTES;
 
 /// The width of a row when the stripe is one write. Its parity then nearly always fits in the padding.
 pub(crate) const NARROW_BYTES: usize = 128;
+/// The payload of a blank record that comes before each parity. With its header it takes half a narrow
+/// row, so no run of that length spoils both a block and the parity that could mend it.
+pub(crate) const SPACER_BYTES: usize = NARROW_BYTES / 2 - HEADER_BYTES;
 /// The width that mends a lost sector. Such parity takes two sectors.
 pub(crate) const WIDE_BYTES: usize = SECTOR_BYTES;
 /// Wide parity is written once this much lacks it, so it costs at most 3% of a file.

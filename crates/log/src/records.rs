@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{FileHeader, HEADER_BYTES, Kind, Record, Salt};
 use crate::fs::{ReadFile, ReadMeter, SECTOR_BYTES};
+use crate::parity::SPACER_BYTES;
 use crate::salvage::Salvage;
 
 /// A large record is read and counted in steps of this size.
@@ -98,7 +99,7 @@ impl Records {
             if let Some(record) = found.filter(|record| record.kind != Kind::Parity) {
                 return Ok(Some((at, record)));
             }
-            follows_parity = found.is_some();
+            follows_parity = found.is_some_and(|record| record.len != SPACER_BYTES as u64);
         }
         Ok(None)
     }

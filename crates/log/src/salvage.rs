@@ -82,8 +82,10 @@ impl Salvage {
         }
         let (mut from, mut end_of_write) = (at + 1, None);
         while let Some((end, record)) = self.find_parity(file, salt, from..limit)? {
-            end_of_write.get_or_insert(end);
-            if record.position.offset <= at && self.mend_stripe(file, end, &record)? {
+            // If `at` is in a write's parity or padding, this is the next write's, which may need it.
+            let start = record.position.offset;
+            end_of_write.get_or_insert(if start > at { start } else { end });
+            if start <= at && self.mend_stripe(file, end, &record)? {
                 return Ok(true);
             }
             if record.len == WIDE_BYTES as u64 {

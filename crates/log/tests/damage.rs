@@ -121,6 +121,19 @@ fn any_run_of_64_rotten_bytes_in_a_small_write_is_mended() {
 }
 
 #[test]
+fn a_run_that_reaches_into_the_parity_or_the_next_write_is_mended() {
+    // The long write ends just short of a sector's end, and so of its wide parity.
+    let long = (0..128).step_by(16).map(|less| (66 * SECTOR_BYTES - 96 - less, 66 * SECTOR_BYTES));
+    for (bytes, border) in [(100, 200), (3700, 4096), (3750, 4096)].into_iter().chain(long) {
+        let (disk, end, texts) = written(&[], &[bytes, 100]);
+        for at in (border - 200..border + 200).step_by(if bytes > 4096 { 7 } else { 1 }) {
+            let loaded = recover(&rotten(&disk, SEGMENT, at..at + 64), end);
+            assert!(loaded.is_ok_and(|it| it == texts), "{bytes} bytes, at {at}");
+        }
+    }
+}
+
+#[test]
 fn any_one_sector_of_a_full_stripe_may_be_unreadable_blank_or_wrong() {
     let blocks = [[10, 9000, 4048, 30_000].repeat(6), vec![270_000]].concat();
     let (disk, end, texts) = written(&[270_000], &blocks);

@@ -213,7 +213,7 @@ fn the_format_on_disk_does_not_change_by_accident() {
     let bytes: Vec<_> = dir.files().iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         (rig.writer.tip().checksum, xxh3_64(&bytes)),
-        (12520952745730581842, 4404419875777723498)
+        (12520952745730581842, 13144132360981545892)
     );
 }
 
