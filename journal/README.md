@@ -371,6 +371,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | A116 | [After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops](bug-A116-stale-pops-take-jobs-glide.md) |
 | A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
 | A125 | [Two rotten bytes where a block meets its parity lose an only copy's shard](bug-A125-two-rotten-bytes-beside-parity-lose-a-shard.md) |
+| A118 | [With one copy, `rewind --from` goes ahead though other machines lack its logs, and loses their shards](bug-A118-rewind-from-loses-other-machines-shards.md) |
+| A119 | [`import` without `--overwrite` puts its library back over one that a client has loaded since](bug-A119-import-replaces-a-library-loaded-meanwhile.md) |
+| A120 | [`import` without `--overwrite` brings back jobs taken from a large list that it is still writing](bug-A120-import-brings-back-a-large-lists-jobs.md) |
+| A124 | [With one copy, a rewind to before a drain goes ahead, and loses the shards that were moved](bug-A124-rewind-past-a-move-loses-the-moved-shards.md) |
 | A114 | [A failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
 | A115 | [A rival's `DEL` fails the step after a chain's `SET NX`, despite its hold](bug-A115-rival-changes-what-set-nx-does.md) |
 | A102 | [A second call during `run` makes gold, or confirms a lost write, in Python, TypeScript and C++](bug-A102-second-call-during-run-makes-gold-or.md) |
@@ -700,6 +704,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D170 | [After a dead machine was replaced under a new id, one empty disk at a restart stops the cluster](bug-D170-a-start-waits-for-a-replaced-node.md) |
 | D172 | [A script's map with a table as key leaves a Python session in doubt for ever](bug-D172-scripts-map-leaves-python-session-in-doubt-for.md) |
 | D173 | [A native call with no timeout waits for ever after a lone node's disk and store both go back](bug-D173-calls-wait-after-a-lone-node-goes-back.md) |
+| D174 | [A bad certificate is used after all if `etcd_tls` names the same files as `tls`](bug-D174-bad-certificate-gets-in-through-etcd-tls.md) |
 | D171 | [With etcd, going from two nodes to one can stop the cluster](bug-D171-two-nodes-to-one-with-etcd.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
@@ -843,6 +848,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E163 | [A token that is kept alive by renewals is ended as idle, and never told of its loss](bug-E163-renewed-token-expires-and-never-told.md) |
 | E164 | [One native client's broken link makes the cluster unhealthy, or empties a sound node](bug-E164-game-servers-broken-link-empties-sound-node.md) |
 | E175 | [A new leader keeps a worker's dead link, and closes its live one](bug-E175-new-leader-keeps-a-dead-link.md) |
+| E176 | [`drain` says that the last running coordinator's node can be stopped](bug-E176-drain-clears-the-last-running-coordinator.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |

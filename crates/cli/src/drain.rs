@@ -2,7 +2,7 @@
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_dpr::NodeId;
-use tidemark_node::admin::Admin;
+use tidemark_node::admin::{Admin, is_last_coordinator};
 
 use crate::target::Target;
 
@@ -30,7 +30,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let style = ProgressStyle::with_template("draining {bar:40} {pos}/{len} shards {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
+    let mut latest = None;
     let copies_left = admin.drain(node, |left, status| {
+        latest = Some(status.clone());
         let total = bar.length().unwrap_or(0).max(left as u64);
         bar.set_length(total);
         bar.set_position(total - left as u64);
@@ -41,9 +43,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if copies_left > 0 {
         println!("no other node can take its {copies_left} spare copies; add one to replace it");
     }
-    let coordinators = cluster.machines.iter().filter(|(_, it)| it.runs_coordinator);
-    let verdict = match coordinators.map(|(&id, _)| id).eq([node]) {
-        true => "no shard, but runs the only coordinator, so nothing is served while it is stopped",
+    let verdict = match is_last_coordinator(&cluster, &latest.expect("a drain sees a status"), node)
+    {
+        true => {
+            "no shard, but runs the only coordinator that stays, so nothing is served while it is stopped"
+        }
         false => "nothing and can be stopped",
     };
     println!("node {node} serves {verdict}; `--undo` gives it shards again");

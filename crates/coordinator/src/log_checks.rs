@@ -6,15 +6,16 @@
 //! can, nothing on the nodes has changed, and a newer store can still be put back.
 //!
 //! A shard whose only disk has come back empty is passed over, since no store would bring it back.
-//! So is one whose only log falls short, if no node has seen a later commit than the store.
+//! So is one whose only log falls short, if no node has seen a later commit than the store, and
+//! there is no other history. Neither is if another node has its files, since it may have moved there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_proto::{CoordinatorToNode, Join, Link, Links, LogCheck, Placement};
+use tidemark_proto::{CoordinatorToNode, Join, Link, Links, LogCheck, LogFault, Placement};
 
 use super::record::{self, Record};
-use super::{Contents, Site};
+use super::{Contents, CoordinatorConfig};
 
 pub(super) enum Obstacle {
     Wait(String),
@@ -31,7 +32,7 @@ pub(super) fn is_overtaken(contents: &Contents, visitors: &BTreeMap<Link, Option
 #[derive(Default)]
 pub(super) struct LogChecks {
     asked: BTreeSet<(Link, LogCheck)>,
-    answers: BTreeMap<(NodeId, LogCheck), Result<(), String>>,
+    answers: BTreeMap<(NodeId, LogCheck), Result<(), LogFault>>,
 }
 
 impl LogChecks {
@@ -39,7 +40,7 @@ impl LogChecks {
     pub fn review(
         &mut self,
         contents: &Contents,
-        site: &Site,
+        config: &CoordinatorConfig,
         visitors: &BTreeMap<Link, Option<Join>>,
         links: &mut Links,
     ) -> Option<Obstacle> {
@@ -53,32 +54,39 @@ impl LogChecks {
         };
         let is_any_left = !view.layout.shards.iter().all(is_lost);
         let seen = joined.clone().filter_map(|(it, _)| Some(it.mark?.mark.highest)).max();
-        let excuses_damage =
-            view.settings.copies == 1 && seen.is_some_and(|it| it <= marking.mark.highest);
+        let excuses_damage = view.settings.copies == 1
+            && seen.is_some_and(|it| it <= marking.mark.highest)
+            && !record::is_one_of_two_histories(contents);
         let node_links: BTreeMap<_, _> = joined.map(|(it, link)| (it.worker.node, link)).collect();
         let mut awaited: Option<(ShardId, NodeId)> = None;
         for shard in unchecked {
             let (cluster, position) = (view.cluster, *positions.get(shard.index())?);
             let check = LogCheck { cluster, shard, position };
-            let copies = view.layout.shards[shard.index()].copies.iter().copied();
-            let copies = copies.filter(|node| site.nodes.contains_key(node));
-            let answer = |node: NodeId| self.answers.get(&(node, check));
-            if copies
-                .clone()
-                .any(|node| answer(node).is_some_and(|it| it.is_ok() || excuses_damage))
-                || (is_any_left && is_lost(&view.layout.shards[shard.index()]))
-            {
+            let placement = &view.layout.shards[shard.index()];
+            let (copies, others): (Vec<NodeId>, Vec<NodeId>) =
+                config.nodes.iter().partition(|node| placement.copies.contains(node));
+            let answer = |node: &NodeId| self.answers.get(&(*node, check));
+            let fault = |node: &NodeId| answer(node)?.as_ref().err();
+            if copies.iter().any(|node| answer(node).is_some_and(Result::is_ok)) {
                 continue;
             }
-            let silent: Vec<_> = copies.clone().filter(|&node| answer(node).is_none()).collect();
+            let has_files = |node: &&NodeId| {
+                answer(node).is_some() && fault(node).is_none_or(|it| it.has_files)
+            };
+            if let Some(node) = others.iter().find(has_files) {
+                return Some(refusal(&format!("shard {shard}: it has since moved to node {node}")));
+            }
+            let why = copies.iter().find_map(fault);
+            let may_be_passed_over =
+                (excuses_damage && why.is_some()) || (is_any_left && is_lost(placement));
+            let mut silent = if may_be_passed_over { others } else { copies };
+            silent.retain(|node| answer(node).is_none());
             let Some(&first) = silent.first() else {
-                let why = copies.filter_map(|node| answer(node)?.clone().err()).next();
-                return Some(Obstacle::Refuse(format!(
-                    "the store was rewound, but the logs no longer reach back to it. Nothing on the \
-                     nodes has been changed, so put a newer store in its place, or restore a backup \
-                     to a new cluster. {}",
-                    why.unwrap_or(format!("shard {shard}: none of its nodes is in the config"))
-                )));
+                if may_be_passed_over {
+                    continue;
+                }
+                let none = format!("shard {shard}: none of its nodes is in the config");
+                return Some(refusal(why.map_or(&none, |it| &it.reason)));
             };
             awaited.get_or_insert((shard, first));
             for &link in silent.iter().filter_map(|node| node_links.get(node)) {
@@ -93,7 +101,14 @@ impl LogChecks {
         Some(Obstacle::Wait(words))
     }
 
-    pub fn handle_answer(&mut self, node: NodeId, check: LogCheck, outcome: Result<(), String>) {
+    pub fn handle_answer(&mut self, node: NodeId, check: LogCheck, outcome: Result<(), LogFault>) {
         self.answers.insert((node, check), outcome);
     }
+}
+
+fn refusal(why: &str) -> Obstacle {
+    Obstacle::Refuse(format!(
+        "the store was rewound, but the logs no longer reach back to it. Nothing on the nodes has \
+         been changed, so put a newer store in its place, or restore a backup to a new cluster. {why}"
+    ))
 }

@@ -43,6 +43,8 @@ const ERAS: &str = "eras";
 const DATED_ERA: &str = "era-date";
 /// Only a store that has been rewound, and not claimed since, may have this.
 const UNCHECKED: &str = "unchecked";
+/// Likewise. It says whether the rewind chose one of two histories.
+const CHOSEN: &str = "chosen";
 /// An earlier release had the key in the head, in the clear.
 const TOKEN_KEY: &str = "token-key";
 /// One from before there were terms lacks these two.
@@ -444,7 +446,7 @@ impl Record {
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, GIVEN_UP, Announced::ENTRY, DATED_ERA, UPGRADED_AT, STREAMS]
+            ([UNCHECKED, CHOSEN, GIVEN_UP, Announced::ENTRY, DATED_ERA, UPGRADED_AT, STREAMS]
                 .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
@@ -519,7 +521,14 @@ pub(super) fn unchecked(contents: &Contents) -> Vec<ShardId> {
     read(contents, UNCHECKED).unwrap_or_default()
 }
 
-pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId]) {
+pub(super) fn is_one_of_two_histories(contents: &Contents) -> bool {
+    read(contents, CHOSEN).unwrap_or_default()
+}
+
+pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId], is_one_of_two: bool) {
+    // A store that is rewound twice has them already.
+    swap.deletes.retain(|name| ![CHOSEN, UNCHECKED].contains(&name.as_str()));
+    swap.puts.push(entry(CHOSEN, &is_one_of_two));
     swap.puts.push(entry(UNCHECKED, &shards));
 }
 

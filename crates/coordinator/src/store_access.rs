@@ -108,7 +108,7 @@ impl Coordinator {
     /// replace it, the standby is shown it all the same, and this gives `true`.
     fn hold_back_unchecked(&mut self, reply: StoreReply) -> (StoreReply, bool) {
         let StoreReply::Contents(contents) = &reply else { return (reply, false) };
-        match self.log_checks.review(contents, &self.config.site, &self.visitors, &mut self.links) {
+        match self.log_checks.review(contents, &self.config, &self.visitors, &mut self.links) {
             None => (reply, false),
             Some(_) if log_checks::is_overtaken(contents, &self.visitors) => (reply, true),
             Some(Obstacle::Wait(reason)) => (StoreReply::Failed(reason), false),

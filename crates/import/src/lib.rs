@@ -351,6 +351,7 @@ impl Import<'_> {
         for ((key, is_change, digest), outcome) in done {
             match (&outcome, digest) {
                 (Outcome::Written, Some(it)) => self.own_keys.note_written((database, key), it),
+                (Outcome::Disturbed, _) => self.own_keys.note_disturbed((database, key)),
                 (Outcome::Removed(_), _) => self.own_keys.note_deleted((database, key)),
                 _ => {}
             }

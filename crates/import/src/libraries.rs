@@ -4,18 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 
-use crate::Pass;
 use crate::server::{Server, Words, words};
+use crate::{Pass, WRITTEN_BY_ANOTHER};
 
 pub struct Libraries {
     may_overwrite: bool,
-    /// Those that this run has put in the target.
-    loaded: BTreeSet<String>,
+    /// The code that this run has put in the target.
+    loaded: BTreeMap<String, Vec<u8>>,
 }
 
 impl Libraries {
     pub fn new(may_overwrite: bool) -> Libraries {
-        Libraries { may_overwrite, loaded: BTreeSet::new() }
+        Libraries { may_overwrite, loaded: BTreeMap::new() }
     }
 
     /// Loads those that differ, or none if that would replace one unasked.
@@ -27,9 +27,14 @@ impl Libraries {
     ) -> anyhow::Result<()> {
         let (mut differing, copies) = (originals(masters, pass)?, target.libraries()?);
         differing.retain(|library, code| copies.get(library) != Some(code));
+        for (library, own) in self.loaded.iter().filter(|_| !self.may_overwrite) {
+            if copies.get(library) != Some(own) && differing.remove(library).is_some() {
+                pass.note_failure(format!("library {library}"), WRITTEN_BY_ANOTHER);
+            }
+        }
         for library in differing.keys().filter(|it| copies.contains_key(*it)) {
             ensure!(
-                self.may_overwrite || self.loaded.contains(library),
+                self.may_overwrite || self.loaded.contains_key(library),
                 "the target has another library named {library}. Rename one of them, or to replace \
                  the target's, add --overwrite"
             );
@@ -42,7 +47,7 @@ impl Libraries {
             match target.call::<String>(load) {
                 Ok(_) => {
                     pass.note_change(format!("library {library}"));
-                    self.loaded.insert(library);
+                    self.loaded.insert(library, code);
                 }
                 Err(error) => pass.note_failure(format!("library {library}"), error),
             }

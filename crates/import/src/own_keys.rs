@@ -1,6 +1,6 @@
 //! What this run has written, which is all that it may replace or delete without `--overwrite`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use crate::contents::Contents;
@@ -13,6 +13,8 @@ type Key<'a> = (u32, &'a [u8]);
 pub struct OwnKeys {
     hasher: RandomState,
     values: HashMap<u64, Digest>,
+    /// Those that another writer changed while they were being written.
+    disturbed: HashSet<u64>,
 }
 
 /// Enough to know a value again, whatever has expired from it since.
@@ -63,9 +65,17 @@ impl OwnKeys {
         self.values.remove(&self.hasher.hash_one(key));
     }
 
+    pub fn note_disturbed(&mut self, key: Key) {
+        self.disturbed.insert(self.hasher.hash_one(key));
+    }
+
     /// Whether the target's `copy` is as this run left it. What expires by `due_ms` may be missing.
     pub fn is_untouched(&self, key: Key, copy: &Contents, due_ms: u64) -> bool {
-        let Some(own) = self.values.get(&self.hasher.hash_one(key)) else { return copy.is_empty() };
+        let name = self.hasher.hash_one(key);
+        if self.disturbed.contains(&name) {
+            return false;
+        }
+        let Some(own) = self.values.get(&name) else { return copy.is_empty() };
         if copy.is_empty() {
             return own.end_ms <= due_ms;
         }

@@ -28,6 +28,8 @@ pub enum Outcome {
     Written,
     /// The key changed after it was read, so the next pass must judge it again.
     Overtaken,
+    /// It changed once part of it had been written. Whoever did that may have used the part.
+    Disturbed,
     Refused(String),
     /// It failed halfway, and was deleted. Part of a value would be worse than none.
     Removed(String),
@@ -105,7 +107,8 @@ pub fn replace(
         }
         part.push(ask_length.clone());
         let failure = match transact(target, part)? {
-            Ok(None) => return Ok(Outcome::Overtaken),
+            Ok(None) if length.is_none() => return Ok(Outcome::Overtaken),
+            Ok(None) => return Ok(Outcome::Disturbed),
             Ok(Some(mut replies)) => {
                 length = replies.pop();
                 replies.into_iter().find_map(error)
@@ -118,7 +121,7 @@ pub fn replace(
         }
         watch(target, key)?;
         if target.pipeline([ask_length.clone()])?.pop() != length {
-            return Ok(Outcome::Overtaken);
+            return Ok(Outcome::Disturbed);
         }
         if let Some(why) = failure {
             return Ok(match transact(target, vec![words![b"DEL", key]])? {

@@ -72,7 +72,7 @@ pub use postings::{Post, Posting, PostingId, Postings, Watcher};
 pub use progress::{
     Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
 };
-pub use questions::{Deletions, LogCheck, Survey};
+pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use risk::Risk;
 pub use stamp::{DiskState, Stamp};

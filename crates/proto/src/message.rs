@@ -13,9 +13,9 @@ use tidemark_dpr::{
 use crate::{
     Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed,
     FromMirror, FunctionsHeld, FunctionsOffer, Job, Join, KeptOffer, LastReports, Lateness, Listen,
-    LogCheck, Lost, Message, NewStream, Outline, Probe, ProgressReport, Published, Readings,
-    RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps, StopMirror,
-    Survey, Term, ToMirror, Verdict, WaiterId, WorkerId,
+    LogCheck, LogFault, Lost, Message, NewStream, Outline, Probe, ProgressReport, Published,
+    Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults, Steps,
+    StopMirror, Survey, Term, ToMirror, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -145,7 +145,7 @@ pub enum NodeToCoordinator {
     Verdict(Verdict),
     /// A worker to the leader: it would like to delete these files.
     AskToDelete(Deletions),
-    LogChecked(LogCheck, Result<(), String>),
+    LogChecked(LogCheck, Result<(), LogFault>),
     /// A worker's heartbeat to every coordinator: its process runs, though its event loop may not.
     /// Or a [supervisor's](WorkerId::supervisor): its machine runs, and it will replace what dies.
     Alive(WorkerId),

@@ -21,6 +21,14 @@ pub struct LogCheck {
     pub position: Position,
 }
 
+/// Why it could not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogFault {
+    pub reason: String,
+    /// Whether the node has any of the shard's files.
+    pub has_files: bool,
+}
+
 /// Files that a worker no longer needs. Each revision is that of its view when it first found so,
 /// and only what a shard's owner has said since seeing that revision counts as proof.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidemark_dpr::{ClusterId, Incarnation};
+use tidemark_dpr::{ClusterId, Incarnation, ShardId};
 use tidemark_log::{LoadError, Replica, SharedLogDir, SharedLogId, SharedLogLimits, Volume};
 use tidemark_proto::LogCheck;
 
@@ -19,6 +19,11 @@ impl LogReader {
             shared_log_dir: SharedLogDir::new(volume.clone(), reader, SharedLogLimits::default()),
             volume,
         }
+    }
+
+    /// Blocks.
+    pub fn has_files(&self, shard: ShardId) -> bool {
+        self.volume.shard(shard).list().is_ok_and(|files| !files.is_empty())
     }
 
     /// Blocks.

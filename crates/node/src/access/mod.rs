@@ -58,9 +58,11 @@ enum ToSupervisor {
     Edit(u64, Edit),
 }
 
-/// The cluster's own files, and those for etcd.
+/// The cluster's own files, and those for etcd if they are others. Those are checked less strictly.
 fn tls_sets(cluster: &Cluster) -> [Option<TlsFiles>; 2] {
-    [cluster.security().tls, cluster.config.etcd_tls.as_ref().map(Into::into)]
+    let (own, etcds) = (cluster.security().tls, cluster.config.etcd_tls.as_ref().map(Into::into));
+    let etcds = etcds.filter(|it| Some(it) != own.as_ref());
+    [own, etcds]
 }
 
 fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! What an operator asks of a running cluster: its status, a drain, or to go on at a risk.
 
 mod cluster_ports;
+mod coordinators;
 pub mod founding;
 pub mod holdup;
 mod report;
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+pub use coordinators::is_last_coordinator;
 pub use report::{Report, runs};
 use tidemark_dpr::NodeId;
 use tidemark_proto::problems::{

@@ -7,10 +7,10 @@ use std::{io, thread};
 
 use mio::Waker;
 use tidemark_log::Volume;
-use tidemark_proto::{Link, Links, LogCheck, NodeToCoordinator};
+use tidemark_proto::{Link, Links, LogCheck, LogFault, NodeToCoordinator};
 use tidemark_worker::{LogReader, Worker};
 
-type Outcome = Result<(), String>;
+type Outcome = Result<(), LogFault>;
 
 /// Runs a worker's checks on a thread that lasts only as long as they do.
 ///
@@ -79,7 +79,10 @@ impl LogChecker {
         thread::Builder::new().name("log-check".to_owned()).spawn(move || {
             tidemark_runtime::cores::mark_as_background();
             for check in checks {
-                let outcome = reader.check(check).map_err(|error| error.to_string());
+                let outcome = reader.check(check).map_err(|error| LogFault {
+                    reason: error.to_string(),
+                    has_files: reader.has_files(check.shard),
+                });
                 // It fails only if the event loop has ended.
                 let _ = answer.send((check, outcome));
             }
