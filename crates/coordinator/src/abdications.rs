@@ -14,6 +14,8 @@ pub(super) enum Cause {
     Slowed,
     /// A standby hears more nodes.
     Outdone,
+    /// Its node is drained, and no longer in the config of the one that is left.
+    Drained,
     /// Its machine is slow or keeps pausing.
     Sick,
 }
@@ -22,6 +24,7 @@ impl Cause {
     pub fn reason(self) -> &'static str {
         match self {
             Cause::CutOff | Cause::Slowed => "it hears from too few nodes",
+            Cause::Drained => "its node has left the cluster",
             Cause::Outdone => "a standby hears from more nodes",
             Cause::Sick => "its machine is slow or keeps pausing",
         }
@@ -58,7 +61,7 @@ impl Abdications {
         now >= match cause {
             Cause::CutOff => self.if_cut_off_at,
             Cause::Slowed | Cause::Sick => self.if_slowed.until,
-            Cause::Outdone => self.if_outdone.until,
+            Cause::Outdone | Cause::Drained => self.if_outdone.until,
         }
     }
 
@@ -66,7 +69,7 @@ impl Abdications {
         match cause {
             Cause::CutOff => self.if_cut_off_at = now + AT_MOST_EVERY,
             Cause::Slowed | Cause::Sick => self.if_slowed.begin(now),
-            Cause::Outdone => self.if_outdone.begin(now),
+            Cause::Outdone | Cause::Drained => self.if_outdone.begin(now),
         }
     }
 

@@ -146,6 +146,7 @@ impl Coordinator {
         | CoordinatorToCoordinator::Leaderless(of, _)
         | CoordinatorToCoordinator::Claiming(of, ..)
         | CoordinatorToCoordinator::Resigning(of)
+        | CoordinatorToCoordinator::OnlyMember(of)
         | CoordinatorToCoordinator::MayFollow(of, _) = message
             && Some(of) != self.likely_cluster()
         {
@@ -166,6 +167,7 @@ impl Coordinator {
             (CoordinatorToCoordinator::Leaderless(_, node), _) => {
                 self.leaderless.note_colleague(now, node)
             }
+            (CoordinatorToCoordinator::OnlyMember(_), _) => self.handle_only_member(now),
             (CoordinatorToCoordinator::Claiming(_, term, heard), _) => {
                 self.handle_claim_notice(now, term, heard)
             }

@@ -51,6 +51,32 @@ impl Coordinator {
         );
         let mut causes = [isolation, outdone, sick].into_iter().flatten();
         let Some(cause) = causes.find(|&cause| self.abdications.allow(now, cause)) else { return };
+        self.abdicate(now, cause);
+    }
+
+    /// Only a leader whose config lacks a drained node can [do without it](crate::members) as a witness.
+    pub(super) fn tell_if_only_member(&mut self, now: Time) {
+        let Role::Standby(standby) = &self.role else { return };
+        let is_only = self.config.nodes == [self.config.node] && !self.is_stopping;
+        if let Some(cluster) = standby.cluster().filter(|_| is_only && standby.sees_leader(now)) {
+            self.colleagues.tell(
+                now,
+                &CoordinatorToCoordinator::OnlyMember(cluster),
+                &mut self.links,
+            );
+        }
+    }
+
+    pub(super) fn handle_only_member(&mut self, now: Time) {
+        if matches!(&self.role, Role::Leader(leader) if leader.is_last_drained_witness())
+            && !self.is_stopping
+            && self.abdications.allow(now, Cause::Drained)
+        {
+            self.abdicate(now, Cause::Drained);
+        }
+    }
+
+    fn abdicate(&mut self, now: Time, cause: Cause) {
         reached("coordinator: abdicates");
         self.abdications.record(now, cause);
         self.step_down(now, cause.reason());

@@ -275,6 +275,8 @@ pub enum CoordinatorToCoordinator {
     Resigning(ClusterId),
     /// The standby on this node could.
     MayFollow(ClusterId, NodeId),
+    /// A standby to a leader that it sees at work, over and over: its config has no other node.
+    OnlyMember(ClusterId),
     /// A leader that is stopping, to the standbys: this revision was its last, so they need not wait.
     Resigned(Revision),
     /// A standby passes on a worker's `Detour`.

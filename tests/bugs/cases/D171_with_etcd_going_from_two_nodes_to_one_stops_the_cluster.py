@@ -1,4 +1,3 @@
-# Expected to fail: open bug D171.
 """Promise: nodes can be removed as the guide says (P63), and the cluster then serves with no operator (P20).
 
 Trigger: two nodes, one copy, etcd, and no fault. The operator follows the steps from two nodes to one that
@@ -22,11 +21,17 @@ need(not fleet.shards_on(1), "node 1 was not drained")
 del fleet.nodes[1]
 fleet.stop(0)
 settle(fleet.start(0))
+
+
+def has_node_1_led() -> bool:
+    return fleet.status()["leader"] == 1 or bool(fleet.log("its node has left the cluster"))
+
+
 for _ in range(0 if CONTROL else 8):  # Either node may come to lead.
-    if fleet.status()["leader"] == 0:
+    if not has_node_1_led():
         fleet.stop(0)
         settle(fleet.start(0))
-need(CONTROL or fleet.status()["leader"] == 1, "node 1 did not come to lead")
+need(CONTROL or has_node_1_led(), "node 1 did not come to lead")
 fleet.stop(1)
 if not until(lambda: confirmed_at(0, SHARDS) == SHARDS, 10):
     fleet.stop(0)

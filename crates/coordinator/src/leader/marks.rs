@@ -488,6 +488,10 @@ impl Marks {
         self.stored.audience().filter(|&node| is_drained(layout, node)).collect()
     }
 
+    pub fn is_leader_last_witness(&self, cx: &Context) -> bool {
+        self.last_witnesses(cx).contains(&cx.config.node)
+    }
+
     /// During a drain, the nodes that stay and may not know who the witnesses now are. If the drained
     /// node's id went to an empty machine, the two could vouch for an old record.
     pub fn uninformed(&self, cx: &Context) -> Vec<NodeId> {
@@ -531,6 +535,13 @@ impl Marks {
         let Marks { stored, witnesses, candidates, .. } = self;
         if self.is_held_up(cx, now) {
             return Some((self.witness_excuse(now), true));
+        }
+        if cx.config.site.coordinators.len() > 1 && self.is_leader_last_witness(cx) {
+            let node = cx.config.node;
+            let problem = format!(
+                "node {node} is drained, and leads until the last node restarts with no other in its config"
+            );
+            return Some((problem, false));
         }
         // An operator who sees no problem may take the next disk away.
         let unmended = self.bystanders.first_unmended(cx, witnesses);
