@@ -267,6 +267,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 410 | [TLS 1.2 past 2^24 records](410-tls-1-2-records.md) |
 | 411 | [A pause behind a long piece is no end](411-a-pause-is-no-end.md) |
 | 460 | [Judging health by work done](460-health-by-work-done.md) |
+| 450 | [What is kept for a copy that lags](450-what-is-kept-for-a-copy-that-lags.md) |
+| 451 | [Keeping a failure local](451-keeping-a-failure-local.md) |
 | 420 | [Are the changed tests as strict as those they replace?](420-changed-tests.md) |
 
 ## Bugs

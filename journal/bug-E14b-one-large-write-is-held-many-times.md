@@ -31,7 +31,7 @@ and it makes the event loop fault in fresh pages for every large value and reply
 
 - A short command on a large value, such as `RENAME` or `COPY`, still sends the whole value through the log, and so does a snapshot. `RENAME` must work at the limit, and a snapshot cannot be refused.
 - A request is read whole before it is refused, which is most of the 228 MiB above.
-- The resident size is about twice a limit of 128 MiB even with short values. The committed blocks that are kept for a copy that lags, up to 32 MiB for each shard, are not counted either.
+- The resident size is about twice a limit of 128 MiB even with short values. The committed blocks that are kept for a copy that lags are not counted either, though they now have [a budget](450-what-is-kept-for-a-copy-that-lags.md).
 
 To share one copy of a large value among the data, the log, the tail and snapshots would mend the first. That changes the whole path of a write, and was not built.
 

@@ -60,7 +60,7 @@ pub enum Standing {
     /// may not be told yet, because some worker could still answer the session.
     Undecided,
     Lost(Rollback),
-    /// The cut that ended its world-line is no longer kept.
+    /// The cut that ended its world-line is no longer kept, and it was never judged by that.
     Expired,
 }
 
@@ -105,6 +105,10 @@ impl Span {
         Duration::from_millis(age_ms.max(0) as u64)
     }
 }
+
+/// Stands for the part of a last request that is known to be lost. No held shard reaches it. A token keeps
+/// it, and so can tell of the loss after any number of renewals, when the cut is long forgotten.
+const LOST_PART: Part = Part(Part::WHOLE.0 - 1);
 
 #[inline(always)]
 fn has_span(spans: &[Span], at: Edge) -> bool {
@@ -243,11 +247,12 @@ impl Session {
         }
         let worldline = self.worldline.next();
         match cut {
-            None => Standing::Expired,
+            None if self.last_part != LOST_PART => Standing::Expired,
             Some(_) if frontier.fenced < worldline && !planted("tell before the fence") => {
                 Standing::Undecided
             }
-            Some(_) => {
+            _ => {
+                self.last_part = LOST_PART;
                 Standing::Lost(Rollback { worldline, kept: self.committed(), issued: self.issued })
             }
         }
@@ -261,6 +266,7 @@ impl Session {
         frontier: &Frontier,
     ) -> Result<(), AckError> {
         match self.catch_up(frontier) {
+            Standing::Expired => Err(AckError::Expired),
             _ if worldline <= self.worldline => Ok(()),
             Standing::Lost(loss) if loss.worldline == worldline => {
                 (self.worldline, self.issued, self.last_part) = (worldline, loss.kept, Part::ANY);
@@ -268,7 +274,6 @@ impl Session {
                 Ok(())
             }
             Standing::Undecided => Err(AckError::Undecided),
-            Standing::Expired => Err(AckError::Expired),
             Standing::Current | Standing::Lost(_) => Err(AckError::WrongWorldLine(worldline)),
         }
     }

@@ -205,6 +205,28 @@ fn a_loss_is_told_only_once_the_old_world_line_is_fenced() {
 }
 
 #[test]
+fn a_renewed_token_tells_of_its_loss_after_the_cut_is_forgotten() {
+    let (mut session, mut frontier) = session_at_risk();
+    let mut idle = session.clone();
+    roll_back(&mut frontier);
+    session.acknowledge(WorldLine(1), &frontier).unwrap();
+    let mut renewed = Session::restore(
+        session.id(),
+        session.worldline(),
+        session.issued(),
+        session.spans(NOW),
+        NOW,
+    );
+    renewed.restore_last_part(session.last_part());
+    frontier.recoveries.clear();
+    let loss = Rollback { worldline: WorldLine(2), kept: 1, issued: 2 };
+    assert_eq!(renewed.catch_up(&frontier), Standing::Lost(loss));
+    assert_eq!(renewed.acknowledge(WorldLine(2), &frontier), Ok(()));
+    assert_eq!((renewed.catch_up(&frontier), renewed.issued()), (Standing::Current, 1));
+    assert_eq!(idle.acknowledge(WorldLine(1), &frontier), Err(AckError::Expired));
+}
+
+#[test]
 fn a_repeated_acknowledgement_never_accepts_a_later_loss() {
     let (mut session, mut frontier) = session_at_risk();
     roll_back(&mut frontier);

@@ -34,19 +34,20 @@ pub enum FromMirror {
     Ended(ShardId, u64),
     /// The leader has missed the owner. Any pieces will do as a sign of life.
     Ping,
-    /// A replica host to a mirror: its copy can now recover this position, or else it has failed.
+    /// A replica host to a mirror: the highest position of a [`Keep`] that its copy can now recover, if any.
     Kept(ShardId, MirrorStream, Option<Position>),
 }
 
 /// Blocks for a copy to sync beside whatever its owner sends. The last may be a partial block.
+/// One with no blocks only asks how much the copy has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Keep {
     pub shard: ShardId,
     pub stream: MirrorStream,
     /// That of the view in which the mirror saw that the replica host has a copy.
     pub revision: Revision,
-    /// Where the log ends before the blocks.
-    pub base: Position,
+    /// Places in the log, in order. The blocks follow the last.
+    pub positions: Vec<Position>,
     pub blocks: Vec<Payload>,
 }
 

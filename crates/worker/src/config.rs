@@ -37,6 +37,8 @@ pub struct Tuning {
     pub scrub_step_bytes: u64,
     pub window: WindowLimits,
     pub log: Limits,
+    /// Its shards together may keep this much committed log for copies that lag, under any memory limit.
+    pub min_retained_bytes: u64,
     pub shared_log: SharedLogLimits,
     // It is off here, and a node turns it on if there are two copies (journal/297-mirrors-by-default.md).
     /// Whether it streams its tail to a mirror, if there are two copies. Any worker serves as one.
@@ -63,6 +65,7 @@ impl Default for Tuning {
             scrub_step_bytes: 1 << 20,
             window: WindowLimits::default(),
             log: Limits::default(),
+            min_retained_bytes: 8 << 20,
             shared_log: SharedLogLimits::default(),
             mirrors: false,
             max_mirrored_piece_bytes: 4 << 20,

@@ -410,6 +410,7 @@ impl Worker {
             Done::RemotePreload(loaded) => self.ownership.remote_preloads.finish(cx, shard, loaded),
             Done::LetGo(revision) => self.ownership.finish_vacating(cx, shard, revision),
             Done::Kept { origin, stream, end } => {
+                self.host.finish_keep(shard);
                 cx.links.send(origin, &FromMirror::Kept(shard, stream, end))
             }
             Done::Close => self.host.finish_close(cx, now),
@@ -465,7 +466,7 @@ impl Worker {
         self.mirror.review(cx, now);
         seal_versions(cx, now, self.requests.budget.disks.wants_seal());
         self.replication.send_jobs(cx, now);
-        ownership::update_stages(cx, now);
+        ownership::update_stages(cx, now, self.feeder.expects_mirror());
         let sources = Sources {
             ownership: &self.ownership,
             subscribers: &mut self.subscribers,

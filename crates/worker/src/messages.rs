@@ -10,7 +10,7 @@ use tidemark_proto::{
 };
 
 use super::context::{Context, Timer, Visitor};
-use super::{Worker, functions, mirrors, ownership, requests};
+use super::{Worker, copies, functions, mirrors, ownership, requests};
 
 impl Worker {
     /// Forgets a link, whether it broke or must be broken.
@@ -343,6 +343,7 @@ impl Worker {
             self.reporter.handle_new_worldline();
         }
         self.ownership.follow_cut(cx, now, is_new_worldline);
+        copies::trim_retained(cx);
         self.publisher.send(cx);
         if is_new_worldline {
             self.compactor.handle_rollback(cx);

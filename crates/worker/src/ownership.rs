@@ -269,7 +269,10 @@ pub(super) fn pause_for_release(cx: &mut Context, shards: &[(ShardId, Epoch)]) {
 }
 
 /// Moves on the shards that were waiting for their copies or for the cut.
-pub(super) fn update_stages(cx: &mut Context, now: Time) {
+///
+/// While the worker `expects_mirror`, no shard is called loaded. It would enter service with no stream,
+/// and one shard that can have no offer makes those of all the others useless.
+pub(super) fn update_stages(cx: &mut Context, now: Time, expects_mirror: bool) {
     let (Some(view), is_stopping) = (&cx.view, cx.is_stopping) else { return };
     // Repairs take turns, and a shard that waits for one has no stalled disk.
     let repaired_at = cx.shards.iter().map(|it| it.writer.repair_advanced_at()).max();
@@ -287,6 +290,7 @@ pub(super) fn update_stages(cx: &mut Context, now: Time) {
         let committed = shard.versions.committed_position();
         let is_committed = shard.versions.oldest_uncommitted().is_none();
         shard.duty = match shard.duty {
+            Duty::AwaitingCopies if expects_mirror => continue,
             // Serving with too few copies would stall everyone who came to depend on it.
             Duty::AwaitingCopies if shard.writer.is_persisted(committed) => Duty::Loaded,
             Duty::Serving | Duty::Leaving { .. }

@@ -25,6 +25,7 @@ mod leases;
 mod logs;
 mod long_turns;
 mod memory;
+mod mirrors;
 mod scripts;
 #[expect(clippy::disallowed_types, reason = "a tail outlives its process in a real file")]
 mod tails;

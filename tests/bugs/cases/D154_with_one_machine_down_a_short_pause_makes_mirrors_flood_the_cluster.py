@@ -1,4 +1,3 @@
-# Expected to fail: open bug D154.
 """P62: with three machines, one can be lost, and every shard commits meanwhile. P45 and "Size the machines": a machine
 needs room for `max_memory`, and for its share of a lost machine's data.
 
@@ -15,7 +14,7 @@ import signal
 import threading
 import time
 
-from rig.case import CONTROL, finish, no_scene, until
+from rig.case import CONTROL, finish, no_scene, too_slow, until
 from rig.client import Err, durable
 from rig.cluster import Fleet, settle
 from rig.network import link_speed
@@ -55,10 +54,13 @@ def count():
 threading.Thread(target=count, daemon=True).start()
 time.sleep(1)
 worldline, before, workers = fleet.status()["worldline"], [fleet.workers_mib(node) for node in (0, 1)], fleet.pids(1, "worker")
+paused = time.time()
 signal_all(workers, signal.SIGSTOP)
 time.sleep(PAUSE)
 signal_all(workers, signal.SIGCONT)
 resumed, peak = time.time(), before
+if resumed - paused > PAUSE + 0.1:
+    too_slow("the pause lasted for nearly a lease")
 for _ in range(60):
     time.sleep(0.2)
     peak = [max(old, fleet.workers_mib(node)) for node, old in enumerate(peak)]

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D155.
 """P45: memory does not keep growing while one disk is stalled.
 
 Trigger: of three nodes with 5 MB of data and `max_memory` of 128 MiB, one's disk hangs. The cluster goes on with the other two disks.

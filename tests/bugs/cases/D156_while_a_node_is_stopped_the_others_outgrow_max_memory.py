@@ -1,4 +1,3 @@
-# Expected to fail: open bug D156.
 """P45, and the guide's sizing: with three nodes, a machine needs room for 50% more data when another is lost.
 
 Trigger: three nodes with the default 128 shards hold 25 MB, under a `max_memory` of 128 MiB. One is stopped cleanly, as for a restart.

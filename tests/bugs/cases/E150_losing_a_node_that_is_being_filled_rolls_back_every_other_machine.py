@@ -1,4 +1,3 @@
-# Expected to fail: open bug E150.
 """P88, P89: with mirrors, a lost machine costs a session at most its last requests on one of that machine's shards,
 and no operation of another machine is lost. That is to hold if its mirrors live and every shard keeps two copies.
 
@@ -12,7 +11,7 @@ import random
 import time
 
 from rig.case import BEGAN, CONTROL, finish, no_scene, say, until
-from rig.cluster import Fleet, settle
+from rig.cluster import Fleet, need_prompt_survivors, settle
 from rig.loads import Players
 
 SHARDS, TRIALS = 128, 3 if CONTROL else 8
@@ -50,6 +49,7 @@ for trial in range(TRIALS):
         f"{len(bystanders.losses)} of 20 never used node 3's shards and lost work"
     )
     if wide:
+        need_prompt_survivors(fleet, 3)
         break
     fleet.start(3)
     until(lambda: len(fleet.shards_on(3)) >= len(own), 30)

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E151.
 """P88, P89: a lost machine costs a session at most its last requests, all on that machine, and the other machines lose nothing.
 
 Three machines have 1 Gbit/s links. A 12 MB value is written on X, and committed.
@@ -14,7 +13,7 @@ import signal
 
 from rig.case import CONTROL, finish, need, no_scene, say, until
 from rig.client import PromptClient, next_token
-from rig.cluster import Fleet, settle
+from rig.cluster import Fleet, need_prompt_survivors, settle
 from rig.network import link_speed
 from rig.processes import signal_all
 from rig.slots import tag_for
@@ -49,6 +48,7 @@ def losses(name):
         for it in told
     ]
     say("operations lost:", lost, *[line[line.index("whatever") :] for line in fleet.log("whatever depends")])
+    need_prompt_survivors(fleet, X)
     fleet.kill()
     shutil.rmtree(fleet.dir)
     return lost

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E152.
 """P87: machines that fail together cost one rollback. P88, P89: with mirrors, a lost machine costs no operation on any
 other machine.
 
@@ -11,7 +10,7 @@ Nothing else fails. The players who are judged use only shards of the other two 
 import time
 
 from rig.case import BEGAN, CONTROL, finish, say, until
-from rig.cluster import Fleet, settle
+from rig.cluster import Fleet, need_prompt_survivors, settle
 from rig.loads import Players
 
 SHARDS = 128
@@ -45,6 +44,8 @@ for trial in range(4 if CONTROL else 8):
         break
 for line in fleet.log("rolling back", "is rolled back with it")[-3:]:
     say(line[:240])
+if max(counts) > 1 or bystanders_hit:
+    need_prompt_survivors(fleet, 2)
 finish(
     max(counts) > 1 or bystanders_hit > 0,
     f"rollbacks for each kill of one node: {counts}; {bystanders_hit} sessions lost work though they never used that node",

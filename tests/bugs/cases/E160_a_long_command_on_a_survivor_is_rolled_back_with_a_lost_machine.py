@@ -1,4 +1,3 @@
-# Expected to fail: open bug E160.
 """P88, P89: when a machine is lost, the other machines' operations are not, and a session that never used it is told of no rollback.
 
 Three machines, default settings. Machine X is killed. Half a second later a session runs one legal write of about 0.4 s (a script)
@@ -12,7 +11,7 @@ import time
 
 from rig.case import CONTROL, finish, no_scene, say
 from rig.client import FAST, Client, Err, address
-from rig.cluster import Fleet, settle
+from rig.cluster import Fleet, need_prompt_survivors, settle
 from rig.loads import Players
 from rig.slots import key_on
 
@@ -50,6 +49,7 @@ def one_loss(name, delay):
     for line in fleet.log("rolling back", "rolled back"):
         say("  ", line[line.find("WARN") :])
     has_offer = not fleet.log("whatever depends on")  # a missing offer is another bug (E150, E151)
+    need_prompt_survivors(fleet, X)
     fleet.kill()
     shutil.rmtree(fleet.dir)
     return (len(players.losses) + str(told).startswith("ROLLBACK")) * has_offer

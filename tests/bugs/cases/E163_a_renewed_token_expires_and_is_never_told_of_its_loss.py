@@ -1,4 +1,3 @@
-# Expected to fail: open bug E163.
 """P4: a session that returns within `session_ttl` is told exactly what it lost, and `SESSION ACK 1 token` renews a token.
 
 A game server keeps an idle player's token alive by renewing it every second (`session_ttl` is 5 s here). The player's last write was

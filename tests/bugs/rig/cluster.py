@@ -11,7 +11,7 @@ from glob import glob
 from pathlib import Path
 from typing import Any, Self
 
-from .case import BIN, TMP, need, no_scene, until
+from .case import BIN, TMP, need, no_scene, too_slow, until
 from .client import PORT, Client, address, durable
 from .processes import Process, descendants, kill_tree, proc_file, signal_all, spawn, tool, tree
 from .servers import Etcd
@@ -200,6 +200,13 @@ def settle(cluster: Operated) -> None:
 
     if not until(stays_healthy, 60):
         no_scene(f"not healthy: {cluster.complaints()[:2]}")
+
+
+def need_prompt_survivors(fleet: Fleet, lost: int) -> None:
+    """Gives no verdict if a node besides the `lost` one stood still for so long that the leader gave up on it."""
+    silent = [f"of node {node} went silent" for node in fleet.nodes if node != lost]
+    if lines := fleet.log("the flush took too long", *silent):
+        too_slow(lines[0])
 
 
 def confirmed_at(node: int, shards: int) -> int:

@@ -145,14 +145,12 @@ impl Mirrors {
 
 /// Whether the shard has an offer, or a mirror that should be able to make one.
 pub(super) fn expects_offer(cx: &Context, now: Time, shard: ShardId) -> bool {
-    cx.finder.has_offer(shard) || live_mirror(cx, now, shard).is_some()
-}
-
-/// The worker that has the shard's recorded stream, if it is still there.
-pub(super) fn live_mirror(cx: &Context, now: Time, shard: ShardId) -> Option<WorkerId> {
-    let mirror = worker_of(cx, cx.view.stream(shard)?.mirror)?;
-    let is_linked = cx.roster.admitted(&cx.view.layout, mirror)?.link.is_some();
-    (is_linked && !is_silent(cx, now, mirror)).then_some(mirror)
+    let is_live = |mirror| {
+        cx.roster.admitted(&cx.view.layout, mirror).is_some_and(|it| it.link.is_some())
+            && !(is_silent(cx, now, mirror) && cx.roster.is_fading(now, mirror))
+    };
+    cx.finder.has_offer(shard)
+        || cx.view.stream(shard).and_then(|it| worker_of(cx, it.mirror)).is_some_and(is_live)
 }
 
 /// When every disk is slow, no owner is to be suspected for that.

@@ -22,17 +22,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Now, Recovery, ShardId, Time};
-use tidemark_proto::{Change, CoordinatorToNode, Links, WorkerId};
+use tidemark_dpr::{Deps, Now, Recovery, ShardId, Time};
+use tidemark_proto::{Change, CoordinatorToNode, CopyState, Links, WorkerId};
 
 use super::context::Context;
-use super::failures::{LOST_ITS_COPIES, blame, failed_shards};
+use super::failures::{LOST_ITS_COPIES, blame, failed_shards, is_loss, may_more_have_failed};
 use super::mirrors::expects_offer;
 use super::placement::Placer;
 use super::status::MAX_ROLLBACKS;
 
-/// The longest that a rollback waits for disks, to spare more.
+/// How long a rollback waits for disks, to spare more.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same, while it can spare every other machine. That takes the longest request, and then its block.
+const FULL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LOGGED_CAUSES: usize = 8;
 
 /// A rollback that has been decided on, and waits for a flush.
@@ -41,13 +43,60 @@ struct Failure {
     /// What went wrong with each failed worker.
     causes: BTreeMap<WorkerId, &'static str>,
     awaited: BTreeSet<WorkerId>,
+    has_asked: bool,
     flushed: BTreeSet<WorkerId>,
-    deadline: Time,
+    began: Time,
+}
+
+impl Failure {
+    fn ask_for_flush(&mut self, cx: &Context, links: &mut Links) {
+        // A worker that has not yet heard of this world-line would ignore the request.
+        let worldline = cx.view.frontier.worldline;
+        if !self.has_asked
+            && !self.awaited.is_empty()
+            && cx.announced.frontier.worldline == worldline
+        {
+            reached("coordinator: asks for a flush");
+            links.broadcast(cx.roster.links(), &CoordinatorToNode::Flush(worldline));
+            self.has_asked = true;
+        }
+    }
+
+    fn is_overdue(&self, cx: &Context, now: Time) -> bool {
+        let waited = now - self.began;
+        waited >= FULL_FLUSH_TIMEOUT
+            || (waited >= FLUSH_TIMEOUT && !self.can_spare_the_rest(cx, now))
+    }
+
+    /// Whether the flush lacks only time: the failed shards have mirrors, the others' workers are
+    /// connected, and every shard has enough copies on such workers.
+    fn can_spare_the_rest(&self, cx: &Context, now: Time) -> bool {
+        let layout = &cx.view.layout;
+        let survives = |worker| !self.causes.contains_key(&worker) && is_connected(cx, worker);
+        let can_persist = |shard: ShardId| {
+            let copies = cx.heard[shard.index()].state.iter().flat_map(|state| &state.copies);
+            let whole = copies
+                .filter(|it| !matches!(it.state, CopyState::Failed(_) | CopyState::Refilling))
+                .map(|it| it.node);
+            cx.copy_quorum(shard)
+                .is_met_by(whole.filter(|&it| survives(layout.worker_on(it, shard))))
+        };
+        let can_report = |shard: ShardId| match self.shards.contains(&shard) {
+            true => expects_offer(cx, now, shard),
+            false => survives(layout.owner(shard)),
+        };
+        self.has_asked
+            && self.causes.values().all(|cause| is_loss(cause))
+            && cx.in_service().all(|shard| can_report(shard) && can_persist(shard))
+            && !planted("give up on a survivor's flush")
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Rollbacks {
     failure: Option<Failure>,
+    /// When shards were first seen to have failed, until their rollback begins.
+    noticed_at: Option<Time>,
 }
 
 impl Rollbacks {
@@ -80,11 +129,20 @@ impl Rollbacks {
         links: &mut Links,
     ) -> bool {
         let failed = failed_shards(cx, now.time);
+        let noticed_at = self.noticed_at.take().unwrap_or(now.time);
         let mut failure = match self.failure.take() {
             Some(failure) => failure,
-            None if failed.is_empty() || is_gathering(cx, now.time) => return false,
-            None => begin_failure(cx, now.time, &failed, links),
+            None if failed.is_empty() => return false,
+            None if is_gathering(cx, now.time)
+                || (now.time - noticed_at < cx.view.settings.lease
+                    && may_more_have_failed(cx, now.time, &failed)) =>
+            {
+                self.noticed_at = Some(noticed_at);
+                return false;
+            }
+            None => begin_failure(cx, now.time, &failed),
         };
+        failure.ask_for_flush(cx, links);
         for (shard, cause) in failed {
             failure.shards.insert(shard);
             let known = failure.causes.entry(cx.view.layout.owner(shard)).or_insert(cause);
@@ -96,7 +154,7 @@ impl Rollbacks {
             |worker| failure.flushed.contains(worker) || failure.causes.contains_key(worker);
         let awaits_offer =
             |&it: &ShardId| !cx.finder.has_offer(it) && expects_offer(cx, now.time, it);
-        if now.time >= failure.deadline
+        if failure.is_overdue(cx, now.time)
             || (failure.awaited.iter().all(is_done) && !failure.shards.iter().any(awaits_offer))
         {
             roll_back(cx, placer, now, failure);
@@ -116,12 +174,7 @@ fn is_gathering(cx: &Context, now: Time) -> bool {
         && !cx.view.layout.members().all(|(worker, _)| is_known(worker))
 }
 
-fn begin_failure(
-    cx: &Context,
-    now: Time,
-    failed: &[(ShardId, &str)],
-    links: &mut Links,
-) -> Failure {
+fn begin_failure(cx: &Context, now: Time, failed: &[(ShardId, &str)]) -> Failure {
     let layout = &cx.view.layout;
     let shards: BTreeSet<ShardId> = failed.iter().map(|&(shard, _)| shard).collect();
     let unmirrored: BTreeSet<_> =
@@ -137,19 +190,13 @@ fn begin_failure(
         !shards.contains(shard) && !runs.any(is_failed)
     };
     let owners = cx.in_service().filter(may_be_spared).map(|shard| layout.owner(shard));
-    let is_connected = |worker: &WorkerId| {
-        cx.roster.admitted(layout, *worker).is_some_and(|presence| presence.link.is_some())
-    };
-    let awaited: BTreeSet<WorkerId> = owners.filter(is_connected).collect();
-    // A worker that has not yet heard of this world-line would ignore the request.
-    let is_announced = cx.announced.frontier.worldline == cx.view.frontier.worldline;
-    let awaited = if is_announced { awaited } else { BTreeSet::new() };
-    if !awaited.is_empty() {
-        reached("coordinator: asks for a flush");
-        links.broadcast(cx.roster.links(), &CoordinatorToNode::Flush(cx.view.frontier.worldline));
-    }
+    let awaited = owners.filter(|&worker| is_connected(cx, worker)).collect();
     let (causes, flushed) = (BTreeMap::new(), BTreeSet::new());
-    Failure { shards, causes, awaited, flushed, deadline: now + FLUSH_TIMEOUT }
+    Failure { shards, causes, awaited, has_asked: false, flushed, began: now }
+}
+
+fn is_connected(cx: &Context, worker: WorkerId) -> bool {
+    cx.roster.admitted(&cx.view.layout, worker).is_some_and(|presence| presence.link.is_some())
 }
 
 /// Says why a cluster that has mirrors may lose as much as one that has none.
@@ -160,6 +207,7 @@ fn log_missing_offers(cx: &Context, failed: &BTreeSet<ShardId>) {
         None => "it had no mirror",
         Some(_) => "its mirror is lost too, or could not reach enough of its copies",
     };
+    reached("mirrors: a rollback lacks an offer");
     let others = missing.count();
     tracing::warn!(others, "whatever depends on shard {first} is rolled back with it, since {why}");
 }
@@ -180,11 +228,15 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     failure.shards.extend(ended);
     cx.find_cut();
     let (ended, cut) = (cx.view.frontier.worldline, cx.finder.cut().clone());
+    if now.time - failure.began >= FULL_FLUSH_TIMEOUT {
+        tracing::warn!("the flush took too long, so work on other machines may be rolled back too");
+    }
     log_missing_offers(cx, &failure.shards);
     // An owner cannot undo a part of a version, so a shard that is still held is loaded again.
     let has_held = cut.held().len() > 0;
     failure.shards.extend(cut.held().filter(|_| !planted("a held shard keeps its version")));
     cx.finder.roll_back();
+    cx.heard.iter_mut().for_each(|heard| heard.deps = Deps::default());
     cx.highest = cx.finder.cut().highest().next();
     let cut = if planted("the old cut forgets the part") { cut.rounded_up() } else { cut };
     let recovery = Recovery::new(cut, now.wall).with_failed(&failure.shards);

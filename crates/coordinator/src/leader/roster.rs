@@ -366,6 +366,13 @@ impl Roster {
         !self.is_node_talking(now, worker.node) && !self.is_detouring(now, worker)
     }
 
+    /// Whether every worker of the node has lost its link, or missed a heartbeat. It may not be fading yet.
+    pub fn is_missing(&self, now: Time, node: NodeId) -> bool {
+        !self
+            .workers_of(node)
+            .any(|it| it.link.is_some() && now - it.alive.max(it.heard) < self.lease / 3)
+    }
+
     pub fn is_node_talking(&self, now: Time, node: NodeId) -> bool {
         self.workers_of(node).any(|presence| now - presence.alive < self.lease / 2)
             || self.is_supervised(now, node)

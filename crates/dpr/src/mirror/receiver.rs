@@ -61,6 +61,11 @@ impl<T: Default> Mirror<T> {
         self.streams.get_mut(&(shard, stream)).map(|received| &mut received.contents)
     }
 
+    /// Each stream, with how far it has got.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = ((ShardId, MirrorStream), Seq, &mut T)> {
+        self.streams.iter_mut().map(|(&name, it)| (name, it.through, &mut it.contents))
+    }
+
     /// Drops the streams that no leader will ever take an offer from.
     pub fn forget(&mut self, is_over: impl Fn(ShardId, MirrorStream) -> bool) {
         self.streams.retain(|&(shard, stream), _| {

@@ -11,9 +11,15 @@ use super::Replica;
 use crate::format::{Kind, Record};
 
 impl Replica {
-    /// Syncs those of the blocks after `base` that it lacks. Returns their end, if it can now recover that.
-    pub fn keep(&mut self, epoch: Epoch, base: Position, blocks: Vec<Payload>) -> Option<Position> {
-        let mut positions = vec![base];
+    /// The blocks follow the last of `positions`. If it has the log before them, it syncs those that it
+    /// lacks. Returns the highest of the positions and the blocks' ends that it can now recover.
+    pub fn keep(
+        &mut self,
+        epoch: Epoch,
+        mut positions: Vec<Position>,
+        blocks: Vec<Payload>,
+    ) -> Option<Position> {
+        let base = *positions.last()?;
         let mut records = Vec::new();
         for payload in blocks {
             (payload.len() > 0 && payload.is_intact()).then_some(())?;
@@ -31,6 +37,9 @@ impl Replica {
         let is_fenced = epoch < self.latest.epoch.max(directory.epoch_on_disk);
         (is_known && !is_fenced && !directory.is_unsynced).then_some(())?;
         let held = directory.index.best_of(positions)?.tip;
+        if held.offset < base.offset {
+            return Some(held);
+        }
         records.retain(|(record, _)| record.position.offset >= held.offset);
         if records.is_empty() || planted("keep no partial block") {
             return Some(end);

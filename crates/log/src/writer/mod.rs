@@ -202,6 +202,37 @@ impl Writer {
         self.retained.committed()
     }
 
+    /// Where the blocks that it still has begin.
+    pub fn retained_from(&self) -> Position {
+        self.retained.base()
+    }
+
+    /// The memory that the committed ones among them take.
+    pub fn retained_bytes(&self) -> u64 {
+        self.retained.committed_memory()
+    }
+
+    /// Drops the oldest of those until they take at most `bytes`.
+    pub fn trim_to(&mut self, bytes: u64) {
+        self.trim(bytes);
+        self.settle();
+    }
+
+    /// The whole copies that have yet to sync `position`, and that have made progress `within` this long.
+    pub fn catching_up(
+        &self,
+        position: Position,
+        within: Duration,
+    ) -> impl Iterator<Item = NodeId> {
+        let is_behind = move |stream: &Stream| {
+            stream.floor.and(stream.progress).is_some_and(|at| at.synced.offset < position.offset)
+        };
+        let works =
+            move |copy: &&Follower| !copy.is_unwritable() && copy.silent_for(self.now) < within;
+        let behind = self.copies.iter().filter(move |copy| copy.stream().is_some_and(is_behind));
+        behind.filter(works).map(|copy| copy.node)
+    }
+
     /// Whether enough copies can each recover exactly `position`.
     ///
     /// A refilled copy holds nothing before its snapshot's end, so this may be true of a position
@@ -398,7 +429,7 @@ impl Writer {
 
     /// Updates the writer's state after any change in the copies or in what is committed.
     fn settle(&mut self) {
-        self.trim();
+        self.trim(self.limits.retained_bytes);
         self.settle_snapshots();
         let committed = self.committed();
         self.copies.iter_mut().for_each(|copy| copy.review(committed));
@@ -414,12 +445,12 @@ impl Writer {
 
     /// Frees the blocks that no copy can use, and ends the streams that need blocks which are no
     /// longer kept.
-    fn trim(&mut self) {
+    fn trim(&mut self, limit_bytes: u64) {
         let base = self.retained.base().offset;
         let following = self.copies.iter().filter(|copy| !copy.is_stuck(self.now));
         let within_reach = following.filter_map(Follower::progress);
         let wanted = within_reach.filter(|at| at.sent.offset >= base).map(|at| at.synced.offset);
-        self.retained.trim(wanted.min().unwrap_or(u64::MAX), self.limits.retained_bytes);
+        self.retained.trim(wanted.min().unwrap_or(u64::MAX), limit_bytes);
 
         for copy in &mut self.copies {
             let progress = copy.stream().and_then(|stream| stream.progress);

@@ -39,6 +39,10 @@ impl Retained {
         self.committed
     }
 
+    pub fn committed_memory(&self) -> u64 {
+        self.committed_memory
+    }
+
     pub fn tip(&self) -> Position {
         self.blocks.back().map_or(self.base, |block| block.end)
     }

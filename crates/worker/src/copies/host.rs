@@ -1,6 +1,7 @@
 //! A worker as a replica host: its disk does the jobs that owners send, and it passes the acks
 //! back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
@@ -23,6 +24,9 @@ pub(crate) struct ReplicaHost {
     /// The directories that were here at start-up, until the disk has been asked to read them.
     unread: Vec<ShardId>,
     tidy_at: Time,
+    /// The shards for which the disk has a mirror's [`Keep`]. Another is refused, since a mirror's window
+    /// ends with its stream, and a disk that hangs outlasts any number of streams.
+    keeping: BTreeSet<ShardId>,
     /// Once the worker is stopping: how many directories are still open, and when to give up.
     closing: Option<(usize, Time)>,
 }
@@ -63,11 +67,16 @@ impl ReplicaHost {
     pub fn handle_keep(&mut self, cx: &mut Context, link: Link, keep: Keep) {
         let Keep { shard, stream, revision, .. } = keep;
         let view = cx.view.as_ref().filter(|view| may_write(cx, view, link, shard));
-        let Some(view) = view.filter(|view| has_copy(cx, view, shard, revision)) else {
+        let view = view.filter(|view| has_copy(cx, view, shard, revision));
+        let Some(view) = view.filter(|_| self.keeping.insert(shard)) else {
             return cx.links.send(link, &FromMirror::Kept(shard, stream, None));
         };
         cx.disk.push(view, shard, Work::Keep { origin: link, keep });
         cx.disk.files.note_files(shard, revision);
+    }
+
+    pub fn finish_keep(&mut self, shard: ShardId) {
+        self.keeping.remove(&shard);
     }
 
     /// After a start, reads the copies that it keeps for others. Their owners cannot serve until it

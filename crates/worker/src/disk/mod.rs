@@ -166,8 +166,8 @@ impl ShardDisk {
                     jobs.extend(std::iter::from_fn(|| tasks.next_if(is_alike)?.into_job()));
                     done.push(DiskDone(Done::Acks { origin, acks: replica.run(jobs) }));
                 }
-                Work::Keep { origin, keep: Keep { stream, base, blocks, .. } } => {
-                    let end = replica.keep(stream.epoch, base, blocks);
+                Work::Keep { origin, keep: Keep { stream, positions, blocks, .. } } => {
+                    let end = replica.keep(stream.epoch, positions, blocks);
                     done.push(DiskDone(Done::Kept { origin, stream, end }));
                 }
                 Work::Load { epoch, position, seed, recent_bytes, remote_preloaded } => {

@@ -4,20 +4,21 @@
 
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{MirrorStream, Seq, ShardId, Source, Time};
+use tidemark_log::Writer;
 use tidemark_proto::{CopyState, FromMirror, Link, NewStream, NodeToCoordinator, Notice, ToMirror};
 
 use super::ShardStream;
 use super::search::{Peer, Search};
 use crate::context::Context;
-use crate::shard::Shard;
+use crate::shard::{Duty, Shard};
 
 /// A longer gap between two reviews was this worker's own pause, and is not held against the mirror.
 const MAX_REVIEW_GAP: Duration = Duration::from_millis(10);
 const RECORD_EVERY: Duration = Duration::from_millis(100);
-/// The mirror keeps at most this much of a shard's committed log, for a copy that lags.
-const MAX_LAG_BYTES: u64 = 4 << 20;
+/// The mirror keeps at most this much committed log, of all shards together, for copies that are away.
+const MAX_AWAY_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Feeder {
@@ -49,6 +50,7 @@ impl Feeder {
     /// publish the tail and then call [`begin_streams`](Self::begin_streams).
     pub fn review(&mut self, cx: &mut Context, now: Time) -> bool {
         self.review_peer(cx, now);
+        self.review_bases(cx, now);
         self.ask_to_record(cx, now);
         if !(self.peer.is_some() && cx.is_open_for_work() && cx.shards.iter().any(needs_stream)) {
             return false;
@@ -74,12 +76,32 @@ impl Feeder {
                 node: peer.worker.node,
                 is_fed: true,
                 recorded: None,
+                awaited_base: view.stream(shard.id).map(|_| shard.writer.tip()),
                 trimmed: 0,
                 owed: earlier.map(|it| it.owed).unwrap_or_default(),
             }));
         }
         self.record_at = now;
+        self.review_bases(cx, now);
         self.ask_to_record(cx, now);
+    }
+
+    /// Whether it has no mirror, and should have one in a moment.
+    pub fn expects_mirror(&self) -> bool {
+        self.peer.is_none() && self.search.may_soon_succeed()
+    }
+
+    fn review_bases(&mut self, cx: &mut Context, now: Time) {
+        let (Some(view), me) = (&cx.view, cx.config.worker.node) else { return };
+        cx.shards.for_each_untouched(|Shard { stream, writer, .. }| {
+            let is_reached = |base: &mut _| {
+                writer.catching_up(*base, view.settings.lease).all(|node| node == me)
+                    || planted("record a stream whose base a copy lacks")
+            };
+            if stream.as_mut().and_then(|it| it.awaited_base.take_if(is_reached)).is_some() {
+                self.record_at = now;
+            }
+        });
     }
 
     fn review_peer(&mut self, cx: &mut Context, now: Time) {
@@ -100,9 +122,9 @@ impl Feeder {
     fn ask_to_record(&mut self, cx: &mut Context, now: Time) {
         let Some(leader) = cx.uplink.leader().filter(|_| now >= self.record_at) else { return };
         let unrecorded = |shard: &Shard| {
-            let ShardStream { source, recorded, .. } = shard.stream.as_deref()?;
+            let ShardStream { source, recorded, awaited_base, .. } = shard.stream.as_deref()?;
             let (stream, begins_after) = (source.stream(), source.begins_after());
-            (*recorded != Some(stream)).then_some(NewStream {
+            (*recorded != Some(stream) && awaited_base.is_none()).then_some(NewStream {
                 shard: shard.id,
                 stream,
                 begins_after,
@@ -124,6 +146,7 @@ impl Feeder {
     /// Call it once the shards have followed the view.
     pub fn follow(&mut self, cx: &mut Context) {
         let (Some(view), mut trims) = (&cx.view, Vec::new()) else { return };
+        let away_bytes = MAX_AWAY_BYTES / cx.shards.iter().count().max(1) as u64;
         cx.shards.for_each_untouched(|shard| {
             let Some(stream) = &mut shard.stream else { return };
             stream.owed.note_committed(shard.versions.committed().0);
@@ -131,10 +154,7 @@ impl Feeder {
             if std::mem::replace(&mut stream.recorded, recorded) != recorded {
                 stream.tell_askers(shard.id, &mut cx.links);
             }
-            let (writer, committed) = (&shard.writer, shard.writer.committed().offset);
-            let whole = writer.copies().filter(|copy| copy.state != CopyState::Refilling);
-            let synced = writer.tip().offset - whole.map(|it| it.lag_bytes).max().unwrap_or(0);
-            let offset = synced.clamp(committed.saturating_sub(MAX_LAG_BYTES), committed);
+            let offset = wanted_from(&shard.writer, away_bytes);
             if stream.is_fed && offset > stream.trimmed {
                 stream.trimmed = offset;
                 trims.push((shard.id, offset));
@@ -191,6 +211,23 @@ fn handle_ack(cx: &mut Context, (id, number, through): (ShardId, u64, Seq)) {
     stream.tell_askers(id, &mut cx.links);
 }
 
+/// The offset from which a copy may want the log of its mirror. The owner's own budget bounds that.
+fn wanted_from(writer: &Writer, away_bytes: u64) -> u64 {
+    let committed = writer.committed().offset;
+    let wanted = writer.copies().map(|copy| {
+        let synced = writer.tip().offset - copy.lag_bytes;
+        match copy.state {
+            CopyState::Current => synced,
+            CopyState::Refilling => committed,
+            _ => synced.max(committed.saturating_sub(away_bytes)),
+        }
+    });
+    wanted.fold(committed, u64::min).max(writer.retained_from().offset)
+}
+
+/// A shard's first stream begins before it serves, so that the leader stores the two together.
 fn needs_stream(shard: &Shard) -> bool {
-    shard.is_serving() && shard.stream.as_ref().is_none_or(|stream| !stream.is_fed)
+    let may_serve = matches!(shard.duty, Duty::Serving | Duty::Leaving { .. })
+        || (shard.is_loaded_only() && !planted("serve before a stream is recorded"));
+    may_serve && shard.stream.as_ref().is_none_or(|stream| !stream.is_fed)
 }

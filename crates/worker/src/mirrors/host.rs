@@ -151,7 +151,8 @@ impl MirrorHost {
             feed.doubted.iter().for_each(|&(due, _)| cx.tend_by(due));
         }
         overdue.into_iter().flatten().for_each(|it| self.stop(cx, now, it));
-        self.offers.send(cx);
+        self.offers.send_blocks(cx);
+        self.offers.tell_leader(cx);
     }
 
     fn stop(
@@ -179,6 +180,16 @@ impl MirrorHost {
         let Some(view) = &cx.view else { return };
         self.mirror.forget(|shard, stream| is_over(view, shard, stream));
         self.offers.forget(&mut cx.links, |shard, stream| is_over(view, shard, stream));
+        // Any number of streams may end before the next is recorded.
+        let is_committed = |(shard, stream), through| {
+            view.is_current(shard, stream) && view.frontier.cut.reaches(shard, through)
+        };
+        self.offers.drop_blocks(is_committed);
+        for (name, through, received) in self.mirror.iter_mut() {
+            if is_committed(name, through) && !self.feeds.values().any(|feed| feed.has(name)) {
+                received.drop_blocks(through.version);
+            }
+        }
     }
 
     pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {

@@ -1,7 +1,8 @@
 //! A stopped stream on its way to the disks and to the leader.
 //!
-//! Every copy of the shard is asked to keep its blocks. The leader is told which have, and judges
-//! whether those are enough. It asks again until they are, and that is what retries a failure.
+//! Every copy of the shard is asked how much of it that copy has, and is then sent the rest, within one
+//! window for each replica host. The leader is told which copies have it all, and judges whether those
+//! are enough. It asks again until they are, and that is what retries a failure.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,20 +16,23 @@ use tidemark_proto::{
 use super::received::Blocks;
 use crate::context::Context;
 
-/// A copy that has failed is not sent the blocks again for this long.
+/// A copy that has failed is not asked again for this long.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A link that has not answered its greeting in this time is replaced, and the next gets as much more.
 /// The kernel would take a second to repeat a first packet that was lost.
 const GREETING_TIMEOUT: Duration = Duration::from_millis(80);
-/// More than this would not fit in a frame.
-const MAX_BYTES: u64 = 256 << 20;
+/// A longer block would not fit in a frame.
+const MAX_BLOCK_BYTES: u64 = 256 << 20;
 
 type Name = (ShardId, MirrorStream);
 type Host = (NodeId, Incarnation);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Answer {
-    AwaitedOn(Link),
+    /// To a [`Keep`] with this many bytes of blocks.
+    AwaitedOn(Link, u64),
+    /// It has this many of the blocks, and the next wait for the window.
+    Has(usize),
     FailedAt(Time),
     Kept,
 }
@@ -39,6 +43,12 @@ struct Offering {
     blocks: Option<Blocks>,
     answers: BTreeMap<Host, Answer>,
     is_news: bool,
+}
+
+impl Answer {
+    fn is_awaited_on(self, link: Link) -> bool {
+        matches!(self, Answer::AwaitedOn(it, _) if it == link)
+    }
 }
 
 #[derive(Default)]
@@ -57,7 +67,8 @@ impl Offers {
     }
 
     pub(super) fn add(&mut self, name: Name, through: Seq, blocks: Option<Blocks>) {
-        let blocks = blocks.filter(|it| it.end.offset - it.base.offset <= MAX_BYTES);
+        let fits = |ends: &[Position]| ends[1].offset.abs_diff(ends[0].offset) <= MAX_BLOCK_BYTES;
+        let blocks = blocks.filter(|it| it.positions.windows(2).all(fits));
         if blocks.is_none() {
             tracing::warn!(shard = %name.0, "cannot offer a stream that is damaged or too long");
         }
@@ -75,10 +86,8 @@ impl Offers {
         let Offering { blocks, answers, is_news, .. } =
             self.offerings.get_mut(&name).expect("added");
         *is_news = true;
-        let blocks = blocks.as_ref().filter(|it| !it.blocks.is_empty());
-        let Some((view, &Blocks { base, ref blocks, .. })) = cx.view.as_ref().zip(blocks) else {
-            return;
-        };
+        let blocks = blocks.as_ref().filter(|it| !it.is_empty());
+        let Some((view, blocks)) = cx.view.as_ref().zip(blocks) else { return };
         for &node in view.layout.shards.get(shard.index()).iter().flat_map(|it| &it.copies) {
             let Some(member) = view.layout.member(view.layout.worker_on(node, shard)) else {
                 continue;
@@ -98,9 +107,34 @@ impl Offers {
                 self.greeted.insert(link, now + GREETING_TIMEOUT * *attempts);
                 link
             });
-            let (revision, blocks) = (view.revision, blocks.clone());
-            cx.links.send(link, &ToMirror::Keep(Keep { shard, stream, revision, base, blocks }));
-            answers.insert(host, Answer::AwaitedOn(link));
+            let (revision, positions) = (view.revision, blocks.positions.clone());
+            let question = Keep { shard, stream, revision, positions, blocks: Vec::new() };
+            cx.links.send(link, &ToMirror::Keep(question));
+            answers.insert(host, Answer::AwaitedOn(link, 0));
+        }
+    }
+
+    /// Sends the copies what they have said that they lack, as far as the windows allow.
+    pub(super) fn send_blocks(&mut self, cx: &mut Context) {
+        let Some(revision) = cx.view.as_ref().map(|view| view.revision) else { return };
+        for (host, &link) in &self.links {
+            let unanswered = self.offerings.values().map(|it| match it.answers.get(host) {
+                Some(&Answer::AwaitedOn(_, bytes)) => bytes,
+                _ => 0,
+            });
+            let mut room = cx.config.tuning.log.log_window_bytes.saturating_sub(unanswered.sum());
+            for (&(shard, stream), Offering { blocks, answers, .. }) in &mut self.offerings {
+                if room > 0
+                    && let (Some(all), Some(&Answer::Has(count))) = (blocks, answers.get(host))
+                {
+                    let (positions, blocks) = (vec![all.positions[count]], all.after(count, room));
+                    let bytes = blocks.iter().map(|it| it.len()).sum();
+                    let keep = Keep { shard, stream, revision, positions, blocks };
+                    cx.links.send(link, &ToMirror::Keep(keep));
+                    answers.insert(*host, Answer::AwaitedOn(link, bytes));
+                    room = room.saturating_sub(bytes);
+                }
+            }
         }
     }
 
@@ -112,27 +146,32 @@ impl Offers {
 
     pub fn handle_kept(&mut self, now: Time, link: Link, name: Name, end: Option<Position>) {
         let Some(offering) = self.offerings.get_mut(&name) else { return };
-        let is_kept = end.is_some() && end == offering.blocks.as_ref().map(|it| it.end);
-        for answer in offering.answers.values_mut().filter(|it| **it == Answer::AwaitedOn(link)) {
-            *answer = if is_kept { Answer::Kept } else { Answer::FailedAt(now) };
-            offering.is_news |= is_kept;
+        let new = match offering.blocks.as_ref().zip(end) {
+            Some((all, end)) if end == all.end() => Answer::Kept,
+            Some((all, end)) => {
+                all.positions.binary_search(&end).map_or(Answer::FailedAt(now), Answer::Has)
+            }
+            None => Answer::FailedAt(now),
+        };
+        for answer in offering.answers.values_mut().filter(|it| it.is_awaited_on(link)) {
+            *answer = new;
+            offering.is_news |= new == Answer::Kept;
         }
     }
 
     /// Its copies count as having failed `at` that time.
     pub(super) fn handle_closed(&mut self, at: Time, link: Link) {
         self.greeted.remove(&link);
-        self.links.retain(|_, open| *open != link);
-        let answers = self.offerings.values_mut().flat_map(|it| it.answers.values_mut());
-        answers
-            .filter(|it| **it == Answer::AwaitedOn(link))
-            .for_each(|it| *it = Answer::FailedAt(at));
+        let Some((&host, _)) = self.links.iter().find(|(_, open)| **open == link) else { return };
+        self.links.remove(&host);
+        let answers = self.offerings.values_mut().filter_map(|it| it.answers.get_mut(&host));
+        answers.filter(|it| **it != Answer::Kept).for_each(|it| *it = Answer::FailedAt(at));
     }
 
-    pub(super) fn send(&mut self, cx: &mut Context) {
+    pub(super) fn tell_leader(&mut self, cx: &mut Context) {
         let Some(leader) = cx.uplink.leader() else { return };
         let news = self.offerings.iter_mut().filter_map(|(&(shard, stream), it)| {
-            let position = it.blocks.as_ref().filter(|_| std::mem::take(&mut it.is_news))?.end;
+            let position = it.blocks.as_ref().filter(|_| std::mem::take(&mut it.is_news))?.end();
             let kept = it.answers.iter().filter(|(_, answer)| **answer == Answer::Kept);
             let offer = Offer { stream, through: it.through, position };
             Some(KeptOffer { shard, offer, holders: kept.map(|(&host, _)| host).collect() })
@@ -140,6 +179,16 @@ impl Offers {
         let news: Vec<_> = news.collect();
         if !news.is_empty() {
             cx.links.send(leader, &NodeToCoordinator::Offers(news));
+        }
+    }
+
+    /// An offer that is committed needs no copy.
+    pub(super) fn drop_blocks(&mut self, is_committed: impl Fn(Name, Seq) -> bool) {
+        for (_, it) in
+            self.offerings.iter_mut().filter(|(name, it)| is_committed(**name, it.through))
+        {
+            it.blocks.iter_mut().for_each(Blocks::clear);
+            it.answers.retain(|_, answer| !matches!(answer, Answer::Has(_)));
         }
     }
 

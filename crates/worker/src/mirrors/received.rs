@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Position, Version};
 use tidemark_log::end_with;
@@ -18,13 +19,41 @@ pub(super) struct Received {
     effects: Vec<u8>,
     /// The notes of the open version's receipts.
     receipts: Vec<u8>,
+    is_malformed: bool,
 }
 
-/// Blocks, and where the log ends before and after them.
+/// The log of a stream that has stopped.
 pub(super) struct Blocks {
-    pub base: Position,
-    pub blocks: Vec<Payload>,
-    pub end: Position,
+    /// Where the log ends before the first block, and with each.
+    pub positions: Vec<Position>,
+    blocks: Vec<Bytes>,
+}
+
+impl Blocks {
+    pub fn end(&self) -> Position {
+        self.positions[self.blocks.len()]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
+    /// The blocks after the first `count`, until they have `most_bytes`. The last may overshoot.
+    pub fn after(&self, count: usize, most_bytes: u64) -> Vec<Payload> {
+        let mut bytes = 0;
+        let is_within = |block: &&Bytes| {
+            let before = bytes;
+            bytes += block.len() as u64;
+            before < most_bytes
+        };
+        self.blocks[count..].iter().take_while(is_within).cloned().map(Payload::new).collect()
+    }
+
+    /// Keeps only the end.
+    pub fn clear(&mut self) {
+        self.positions.drain(..self.blocks.len());
+        self.blocks.clear();
+    }
 }
 
 impl Received {
@@ -57,16 +86,26 @@ impl Received {
         }
     }
 
-    /// Ends with the partial block of the `open` version. `None` if a block is not its owner's.
+    /// Keeps only where the log ends, for a stream that will go no further than the `open` version.
+    pub fn drop_blocks(&mut self, open: Version) {
+        let end = std::mem::take(self).into_blocks(open).map(|it| it.end());
+        (self.base, self.is_malformed) = (end.unwrap_or_default(), end.is_none());
+    }
+
+    /// Ends with the partial block of the `open` version. `None` if that is malformed.
+    ///
+    /// Only that block is hashed here. If a sealed one is not its owner's, no copy will reach its end.
     pub fn into_blocks(self, open: Version) -> Option<Blocks> {
-        let partial = seal_open_version(self.effects, &self.receipts, open)?;
-        let sealed = self.sealed.into_iter().map(|(block, end)| (block, Some(end)));
-        let mut all = Blocks { base: self.base, blocks: Vec::new(), end: self.base };
-        for (block, owners_end) in sealed.chain((!partial.is_empty()).then_some((partial, None))) {
-            let block = Payload::new(block);
-            all.end = end_with(all.end, &block);
-            owners_end.is_none_or(|end| end == all.end).then_some(())?;
-            all.blocks.push(block);
+        (!self.is_malformed).then_some(())?;
+        let partial = Payload::new(seal_open_version(self.effects, &self.receipts, open)?);
+        let mut all = Blocks { positions: vec![self.base], blocks: Vec::new() };
+        for (block, end) in self.sealed {
+            all.positions.push(end);
+            all.blocks.push(block.into());
+        }
+        if partial.len() > 0 {
+            all.positions.push(end_with(all.end(), &partial));
+            all.blocks.push(partial.bytes);
         }
         Some(all)
     }

@@ -66,9 +66,15 @@ pub(super) struct Search {
     failed: Vec<NodeId>,
     rounds: u32,
     greet_at: Time,
+    has_candidates: bool,
 }
 
 impl Search {
+    /// Whether there are other nodes, and they have not all failed twice.
+    pub fn may_soon_succeed(&self) -> bool {
+        self.has_candidates && self.rounds < 2
+    }
+
     /// `mirror` is the node of the one that it has.
     pub fn review(&mut self, cx: &mut Context, now: Time, gap: Duration, mirror: Option<NodeId>) {
         if let Some(peer) = &mut self.greeted {
@@ -89,6 +95,7 @@ impl Search {
             return cx.tend_by(self.greet_at + pause);
         }
         let mut candidates = candidates(view, me);
+        self.has_candidates = !candidates.is_empty();
         candidates.retain(|(it, _)| mirror.is_none() || !is_near(it.node));
         if candidates.iter().all(|(it, _)| self.failed.contains(&it.node)) {
             self.rounds = MAX_DOUBLINGS.min(self.rounds + u32::from(!self.failed.is_empty()));

@@ -1,7 +1,7 @@
 //! One shard's stream, at its owner.
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{MirrorStream, NodeId, Part, RanAt, Seq, ShardId, Source, Version};
+use tidemark_dpr::{MirrorStream, NodeId, Part, Position, RanAt, Seq, ShardId, Source, Version};
 use tidemark_proto::{Link, Links, Mirrored, Mirroring, Outcome, Parts};
 
 use super::askers::{Askers, Owed};
@@ -18,6 +18,9 @@ pub(crate) struct ShardStream {
     pub is_fed: bool,
     /// The shard's stream in the view.
     pub recorded: Option<MirrorStream>,
+    /// Where it begins, while a copy on another machine is still on its way there. That copy could not
+    /// keep an offer's blocks, so the stream before it stays on record, and sessions wait for commits.
+    pub awaited_base: Option<Position>,
     /// The mirror has been told that it may drop the log up to this offset.
     pub trimmed: u64,
     pub owed: Owed,

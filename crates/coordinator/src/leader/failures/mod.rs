@@ -3,7 +3,8 @@
 //!
 //! One fault should cost one rollback. So once a lost worker has made a rollback certain, the shards
 //! that the same fault would fail a little later are failed with it: those of every machine that has
-//! gone silent too or has yet to start, and those that have too few copies left to persist anything.
+//! restarted, has gone silent too or has yet to start, and those that have too few copies left to persist
+//! anything.
 
 mod cut_off;
 mod evidence;
@@ -21,6 +22,7 @@ pub(super) use self::sickness::Sickness;
 use super::context::Context;
 
 const WENT_SILENT: &str = "went silent";
+const RESTARTED: &str = "restarted";
 const IS_TOO_SLOW: &str = "is too slow to hand its shards over";
 const HAS_NOT_JOINED: &str = "has not joined";
 /// The one cause that is no fault of the shard's owner.
@@ -33,17 +35,20 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
     let mut causes: BTreeMap<_, _> = silent.iter().map(|&it| (it, WENT_SILENT)).collect();
     let lacking = cx.unadmitted().filter(|join| !cx.has_every_tail(join));
     for join in lacking.filter(|_| !planted("rejoin with no rollback")) {
-        causes.insert(join.worker, "restarted");
+        causes.insert(join.worker, RESTARTED);
         let workers = layout.nodes.get(&join.worker.node).map_or(0, |node| node.workers.len());
         if workers != usize::from(join.node_workers) {
             let siblings = (0..workers as u16).map(|index| WorkerId { index, ..join.worker });
-            causes.extend(siblings.map(|worker| (worker, "restarted")));
+            causes.extend(siblings.map(|worker| (worker, RESTARTED)));
         }
     }
     causes.extend(layout.forgotten_owners().map(|owner| (owner, "ran at another address")));
     let stalled = stalled_shards(cx, now);
     let at_risk = || cx.in_service().filter(|&shard| cx.last_version(shard).is_none());
     if !causes.is_empty() && at_risk().any(|shard| causes.contains_key(&layout.owner(shard))) {
+        for worker in workers_of_earlier_runs(cx) {
+            causes.entry(worker).or_insert(RESTARTED);
+        }
         for worker in absent_workers(cx, now) {
             causes.entry(worker).or_insert(HAS_NOT_JOINED);
         }
@@ -67,6 +72,46 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
             .or_else(|| has_too_few_copies(cx, shard, &silent).then_some(LOST_ITS_COPIES))
     };
     at_risk().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
+}
+
+/// Whether the cause is that the worker is gone, and not that it or its disks work badly.
+pub(super) fn is_loss(cause: &str) -> bool {
+    [WENT_SILENT, RESTARTED].contains(&cause)
+}
+
+/// The recorded workers of nodes that have since been started again. They died with their supervisor.
+fn workers_of_earlier_runs(cx: &Context) -> Vec<WorkerId> {
+    let layout = &cx.view.layout;
+    let runs: BTreeMap<_, _> = cx.unadmitted().map(|it| (it.worker.node, it.supervisor)).collect();
+    let is_of_earlier_run = |worker: &WorkerId| {
+        let join = cx.roster.admitted(layout, *worker).and_then(|it| it.join.as_ref());
+        runs.get(&worker.node).is_some_and(|&run| match join {
+            Some(join) => join.supervisor != run,
+            // A new leader may never have heard the earlier run. One that it has heard may only be replacing a worker.
+            None => {
+                !cx.roster.workers_of(worker.node).filter_map(|it| it.join.as_ref()).any(|it| {
+                    it.supervisor == run && (cx.is_on_record(it) || cx.has_every_tail(it))
+                })
+            }
+        })
+    };
+    let members = layout.members().map(|(worker, _)| worker);
+    members.filter(|it| !planted("fail each worker as it joins") && is_of_earlier_run(it)).collect()
+}
+
+/// Whether a machine has restarted, while another with shards in service is missing too. One fault may
+/// have taken both, and within a lease the other is heard, or restarts, or is lost.
+pub(super) fn may_more_have_failed(cx: &Context, now: Time, failed: &[(ShardId, &str)]) -> bool {
+    let failed_nodes: BTreeSet<_> = failed
+        .iter()
+        .filter(|it| it.1 != LOST_ITS_COPIES)
+        .map(|it| cx.placement(it.0).owner)
+        .collect();
+    let at_risk = cx.in_service().filter(|&shard| cx.last_version(shard).is_none());
+    let nodes: BTreeSet<_> = at_risk.map(|shard| cx.placement(shard).owner).collect();
+    failed.iter().any(|&(_, cause)| cause == RESTARTED)
+        && nodes.difference(&failed_nodes).any(|&node| cx.roster.is_missing(now, node))
+        && !planted("fail each worker as it joins")
 }
 
 /// The workers that have gone silent together, if one that is lost costs a rollback. A machine that has

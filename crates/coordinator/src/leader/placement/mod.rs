@@ -327,6 +327,7 @@ impl Placer {
                 return;
             }
             self.attempts.remove(&shard);
+            reached("coordinator: a shard enters service");
             cx.finder.set_in_service(shard, true);
             return cx.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
         }

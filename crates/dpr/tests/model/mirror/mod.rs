@@ -84,6 +84,11 @@ fn streams_mirrors_and_leaders_may_be_replaced() {
 }
 
 #[test]
+fn a_shard_that_has_moved_can_be_offered_from_the_moment_that_it_serves() {
+    prove_all(&[("AB", "SQMM"), ("B Ab", "SQM"), ("ABA", "SQMN"), ("AB", "SQML")]);
+}
+
+#[test]
 fn a_rollback_with_mirrors_keeps_exact_prefixes() {
     prove_all(&[("A aB", "TE"), ("AB", "UT"), ("AB", "QLTE"), ("AA", "TT")]);
 }
@@ -137,6 +142,7 @@ fn every_rule_of_mirrors_is_needed() {
         ("a held shard undoes its version", "AB", "QT", SAFETY),
         ("the store forgets the part", "A", "QL", SAFETY),
         ("the old cut forgets the part", "AA", "T", SAFETY),
+        ("serve before a stream is recorded", "AB", "SQM", &[BENEFIT]),
         ("no offer is empty", "AB", "Q", &[BENEFIT]),
         ("an offer meets only its own version", "B AB", "Q", &[BENEFIT]),
         ("an offer falls when the cut passes it", "ABA B", "Q", &[BENEFIT]),

@@ -70,6 +70,7 @@ impl Scenario {
     /// In `scripts`, `A` writes shard 0 and `b` reads shard 1. Each letter of `options` allows one
     /// [fault](fault_of), but for these. With `D` an owner may be slow to hear of a cut. With `F`
     /// owners start with no stream. With `E` nothing runs after a rollback, to keep the search small.
+    /// With `S` a shard that has moved enters service together with its first stream.
     pub fn new(scripts: &str, options: &str) -> Scenario {
         let op =
             |it: u8| (ShardId((it.to_ascii_lowercase() - b'a').into()), it.is_ascii_uppercase());
@@ -125,7 +126,12 @@ impl Scenario {
             Step::On(id, Seal) => state.shard(id).seal(),
             Step::On(id, Report) => state.report(id),
             Step::On(id, RecordStream) => state.record_stream(id)?,
-            Step::On(id, Release) => state.release(id)?,
+            Step::On(id, Release) => {
+                state.release(id)?;
+                if self.has('S') && !planted("serve before a stream is recorded") {
+                    state.record_stream(id).expect("all before the stream is committed");
+                }
+            }
             Step::MirrorLastRequest(player) => {
                 let (id, seq) = state.players[player].session.unmirrored()?;
                 let stream = state.shard(id).fed()?;
@@ -193,7 +199,8 @@ impl Scenario {
     fn benefits_with(&self, mut run: Run, others: &[ShardId]) -> bool {
         for id in run.state.ids().filter(|id| !others.contains(id)) {
             // Nothing is promised for a shard with no stream on record, or whose mirror has restarted.
-            let Some(offer) = run.state.stop_mirror(id) else { return true };
+            // But a move alone must not leave it without one.
+            let Some(offer) = run.state.stop_mirror(id) else { return !self.has('S') };
             run.state.take_offer(id, offer);
         }
         run.state.settle(false);

@@ -10,6 +10,8 @@ use crate::sim::Summary;
 use crate::sim::env::FIRST_WORKER_PORT;
 use crate::sim::nemesis::cut_off_zone;
 
+mod locality;
+
 const SEEDS_PER_CORE: u64 = 2;
 const NODES: usize = 5;
 /// It is neither a coordinator's nor a gateway's.
@@ -249,10 +251,10 @@ fn outrun_when_full_and_lose(seed: u64) -> Result<Summary, String> {
     lose(world)
 }
 
-/// It stands still and is held, and then another worker's death brings a rollback.
+/// It stands still and is held, and then another worker's death brings a rollback. It outlasts the flush.
 fn outrun_and_stand_still(seed: u64) -> Result<Summary, String> {
     let world = &mut outrun(seed, false);
-    world.hold(worker_on(world, VICTIM), world.env.now + Duration::from_millis(900));
+    world.hold(worker_on(world, VICTIM), world.env.now + Duration::from_millis(2650));
     play(world, 250);
     world.kill(worker_on(world, 2), true, Duration::from_millis(10));
     time_to_rollback(world);

@@ -52,7 +52,9 @@ pub(super) fn within(
 pub(super) fn guards_in_some_seed(bug: &'static str, story: impl Fn(u64) -> Outcome) {
     let is_caught = |&seed: &u64| probe::observe(Some(bug), || story(seed)).0.is_err();
     let telling = (0..30).find(|seed| !cfg!(debug_assertions) || is_caught(seed));
-    (0..=telling.expect("it goes unnoticed")).try_for_each(story).unwrap();
+    (0..=telling.expect("it goes unnoticed"))
+        .try_for_each(|seed| probe::observe(None, || story(seed)).0)
+        .unwrap();
 }
 
 fn is_spread(world: &World) -> bool {
