@@ -42,7 +42,25 @@ Step 1 can be repeated for every shard in the same instant. So under any design,
 The proof does not cover a write to a key that no such session has touched, which is what the original case makes. That one waits because a shard commits a prefix of its log, on which undo, tokens and the cut all rest.
 Freeing it needs dependencies by key, and a log from which any subset can be recovered. That is another design than the paper's, and was not tried.
 
-Two more ways were only argued. Sending S's blocks to another node during a stall is a second disk, and S could then be loaded only with both. Evicting sooner turns every pause of a disk into lost writes.
+Evicting sooner was only argued. It turns every pause of a disk into lost writes.
+
+## A second disk on demand
+
+A later trial gave a shard a copy on another node once it had been stalled for 250 ms. That is one more condition on `is_stranded` in `placement/copies.rs`.
+The owner fills the copy from memory, and commits then count either disk. It works because a refill no longer waits for the stalled copy (journal 440).
+
+| Check | Result |
+| --- | --- |
+| The original case, three runs | The write took 0.32, 0.02 and 0.41 s, where it took 2.5 |
+| The story below | Holds |
+| 600 seeds, with `--on-crash rollback` | Clean |
+| `a_disk_that_stalls_in_a_long_write_is_given_up_on_as_soon_as_any_other` | Fails, since nothing is rolled back |
+
+It was not kept, though it is the most promising way so far.
+
+- The cut waits until *every* stalled shard is copied. The case's shards are nearly empty. A node with gigabytes would not finish within the stall, and would send them all at every short pause of its disk. It needs a threshold that grows with the data.
+- Commits would then rest on another machine's disk alone, until the owner's has caught up.
+- Other tests stall a disk to cause a loss, and each would need another way. They were not run against the trial.
 
 **Tests.** `with_one_copy_a_stalled_disk_holds_back_no_other_disks_commits` is expected to fail. Its first half shows that two copies commit through the same stall.
 `a_write_that_builds_on_a_stalled_shard_waits_for_a_disk_or_a_rollback` in `crates/dpr/tests/rules.rs` is the proof's scenario.
