@@ -270,6 +270,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 450 | [What is kept for a copy that lags](450-what-is-kept-for-a-copy-that-lags.md) |
 | 451 | [Keeping a failure local](451-keeping-a-failure-local.md) |
 | 420 | [Are the changed tests as strict as those they replace?](420-changed-tests.md) |
+| 470 | [Charging work in the primitives](470-charging-in-the-primitives.md) |
+| 471 | [One count of a worker's memory](471-one-count-of-memory.md) |
+| 472 | [Bounding subscriptions](472-bounding-subscriptions.md) |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # D158. Abandoned watches take a gigabyte
 
-**Open.** The independent check of chains, scripts, queues and messages found it on 3dcb6e1e.
+The independent check of chains, scripts, queues and messages found it on 3dcb6e1e.
 
 **How it shows.** Promise: a worker stays near `max_memory` (P45; docs/operations.md, Size the machines), and nothing that a client sends harms another (P48).
 
@@ -8,4 +8,6 @@ Trigger: no fault. Clients `WATCH` keys, find that there is nothing to change, a
 
 **Cause.** `UNWATCH`, `DISCARD` and a closed connection tell the shard nothing (crates/gateway/src/local.rs). The only bound is 65,536 watches for each shard (crates/store/src/observers.rs), and `Keyspace::memory_bytes` leaves them out.
 
-**Test.** `D158_abandoned_watches_take_a_gigabyte.py` in `tests/bugs/cases`.
+**Fix.** A watch takes 192 bytes, and a worker holds its watches to the memory that its data leaves free ([471](471-one-count-of-memory.md)). The oldest go first. A full worker keeps about 1,300, so there a transaction can get nil for want of room.
+
+**Test.** `D158_abandoned_watches_take_a_gigabyte.py` in `tests/bugs/cases`. Also `only_the_shards_with_most_watches_lose_any`.

@@ -6,7 +6,7 @@
 
 **Fix.** They are counted. The allocator's own overhead still comes on top.
 
-**Tests.** `collections_of_one_element_take_about_the_memory_that_is_counted` in `crates/store/tests/counted_memory.rs`, which now allows 10% and not 30%.
+**Tests.** `collections_of_one_element_take_about_the_memory_that_is_counted` in `crates/store/tests/charges/memory.rs`, which now allows 10% and not 30%.
 
 **Cost.** The same data counts for more: up to 240 bytes for a list of under six elements, 384 for one of over eleven, and 128 for a sorted set. A cluster that was nearly full of those may be past its limit after an upgrade.
 It still loads, since no limit applies to that, and writes get `OOM` until keys are deleted or the limit is raised. A restore leaves out 384 bytes of each list and sorted set, so an old backup still fits a like cluster.

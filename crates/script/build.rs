@@ -10,6 +10,8 @@ use std::{env, fs};
 const PATCHES: &[(&str, &str, &str)] = &[
     // Hash every byte, as Redis does. Otherwise long strings that differ in a few share one chain.
     ("lstring.c", "(l>>5)+1;", "1;"),
+    // A script that builds a string with `..` hashes all of it again for each piece.
+    ("lstring.c", "for (l1=l;", "if (is_long(l)) h = tidemark_hash_long(str, l); else for (l1=l;"),
     // One instruction may look up every key of a table, so nobody may choose which of many collide.
     (
         "ltable.c",

@@ -6,7 +6,7 @@
 //! later than that, and nothing fills the gap soon, it says that messages may have been missed.
 //! So it does if nothing comes at all: from such a worker, or about the view.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -68,6 +68,8 @@ pub struct Listener {
     /// The changes that await confirmation, each with when it began to.
     awaited: VecDeque<(SubscriptionId, Time)>,
     unsent: Listen,
+    /// The subscriptions that some worker has refused. No change is confirmed until they have ended.
+    refused: BTreeSet<SubscriptionId>,
     sources: BTreeMap<(SocketAddr, Incarnation), Source>,
     by_link: BTreeMap<Link, (SocketAddr, Incarnation)>,
     /// By shard, the offset in its log through which all has been heard, once that is known.
@@ -97,7 +99,14 @@ impl Listener {
 
     pub fn unsubscribe(&mut self, id: SubscriptionId) {
         self.next_change();
+        self.refused.remove(&id);
         self.unsent.removed.extend(self.subscriptions.remove_entry(&id));
+    }
+
+    /// A subscription that must be ended, since a worker has no room for it.
+    #[inline]
+    pub fn first_refused(&self) -> Option<(SubscriptionId, &Topic)> {
+        self.refused.first().map(|id| (*id, &self.subscriptions[id]))
     }
 
     /// The latest change. It has taken effect once [`confirmed`](Self::confirmed) reaches it.
@@ -309,7 +318,9 @@ impl Listener {
                 links.send(link, &TrustedToWorker::Listen(listen));
                 source.listening = Some(([self.changed].into(), self.confirmed));
             }
-            (WorkerToClient::Listening, Some((unanswered, answered))) => {
+            (WorkerToClient::Listening(refused), Some((unanswered, answered))) => {
+                self.refused
+                    .extend(refused.iter().filter(|id| self.subscriptions.contains_key(id)));
                 (*answered, source.failures) = (unanswered.pop_front().unwrap_or(*answered), 0);
                 self.confirm();
             }
@@ -328,7 +339,7 @@ impl Listener {
 
     fn confirm(&mut self) {
         let answered = self.sources.values().filter_map(|it| Some(it.listening.as_ref()?.1)).min();
-        if !self.has_unknown_shard() && !self.lacks_a_worker() {
+        if !self.has_unknown_shard() && !self.lacks_a_worker() && self.refused.is_empty() {
             self.confirmed = self.confirmed.max(answered.unwrap_or(self.changed));
         }
     }

@@ -24,6 +24,10 @@ pub const NO_KEYS: Fail = fail("ERR numkeys should be greater than 0");
 
 /// Redis's own limit, where it has one. The text may be a stored value of any length.
 const MAX_FLOAT_BYTES: usize = 5 << 10;
+/// As many as fit in 64 bits.
+const QUICK_DIGITS: usize = 19;
+/// No later digit can change how a double rounds.
+const SHIFTED_DIGITS: usize = 768;
 
 impl<'a> Args<'a> {
     /// An argument that the command's arity promises.
@@ -122,6 +126,33 @@ fn parse_decimal(arg: &[u8]) -> Option<f64> {
     (!x.is_nan() && !lost).then_some(x)
 }
 
+/// The work of parsing this as a double, beyond what any argument costs.
+#[inline(always)]
+pub fn float_work(arg: &[u8]) -> usize {
+    if arg.len() <= QUICK_DIGITS { 0 } else { 2 * arg.len() + long_division_work(arg).unwrap_or(0) }
+}
+
+/// Rust parses a number quickly if its first [`QUICK_DIGITS`] decide how it rounds. Otherwise it shifts
+/// all of its digits, again and again until the exponent is zero, which can take 500 times as long.
+fn long_division_work(arg: &[u8]) -> Option<usize> {
+    let text = str::from_utf8(arg).ok()?.trim_start_matches(['+', '-']);
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let significant = mantissa.trim_start_matches(['0', '.']);
+    let mut digits = significant.chars().filter(|&it| it != '.');
+    let mut first = digits.by_ref().take(QUICK_DIGITS);
+    let first = first.try_fold(0, |sum, it| Some(10 * sum + u64::from(it.to_digit(10)?)))?;
+    digits.next()?;
+    let (point, start) =
+        (mantissa.find('.').unwrap_or(mantissa.len()), mantissa.len() - significant.len());
+    let whole_digits = point as i64 - start as i64 + i64::from(point < start);
+    let magnitude = i64::from(exponent.parse::<i32>().ok()?) + whole_digits;
+    let rounded =
+        |digits: u64| format!("{digits}e{}", magnitude - QUICK_DIGITS as i64).parse::<f64>();
+    let shift = magnitude.unsigned_abs() as usize;
+    (rounded(first) != rounded(first + 1))
+        .then(|| 2 * (4 + shift / 16) * (significant.len().min(SHIFTED_DIGITS) + shift))
+}
+
 /// The positions that Redis's inclusive `start` and `stop`, negative from the end, select.
 #[inline]
 pub fn positions(start: i64, stop: i64, len: usize) -> Range<usize> {
@@ -144,9 +175,9 @@ const DECIMALS: usize = 17;
 impl Decimal {
     pub const ZERO: Decimal = Decimal { rounded: 0.0, exact: Some(0) };
 
-    /// The work of parsing two and adding them, if one is a stored value of `bytes`.
-    pub fn work(bytes: usize) -> usize {
-        2000 + 8 * bytes.min(MAX_FLOAT_BYTES)
+    /// The work of parsing one, with its share of an addition.
+    pub fn work(arg: &[u8]) -> usize {
+        1000 + if arg.len() < MAX_FLOAT_BYTES { 8 * arg.len() + float_work(arg) } else { 0 }
     }
 
     pub fn parse(arg: &[u8]) -> Option<Decimal> {

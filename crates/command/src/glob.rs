@@ -62,3 +62,32 @@ fn match_one(pattern: &[u8], byte: u8) -> (bool, &[u8]) {
         class = rest;
     }
 }
+
+/// The bytes that do not stand for themselves, in order.
+pub const SPECIAL: [u8; 4] = *b"*?[\\";
+
+/// Whatever a pattern matches begins with this.
+pub fn literal_prefix(pattern: &[u8]) -> &[u8] {
+    pattern.split(|byte| SPECIAL.contains(byte)).next().unwrap_or_default()
+}
+
+/// Matching takes at most about twice this many steps for each byte of the text.
+///
+/// After a `*`, the next elements are tried at one place after another. Two tries pass the same byte
+/// only if the first element recurs, so other literals weigh nothing.
+pub fn weight(mut pattern: &[u8]) -> usize {
+    let (mut weight, mut is_retried, mut first) = (1, false, None);
+    while !pattern.is_empty() {
+        let rest = match_one(pattern, 0).1;
+        let element = &pattern[..pattern.len() - rest.len()];
+        let literal = element.last().filter(|_| !matches!(element[0], b'*' | b'?' | b'['));
+        let may_recur =
+            is_retried && first.get_or_insert(literal).is_none_or(|it| Some(it) == literal);
+        weight += if literal.is_none() || may_recur { element.len() } else { 0 };
+        if element == b"*" {
+            (is_retried, first) = (true, None);
+        }
+        pattern = rest;
+    }
+    weight
+}

@@ -56,14 +56,20 @@ impl<'a> Permit<'a> {
             && set(self, Rule::AllowsPart).is_superset(&set(other, Rule::AllowsPart))
     }
 
+    /// Whether [`allows_running`](Self::allows_running) may depend on the command's first argument.
+    pub fn names_parts_of(self, command: Command) -> bool {
+        let has_any = |kind| self.parts(kind, command.spec().name.as_bytes()).next().is_some();
+        has_any(Rule::AllowsPart) || has_any(Rule::ForbidsPart)
+    }
+
+    fn parts(self, kind: Rule, name: &[u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.rules(kind).filter_map(move |it| it.strip_prefix(name)?.strip_prefix(b"|"))
+    }
+
     /// Whether the command may run at all, whatever its keys.
     pub fn allows_running(self, command: Command) -> bool {
         let (name, subcommand) = (command.spec().name.as_bytes(), command.args().bytes());
-        let has_part = |kind| {
-            let mut parts =
-                self.rules(kind).filter_map(|it| it.strip_prefix(name)?.strip_prefix(b"|"));
-            parts.any(|it| it.eq_ignore_ascii_case(subcommand))
-        };
+        let has_part = |kind| self.parts(kind, name).any(|it| it.eq_ignore_ascii_case(subcommand));
         match self.rules(Rule::ForbidsCommand).any(|it| it == name) {
             true => has_part(Rule::AllowsPart),
             false => !has_part(Rule::ForbidsPart),

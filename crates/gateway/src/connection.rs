@@ -13,19 +13,23 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::{Answer, Failure};
-use tidemark_command::Topic;
+use tidemark_command::{SubscriptionId, Topic};
 use tidemark_dpr::{Frontier, Session, Time};
 use tidemark_proto::Delivery;
 
 use self::leaving::Sightings;
+use super::ConnectionId;
 use super::buffer::Buffer;
 use super::conversation::Conversation;
 use super::deadlines::Deadlines;
 use super::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
 use super::limits::{Holdings, ROOM_POLL, Room};
 use super::port::Port;
+use super::pubsub::NO_ROOM;
+use super::refusal::Refusal;
 use super::resp::{Limits, Parser};
 use super::stopping::{HELD_BYTES, Pieces};
+use super::topics::Topics;
 use super::turn::{Purpose, Turn};
 
 /// A client that takes a whole backlog this soon has not held up its own commands.
@@ -193,6 +197,22 @@ impl Connection {
     /// Closes it once the commands that have started are answered.
     pub fn end_subscriber(&mut self) {
         (self.conversation.subscriber, self.conversation.is_over) = (None, true);
+    }
+
+    /// As [`Conversation::refuse_subscription`]. If that is too late, it is told why it ends.
+    pub fn refuse_subscription(
+        &mut self,
+        topics: &mut Topics,
+        own: ConnectionId,
+        id: SubscriptionId,
+    ) {
+        if !self.conversation.refuse_subscription(topics, own, id) {
+            topics.remove_all(own);
+            self.end_subscriber();
+            if self.conversation.is_idle() {
+                self.conversation.reply().error(Refusal::other(NO_ROOM));
+            }
+        }
     }
 
     /// Takes up a change to the users. Returns whether it needs a turn.

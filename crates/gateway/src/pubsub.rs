@@ -6,19 +6,24 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_command::reply::Item;
-use tidemark_command::{SHOWN_BYTES, Topic, TopicKind, shown};
+use tidemark_command::{SHOWN_BYTES, SubscriptionId, Topic, TopicKind, shown};
 use tidemark_proto::Delivery;
 
+use super::ConnectionId;
 use super::catalog::Verb;
 use super::conversation::Conversation;
 use super::keyword::Keyword;
 use super::limits::Holdings;
 use super::refusal::Refusal;
 use super::resp::{Protocol, Writer};
+use super::topics::Topics;
 use super::turn::{Step, Turn};
 
 /// Further changes wait while this much is held.
 const MAX_HELD_BYTES: usize = 64 << 10;
+
+pub const NO_ROOM: &str = "the cluster has no room for this subscription; unsubscribe from others, raise \
+    max-memory, or give each pattern its own prefix and few wildcards";
 
 impl Conversation {
     /// Gives the outcome of any command from a subscriber that does not go the usual way.
@@ -65,6 +70,7 @@ impl Conversation {
             return if is_held { Ok(Step::Later) } else { Err(refusal) };
         }
         let (subscriber, mut replies) = (self.subscriber.get_or_insert_default(), Vec::new());
+        let before = turn.core.listener().changed();
         for &name in names {
             let is_new =
                 turn.topics.add(turn.id, Topic { kind, name: name.to_vec() }, turn.core.listener());
@@ -72,7 +78,7 @@ impl Conversation {
             let mut reply = Writer::new(&mut replies, self.protocol);
             reply.push(3).bulk(word(kind, "subscribe")).bulk(name).int(subscriber.count(kind));
         }
-        let step = self.hold(turn, &replies);
+        let step = self.hold(turn, &replies, Some(before));
         for &name in names.iter().filter(|_| kind == TopicKind::ShardChannel) {
             if turn.home.is_some_and(|home| home.has_lost_key(turn.view(), name))
                 && turn.topics.remove(turn.id, &Topic { kind, name: name.to_vec() })
@@ -81,6 +87,33 @@ impl Conversation {
             }
         }
         Ok(step)
+    }
+
+    /// A worker has no room for this subscription, so the command that made it is undone, and fails. Returns
+    /// false if that is too late: its replies have been sent, or others behind them have counted it.
+    #[cold]
+    pub fn refuse_subscription(
+        &mut self,
+        topics: &mut Topics,
+        connection: ConnectionId,
+        id: SubscriptionId,
+    ) -> bool {
+        let Some(subscriber) = &mut self.subscriber else { return false };
+        let Some(((before, replies), (_, held))) =
+            subscriber.last_added.take().zip(subscriber.held.as_mut())
+        else {
+            return false;
+        };
+        if id <= before || held.len() != replies.end {
+            return false;
+        }
+        for topic in topics.added_after(connection, before) {
+            subscriber.counts[topic.kind as usize] -=
+                usize::from(topics.remove(connection, &topic));
+        }
+        held.truncate(replies.start);
+        Writer::new(held, self.protocol).error(Refusal::other(NO_ROOM));
+        true
     }
 
     /// Its shard has left this worker. A cluster client subscribes at the new owner once it hears of
@@ -138,14 +171,16 @@ impl Conversation {
             subscriber.counts[kind as usize] -= usize::from(turn.topics.remove(turn.id, &topic));
             reply.push(3).bulk(&word).bulk(topic.name).int(subscriber.count(kind));
         }
-        self.hold(turn, &replies)
+        self.hold(turn, &replies, None)
     }
 
-    fn hold(&mut self, turn: &mut Turn, replies: &[u8]) -> Step {
+    /// A command that subscribes gives the change before its own.
+    fn hold(&mut self, turn: &mut Turn, replies: &[u8], before: Option<SubscriptionId>) -> Step {
         let subscriber = self.subscriber.get_or_insert_default();
         (subscriber.due, self.listing.is_current) = (turn.deadline, false);
         let held = subscriber.held.get_or_insert_default();
         held.0 = turn.topics.await_changes(turn.id, turn.core.listener());
+        subscriber.last_added = before.map(|it| (it, held.1.len()..held.1.len() + replies.len()));
         held.1.extend_from_slice(replies);
         Step::Taken
     }

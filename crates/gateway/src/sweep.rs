@@ -19,7 +19,7 @@ use super::deadlines::with_grace;
 use super::keyword::{Keyword, integer};
 use super::port::Port;
 use super::refusal::Refusal;
-use super::scripts::{Sources, changes_code};
+use super::scripts::{Sources, changes_code, library_outline};
 use super::tally::Tally;
 use super::turn::{Step, Turn};
 
@@ -46,6 +46,8 @@ pub struct Sweep {
 #[derive(Default)]
 struct FunctionChange {
     command: Vec<u8>,
+    /// For a load, the library's first line and its length. Each shard fails unless it has room for that.
+    outline: Vec<Vec<u8>>,
     /// A cluster client repeats it at every worker.
     may_repeat: bool,
 }
@@ -106,7 +108,9 @@ impl Sweep {
                     command.clear();
                     encode_command(&mut command, &[args[0], args[1], b"\0again", args[2]]);
                 }
-                let change = FunctionChange { command: std::mem::take(&mut command), may_repeat };
+                let outline = library_outline(args);
+                let change =
+                    FunctionChange { command: std::mem::take(&mut command), outline, may_repeat };
                 encode_command(&mut command, &[b"FUNCTION", b"EXPORT"]);
                 (Goal::FindFunctions { change, version: 0, newer: None }, all())
             }
@@ -207,7 +211,7 @@ impl Sweep {
         encode_command(&mut self.command, words);
     }
 
-    fn begin_change(&mut self, FunctionChange { command, may_repeat }: FunctionChange) {
+    fn begin_change(&mut self, FunctionChange { command, may_repeat, .. }: FunctionChange) {
         (self.goal, self.command, self.visited) =
             (Goal::ChangeFunctions { may_repeat }, command, 0);
     }
@@ -236,7 +240,10 @@ impl Sweep {
                 }
                 if !is_last {
                     let known = version.to_string();
-                    self.set_command(&[b"FUNCTION", b"EXPORT", known.as_bytes()]);
+                    let mut words = vec![&b"FUNCTION"[..], b"EXPORT", known.as_bytes()];
+                    let outline = change.outline.clone();
+                    words.extend(outline.iter().map(Vec::as_slice));
+                    self.set_command(&words);
                 } else if let Some(newer) = newer.take() {
                     (self.goal, self.visited) = (Goal::CatchUp(std::mem::take(change)), 0);
                     self.set_command(&[b"FUNCTION", b"ADOPT", &newer]);

@@ -1,7 +1,7 @@
 //! Which of a gateway thread's connections are subscribed to what.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use tidemark_client_core::Listener;
 use tidemark_command::{SubscriptionId, Topic, TopicKind};
@@ -10,7 +10,7 @@ use tidemark_dpr::Time;
 use super::ConnectionId;
 use super::refusal::Refusal;
 
-/// What one thread's subscriptions may take here. They take about as much at every worker.
+/// What one thread's subscriptions may take here. Workers bound those of the whole cluster.
 const MAX_BYTES: usize = 64 << 20;
 /// About what a subscription takes beside its name.
 const SUBSCRIPTION_BYTES: usize = 256;
@@ -22,6 +22,8 @@ pub struct Subscriber {
     pub counts: [usize; 3],
     /// What is to be sent once this change is confirmed.
     pub held: Option<(SubscriptionId, Vec<u8>)>,
+    /// If the last command that added to that subscribed, the change before it, and where its replies are.
+    pub last_added: Option<(SubscriptionId, Range<usize>)>,
     /// When the last command that added to that was due.
     pub due: Time,
 }
@@ -109,6 +111,12 @@ impl Topics {
 
     pub fn of(&self, connection: ConnectionId) -> impl Iterator<Item = &Topic> {
         self.by_connection.get(&connection).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// The connection's subscriptions that began after this change.
+    pub fn added_after(&self, connection: ConnectionId, change: SubscriptionId) -> Vec<Topic> {
+        let own = self.by_connection.get(&connection).into_iter().flatten();
+        own.filter(|&(_, &id)| id > change).map(|(topic, _)| topic.clone()).collect()
     }
 
     /// Those whose subscription is no newer than `newest`, and newer than `after`. The oldest is first.

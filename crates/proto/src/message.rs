@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_command::SubscriptionId;
 use tidemark_dpr::{
     ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, Seq, SessionId, ShardId, Time,
     Version, WorldLine,
@@ -105,7 +106,8 @@ pub enum WorkerToClient {
     /// This blocked command should be sent again.
     Wake(WaiterId),
     Pong,
-    Listening,
+    /// With the subscriptions that the worker has no room for.
+    Listening(Vec<SubscriptionId>),
     Published(Vec<Published>),
     /// The lines that other processes have posted.
     Clients(u64, String),

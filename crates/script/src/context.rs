@@ -23,6 +23,9 @@ pub mod cost {
 /// When Lua collects garbage depends on addresses, so the heap's growth differs from run to run. This
 /// much is free, so that an ordinary script always costs the same and a simulation can be replayed.
 const FREE_GROWTH_BYTES: usize = 32 << 10;
+/// A few instructions grow the heap by more than this only by filling one large block, which is quick.
+const SMALL_GROWTH_BYTES: usize = 1 << 10;
+const LARGE_GROWTH_DIVISOR: usize = 4;
 /// How many frames are searched for the script's own line.
 const MAX_LEVELS: usize = 16;
 /// An error's text is cut to this length.
@@ -40,7 +43,7 @@ pub struct Run {
     pub random: Option<u64>,
     /// Lua's heap when it was last looked at.
     pub heap_bytes: usize,
-    /// The sum of its growths.
+    /// The sum of its growths, with a large one counted in part.
     pub grown_bytes: usize,
     /// The most that its instructions can have passed over since the clock was read.
     pub untimed_bytes: usize,
@@ -79,7 +82,8 @@ impl Run {
     pub fn work_of(&mut self, instructions: usize, heap_bytes: usize) -> usize {
         let before = std::mem::replace(&mut self.heap_bytes, heap_bytes);
         let paid_for = self.grown_bytes.max(FREE_GROWTH_BYTES);
-        self.grown_bytes += heap_bytes.saturating_sub(before);
+        let growth = heap_bytes.saturating_sub(before);
+        self.grown_bytes += growth.min(SMALL_GROWTH_BYTES + growth / LARGE_GROWTH_DIVISOR);
         instructions * cost::INSTRUCTION + self.grown_bytes.saturating_sub(paid_for)
     }
 

@@ -56,6 +56,9 @@ sscan a 0 match *500000^ab; 50@setrange n# 67000000 x; 50@setrange n 67000000 x|
 xrange x - +; xtrim x maxlen 500000; 500000@xadd x * f v; xreadgroup group new c streams x >
 xautoclaim x read d 0 0 count 999999; xgroup destroy x read; xpending x read - + 999999
 bitcount big; bitpos big 0; bitop xor new big big; 99999@pfadd new #; 99999@pfadd n# a
+spop s1 900000; spop s5 1000000; xautoclaim x read d 0 0 count 70000; xreadgroup group new c count 70000 streams x >
+zadd new 500000*7.4109846876186981626485318e-324,m; zadd new 500000*1.2345678901234567890123#,m
+99999@geoadd new 1e308 1e308 m; geopos geo 300000*m#
 99999@pfcount new; sort numbers; sort l1 alpha; georadius geo 1 2 999 km asc withcoord; lcs short short";
 
 /// Each is run for ever, with `s` a string of 8 MB and `t` a table of 100,000 numbers.

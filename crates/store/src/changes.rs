@@ -9,9 +9,10 @@ use crate::changed_keys::ChangedKeys;
 use crate::data::Key;
 use crate::effect::{CompactWriter, Corrupt, Effect, Reader, Writer, check_effects};
 use crate::keyspace::{Displaced, Keyspace, Located, Past};
-use crate::messages::{Audience, Message};
+use crate::messages::Message;
 use crate::replay::Replay;
 use crate::snapshot;
+use crate::subscriptions::Audience;
 
 /// Freeing more than this many bytes of moved values is work for another thread.
 const HEAVY_BYTES: usize = 32 << 10;
@@ -237,20 +238,15 @@ impl Changes {
         self.redo_len() - start
     }
 
-    /// Counts the next effect as this many more.
-    pub(crate) fn weigh(&mut self, effects: usize) {
-        self.effects += effects as u64;
-    }
-
     /// Applies an effect, and records it both ways. Returns about how much memory that took: the
     /// redo's bytes, as many again for the data, and the inverse's.
     #[inline(always)]
     pub(crate) fn make(&mut self, keyspace: &mut Keyspace, at: Located, effect: Effect) -> usize {
         let taken = |changes: &Changes| 2 * changes.redo_len() + changes.undo.inverses.len();
-        let before = taken(self);
-        self.effects += 1;
+        let (before, weight) = (taken(self), keyspace.extra_weight);
         self.omitted_bytes += self.writer.write(&mut self.redo, at.key.name, effect);
         keyspace.apply(at, effect, &mut self.undo);
+        self.effects += 1 + keyspace.extra_weight - weight;
         // Both buffers are new with each version, so every line of them is a miss.
         for buffer in [&self.redo, &self.undo.inverses] {
             prefetch_bytes(buffer.as_ptr_range().end.wrapping_add(AHEAD_BYTES), AHEAD_BYTES);

@@ -2,6 +2,7 @@
 
 mod budget;
 mod field_expiry;
+mod memory;
 
 use std::cell::Cell;
 
@@ -12,6 +13,7 @@ use tidemark_dpr::WallTime;
 use tidemark_dpr::probe::planted;
 
 use self::budget::REVIEW_EVERY;
+use self::memory::Draining;
 use crate::activity::Activity;
 use crate::changes::Changes;
 use crate::commands::{Interpreter, WRONG_TYPE};
@@ -24,8 +26,9 @@ use crate::effect::Effect;
 use crate::hint::Hint;
 use crate::keyspace::{Keyspace, Located};
 use crate::limits::{Execution, Limits, Refusal, cost};
-use crate::messages::{Audience, Message};
+use crate::messages::Message;
 use crate::observers::{KeyId, Observers};
+use crate::subscriptions::Audience;
 
 /// An expiry is not published if matching it against the patterns would take more than this.
 const MAX_NOTIFICATION_WORK: usize = 20_000_000;
@@ -47,8 +50,13 @@ pub struct Db<'s> {
     /// What has been left out of the reply, because it was too long.
     pub omitted_bytes: usize,
     limits: Limits,
+    /// The limit on work that it began with.
+    given_work: usize,
     /// How long the redo was when the request began.
     redo_start: usize,
+    /// What the data took then.
+    memory_start: usize,
+    draining: Option<Draining>,
     /// The zeros that it has padded strings with, which the redo leaves out.
     padded_bytes: usize,
     work: Cell<usize>,
@@ -70,6 +78,8 @@ impl<'s> Db<'s> {
     ) -> Self {
         Db {
             redo_start: changes.redo_len(),
+            memory_start: keyspace.memory_bytes(),
+            draining: None,
             padded_bytes: 0,
             omitted_bytes: 0,
             hint: hint.for_seed(keyspace.table().seed()),
@@ -82,6 +92,7 @@ impl<'s> Db<'s> {
             may_grow: false,
             has_called_function: false,
             limits,
+            given_work: limits.work,
             work: Cell::new(0),
             review_at: Cell::new(REVIEW_EVERY.min(limits.work)),
             refusal: Cell::new(None),
@@ -91,7 +102,9 @@ impl<'s> Db<'s> {
     #[inline]
     pub fn finish(self, written_bytes: usize) -> Execution {
         let reply_bytes = written_bytes + self.omitted_bytes;
-        let (work, padded_bytes) = (self.work.get(), self.padded_bytes);
+        // A block or a table can grow by far more than was written to it.
+        let grown_bytes = self.keyspace.memory_bytes().saturating_sub(self.memory_start);
+        let (work, padded_bytes) = (self.work.get().max(grown_bytes), self.padded_bytes);
         Execution {
             work,
             reply_bytes,
@@ -123,8 +136,11 @@ impl<'s> Db<'s> {
 
     /// Like [`key`](Self::key), for one that did not help to choose the shard.
     pub fn key_beside<'k>(&mut self, first: Key, name: &'k [u8]) -> Result<Key<'k>, Fail> {
-        if self.database().is_sharded() && slot_of(name) != slot_of(first.name) {
-            return Err(CrossSlot.to_string().into());
+        if self.database().is_sharded() {
+            self.charge(cost::slot(name) + cost::slot(first.name))?;
+            if slot_of(name) != slot_of(first.name) {
+                return Err(CrossSlot.to_string().into());
+            }
         }
         Ok(self.key(name))
     }
@@ -268,9 +284,17 @@ impl<'s> Db<'s> {
         self.keyspace.table()
     }
 
+    /// Every look-up compares the whole name, and pays for that. If it is too much, the next charge fails.
     #[inline(always)]
     pub fn entry(&self, key: Key) -> Option<&Entry> {
+        self.count(cost::long_name(key.name));
         self.table().get(key)
+    }
+
+    /// Fails at once, so that a loop which only reads is stopped too.
+    #[inline(always)]
+    fn paid_entry(&self, key: Key) -> Result<Option<&Entry>, Refusal> {
+        self.charge(cost::long_name(key.name)).map(|()| self.table().get(key))
     }
 
     pub fn exists(&self, key: Key) -> bool {
@@ -295,17 +319,17 @@ impl<'s> Db<'s> {
 
     #[inline(always)]
     pub fn string_and_deadline(&self, key: Key) -> Result<StringAndDeadline<'_>, Fail> {
-        as_string(self.entry(key))
+        as_string(self.paid_entry(key)?)
     }
 
     /// A hash or a set. A missing key reads as an empty one.
     #[inline(always)]
     pub fn fields(&self, key: Key, kind: Kind) -> Result<Fields<'_>, Fail> {
-        as_fields(self.entry(key), kind)
+        as_fields(self.paid_entry(key)?, kind)
     }
 
     pub fn list(&self, key: Key) -> Result<Option<&List>, Fail> {
-        match self.entry(key).map(Entry::collection) {
+        match self.paid_entry(key)?.map(Entry::collection) {
             None => Ok(None),
             Some(Some(Collection::List(list))) => Ok(Some(list)),
             Some(_) => Err(WRONG_TYPE),
@@ -314,7 +338,7 @@ impl<'s> Db<'s> {
 
     #[inline(always)]
     pub fn zset(&self, key: Key) -> Result<Option<&Zset>, Fail> {
-        as_zset(self.entry(key))
+        as_zset(self.paid_entry(key)?)
     }
 
     /// Makes a change, and then pays for it. After a command's first, nothing may fail but by a
@@ -338,13 +362,7 @@ impl<'s> Db<'s> {
                 2 * cost::REORDER
             }
             (Effect::Expire(deadline), Some(place)) => {
-                // A deadline lies before the value, which moves when it comes or goes.
-                let entry = self.table().item(place);
-                let moves = entry.collection().is_none()
-                    && entry.deadline().is_some() != deadline.is_some();
-                let moving = if moves { cost::reading(entry.memory_bytes()) } else { 0 };
-                self.charge(moving)?;
-                self.changes.weigh(moving / cost::EFFECT);
+                self.charge(cost::reading(self.table().item(place).bytes_moved_for(deadline)))?;
                 cost::REORDER
             }
             _ => 0,

@@ -19,7 +19,7 @@ use crate::activity::Activity;
 use crate::changes::Forgotten;
 use crate::data::{
     Cells, Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, MemberKey,
-    Packed, Place, Region, Scalar, Score, Table, Timers, Value,
+    NODE_BYTES, Packed, Place, ROOT_BYTES, Region, Scalar, Score, Table, Timers, Value,
 };
 use crate::effect::Effect;
 use crate::limits::cost;
@@ -81,8 +81,12 @@ pub struct Keyspace {
     shared_region: Option<Region>,
     pub observers: Observers,
     pub activity: Activity,
-    /// What sorted sets and fields' deadlines have spent on changes, beyond the usual price.
+    /// What sorted sets, fields' deadlines and flushes have spent on changes, beyond the usual price.
     pub unpaid_work: usize,
+    /// How many effects it has been given from logs and snapshots.
+    pub replayed_effects: u64,
+    /// Some effects are short to log and slow to apply. All so far are as slow as this many plain ones.
+    pub extra_weight: u64,
 }
 
 impl Keyspace {
@@ -101,6 +105,8 @@ impl Keyspace {
             observers: Observers::default(),
             activity: Activity::default(),
             unpaid_work: 0,
+            replayed_effects: 0,
+            extra_weight: 0,
         }
     }
 
@@ -155,9 +161,15 @@ impl Keyspace {
         self.selected_bytes() + self.unselected_bytes
     }
 
-    /// In the selected database.
-    pub fn lists_and_zsets(&self) -> usize {
-        self.entries.lists_and_zsets
+    pub fn once_uncounted_bytes(&self) -> usize {
+        let others = self.unselected.iter().map(|(_, entries, _)| entries.once_uncounted_bytes);
+        self.entries.once_uncounted_bytes + others.sum::<usize>()
+    }
+
+    /// What [`Database::SCRIPTS`] takes, while it is not selected.
+    pub fn script_bytes(&self) -> usize {
+        let scripts = self.unselected.iter().find(|it| it.0 == Database::SCRIPTS);
+        scripts.map_or(0, |(_, entries, _)| entries.memory_bytes())
     }
 
     /// One for each database that has been used.
@@ -186,6 +198,7 @@ impl Keyspace {
         if !self.observers.is_empty() && !matches!(effect, Effect::Clear | Effect::Select(_)) {
             self.observers.note_change(self.id_of(at.key));
         }
+        self.weigh(cost::reading(2 * at.key.name.len()));
         match effect {
             Effect::Put(value, deadline) => self.put(at, Value::String(value), deadline, past),
             Effect::PutPacked(kind, packed, deadline) => {
@@ -218,6 +231,13 @@ impl Keyspace {
             Effect::Clear => self.clear(past),
             Effect::Select(database) => past.record(&[], Effect::Select(self.select(database))),
             Effect::Restore => panic!("only an undo restores, and it does so itself"),
+        }
+    }
+
+    #[inline(always)]
+    fn weigh(&mut self, work: usize) {
+        if work >= cost::EFFECT {
+            self.extra_weight += (work / cost::EFFECT) as u64;
         }
     }
 
@@ -260,7 +280,7 @@ impl Keyspace {
         if let alarm @ Some(_) = entry.field_alarm() {
             self.timers.move_hash(hash, None, alarm);
         }
-        self.entries.lists_and_zsets += usize::from(is_list_or_zset(&entry));
+        self.entries.once_uncounted_bytes += once_uncounted_bytes(&entry);
         let place = self.entries.adopt(hash, entry);
         if timer.is_some() {
             self.entries.edit(place, |entry| entry.set_timer(timer));
@@ -274,7 +294,7 @@ impl Keyspace {
         if let alarm @ Some(_) = entry.field_alarm() {
             self.timers.move_hash(hash, alarm, None);
         }
-        self.entries.lists_and_zsets -= usize::from(is_list_or_zset(entry));
+        self.entries.once_uncounted_bytes -= once_uncounted_bytes(entry);
     }
 
     /// Returns whether every element that was promised at the last call is still there.
@@ -305,7 +325,13 @@ impl Keyspace {
 
     /// Replaces the keys of the selected database.
     fn restore_all(&mut self, mut keyspace: Keyspace, past: &mut impl Past) {
-        for id in self.observers.keys_in(self.selected) {
+        let mut observed = Vec::new();
+        if self.table().len() + keyspace.table().len() > 0 {
+            observed = self.observers.keys_in(self.selected);
+            self.unpaid_work += self.observers.capacity() * cost::SLOT
+                + observed.len() * (cost::SORT + cost::LOOKUP);
+        }
+        for id in observed {
             let is_it = |entry: &Entry| self.table().key(entry.key()).hash == id.hash;
             if [self.table(), keyspace.table()]
                 .iter()
@@ -363,6 +389,7 @@ impl Keyspace {
 
     fn expire(&mut self, at: Located, deadline: Option<Deadline>, past: &mut impl Past) {
         let Located { key, place: Some(place), .. } = at else { return };
+        self.weigh(cost::reading(self.table().item(place).bytes_moved_for(deadline)));
         self.entries.edit(place, |entry| {
             past.record(key.name, Effect::Expire(entry.deadline()));
             entry.set_timer(self.timers.change(key.hash, entry.timer(), deadline));
@@ -425,6 +452,7 @@ impl Keyspace {
     /// A run of [`Effect::Score`]s during a load, which must end with a [`sort`](Self::sort).
     #[inline(always)]
     pub fn score_unsorted(&mut self, at: Located, run: &[NewScore]) {
+        self.replayed_effects += run.len() as u64;
         let create = run.iter().any(|(_, score)| score.is_some());
         let Some(place) = self.open(at, Kind::Zset, create, &mut Forgotten) else { return };
         self.entries.edit_zset(place, |zset| {
@@ -496,6 +524,7 @@ impl Keyspace {
         bytes: &[u8],
         past: &mut impl Past,
     ) {
+        let mut padded_bytes = 0;
         self.edit(at, Kind::String, true, past, |entry, past| {
             if let Value::String(Scalar::Int(n)) = entry.value() {
                 Scalar::Int(n).with_bytes(|digits| {
@@ -509,10 +538,12 @@ impl Keyspace {
                 let inverse =
                     Effect::Splice { len: old.len(), offset: lost.start, bytes: &old[lost] };
                 past.record(at.key.name, inverse);
+                padded_bytes = len.saturating_sub(old.len() + bytes.len());
             }
             entry.resize(len);
             entry.splice(offset..offset + bytes.len(), bytes);
         });
+        self.weigh(padded_bytes);
     }
 
     fn field(
@@ -552,6 +583,7 @@ impl Keyspace {
         if entry.kind() != Kind::Hash || old == new {
             return;
         }
+        let mut copied_bytes = 0;
         self.entries.edit(place, |entry| {
             let fields = unpacked(entry, key, seed);
             let alarm = fields.first_alarm();
@@ -561,12 +593,18 @@ impl Keyspace {
             }
             self.timers.move_hash(key.hash, alarm, fields.first_alarm());
             self.unpaid_work += cost::REORDER + cost::reading(moved_bytes);
+            copied_bytes = moved_bytes;
         });
+        self.weigh(copied_bytes);
     }
 }
 
-fn is_list_or_zset(entry: &Entry) -> bool {
-    matches!(entry.kind(), Kind::List | Kind::Zset)
+fn once_uncounted_bytes(entry: &Entry) -> usize {
+    match entry.kind() {
+        Kind::List | Kind::Zset => ROOT_BYTES,
+        Kind::Stream => NODE_BYTES,
+        _ => 0,
+    }
 }
 
 /// Records the whole of an entry that is about to go, if it is small enough to copy.

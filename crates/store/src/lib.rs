@@ -37,10 +37,12 @@ mod rehearsal;
 mod replay;
 mod snapshot;
 mod store;
+mod subscriptions;
 mod suspects;
 #[cfg(test)]
 mod tests;
 mod wants;
+mod watches;
 
 pub use chain::StepRunner;
 pub use changes::{Changes, Undo};
@@ -50,11 +52,12 @@ pub use hint::{Hint, MAX_BATCH, set_bits};
 pub use holds::{Hold, Holds, Seniority};
 pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial, time_scripts_by};
 pub use loader::Loader;
-pub use messages::{Audience, ListenerId, Message};
+pub use messages::Message;
 pub use observers::{KeyId, Takers};
 pub use parallel_loader::ParallelLoader;
 pub use rehearsal::{Rehearsal, StepFailure};
 pub use snapshot::{ExportedKey, SnapshotCursor};
 pub use store::Store;
+pub use subscriptions::{Audience, ListenerId};
 pub use suspects::Suspects;
 pub use wants::{Want, Wanted};

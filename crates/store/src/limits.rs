@@ -15,6 +15,10 @@ use thiserror::Error;
 /// The most work that a worker lets one request do.
 pub const MAX_WORK: usize = 300_000_000;
 
+/// A script may do this much more for each key that it deletes, up to twice [`MAX_WORK`]. A library's
+/// clean-up cannot be split by its user, and if it is undone, the next call meets the same keys.
+pub(crate) const CLEAN_UP_WORK: usize = 5000;
+
 thread_local! {
     static CLOCK: Cell<fn() -> Duration> = const { Cell::new(|| Duration::ZERO) };
 }
@@ -83,6 +87,17 @@ pub(crate) mod cost {
         count.ilog2() as usize * (10 * count + bytes / 8)
     }
 
+    /// Comparing a key's name, beyond what the other prices allow for.
+    #[inline(always)]
+    pub const fn long_name(name: &[u8]) -> usize {
+        reading(name.len().saturating_sub(128))
+    }
+
+    /// The same for working out its slot.
+    pub const fn slot(name: &[u8]) -> usize {
+        8 * long_name(name)
+    }
+
     /// Hashing, comparing or moving bytes, which takes no new memory.
     #[inline(always)]
     pub const fn reading(bytes: usize) -> usize {
@@ -94,10 +109,11 @@ pub(crate) mod cost {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     pub work: usize,
-    /// How large [`Store::memory_bytes`](crate::Store::memory_bytes) may become. It is looked at
-    /// after every so much work, so a small request can pass it by a few hundred KiB at most.
-    /// Commands that only change or remove data may pass it.
+    /// How large [`Store::memory_bytes`](crate::Store::memory_bytes) may become. A store that is larger
+    /// already may stay so.
     pub memory_bytes: usize,
+    /// How large [`Store::script_bytes`](crate::Store::script_bytes) may become.
+    pub script_bytes: usize,
     pub reply_bytes: usize,
     /// About how much the disks have room for. It refuses nothing, but a command that has a choice
     /// logs less than this.
@@ -109,17 +125,21 @@ pub struct Limits {
     /// Whether a command that [may grow](tidemark_command::Command::may_grow) would have been let in.
     /// A script shows only as it runs that it is one.
     pub allows_growth: bool,
+    /// Whether it is the disks that have no room for one.
+    pub is_disk_full: bool,
 }
 
 impl Limits {
     pub const NONE: Limits = Limits {
         work: usize::MAX,
         memory_bytes: usize::MAX,
+        script_bytes: usize::MAX,
         reply_bytes: usize::MAX,
         log_bytes: usize::MAX,
         keeps_promises: false,
         keeps_holds: false,
         allows_growth: true,
+        is_disk_full: false,
     };
 }
 

@@ -20,8 +20,8 @@ For all of them:
 - In database 0, the keys of one command must be in one slot, as in Redis Cluster. Use `{tags}`.
   In databases 1 to 15 any keys can be used together, and a command marked *every shard* runs on one.
 - A command marked *grows* is refused with `OOM` at the memory limit, and also if it would end more
-  than 2 MiB past that limit. So is any other that would add a deadline, a longer name or a set
-  beyond those 2 MiB. Nothing is evicted.
+  than 2 MiB past that limit. So is any other that would add a deadline, a longer name, a set, a consumer or a
+  pending entry beyond those 2 MiB. `XREADGROUP` first gives fewer entries, so a group that acknowledges can go on. Nothing is evicted.
 - A command marked *every shard* has no key, and cannot share a transaction with one that has.
 - A command marked *own connection* is for a stock client. Our session libraries share their connections, and have no method for it.
 - A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
@@ -63,8 +63,7 @@ own error: it takes one number in its session, and `SESSION RETRY` of a write gi
 | Run a script | 60,000,000 instructions, or 200,000 simple commands | Split it |
 | Run a transaction | 500,000 simple writes, or 100 MiB written | Split it |
 
-Long names and values count by their bytes, and a long key name counts again for each element that
-is written. Pipelined commands are judged one by one.
+Long names and values count by their bytes, and a long key name counts again for each element. Pipelined commands are judged one by one.
 
 ## Lua
 
@@ -75,21 +74,24 @@ operation: it commits or rolls back whole.
   databases 1 to 15 it may use any key. It cannot `SELECT`, `FLUSHALL`, or ask the gateway for `INFO` and the like.
 - One that does too much work, or takes more than 128 MiB of Lua's memory, is undone and refused. Work
   includes half of its processor time, if that is more than was counted. Its source may have 1 MiB.
+  One that deletes many keys may be counted for up to twice as much, but gets no more time.
 - One that fails by its own error keeps what it had done, as in Redis.
-- At the memory limit a script may read and delete. One that then adds is undone and gets `OOM`, whatever its flags.
+- At the memory limit a script may read and delete. One that adds more than it frees is undone and gets `OOM`, whatever its flags.
+  But one whose first change removes something or moves a list's element, as a queue's consumer does, may use the 2 MiB past the limit.
   Between scripts, each worker keeps up to 8 MiB for Lua outside that limit.
 - `SCRIPT LOAD` and `FUNCTION LOAD` visit every shard in turn, and on the fast port too they are answered only once
   committed. What they load is in backups, and outlives restarts and `FLUSHALL`. Neither takes a token, or is allowed
   in a transaction. After `INDOUBT`, `ROLLBACK` or a broken connection, send it again. Until then a script may be
   missing from some shards. A change to the functions reaches all of them within seconds, or none.
 - Loaded scripts may take 8 MiB in all, and so may functions. A worker with less than 2 GiB free allows
-  a 256th of what is free, and at least 128 KiB.
+  a 256th of what is free, or 128 KiB. Every shard keeps a copy, and a worker's copies must fit in half of its free memory plus 1.5 MiB.
 - `EVAL` stores nothing. Each thread of a gateway remembers the last 500 scripts that it was sent, up to 4 MiB, so
   `EVALSHA` finds them on the same connection. With a pool of connections or a native client, load the script or use `EVAL`.
   Only the thread that gets `SCRIPT FLUSH` forgets them.
 - `pairs` finds nothing in `_G` or a library's table, and the settings of `cjson` last for one script.
   `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, and there is no debugger.
 - A table with more than 1,024 keys outside its array part gives them in an order that differs from run to run.
+  Keys of over 1 KiB come in another order than in Redis.
 - A library's variables are only a cache. Each worker has its own, and they start afresh at any time, as when a call is undone.
 - A reply nests at most 28 deep. RESP3's booleans, big numbers and verbatim strings become integers and strings.
 ";

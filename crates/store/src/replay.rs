@@ -53,6 +53,7 @@ impl<'k> Replay<'k> {
             _ => None,
         };
         let at = self.locate(keyspace, key, kind);
+        keyspace.replayed_effects += 1;
         keyspace.apply(at, effect, past);
     }
 }

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::activity::SLOW_WORK;
 use crate::changes::{Changes, Garbage, Undo};
 use crate::commands::Interpreter;
-use crate::data::{Collection, Entry, Fields, ROOT_BYTES, Value};
+use crate::data::{Collection, Entry, Fields, Value};
 use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
@@ -281,6 +281,12 @@ impl Store {
         self.omitted_bytes
     }
 
+    /// As [`Changes::effects`], for the log that it has just been loaded from. `log_share` is the log's
+    /// part of the bytes that were read. A snapshot has next to no slow effects.
+    pub fn loaded_effects(&self, log_share: f64) -> u64 {
+        (self.keyspace.replayed_effects as f64 * log_share) as u64 + self.keyspace.extra_weight
+    }
+
     fn replay(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
         let names = Bump::new();
         let (mut reader, mut replay) = (Reader::with_names(bytes, &names), Replay::default());
@@ -344,15 +350,15 @@ impl Store {
     }
 
     /// About as much as earlier releases left out of [`memory_bytes`](Self::memory_bytes), or more.
-    /// They did not count the fixed parts of lists and sorted sets.
+    /// They did not count the fixed parts of lists, sorted sets and streams.
     pub fn once_uncounted_bytes(&self) -> usize {
-        ROOT_BYTES * self.keyspace.lists_and_zsets()
+        self.keyspace.once_uncounted_bytes()
     }
 
     /// Deletes keys and fields that have expired, looking at no more than `max_keys`. Returns whether more
     /// are due.
     pub fn expire(&mut self, now: WallTime, changes: &mut Changes, max_keys: usize) -> bool {
-        self.keyspace.observers.drop_old_watches(now.0.try_into().unwrap_or(i64::MAX));
+        self.keyspace.observers.watches.drop_old(now.0.try_into().unwrap_or(i64::MAX));
         let limits = Limits { work: EXPIRY_STEP_WORK, ..Limits::NONE };
         let mut db = Db::new(
             &mut self.keyspace,
@@ -437,6 +443,21 @@ impl Store {
     /// A close estimate of the memory that keys and values take. Costs nothing to ask.
     pub fn memory_bytes(&self) -> usize {
         self.keyspace.memory_bytes()
+    }
+
+    /// The part of that which loaded scripts and functions take. Every shard has the same ones.
+    pub fn script_bytes(&self) -> usize {
+        self.keyspace.script_bytes()
+    }
+
+    /// What watches take, besides that.
+    pub fn watch_bytes(&self) -> usize {
+        self.keyspace.observers.watches.memory_bytes()
+    }
+
+    /// Drops the oldest watches until they take no more than this. Their transactions then fail.
+    pub fn trim_watches(&mut self, bytes: usize) {
+        self.keyspace.observers.watches.trim(bytes);
     }
 
     /// Lends large stretches of memory that it holds for future keys. Their contents do not matter.

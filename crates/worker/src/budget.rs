@@ -12,6 +12,7 @@
 //! Others may take all the room that each commit makes, so writes that have waited for long have an
 //! allowance of their own.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use tidemark_dpr::{LARGE_REPLIES_BYTES, SlotCost, Time, long_turn};
@@ -20,6 +21,7 @@ use tidemark_store::{Limits, MAX_WORK, Trial};
 
 use super::backpressure::Backpressure;
 use super::copies::Removals;
+use super::memory::Usage;
 
 /// A request that takes more work than this is long. A unit of work is about a nanosecond.
 const SHORT_WORK: usize = 200_000;
@@ -56,6 +58,13 @@ pub(super) struct Budget {
     allows_long: bool,
     /// How far below its memory limit the worker was when last weighed, if it has one.
     free_bytes: Option<isize>,
+    /// Its limit then, and how many shards it had.
+    holding: (Option<usize>, usize),
+    /// How far past the limit a takeover or a lower limit has left it. Its slack begins there, or its
+    /// queues could not be worked off.
+    inherited_bytes: usize,
+    /// What scripts and functions may take of each shard, if there is a limit.
+    script_bytes: Option<usize>,
     /// How far past the limit the receipts of refusals may take it.
     reserve_bytes: isize,
     /// How much more the slots may take, if there is a limit.
@@ -92,12 +101,20 @@ impl Budget {
         &mut self,
         max_bytes: Option<usize>,
         reserve_bytes: usize,
-        used_bytes: impl FnOnce() -> usize,
-        slot_bytes: impl FnOnce() -> usize,
+        usage: impl FnOnce() -> Usage,
     ) {
         long_turn::expect(self.unweighed_work.min(2 * SHORT_WORK));
         let signed = |bytes| isize::try_from(bytes).unwrap_or(isize::MAX);
-        self.free_bytes = max_bytes.map(|most| signed(most) - signed(used_bytes()));
+        let usage = max_bytes.map_or(Usage::default(), |_| usage());
+        self.free_bytes = max_bytes.map(|most| signed(most) - signed(usage.bytes));
+        let excess = usage.bytes.saturating_sub(max_bytes.unwrap_or(0));
+        let is_new = replace(&mut self.holding, (max_bytes, usage.shards)) != self.holding;
+        self.inherited_bytes = if is_new && excess > MEMORY_SLACK_BYTES {
+            excess
+        } else {
+            self.inherited_bytes.min(excess)
+        };
+        self.script_bytes = max_bytes.map(|most| script_share(most, usage));
         // These receipts outlast the shortage, so they must not fill a small limit by themselves.
         let share = (max_bytes.unwrap_or(0) / 4).max(MIN_RESERVE_BYTES);
         (self.reserve_bytes, self.unweighed_work) = (signed(reserve_bytes.min(share)), 0);
@@ -105,7 +122,7 @@ impl Budget {
         let margin = self.reserve_bytes + signed(MEMORY_SLACK_BYTES);
         self.slot_room_bytes = max_bytes.zip(self.free_bytes).map(|(most, free)| {
             let share = signed(most / SLOT_SHARE_DIVISOR);
-            free.saturating_add(margin).max(share - signed(slot_bytes()))
+            free.saturating_add(margin).max(share - signed(usage.slot_bytes))
         });
     }
 
@@ -193,10 +210,13 @@ impl Budget {
     /// For a request to a store that holds `store_bytes`.
     #[inline]
     pub fn limits(&self, may_be_long: bool, store_bytes: impl FnOnce() -> usize) -> Limits {
-        let ceiling = |free| (store_bytes() + MEMORY_SLACK_BYTES).saturating_add_signed(free);
+        let ceiling = |free| {
+            (store_bytes() + self.inherited_bytes + MEMORY_SLACK_BYTES).saturating_add_signed(free)
+        };
         Limits {
             work: if may_be_long { MAX_WORK } else { SHORT_WORK },
             memory_bytes: self.free_bytes.map_or(usize::MAX, ceiling),
+            script_bytes: self.script_bytes.unwrap_or(usize::MAX),
             // A reply is paid for only once it is written.
             reply_bytes: if may_be_long { MAX_REPLY_BYTES } else { SHORT_WORK },
             keeps_holds: true,
@@ -214,4 +234,12 @@ impl Budget {
             self.allows_long = self.long_work < LONG_WORK_PER_TURN;
         }
     }
+}
+
+/// Every shard keeps its own copy of scripts and functions. Together they may take half of what the data
+/// leaves free, and most of the slack. That stays the same while a load goes from shard to shard.
+fn script_share(max_bytes: usize, usage: Usage) -> usize {
+    let data_bytes = usage.bytes - usage.script_bytes;
+    let slack = (MEMORY_SLACK_BYTES / 4 * 3).saturating_sub(data_bytes.saturating_sub(max_bytes));
+    (max_bytes.saturating_sub(data_bytes) / 2 + slack) / usage.shards.max(1)
 }

@@ -29,6 +29,8 @@ pub struct Tuning {
     pub min_log_bytes: u64,
     /// A log with more effects than this is cut for the sake of the next load, whatever its size.
     pub max_log_effects: u64,
+    /// The most that is written to spare a load one effect, so a large shard keeps a longer log.
+    pub snapshot_bytes_per_effect: u32,
     /// How much of a snapshot is read from memory between two batches of requests.
     pub snapshot_step_bytes: usize,
     pub snapshot_chunk_bytes: usize,
@@ -59,6 +61,7 @@ impl Default for Tuning {
             max_unsettled_chains: 1 << 16,
             min_log_bytes: 1 << 20,
             max_log_effects: 2_000_000,
+            snapshot_bytes_per_effect: 32,
             snapshot_step_bytes: 16 << 10,
             snapshot_chunk_bytes: 512 << 10,
             scrub_every: Duration::from_secs(2),

@@ -35,6 +35,7 @@ pub mod import;
 mod load_meter;
 mod loads;
 mod log_checks;
+mod memory;
 mod messages;
 mod mirrors;
 mod ownership;
@@ -544,6 +545,7 @@ impl Worker {
             shard.writer.tick(now.time);
             cx.garbage.extend(std::iter::from_fn(|| shard.store.take_garbage()));
         }
+        memory::trim_watches(cx);
         self.chains.do_chores(cx, now.time);
         self.functions.do_chores(cx, now);
         self.space.review(cx, now.time, &mut self.requests.budget);

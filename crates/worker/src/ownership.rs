@@ -184,6 +184,7 @@ impl Ownership {
         let data = (loaded.store, loaded.receipts);
         let mut shard =
             Shard::new(id, placement.epoch, data, versions, writer).with_audience(&cx.audience);
+        shard.files.log_effects = loaded.log_effects;
         shard.losses = Losses::since(view.frontier.worldline);
         shard.tail = (self.tail.is_some() || cx.config.tuning.mirrors).then(Default::default);
         place(&mut shard, placement, view, now);

@@ -5,7 +5,7 @@
 //! messages, and looks for a gap. A shard that moves leaves no gap, since its next owner starts
 //! where this one ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use tidemark_proto::{Delivery, Link, Listen, Published, WorkerToClient};
 use tidemark_store::{Audience, ListenerId, Message};
 
 use super::context::Context;
+use super::memory::subscription_bounds;
 
 /// A listener is cut off if it has not been heard from for this long, or since it was sent this much.
 const MAX_SILENCE: Duration = Duration::from_secs(5);
@@ -73,12 +74,19 @@ impl Publisher {
             let id = ListenerId { process: client.process(), number: self.listeners_met };
             Listener { id, heard_at: now, unanswered_bytes: 0 }
         });
-        let mut subscriptions = cx.audience.get();
-        for (id, topic) in it.added {
-            subscriptions.add(listener.id, id, topic, id <= it.old);
-        }
+        let (new_bytes, old_bytes) = subscription_bounds(cx);
+        let (mut subscriptions, mut refused) = (cx.audience.get(), Vec::new());
+        // Those that have ended make room first.
         it.removed.iter().for_each(|(id, topic)| subscriptions.remove(listener.id, *id, topic));
-        cx.links.send(link, &WorkerToClient::Listening);
+        let ended: BTreeSet<_> = it.removed.iter().map(|&(id, _)| id).collect();
+        for (id, topic) in it.added.into_iter().filter(|(id, _)| !ended.contains(id)) {
+            let max_bytes = if id <= it.old { old_bytes } else { new_bytes };
+            let has_room = subscriptions.memory_bytes() + 2 * topic.name.len() <= max_bytes;
+            if !(has_room && subscriptions.add(listener.id, id, topic, id <= it.old)) {
+                refused.push(id);
+            }
+        }
+        cx.links.send(link, &WorkerToClient::Listening(refused));
     }
 
     pub fn forget(&mut self, audience: &Audience, link: Link) {

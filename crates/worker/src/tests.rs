@@ -333,7 +333,7 @@ fn a_log_is_weighed_by_its_effects_and_not_by_its_bytes() {
         (1..=times).for_each(|number| _ = rig.ask(number, line));
         let shard = rig.worker.cx.shards.get_mut(SHARD).unwrap();
         shard.seal(Time(0));
-        shard.effects_in_log()
+        shard.files.log_effects as f64
     };
     assert!((1000.0..2000.0).contains(&effects_after(1000, "zincrby board 1 ann")));
     assert!(effects_after(1, &format!("set text {}", "x".repeat(100_000))) < 2.0);

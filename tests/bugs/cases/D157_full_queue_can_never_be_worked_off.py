@@ -1,4 +1,3 @@
-# Expected to fail: open bug D157.
 """Once a BullMQ backlog reaches max_memory, its workers can finish no job, so the memory is never freed.
 
 Promise: BullMQ works unmodified, P45 (at the memory limit, deleting works).

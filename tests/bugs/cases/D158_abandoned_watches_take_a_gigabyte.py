@@ -1,4 +1,3 @@
-# Expected to fail: open bug D158.
 """Promise: a worker stays near `max_memory` (P45; docs/operations.md, Size the machines), and nothing that a client sends harms another
 (P48).
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D159.
 """Renewing the deadline of a large hash field builds a log that takes minutes to load, so one killed worker is a long outage.
 
 Promise: P20. "Within 30 s of the last fault, with no operator, the cluster is healthy and every surviving operation commits."

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D160.
 """On a shard that has logged much before, a log that is slow to load is not compacted, so one killed worker is a long outage.
 
 Promise: P20. "Within 30 s of the last fault, with no operator, the cluster is healthy and every surviving operation commits."

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D161.
 """One BITFIELD_RO, PFADD, GEOADD, XDEL or SORT_RO on a key with a long name holds its worker until it is killed, or the cluster rolls back.
 
 Promise: P48, "Nothing that a client sends costs a rollback or harms another client", and P21. docs/commands.md: a command "may do

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D162.
 """One ZADD whose scores are slow to parse holds its worker until it is killed, and other clients' writes fail.
 
 Promise: P48, "Nothing that a client sends costs a rollback or harms another client". docs/commands.md: a command "may do

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D163.
 """One transaction of FLUSHDBs holds a worker for a minute if many keys are watched, so the worker is killed or the cluster rolls back.
 
 Promise: P48, "Nothing that a client sends costs a rollback or harms another client", and P21. docs/commands.md: "a command or

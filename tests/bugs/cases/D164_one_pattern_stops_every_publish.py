@@ -1,4 +1,3 @@
-# Expected to fail: open bug D164.
 """Promise: nothing that a client sends harms another client (P48), and each of the gateway's limits "costs other clients nothing" (P67).
 
 Trigger: no fault. One client, which needs only the right to subscribe, sends one `PSUBSCRIBE` with a pattern of 4 MB, well within the

@@ -1,5 +1,5 @@
 # Expected to fail: open bug D165.
-"""After `removeOnComplete` is turned on for a queue with 100,000 finished jobs, BullMQ marks every new job as failed, though it ran.
+"""After `removeOnComplete` is turned on for a queue with 200,000 finished jobs, BullMQ marks every new job as failed, though it ran.
 
 Promise: BullMQ works unmodified in a numbered database.
 Trigger: BullMQ keeps finished jobs by default. A user who sees memory grow then sets removeOnComplete: { count: 1000 }. There is no
@@ -33,7 +33,7 @@ else:
     start_up()
 client = Client(DURABLE)
 client("SELECT", 1)
-for first in range(0, 5000 if CONTROL else 100_000, 1000):
+for first in range(0, 5000 if CONTROL else 200_000, 1000):
     jobs = range(first, first + 1000)
     client.many(
         [["HSET", f"bull:jobs:old{n}", "name", "job", "data", "{}", "finishedOn", n] for n in jobs]

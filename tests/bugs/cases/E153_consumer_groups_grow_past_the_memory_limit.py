@@ -1,4 +1,3 @@
-# Expected to fail: open bug E153.
 """Promise: "At the memory limit writes get `OOM`, a worker ends at most 2 MiB past it" (P45).
 
 Trigger: no fault. A stream's backlog fills a worker. Two groups then read it, and their consumers do not acknowledge, as when what they

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E153.
 """XREADGROUP goes on adding data after a worker has reached max_memory, to many times the limit.
 
 Promise: P45. docs/promises.md: "At the memory limit writes get OOM, a worker ends at most 2 MiB past it".

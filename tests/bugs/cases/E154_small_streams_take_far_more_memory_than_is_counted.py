@@ -1,4 +1,3 @@
-# Expected to fail: open bug E154.
 """A worker that is filled with short streams holds two and a half times max_memory before any write gets OOM.
 
 Promise: P45. docs/promises.md: "At the memory limit writes get OOM, a worker ends at most 2 MiB past it". It is E20 again

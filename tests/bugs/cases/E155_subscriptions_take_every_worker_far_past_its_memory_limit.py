@@ -1,4 +1,3 @@
-# Expected to fail: open bug E155.
 """A user who may only subscribe takes every worker to over eight times its `max_memory`, with no data, and nothing is refused.
 
 Promise: P45, a worker ends near its memory limit; subscriptions are not among the exceptions. P67: a gateway thread's

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E156.
 """Promise: "a worker ends at most 2 MiB past" its memory limit (P45).
 
 Trigger: no fault. Every shard keeps its own copy of each loaded script and library, but only one copy is checked against the free

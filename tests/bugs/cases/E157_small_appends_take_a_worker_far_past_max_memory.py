@@ -1,4 +1,3 @@
-# Expected to fail: open bug E157.
 """Four APPENDs of one byte take a worker from just under max_memory to 31 MiB past it, by its own count.
 
 Promise: P45. docs/commands.md: "A command marked grows is refused with OOM at the memory limit, and also if it would end more than

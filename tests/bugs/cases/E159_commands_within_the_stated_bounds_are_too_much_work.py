@@ -1,4 +1,3 @@
-# Expected to fail: open bug E159.
 """LREM of two elements and SPOP of 400,000 are refused as too much work.
 
  docs/commands.md, Too much work: one command can "Add, remove or copy elements" up to about 1,000,000.

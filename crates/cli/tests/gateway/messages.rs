@@ -179,3 +179,16 @@ fn a_subscriber_is_disconnected_if_a_key_expires_while_its_worker_has_forgotten_
     signal(gateway, Signal::CONT);
     assert!(raw.is_closed());
 }
+
+#[test]
+fn a_subscription_that_workers_have_no_room_for_fails_whole_and_spares_the_others() {
+    let cluster = Cluster::up(TWO_NODES);
+    let (mut greedy, mut publisher) =
+        (subscriber(&cluster, 0, "SUBSCRIBE a"), Raw::on(&cluster, 0, Fast));
+    let costly = format!("PSUBSCRIBE b* *[{}]", "x".repeat(10_000));
+    assert_starts(greedy.call(&costly), "-ERR the cluster has no room for this subscription");
+    assert_eq!(publisher.call("PUBSUB NUMPAT"), ":0");
+    assert_eq!(greedy.call("PSUBSCRIBE c*"), "[psubscribe c* :2]");
+    assert_eq!(publisher.call("PUBLISH b 1; PUBLISH a 2"), ":0; :1");
+    assert_eq!(greedy.read(), "[message a 2]");
+}

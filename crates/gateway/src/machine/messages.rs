@@ -5,7 +5,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use tidemark_client_core::{Core, Heard};
+use tidemark_client_core::{Core, Heard, Listener};
 use tidemark_command::SubscriptionId;
 use tidemark_dpr::{Time, long_turn};
 use tidemark_proto::Delivery;
@@ -33,6 +33,9 @@ pub(super) struct FanOut {
 impl Gateway {
     #[inline]
     pub(super) fn take_messages(&mut self, core: &mut Core<Tag>) {
+        if core.listener().first_refused().is_some() {
+            self.end_refused_subscriptions(core.listener());
+        }
         while let Some(id) = self.topics.poll_confirmed(core.listener()) {
             if self.slots[id.0].is_some() {
                 self.wake(id);
@@ -104,6 +107,19 @@ impl Gateway {
         }
         self.fan_out = Some(fan_out);
         each * served.len()
+    }
+
+    #[cold]
+    fn end_refused_subscriptions(&mut self, listener: &mut Listener) {
+        self.topics.announce_ended(listener);
+        while let Some((refused, topic)) = listener.first_refused() {
+            let owner = self.topics.subscribers(topic, Bound::Included(refused), refused).next();
+            let (_, id) = owner.expect("a subscription that has not ended has a connection");
+            let slot = self.slots[id.0].as_mut().expect("a subscriber is connected");
+            slot.connection.refuse_subscription(&mut self.topics, id, refused);
+            self.topics.announce_ended(listener);
+            self.wake(id);
+        }
     }
 
     #[cold]

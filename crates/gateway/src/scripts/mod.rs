@@ -42,6 +42,17 @@ pub fn runs_scripts(command: Command) -> bool {
     is_script(command) || (command.spec().keys == Keys::Nested && command.nested().any(is_script))
 }
 
+/// The first line and the length of what a `FUNCTION LOAD` loads. Any other subcommand has none.
+pub fn library_outline(args: &[&[u8]]) -> Vec<Vec<u8>> {
+    match args {
+        [_, verb, .., code] if verb.eq_ignore_ascii_case(b"LOAD") => {
+            let line = code.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
+            vec![line.to_vec(), code.len().to_string().into_bytes()]
+        }
+        _ => Vec::new(),
+    }
+}
+
 impl Conversation {
     /// Adds what its scripts need to the one command in `request`, and gives that command.
     #[inline(never)]

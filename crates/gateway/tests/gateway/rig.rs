@@ -448,7 +448,7 @@ impl Rig {
                         |shard| Published { shard, after: 0, through: 0, deliveries: Vec::new() };
                     let stretches = ShardId::all(SHARDS).map(quiet).collect();
                     self.owe(link, WorkerToClient::Published(stretches));
-                    self.owe(link, WorkerToClient::Listening);
+                    self.owe(link, WorkerToClient::Listening(Vec::new()));
                 }
                 _ => {}
             },

@@ -172,7 +172,7 @@ pub fn remove_all(db: &mut Db, mut args: Args, out: &mut Out, kind: Kind) -> Out
     let mut removed = 0;
     for name in args {
         let fields = db.fields(key, kind)?;
-        db.charge(cost::search(fields) + cost::reading(key.name.len()))?;
+        db.charge(cost::search(fields))?;
         if fields.get(name).is_some() {
             db.write(key, Effect::Field(kind, name, None))?;
             removed += 1;
@@ -209,13 +209,12 @@ fn hdebit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn hincrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     db.expire_named_fields(&args);
     let (key, name) = (db.key(args.bytes()), args.bytes());
-    let amount = Decimal::parse(args.bytes()).ok_or(NOT_FLOAT)?;
+    let amount = db.decimal(args.bytes())?.ok_or(NOT_FLOAT)?;
     if amount.rounded.is_infinite() {
         return Err(fail("ERR value is NaN or Infinity"));
     }
     let old = db.fields(key, Kind::Hash)?.get(name);
-    db.charge(Decimal::work(old.map_or(0, Scalar::len)))?;
-    let old = old.map_or(Some(Decimal::ZERO), |old| old.with_bytes(Decimal::parse));
+    let old = old.map_or(Ok(Some(Decimal::ZERO)), |old| old.with_bytes(|it| db.decimal(it)))?;
     let new = old.ok_or(fail("ERR hash value is not a float"))?.plus(amount)?;
     db.write(key, set(name, Scalar::new(new.as_bytes())))?;
     Ok(out.bulk(new.as_bytes()))

@@ -239,27 +239,17 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(out.ok())
 }
 
-/// Puts `new` in place of the elements at `old`, moving whichever side of them is shorter.
-fn replace(db: &mut Db, key: Key, old: Range<i64>, new: Vec<Vec<u8>>) -> Result<(), Fail> {
-    let Some(list) = db.list(key)? else { return Ok(()) };
-    let (all, growth) = (list.span(), new.len() as i64 - (old.end - old.start));
-    let (before, after) =
-        (len_of(list, &(all.start..old.start)), len_of(list, &(old.end..all.end)));
-    db.expect_work((before.min(after) + len_of(list, &old)) * cost::WRITE)?;
-    let (first, elements, vacated) = if before < after {
-        let mut elements = copies(db, list.range(all.start..old.start))?;
-        elements.extend(new);
-        (all.start - growth, elements, all.start..all.start - growth)
-    } else {
-        let mut elements = new;
-        elements.extend(copies(db, list.range(old.end..all.end))?);
-        (old.start, elements, all.end + growth..all.end)
+/// Puts `new` in place of the elements at `old`, which reach to this end of the list.
+fn replace(db: &mut Db, key: Key, end: End, old: Range<i64>, new: &[Vec<u8>]) -> Result<(), Fail> {
+    let len = new.len() as i64;
+    let (first, vacated) = match end {
+        End::Left => (old.end - len, old.start..old.end - len),
+        End::Right => (old.start, old.start + len..old.end),
     };
-    for (index, element) in (first..).zip(&elements) {
+    for (index, element) in (first..).zip(new) {
         db.write(key, Effect::Element(index, Some(element)))?;
     }
-    remove(db, key, vacated)?;
-    Ok(db.delete_if_empty(key)?)
+    remove(db, key, vacated)
 }
 
 fn linsert(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -269,8 +259,13 @@ fn linsert(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let Some(index) = End::Left.find(db, list, pivot, usize::MAX).next() else {
         return Ok(out.int(-1));
     };
-    let (at, len) = (index + i64::from(after), list.len());
-    replace(db, key, at..at, vec![element.to_vec()])?;
+    let (at, len, all) = (index + i64::from(after), list.len(), list.span());
+    let is_left = at - all.start < all.end - at;
+    let moved = if is_left { all.start..at } else { at..all.end };
+    db.expect_work(len_of(list, &moved) * cost::WRITE)?;
+    let mut elements = copies(db, list.range(moved.clone()))?;
+    elements.insert(if is_left { elements.len() } else { 0 }, element.to_vec());
+    replace(db, key, End::new(!is_left), moved, &elements)?;
     Ok(out.count(len + 1))
 }
 
@@ -278,15 +273,22 @@ fn lrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, count, element) = (db.key(args.bytes()), args.int()?, args.bytes());
     let Some(list) = db.list(key)? else { return Ok(out.int(0)) };
     let most = if count == 0 { usize::MAX } else { count.unsigned_abs() as usize };
-    let found: Vec<_> =
+    let mut found: Vec<_> =
         End::new(count < 0).find(db, list, element, usize::MAX).take(most).collect();
     db.expect_work(found.len() * cost::WRITE)?;
-    if let Some((&a, &b)) = found.first().zip(found.last()) {
-        let old = a.min(b)..a.max(b) + 1;
-        let kept = list.range(old.clone()).filter(|&(_, other)| other != element);
-        let kept = copies(db, kept)?;
-        replace(db, key, old, kept)?;
-    }
+    // The longest run of other elements stays in place, and those on both sides close up to it.
+    found.sort_unstable();
+    let all = list.span();
+    let starts = [all.start].into_iter().chain(found.iter().map(|at| at + 1));
+    let runs = starts.zip(found.iter().copied().chain([all.end]));
+    let (start, end) = runs.max_by_key(|(start, end)| end - start).expect("there is a last run");
+    db.expect_work((list.len() - len_of(list, &(start..end))) * cost::WRITE)?;
+    let kept =
+        |span| copies(db, list.range(span).filter(|(at, _)| found.binary_search(at).is_err()));
+    let (before, after) = (kept(all.start..start)?, kept(end..all.end)?);
+    replace(db, key, End::Left, all.start..start, &before)?;
+    replace(db, key, End::Right, end..all.end, &after)?;
+    db.delete_if_empty(key)?;
     Ok(out.count(found.len()))
 }
 

@@ -175,6 +175,7 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
         _ => Err(TOO_LONG),
     };
     let omitted_bytes = out.omitted_bytes;
+    _ = db.check_growth();
     if !is_transaction {
         db.count(reply.len() - start);
     }

@@ -11,6 +11,8 @@ use crate::limits::{Refusal, cost};
 
 /// A negative count asks for a reply of any size from one element, so it has a bound.
 const MAX_REPEATED_PICKS: i64 = 1 << 20;
+/// Removing so many leaves no time to sample each.
+const MANY_PICKS: usize = 200_000;
 pub const BOUNDED: &str = "A negative count is limited to 1,048,576 picks.";
 /// The work of sampling a table, besides its [tries](roll).
 pub const SAMPLE_WORK: usize = cost::PICK + cost::LOOKUP;
@@ -78,6 +80,26 @@ pub fn fields<'a>(
         picked.extend((count < 0 || seen.insert(field.0.as_ptr())).then_some(field));
     }
     Ok(picked)
+}
+
+/// Distinct fields to remove. Very many are drawn from a random stretch of the table, with twice as many
+/// fields. A secret hash decides which those are.
+pub fn fields_to_remove<'a>(
+    db: &Db,
+    all: Fields<'a>,
+    count: usize,
+) -> Result<Vec<(&'a [u8], Scalar<'a>)>, Refusal> {
+    let (Fields::Large(table), MANY_PICKS..) = (all, count) else {
+        return fields(db, all, count as i64);
+    };
+    let stretch = all.len().min(2 * count);
+    db.charge(stretch * cost::step(all.spread()))?;
+    let (mut wanted, mut left) = (count, stretch);
+    Ok(table.choose_from(db.dice.roll(), stretch, || {
+        let is_chosen = db.dice.roll() as usize % left < wanted;
+        (wanted, left) = (wanted - usize::from(is_chosen), left - 1);
+        is_chosen
+    }))
 }
 
 /// A random number for sampling a table, which pays for one try. The emptier the table is, the more

@@ -97,7 +97,7 @@ fn set<'d>(db: &'d mut Db, args: &mut Args) -> Result<Fields<'d>, Fail> {
 /// Returns whether the member is new.
 fn add(db: &mut Db, key: Key, member: &[u8]) -> Result<bool, Fail> {
     let set = db.fields(key, Kind::Set)?;
-    db.charge(2 * cost::search(set) + cost::reading(key.name.len()))?;
+    db.charge(2 * cost::search(set))?;
     let absent = set.get(member).is_none();
     if absent {
         db.write(key, Effect::Field(Kind::Set, member, Some(PRESENT)))?;
@@ -140,11 +140,12 @@ fn spop(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         db.delete(key)?;
         return Ok(done);
     }
-    db.expect_work(count.unwrap_or(1) * (3 * cost::PICK + cost::WRITE))?;
-    let picks = pick::fields(db, set, count.unwrap_or(1) as i64)?;
-    let members = copies(db, picks.into_iter().map(|(member, _)| member))?;
+    db.expect_work(count.unwrap_or(1) * cost::WRITE)?;
+    let picks = pick::fields_to_remove(db, set, count.unwrap_or(1))?;
+    // Drawing them has paid for the visits.
+    db.charge(picks.iter().map(|(member, _)| member.len()).sum())?;
+    let members: Vec<_> = picks.into_iter().map(|(member, _)| member.to_vec()).collect();
     for member in &members {
-        db.charge(cost::PICK)?;
         db.write(key, Effect::Field(Kind::Set, member, None))?;
     }
     db.delete_if_empty(key)?;

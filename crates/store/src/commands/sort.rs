@@ -1,6 +1,5 @@
 //! `SORT`.
 
-use tidemark_command::args::parse_float;
 use tidemark_command::{Args, Keys};
 
 use super::{Fail, Family, Out, Outcome, SYNTAX, WRONG_TYPE, fail, grow, read};
@@ -123,7 +122,7 @@ fn weigh(db: &mut Db, key: Key, options: &Options, element: &[u8]) -> Result<Wei
     let text = found.as_ref().map_or(element, |found| found.as_deref().unwrap_or_default());
     // Redis reads it as a C string.
     let text = text.split(|&byte| byte == 0).next().unwrap_or_default();
-    let number = if text.is_empty() { Some(0.0) } else { parse_float(text.trim_ascii_start()) };
+    let number = if text.is_empty() { Some(0.0) } else { db.float(text.trim_ascii_start())? };
     let number = number.and_then(Score::new).map(|it| Weight::Number(it.order()));
     number.ok_or(fail("ERR One or more scores can't be converted into double"))
 }

@@ -336,9 +336,8 @@ fn debit(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 fn incrbyfloat(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let (old, deadline) = db.string_and_deadline(key)?;
-    db.charge(Decimal::work(old.map_or(0, Scalar::len)))?;
-    let old = old.map_or(Some(Decimal::ZERO), |old| old.with_bytes(Decimal::parse));
-    let (old, amount) = old.zip(Decimal::parse(args.bytes())).ok_or(NOT_FLOAT)?;
+    let old = old.map_or(Ok(Some(Decimal::ZERO)), |old| old.with_bytes(|it| db.decimal(it)))?;
+    let (old, amount) = old.zip(db.decimal(args.bytes())?).ok_or(NOT_FLOAT)?;
     let new = old.plus(amount)?;
     put(db, key, new.as_bytes(), deadline)?;
     Ok(out.bulk(new.as_bytes()))

@@ -40,9 +40,9 @@ fn watch(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     }
     let now_ms = db.now_ms;
     for (name, id) in args.pairs() {
-        db.charge(cost::WRITE)?;
+        db.charge(cost::WRITE + cost::REORDER)?;
         let (observers, key) = db.observe(name);
-        observers.watch(key, xxh3_64(id), now_ms);
+        observers.watches.add(key, xxh3_64(id), now_ms);
     }
     Ok(out.ok())
 }
@@ -56,7 +56,7 @@ fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     db.charge(condition.args().len() * cost::WRITE)?;
     let is_unchanged = watches().all(|(name, id)| {
         let (observers, key) = db.observe(name);
-        observers.is_watched(key, id) || planted("overlook a change to a watched key")
+        observers.watches.contains(key, id) || planted("overlook a change to a watched key")
     });
     let mut commands = args;
     commands.next();
@@ -65,7 +65,7 @@ fn exec(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     db.charge(0)?;
     for (name, id) in watches() {
         let (observers, key) = db.observe(name);
-        observers.mark_used(key, id);
+        observers.watches.mark_used(key, id);
     }
     Ok(done)
 }

@@ -1,7 +1,6 @@
 //! Unions, intersections and differences of sorted sets. A plain set counts as one whose scores
 //! are all 1.
 
-use tidemark_command::args::parse_float;
 use tidemark_command::{Args, Keys};
 
 use super::sets::{Distinct, Op, lookup_work};
@@ -139,7 +138,9 @@ impl<'d, 's> Plan<'d, 's> {
             match word.get() {
                 b"weights" if self.op != Op::Diff && args.len() >= self.sources.len() => {
                     for (_, weight) in &mut self.sources {
-                        *weight = parse_float(args.bytes())
+                        *weight = self
+                            .db
+                            .float(args.bytes())?
                             .ok_or(fail("ERR weight value is not a float"))?;
                     }
                 }

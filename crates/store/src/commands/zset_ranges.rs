@@ -65,7 +65,7 @@ enum Point<'a> {
 }
 
 impl<'a> Point<'a> {
-    fn parse(by: By, arg: &'a [u8], is_max: bool) -> Result<Self, Fail> {
+    fn parse(db: &Db, by: By, arg: &'a [u8], is_max: bool) -> Result<Self, Fail> {
         if by == By::Name {
             return match arg {
                 b"-" => Ok(Point::Start),
@@ -76,6 +76,7 @@ impl<'a> Point<'a> {
             };
         }
         let (number, open) = arg.strip_prefix(b"(").map_or((arg, false), |number| (number, true));
+        db.charge(args::float_work(number))?;
         // Redis reads these with a bare `strtod`, to which nothing at all is 0.
         let text = str::from_utf8(if number.is_empty() { b"0" } else { number }).ok();
         let score = text.and_then(|text| text.parse().ok()).filter(|x: &f64| !x.is_nan());
@@ -110,17 +111,24 @@ struct Query<'a> {
 
 impl<'a> Query<'a> {
     #[inline]
-    fn new(by: By, down: bool, first: &'a [u8], second: &'a [u8]) -> Result<Self, Fail> {
+    fn new(db: &Db, by: By, down: bool, first: &'a [u8], second: &'a [u8]) -> Result<Self, Fail> {
         let (min, max) = if down { (second, first) } else { (first, second) };
         let bounds = match by {
             By::Rank => Bounds::Ranks(args::int(first)?, args::int(second)?),
-            _ => Bounds::Between(Point::parse(by, min, false)?, Point::parse(by, max, true)?),
+            _ => {
+                Bounds::Between(Point::parse(db, by, min, false)?, Point::parse(db, by, max, true)?)
+            }
         };
         Ok(Query { bounds, down, limit: (0, -1), with_scores: false })
     }
 
     /// Reads bounds and options. The older commands have the order and direction `fixed`.
-    fn parse(mut args: Args<'a>, fixed: Option<(By, bool)>, stores: bool) -> Result<Self, Fail> {
+    fn parse(
+        db: &Db,
+        mut args: Args<'a>,
+        fixed: Option<(By, bool)>,
+        stores: bool,
+    ) -> Result<Self, Fail> {
         let (first, second) = (args.bytes(), args.bytes());
         let (mut by, mut down) = fixed.unzip();
         let (mut limit, mut with_scores) = ((0, -1), false);
@@ -144,7 +152,7 @@ impl<'a> Query<'a> {
             by => Ok(Query {
                 limit,
                 with_scores,
-                ..Query::new(by, down == Some(true), first, second)?
+                ..Query::new(db, by, down == Some(true), first, second)?
             }),
         }
     }
@@ -171,7 +179,7 @@ impl<'a> Query<'a> {
 
 fn range(db: &mut Db, mut args: Args, out: &mut Out, fixed: Option<(By, bool)>) -> Outcome {
     let key = db.key(args.bytes());
-    let query = Query::parse(args, fixed, false)?;
+    let query = Query::parse(db, args, fixed, false)?;
     let Some(zset) = db.zset(key)? else { return Ok(out.array(0)) };
     let ranks = query.ranks(db, zset);
     db.charge(ranks.len() * (cost::VISIT << u8::from(query.with_scores)))?;
@@ -182,7 +190,7 @@ fn range(db: &mut Db, mut args: Args, out: &mut Out, fixed: Option<(By, bool)>) 
 
 fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (to, from) = (db.key(args.bytes()), db.key(args.bytes()));
-    let query = Query::parse(args, None, true)?;
+    let query = Query::parse(db, args, None, true)?;
     let items = db.zset(from)?.map(|zset| zsets::copy(db, zset, query.ranks(db, zset)));
     let mut items = items.transpose()?.unwrap_or_default();
     match query.bounds {
@@ -196,13 +204,13 @@ fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn count(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     let key = db.key(args.bytes());
-    let query = Query::new(by, false, args.bytes(), args.bytes())?;
+    let query = Query::new(db, by, false, args.bytes(), args.bytes())?;
     Ok(out.count(db.zset(key)?.map_or(0, |zset| query.ranks(db, zset).len())))
 }
 
 fn remove(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     let key = db.key(args.bytes());
-    let query = Query::new(by, false, args.bytes(), args.bytes())?;
+    let query = Query::new(db, by, false, args.bytes(), args.bytes())?;
     let Some(zset) = db.zset(key)? else { return Ok(out.int(0)) };
     let ranks = query.ranks(db, zset);
     if is_mostly_removed(ranks.len(), zset.len()) {

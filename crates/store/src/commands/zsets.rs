@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidemark_command::args::{NOT_FLOAT, Word, parse_float};
+use tidemark_command::args::{NOT_FLOAT, Word};
 use tidemark_command::reply::{Item, format_double};
 use tidemark_command::{Args, Keys};
 
@@ -120,8 +120,8 @@ impl Out<'_> {
 }
 
 #[inline(always)]
-fn parse_score(arg: &[u8]) -> Result<Score, Fail> {
-    parse_float(arg).and_then(Score::new).ok_or(NOT_FLOAT)
+fn parse_score(db: &Db, arg: &[u8]) -> Result<Score, Fail> {
+    db.float(arg)?.and_then(Score::new).ok_or(NOT_FLOAT)
 }
 
 #[derive(Default)]
@@ -181,13 +181,12 @@ impl AddOptions {
 fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let options = AddOptions::parse(&mut args)?;
-    args.clone().pairs().try_for_each(|(score, _)| parse_score(score).map(drop))?;
+    args.clone().pairs().try_for_each(|(score, _)| parse_score(db, score).map(drop))?;
     let (mut counted, mut last) = (0, None);
     for (score, member) in args.pairs() {
-        db.charge(cost::reading(key.name.len()))?;
         let zset = db.zset(key)?;
         let old = zset.and_then(|zset| zset.score_of(db.member(member)));
-        last = options.decide(old, parse_score(score)?)?;
+        last = options.decide(old, parse_score(db, score)?)?;
         if let Some(new) = last.filter(|new| Some(new.order()) != old.map(Score::order)) {
             let kept = packing::kept(db, zset, member, new);
             db.write_inline(key, Effect::Score(member, Some(kept)))?;
@@ -201,7 +200,7 @@ fn zincrby(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (name, amount, member) = (args.bytes(), args.bytes(), db.member(args.bytes()));
     let key = db.hold(name);
     // Redis reads the amount as it does the options of `ZADD`.
-    let amount = parse_score(amount).map_err(|error| match Word::new(amount).get() {
+    let amount = parse_score(key.db(), amount).map_err(|error| match Word::new(amount).get() {
         b"nx" | b"xx" | b"gt" | b"lt" | b"ch" | b"incr" => SYNTAX,
         _ => error,
     })?;
@@ -222,7 +221,7 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let mut removed = 0;
     for member in args {
-        db.charge(cost::LOOKUP + cost::reading(key.name.len()))?;
+        db.charge(cost::LOOKUP)?;
         if let Some(zset) = db.zset(key)?.filter(|zset| zset.score(member).is_some()) {
             if packing::hides_size(zset, [member].into_iter()) {
                 db.write(key, Effect::WasLarge(true))?;

@@ -19,6 +19,9 @@ pub type CellName = SmallVec<[u8; 24]>;
 const MAX_BLOCK_BYTES: usize = if cfg!(test) { 64 } else { 2048 };
 /// A block's share of a tree node, which appends leave half full.
 const BLOCK_OVERHEAD_BYTES: usize = 160;
+/// The first block takes a whole node, which has room for this many. More need another above it.
+const NODE_BLOCKS: usize = 11;
+pub const NODE_BYTES: usize = 16 + NODE_BLOCKS * size_of::<(CellName, Block)>();
 /// The most that the length of a name takes.
 const LENGTH_BYTES: usize = 5;
 
@@ -36,7 +39,9 @@ impl Cells {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.memory_bytes
+        let root_bytes = if self.blocks() > NODE_BLOCKS { NODE_BYTES } else { 0 };
+        let unshared_bytes = NODE_BYTES.saturating_sub(self.blocks() * BLOCK_OVERHEAD_BYTES);
+        if self.len == 0 { 0 } else { self.memory_bytes + unshared_bytes + root_bytes }
     }
 
     pub fn blocks(&self) -> usize {

@@ -31,6 +31,16 @@ impl FieldTable {
         self.table.memory_bytes() + self.entry_bytes + timer_bytes
     }
 
+    /// Those that are chosen among the first `count` of [`Table::iter_from`].
+    pub fn choose_from(
+        &self,
+        random: u64,
+        count: usize,
+        mut is_chosen: impl FnMut() -> bool,
+    ) -> Vec<Field<'_>> {
+        self.table.iter_from(random).take(count).filter(|_| is_chosen()).map(field).collect()
+    }
+
     /// See [`Table::walk`].
     pub fn walk<'a>(
         &'a self,
@@ -70,6 +80,10 @@ impl FieldTable {
         let (place, old) = self.table.find(key)?;
         let timer = self.timers.get_or_insert_default().reset(key.hash, old.timer(), new);
         self.timers.take_if(|timers| timers.count() == 0);
+        if let Some(timer) = old.timer().and(timer) {
+            self.table.at(place).renew_timer(timer);
+            return Some(0);
+        }
         let new = Entry::holding(key.tag(), name, timer, old.value());
         self.entry_bytes = self.entry_bytes + new.memory_bytes() - old.memory_bytes();
         Some(std::mem::replace(self.table.at(place), new).memory_bytes())

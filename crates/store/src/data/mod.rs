@@ -18,7 +18,7 @@ mod timers;
 mod tree;
 mod zset;
 
-pub use cells::{CellName, Cells};
+pub use cells::{CellName, Cells, NODE_BYTES};
 pub use entry::{Entries, Entry, EntryMut, Value};
 pub use fields::{FieldTable, Fields};
 pub use list::{List, ROOT_BYTES};

@@ -309,6 +309,12 @@ impl<T: Bucket> Table<T> {
         self.segments.iter().flat_map(|segment| segment.buckets.iter().flatten())
     }
 
+    /// Like [`iter`](Self::iter), from the segment that a random number chooses.
+    pub fn iter_from(&self, random: u64) -> impl Iterator<Item = &T> {
+        let (before, after) = self.segments.split_at(random as usize % self.segments.len());
+        after.iter().chain(before).flat_map(|segment| segment.buckets.iter().flatten())
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.segments.iter_mut().flat_map(|segment| segment.buckets.iter_mut().flatten())
     }

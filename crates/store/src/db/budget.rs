@@ -1,14 +1,15 @@
-//! Holding a request to its limits on work, memory and log.
+//! Holding a request to its limits on work and log.
 //!
 //! A command pays as it goes. A charge is usually one addition and one comparison, since the limits
 //! are looked at only now and then.
 
 use tidemark_command::Command;
+use tidemark_command::args::{Decimal, float_work, parse_float};
 use tidemark_dpr::{WallTime, long_turn};
 
 use super::Db;
 use crate::data::Key;
-use crate::limits::{MAX_WORK, Refusal, cost};
+use crate::limits::{CLEAN_UP_WORK, MAX_WORK, Refusal, cost};
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
 pub(super) const REVIEW_EVERY: usize = if cfg!(test) { 500 } else { 64 << 10 };
@@ -47,6 +48,19 @@ impl Db<'_> {
     #[inline(always)]
     pub fn count(&self, work: usize) {
         self.work.set(self.work.get() + work);
+    }
+
+    /// Raises the limit on work for a script that has deleted so many keys. A request that was given
+    /// less than the most is run again if it needs more.
+    pub fn credit_clean_up(&mut self, keys: usize) {
+        if (MAX_WORK..2 * MAX_WORK).contains(&self.limits.work) {
+            self.limits.work = (self.limits.work + keys * CLEAN_UP_WORK).min(2 * MAX_WORK);
+        }
+    }
+
+    /// Fails if a script's time is worth more than the request was given. No credit raises that.
+    pub fn check_timed_work(&self, total: usize) -> Result<(), Refusal> {
+        if total > self.given_work { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
     }
 
     /// Fails if the request could not pay for this, which it will be charged as it goes.
@@ -93,45 +107,6 @@ impl Db<'_> {
         }
     }
 
-    /// Fails if the data may not grow by this much.
-    pub fn expect_growth(&self, bytes: usize) -> Result<(), Refusal> {
-        if self.has_room_for(bytes) { Ok(()) } else { Err(self.refuse(Refusal::Memory)) }
-    }
-
-    /// For a command that is let in at the limits of memory and disk, since it may only remove data,
-    /// and that turns out to add some. It is then held to them as if it had said so.
-    pub fn begin_growth(&mut self) -> Result<(), Refusal> {
-        self.may_grow = true;
-        if self.limits.allows_growth {
-            self.expect_growth(0)
-        } else {
-            Err(self.refuse(Refusal::Memory))
-        }
-    }
-
-    /// How large its shard may become, if no other grows.
-    pub fn max_memory_bytes(&self) -> usize {
-        self.limits.memory_bytes
-    }
-
-    pub fn has_room_for(&self, bytes: usize) -> bool {
-        self.keyspace.memory_bytes() + bytes <= self.limits.memory_bytes
-    }
-
-    /// Makes a change that is allowed at the memory limit, but that can add bytes on balance, as a
-    /// deadline or a longer name does. If it has, it is held to the limit like any other.
-    pub fn within_memory<T, E: From<Refusal>>(
-        &mut self,
-        change: impl FnOnce(&mut Self) -> Result<T, E>,
-    ) -> Result<T, E> {
-        let before = self.keyspace.memory_bytes();
-        let result = change(self)?;
-        if self.keyspace.memory_bytes() > before {
-            self.expect_growth(0)?;
-        }
-        Ok(result)
-    }
-
     /// Pays for zeros that a string is about to be padded with. They take no room in the log, and
     /// must be written again whenever it is replayed.
     pub fn charge_padding(&mut self, bytes: usize) -> Result<(), Refusal> {
@@ -139,8 +114,11 @@ impl Db<'_> {
             self.expect_growth(bytes)?;
         }
         self.padded_bytes += bytes;
-        self.changes.weigh(bytes / cost::EFFECT);
         self.charge(bytes)
+    }
+
+    pub(super) fn written_bytes(&self) -> usize {
+        self.changes.redo_len() - self.redo_start + self.padded_bytes
     }
 
     /// A copy that outlives the next write.
@@ -148,6 +126,15 @@ impl Db<'_> {
     pub fn copy(&self, bytes: &[u8]) -> Result<Vec<u8>, Refusal> {
         self.charge(cost::VISIT + bytes.len())?;
         Ok(bytes.to_vec())
+    }
+
+    #[inline(always)]
+    pub fn float(&self, text: &[u8]) -> Result<Option<f64>, Refusal> {
+        self.charge(float_work(text)).map(|()| parse_float(text))
+    }
+
+    pub fn decimal(&self, text: &[u8]) -> Result<Option<Decimal>, Refusal> {
+        self.charge(Decimal::work(text)).map(|()| Decimal::parse(text))
     }
 
     /// Returns the first reason that the request was refused for.
@@ -170,10 +157,10 @@ impl Db<'_> {
         if !self.may_grow {
             return Ok(());
         }
-        self.expect_growth(0)?;
+        self.check_growth()?;
         // What it has written and then deleted is in the undo, and takes memory all the same.
-        let written = self.changes.redo_len() - self.redo_start + self.padded_bytes;
-        let is_too_much = written > self.limits.memory_bytes.max(ALWAYS_WRITABLE_BYTES);
+        let is_too_much =
+            self.written_bytes() > self.limits.memory_bytes.max(ALWAYS_WRITABLE_BYTES);
         if is_too_much { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
     }
 }

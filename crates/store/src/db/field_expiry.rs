@@ -34,7 +34,7 @@ impl Db<'_> {
         }
         let unpacked = self.fields(key, Kind::Hash).map_or(0, |fields| fields.searched());
         self.charge(unpacked * cost::WRITE)?;
-        self.write(key, Effect::FieldDeadline(name, new))
+        self.within_memory(|db| db.write(key, Effect::FieldDeadline(name, new)))
     }
 
     /// For a command whose next argument is a hash, and which looks only at fields that it names.

@@ -17,6 +17,8 @@ impl Keyspace {
     /// Takes all that one call of [`parts`](Self::parts) gave, in order.
     pub fn join(mut parts: Vec<Keyspace>) -> Keyspace {
         let mut whole = Keyspace::new(parts[0].table().seed());
+        whole.replayed_effects = parts.iter().map(|it| it.replayed_effects).sum();
+        whole.extra_weight = parts.iter().map(|it| it.extra_weight).sum();
         let used: BTreeSet<_> = parts.iter().flat_map(Keyspace::databases).map(|it| it.0).collect();
         for database in used {
             whole.select(database);

@@ -3,6 +3,7 @@
 //! real sizes.
 
 mod chains;
+mod draining;
 mod encodings;
 mod expiry_events;
 mod generate;
@@ -18,6 +19,8 @@ mod shrinking;
 mod snapshots;
 mod stories;
 mod streams;
+mod subscriptions;
+mod weights;
 
 use tidemark_command::{Command, Reply, encode_command};
 use tidemark_dpr::WallTime;

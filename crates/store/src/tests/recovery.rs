@@ -103,15 +103,18 @@ fn digest_at_the_end_of_time(store: Store) -> u64 {
         shard.execute(&in_database(database.number(), &words("keys *")));
     }
     assert_eq!(shard.store.digest(), digest, "an expired key had no alarm");
-    let mut count = |kind| {
-        let reply = shard.say(&format!("scan 0 count 10000 type {kind}"));
+    let mut count_in = |database, kind: &str| {
+        let scan = words(&format!("scan 0 count 10000 type {kind}"));
+        let reply = shard.execute(&in_database(database, &scan));
         let Reply::Array(page) = &reply else { panic!("{reply:?}") };
         let Reply::Array(keys) = &page[1] else { panic!("{reply:?}") };
         keys.len()
     };
+    let mut count = |kind| (0..16).map(|database| count_in(database, kind)).sum::<usize>();
     const { assert!(crate::data::ROOT_BYTES >= 240, "earlier releases left that out of a list") };
-    let roots = count("list") + count("zset");
-    assert_eq!(shard.store.once_uncounted_bytes(), roots * crate::data::ROOT_BYTES);
+    let root_bytes = (count("list") + count("zset")) * crate::data::ROOT_BYTES;
+    let node_bytes = count("stream") * crate::data::NODE_BYTES;
+    assert_eq!(shard.store.once_uncounted_bytes(), root_bytes + node_bytes);
     digest
 }
 

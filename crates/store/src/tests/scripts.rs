@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tidemark_command::{Reply, Sha};
+use tidemark_command::annex::Annex;
+use tidemark_command::permit::{Permit, Rule};
+use tidemark_command::{Reply, SPECS, Sha};
 
 use super::{Shard, bulk, encode, in_database, load, words};
 use crate::{Limits, MAX_WORK, Refusal, SnapshotCursor};
@@ -390,4 +392,50 @@ fn no_catalog_has_a_version_that_later_ones_cannot_pass() {
     let Reply::Bulk(catalog) = first.say("FUNCTION EXPORT") else { panic!() };
     other.execute(&encode(&[b"FUNCTION", b"ADOPT" as &[u8], &catalog]));
     assert_eq!(other.say("fcall price 0"), Reply::Int(1));
+}
+
+#[test]
+fn a_script_may_build_a_long_string_piece_by_piece() {
+    let script = eval("local s, piece = '', ('x'):rep(32) for n = 1, 7000 do s = s .. piece end");
+    let limits = Limits { work: MAX_WORK, ..Limits::NONE };
+    assert_eq!(Shard::new(0).execute_within(&script, limits).0.refusal, None);
+}
+
+#[test]
+fn a_long_permit_is_paid_for_once_and_still_judges_every_call() {
+    let forbidden = SPECS.iter().map(|it| it.name).filter(|&name| name != "incr");
+    let others = [
+        (Rule::AllowsWriting, "{t}k"),
+        (Rule::AllowsReading, "*"),
+        (Rule::AllowsPart, "object|encoding"),
+    ];
+    let permit = Permit::encode(forbidden.map(|name| (Rule::ForbidsCommand, name)).chain(others));
+    let run = |script: &str| {
+        let mut request = eval(script);
+        Annex::attach(&mut request, Some(Permit(&permit)), []);
+        let (_, reply) =
+            Shard::new(0).execute_within(&request, Limits { work: MAX_WORK, ..Limits::NONE });
+        Reply::decode(&reply).unwrap().0
+    };
+    assert_eq!(run("for n = 1, 200000 do redis.call('incr', KEYS[1]) end return 1"), Reply::Int(1));
+    for script in [
+        "redis.call('incr', KEYS[1]) redis.call('incr', '{t}other')",
+        "redis.call('object', 'encoding', KEYS[1]) redis.call('object', 'refcount', KEYS[1])",
+    ] {
+        assert!(error_of(run(script)).contains("The user executing"), "{script}");
+    }
+}
+
+#[test]
+fn a_script_that_deletes_keys_may_do_up_to_twice_the_work() {
+    let trim = eval(
+        "for n = 1, 1e5 do local k = 'bull:jobs:{t}old' .. n redis.call('hget', k, 'parentKey') \
+         redis.call('del', k, k .. ':logs', k .. ':dependencies', k .. ':processed', k .. ':failed') end",
+    );
+    let (mut shard, limits) = (Shard::new(0), Limits { work: MAX_WORK, ..Limits::NONE });
+    (1..=100_000).for_each(|n| drop(shard.say(&format!("hset bull:jobs:{{t}}old{n} name job"))));
+    assert_eq!(shard.execute_within(&trim, limits).0.refusal, None);
+    assert_eq!(shard.execute_within(&trim, limits).0.refusal, Some(Refusal::Work), "none is left");
+    let endless = eval("while true do redis.call('incr', KEYS[1]) redis.call('del', KEYS[1]) end");
+    assert_eq!(shard.execute_within(&endless, limits).0.refusal, Some(Refusal::Work));
 }

@@ -38,8 +38,6 @@ const MAX_AMPLIFICATION: f64 = 2.5;
 const YIELD_AMPLIFICATION: f64 = 2.75;
 /// The most by which a worker's [`trigger`] is lower than [`MAX_AMPLIFICATION`].
 const MAX_STAGGER: f64 = 0.3;
-/// The most that is spent to spare a load one effect, so a large shard keeps a longer log.
-const SNAPSHOT_BYTES_AN_EFFECT: f64 = 32.0;
 /// A snapshot is read at this pace, plus a [share](share_of_growth) of that of the worker's logs.
 const BYTES_PER_S: u64 = 8 << 20;
 /// The same when it also crosses the network twice, where replies and blocks queue behind it.
@@ -298,8 +296,9 @@ fn haste(shard: &Shard, space: &Space) -> u64 {
 
 /// A load takes its time by the effect, and a busy leaderboard logs many in few bytes.
 fn is_slow_to_load(shard: &Shard, tuning: &Tuning) -> bool {
-    let (effects, (_, live)) = (shard.effects_in_log(), files_and_live_bytes(shard));
-    effects > tuning.max_log_effects as f64 && effects * SNAPSHOT_BYTES_AN_EFFECT > live
+    let (effects, (_, live)) = (shard.files.log_effects as f64, files_and_live_bytes(shard));
+    effects > tuning.max_log_effects as f64
+        && effects * f64::from(tuning.snapshot_bytes_per_effect) > live
 }
 
 /// The last snapshot tells the size of the live data, unless much has been deleted since.

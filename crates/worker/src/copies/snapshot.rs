@@ -35,6 +35,8 @@ pub(super) struct Snapshot {
     hash: RunningHash,
     /// The padding that it writes out to every copy.
     padded_bytes: u64,
+    /// The effects that it takes out of their logs.
+    log_effects: u64,
     /// Set once all has been read: the version that was open then.
     read_in: Option<Version>,
     /// Set once that version has been sealed: the end of the log then.
@@ -68,6 +70,7 @@ impl Snapshot {
             chunk: Vec::new(),
             hash: RunningHash::default(),
             padded_bytes: if to == Recipient::All { shard.files.padded_bytes } else { 0 },
+            log_effects: if to == Recipient::All { shard.files.log_effects } else { 0 },
             read_in: None,
             end: None,
             committed: (shard.writer.committed(), now),
@@ -118,6 +121,7 @@ impl Snapshot {
                     }
                     shard.writer.end_snapshot_at(to, end, now);
                     shard.files.padded_bytes -= self.padded_bytes;
+                    shard.files.log_effects -= self.log_effects;
                     cx.timers.set_by(Timer::Tend, now);
                     return cx.timers.set_by(Timer::Chores, now);
                 }
@@ -150,7 +154,7 @@ impl Snapshot {
         *waited += now - std::mem::replace(since, slowest.map(|_| now)).unwrap_or(now);
         let node = slowest.filter(|_| *waited > DETACH_AFTER)?;
         writer.detach_from_snapshot(node);
-        Some(Snapshot { to: Recipient::One(node), padded_bytes: 0, ..self.clone() })
+        Some(Snapshot { to: Recipient::One(node), padded_bytes: 0, log_effects: 0, ..self.clone() })
     }
 
     fn have_commits_stopped(&mut self, shard: &Shard, now: Time) -> bool {

@@ -29,6 +29,8 @@ pub(crate) struct Recovered {
     pub store: Store,
     pub receipts: Receipts,
     pub footprint: Footprint,
+    /// How many effects the log has after its snapshot. A slow one counts as many.
+    pub log_effects: u64,
     pub recent: Recent,
     /// It comes from an earlier epoch's memory, and no disk is known to hold it.
     pub is_only_in_memory: bool,
@@ -60,7 +62,14 @@ impl Recovered {
 
     fn new(store: Store, receipts: Receipts, footprint: Footprint) -> Box<Recovered> {
         let recent = Recent::default();
-        Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory: false })
+        Box::new(Recovered {
+            store,
+            receipts,
+            footprint,
+            log_effects: 0,
+            recent,
+            is_only_in_memory: false,
+        })
     }
 
     /// What a shard holds at a [fresh start](Position::fresh_start). Its copies are then refilled from
@@ -121,6 +130,9 @@ pub(super) fn load(
 ) -> Result<Box<Recovered>, String> {
     let mut recovered = finished.map_or_else(|| recover(replica, position, seed), Ok)?;
     recovered.footprint.omitted_bytes = recovered.store.omitted_bytes();
+    let Footprint { snapshot_bytes, log_bytes, .. } = recovered.footprint;
+    let log_share = log_bytes as f64 / (snapshot_bytes + log_bytes).max(1) as f64;
+    recovered.log_effects = recovered.log_effects.max(recovered.store.loaded_effects(log_share));
     recovered.recent = replica.recent(position, recent_bytes);
     Ok(recovered)
 }

@@ -25,6 +25,7 @@ use super::Tuning;
 use super::backpressure::Logs;
 use super::budget::Budget;
 use super::context::{CHORES_EVERY, Context, Timer};
+use super::memory::{Usage, trim_watches};
 use super::run::Pending;
 use super::shard::Shard;
 
@@ -81,10 +82,11 @@ impl Requests {
             }
             self.budget.note_backlog(bytes, bound, is_any_raised);
         }
-        let used = || cx.shards.iter().map(|shard| shard.memory_bytes()).sum();
-        let in_slots = || cx.shards.iter().map(|shard| shard.receipts.slot_bytes()).sum();
+        if self.budget.needs_weighing() {
+            trim_watches(cx);
+        }
         let tuning = &cx.config.tuning;
-        self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, used, in_slots);
+        self.budget.weigh(tuning.max_memory_bytes, tuning.refusal_reserve_bytes, || Usage::of(cx));
         let uncommitted = || cx.shards.iter().map(Shard::uncommitted_bytes).sum::<usize>();
         let allowance = self.budget.uncommitted_allowance(tuning.max_uncommitted_bytes);
         let passed = allowance.filter(|&most| uncommitted() > most);

@@ -172,6 +172,7 @@ impl Shard {
         // A script is let in as a removal is, and is held to these limits once it adds.
         let room_left = self.files.room_bytes.checked_sub(frame.commands.len() as u64);
         limits.allows_growth = run.may_grow || (room_left.is_some() && !budget.is_out_of_memory());
+        limits.is_disk_full = room_left.is_none();
         let (redo_start, mut lacks_disk) = (self.changes.redo_len(), false);
         let is_on_trial = match (&self.files.allowance, run.is_write) {
             (Some(allowance), true) => allowance.is_tight(budget.excess_bytes),

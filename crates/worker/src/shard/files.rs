@@ -14,6 +14,8 @@ pub(crate) struct Files {
     pub allowance: Option<Allowance>,
     /// The zeros that strings have been padded with, and that no snapshot has written out yet.
     pub padded_bytes: u64,
+    /// How many effects a load would replay after the snapshot. A slow one counts as many.
+    pub log_effects: u64,
     /// Since when its disks have had only their reserve left.
     pub full_since: Option<Time>,
     /// Since when its log has been due for compaction.
@@ -44,6 +46,7 @@ impl Default for Files {
             room_bytes: u64::MAX,
             allowance: None,
             padded_bytes: 0,
+            log_effects: 0,
             full_since: None,
             due_since: None,
             stopped_at: None,

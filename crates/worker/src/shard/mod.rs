@@ -133,7 +133,6 @@ pub(super) struct Shard {
 /// What a shard has done in this epoch.
 #[derive(Default)]
 pub(super) struct Counts {
-    logged_effects: u64,
     pub logged_bytes: u64,
     operations: u64,
     sealed_operations: u64,
@@ -346,12 +345,6 @@ impl Shard {
         self.store.memory_bytes() + self.receipts.memory_bytes() + self.reservations.bytes
     }
 
-    /// About how many effects a load would replay after the snapshot.
-    pub fn effects_in_log(&self) -> f64 {
-        let density = self.counts.logged_effects as f64 / self.counts.logged_bytes.max(1) as f64;
-        self.writer.footprint().log_bytes as f64 * density
-    }
-
     /// Deletes up to `count` expired keys and receipts, as logged writes. Says if more may be due.
     pub fn expire(&mut self, now: Now, sweep: Sweep, count: usize) -> bool {
         let has_more = self.store.expire(now.wall, &mut self.changes, count)
@@ -382,7 +375,7 @@ impl Shard {
         let open = versions.open();
         versions.advance_to(floor, now, || {
             long_turn::expect(changes.bytes() + self.receipt_bytes);
-            counts.logged_effects += changes.effects();
+            self.files.log_effects += changes.effects();
             writer.note_omitted(changes.omitted_bytes() as u64);
             let (effects, undo) = changes.seal();
             self.tap.iter_mut().for_each(|tap| tap.note_sealed(open, &effects, receipts.chains()));
@@ -504,7 +497,14 @@ impl Shard {
         let Shard { store, receipts, writer, .. } = self;
         let (footprint, is_only_in_memory) = (writer.footprint(), writer.is_only_in_memory());
         let recent = writer.into_recent(recent_bytes);
-        Box::new(Recovered { store, receipts, footprint, recent, is_only_in_memory })
+        Box::new(Recovered {
+            store,
+            receipts,
+            footprint,
+            log_effects: self.files.log_effects,
+            recent,
+            is_only_in_memory,
+        })
     }
 
     pub fn state(&self, now: Time, full_copies: usize) -> ShardState {

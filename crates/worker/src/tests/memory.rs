@@ -355,3 +355,19 @@ fn commands_that_are_allowed_at_the_limit_add_no_more_than_the_slack() {
         }
     }
 }
+
+#[test]
+fn a_worker_that_was_left_far_past_its_limit_still_delivers_a_stream() {
+    let mut rig = Rig::serving(usize::MAX);
+    rig.has_token = false;
+    let ballast = format!("setrange ballast {} x", 4 * LIMIT_BYTES);
+    for (number, line) in (1..).zip([&ballast, "xadd s * a 1", "xgroup create s g 0"]) {
+        assert!(rig.ask(number, line).is_some());
+    }
+    rig.worker.limit_memory(Some(LIMIT_BYTES));
+    assert_eq!(rig.ask(4, "set a 1"), None);
+    assert!(
+        rig.ask(5, "xreadgroup group g c streams s >")
+            .is_some_and(|it| !matches!(it, Reply::Error(_)))
+    );
+}

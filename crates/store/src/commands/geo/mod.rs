@@ -3,7 +3,7 @@
 mod earth;
 mod search;
 
-use tidemark_command::args::{NOT_FLOAT, Word, parse_float};
+use tidemark_command::args::{NOT_FLOAT, Word};
 use tidemark_command::reply::Item;
 use tidemark_command::{Args, Keys};
 
@@ -54,13 +54,19 @@ pub const FAMILY: Family = Family {
 
 /// The work of decoding a score and measuring a distance, or of printing one.
 const POINT_WORK: usize = 200;
+/// Printing one of the 309 digits that a double may have.
+const EXACT_DIGIT_WORK: usize = 50;
 
-fn point(args: &mut Args) -> Result<Point, Fail> {
-    let mut degrees = || parse_float(args.bytes()).ok_or(NOT_FLOAT);
-    let (longitude, latitude) = (degrees()?, degrees()?);
-    Some(Point { longitude, latitude }).filter(|point| point.is_on_the_map()).ok_or_else(|| {
-        format!("ERR invalid longitude,latitude pair {longitude:.6},{latitude:.6}").into()
-    })
+fn point(db: &Db, args: &mut Args) -> Result<Point, Fail> {
+    let mut degrees = || db.float(args.bytes())?.ok_or(NOT_FLOAT);
+    let point @ Point { longitude, latitude } =
+        Point { longitude: degrees()?, latitude: degrees()? };
+    if point.is_on_the_map() {
+        return Ok(point);
+    }
+    let error = format!("ERR invalid longitude,latitude pair {longitude:.6},{latitude:.6}");
+    db.count(error.len() * EXACT_DIGIT_WORK);
+    Err(error.into())
 }
 
 /// How many metres a unit is.
@@ -101,7 +107,7 @@ fn geoadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         return Err(SYNTAX);
     }
     let places =
-        (0..args.len() / 3).map(|_| Ok((Score::new(point(&mut args)?.score()), args.bytes())));
+        (0..args.len() / 3).map(|_| Ok((Score::new(point(db, &mut args)?.score()), args.bytes())));
     let mut counted = 0;
     for (score, member) in places.collect::<Result<Vec<_>, Fail>>()? {
         let old = db.zset(key)?.and_then(|zset| zset.score(member));

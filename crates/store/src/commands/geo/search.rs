@@ -1,7 +1,6 @@
 //! `GEOSEARCH`, and the older commands that do the same.
 
 use tidemark_command::Args;
-use tidemark_command::args::parse_float;
 
 use super::earth::{Point, Shape};
 use super::{POINT_WORK, point, reply_distance, reply_point, unit};
@@ -35,20 +34,20 @@ struct Query<'a> {
     stores_distance: bool,
 }
 
-fn length(args: &mut Args, name: &str) -> Result<f64, Fail> {
-    parse_float(args.bytes()).ok_or_else(|| format!("ERR need numeric {name}").into())
+fn length(db: &Db, args: &mut Args, name: &str) -> Result<f64, Fail> {
+    db.float(args.bytes())?.ok_or_else(|| format!("ERR need numeric {name}").into())
 }
 
-fn circle(args: &mut Args) -> Result<(Shape, f64), Fail> {
-    let radius = length(args, "radius")?;
+fn circle(db: &Db, args: &mut Args) -> Result<(Shape, f64), Fail> {
+    let radius = length(db, args, "radius")?;
     if radius < 0.0 {
         return Err(fail("ERR radius cannot be negative"));
     }
     unit(args.bytes()).map(|unit| (Shape::Circle { radius: radius * unit }, unit))
 }
 
-fn rectangle(args: &mut Args) -> Result<(Shape, f64), Fail> {
-    let (width, height) = (length(args, "width")?, length(args, "height")?);
+fn rectangle(db: &Db, args: &mut Args) -> Result<(Shape, f64), Fail> {
+    let (width, height) = (length(db, args, "width")?, length(db, args, "height")?);
     if width < 0.0 || height < 0.0 {
         return Err(fail("ERR height or width cannot be negative"));
     }
@@ -64,6 +63,7 @@ fn position_of(zset: Option<&Zset>, member: &[u8]) -> Result<Point, Fail> {
 impl<'a> Query<'a> {
     fn parse(
         &mut self,
+        db: &Db,
         mut args: Args<'a>,
         zset: Option<&Zset>,
         form: Form,
@@ -73,9 +73,9 @@ impl<'a> Query<'a> {
             Form::Search => {}
             Form::Member if zset.is_none() => _ = args.nth(2),
             Form::Member => self.centre = Some(position_of(zset, args.bytes())?),
-            Form::Point => self.centre = Some(point(&mut args)?),
+            Form::Point => self.centre = Some(point(db, &mut args)?),
         }
-        self.shape = self.centre.map(|_| circle(&mut args)).transpose()?;
+        self.shape = self.centre.map(|_| circle(db, &mut args)).transpose()?;
         let (is_search, mut centre_from) = (form == Form::Search, form);
         while let Some(word) = args.word() {
             match (word.get(), args.len(), self.shape.map(|(shape, _)| shape)) {
@@ -98,13 +98,13 @@ impl<'a> Query<'a> {
                         (Some(position_of(zset, args.bytes())?), Form::Member);
                 }
                 (b"fromlonlat", 2.., _) if centre_from != Form::Member => {
-                    (self.centre, centre_from) = (Some(point(&mut args)?), Form::Point);
+                    (self.centre, centre_from) = (Some(point(db, &mut args)?), Form::Point);
                 }
                 (b"byradius", 2.., None | Some(Shape::Circle { .. })) => {
-                    self.shape = Some(circle(&mut args)?)
+                    self.shape = Some(circle(db, &mut args)?)
                 }
                 (b"bybox", 3.., None | Some(Shape::Box { .. })) => {
-                    self.shape = Some(rectangle(&mut args)?)
+                    self.shape = Some(rectangle(db, &mut args)?)
                 }
                 _ => return Err(SYNTAX),
             }
@@ -168,7 +168,7 @@ pub fn search(db: &mut Db, mut args: Args, out: &mut Out, form: Form, stores: bo
     let destination = (stores && form == Form::Search).then(|| args.bytes());
     let (key, mut query) = (db.key(args.bytes()), Query { destination, ..Query::default() });
     let zset = db.zset(key)?;
-    query.parse(args, zset, form, stores)?;
+    query.parse(db, args, zset, form, stores)?;
     let found = zset.map(|zset| query.find(db, zset)).transpose()?.unwrap_or_default();
     if let Some(name) = query.destination {
         let mut items = Vec::new();

@@ -80,6 +80,9 @@ pub fn function(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     match (args.clone().bytes(), args.clone().nth(1)) {
         (b"EXPORT", None) => Ok(out.bulk(catalog(db).0)),
         (b"EXPORT", Some(known)) => {
+            if let Some((header, bytes)) = args.clone().pairs().nth(1) {
+                expect_library(db, header, parse_int(bytes).unwrap_or(0) as usize)?;
+            }
             let is_newer = parse_int(known) < Some(catalog(db).version() as i64);
             Ok(out.bulk(if is_newer { catalog(db).0 } else { &[] }))
         }
@@ -92,6 +95,21 @@ pub fn function(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
         }
         _ => subcommand::run("function", SUBCOMMANDS, db, args, out),
     }
+}
+
+/// Fails if this shard would have no room for a library that shard 0 is about to be given.
+fn expect_library(db: &Db, header: &[u8], bytes: usize) -> Result<(), Fail> {
+    let Ok(name) = library_name(header) else { return Ok(()) };
+    let replaced = catalog(db).libraries().find(|it| it.name == name);
+    check_growth(db, bytes.saturating_sub(replaced.map_or(0, |it| it.code.len())))
+}
+
+fn check_growth(db: &Db, added_bytes: usize) -> Result<(), Fail> {
+    if added_bytes == 0 {
+        return Ok(());
+    }
+    let (bytes, remedy) = (catalog(db).0.len(), "delete a library, or raise max-memory");
+    check_room(db, (bytes, bytes.saturating_add(added_bytes)), "functions", remedy)
 }
 
 fn compile(db: &mut Db, sha: Sha, code: &[u8]) -> Result<Vec<Function>, Fail> {
@@ -131,9 +149,7 @@ fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let functions = functions.join(" ");
     libraries.push(Library { name, functions: functions.as_bytes(), sha, code });
     let new = Catalog(&old).next(libraries);
-    if new.len() > old.len() {
-        check_room(db, new.len(), "functions", "delete a library, or raise max-memory")?;
-    }
+    check_growth(db, new.len().saturating_sub(old.len()))?;
     set_catalog(db, &new)?;
     Ok(out.bulk(name))
 }

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tidemark_command::permit::Rule;
 use tidemark_command::reply::Item;
 use tidemark_command::{Command, CommandError, Keys, Route, Sha, slot_of, words_of};
 use tidemark_script::{Engine, Failure, Host, Refused};
 
 use super::Arguments;
-use crate::commands::{self, Fail, scan};
+use super::rights::Rights;
+use crate::commands::{self, Fail};
 use crate::db::Db;
 use crate::limits::{Refusal, cost, processor_time};
 
@@ -80,10 +80,10 @@ pub fn with_engine<T>(
     body: impl FnOnce(&mut Engine, &mut Db) -> Result<T, Failure>,
 ) -> Result<T, Fail> {
     let mut slot = db.interpreter.lock();
-    let outcome = match &mut *slot {
+    let outcome = db.judge_script(|db| match &mut *slot {
         Some(engine) => body(engine, db),
         None => Engine::new(&mut Caller::idle(db)).and_then(|new| body(slot.insert(new), db)),
-    };
+    });
     let is_out_of_memory = outcome.as_ref().err() == Some(&Failure::OutOfMemory);
     if let Some(engine) = slot.take_if(|engine| is_out_of_memory || engine.is_bloated()) {
         db.count(engine.memory_bytes());
@@ -100,6 +100,7 @@ pub struct Caller<'d, 's> {
     /// That of the keys that it declares, if any.
     slot: Option<u16>,
     may_write: bool,
+    rights: Option<Rights<'s>>,
     /// The thread's processor time and the request's work when it began.
     began: (Duration, usize),
 }
@@ -113,34 +114,21 @@ impl<'d, 's> Caller<'d, 's> {
     /// For code that calls no commands.
     pub fn idle(db: &'d mut Db<'s>) -> Self {
         let began = (processor_time(), db.work());
-        Caller { db, slot: None, may_write: false, began }
+        Caller {
+            rights: db.annex.permit().map(Rights::new),
+            db,
+            slot: None,
+            may_write: false,
+            began,
+        }
     }
 
     /// Whether the script's user may run this.
-    fn check_rights(&self, command: Command) -> Result<(), Fail> {
-        let (Some(permit), spec) = (self.db.annex.permit(), command.spec()) else { return Ok(()) };
-        let allows = |rule, name: &[u8]| {
-            self.db.charge(permit.bytes()).is_ok()
-                && permit.rules(rule).any(|it| scan::matches(self.db, it, name).unwrap_or(false))
-        };
-        self.db.charge(permit.bytes())?;
-        let rule = if command.is_write() { Rule::AllowsWriting } else { Rule::AllowsReading };
-        let reads_all = || permit.rules(Rule::AllowsReading).any(|pattern| pattern == b"*");
-        let lack = match spec.keys {
-            _ if !permit.allows_running(command) => "run this command or subcommand",
-            Keys::Channel if allows(Rule::AllowsChannel, command.args().bytes()) => return Ok(()),
-            Keys::Channel => "publish to the channel mentioned in the command",
-            _ if command.keys().chain(command.destination()).all(|key| allows(rule, key))
-                && (!command.reads_by_pattern() || reads_all()) =>
-            {
-                return Ok(());
-            }
-            _ => "access at least one of the keys mentioned in the command arguments",
-        };
-        Err(format!("ERR The user executing the script can't {lack}").into())
+    fn check_rights(&mut self, command: Command) -> Result<(), Fail> {
+        self.rights.as_mut().map_or(Ok(()), |rights| rights.check(self.db, command))
     }
 
-    fn admit<'c>(&self, encoded: &'c [u8]) -> Result<Command<'c>, Fail> {
+    fn admit<'c>(&mut self, encoded: &'c [u8]) -> Result<Command<'c>, Fail> {
         let name = words_of(encoded).next().unwrap_or_default();
         let is_named = |other: &str| name.eq_ignore_ascii_case(other.as_bytes());
         let is_listed = || NOT_ALLOWED.split(' ').any(is_named);
@@ -183,14 +171,14 @@ impl<'d, 's> Caller<'d, 's> {
 
 impl Host for Caller<'_, '_> {
     fn call(&mut self, command: &[u8], reply: &mut Vec<u8>) -> Result<(), Refused> {
+        let keys = self.db.table().len();
         match self.admit(command) {
             Err(error) => Item::Error(&error).encode(reply),
-            // A script is let in at the memory limit, since it may only read or delete.
-            Ok(command) if command.may_grow() && self.db.begin_growth().is_err() => {}
-            Ok(command) => {
-                commands::run(self.db, command, reply, tidemark_script::MAX_MEMORY_BYTES)
-            }
+            Ok(command) => self.db.call_in_script(command, |db| {
+                commands::run(db, command, reply, tidemark_script::MAX_MEMORY_BYTES)
+            }),
         }
+        self.db.credit_clean_up(keys.saturating_sub(self.db.table().len()));
         self.charge(cost::NEXT_KEY)
     }
 
@@ -204,7 +192,9 @@ impl Host for Caller<'_, '_> {
 
     fn charge_for_time(&mut self) -> Result<(), Refused> {
         let due = processor_time().saturating_sub(self.began.0) / TIME_DIVISOR;
-        self.charge((due.as_nanos() as usize).saturating_sub(self.db.work() - self.began.1))
+        let due = due.as_nanos() as usize;
+        self.db.check_timed_work(self.began.1 + due).map_err(|_| Refused)?;
+        self.charge(due.saturating_sub(self.db.work() - self.began.1))
     }
 
     fn seed(&mut self) -> u64 {

@@ -6,6 +6,7 @@
 
 mod functions;
 mod host;
+mod rights;
 
 use tidemark_command::catalog::Catalog;
 use tidemark_command::{Args, Database, Keys, Sha};
@@ -70,10 +71,17 @@ const MAX_ROOM_BYTES: usize = 8 << 20;
 const NO_SCRIPT: Fail = fail("NOSCRIPT No matching script. Please use EVAL.");
 const NOT_BUSY: Fail = fail("NOTBUSY No scripts in execution right now.");
 
-/// Fails unless `what` may grow to `bytes`. There is room at the memory limit too, since a script
-/// may be how an application deletes.
-fn check_room(db: &Db, bytes: usize, what: &str, remedy: &str) -> Result<(), Fail> {
+/// Fails unless `what` may grow from `old_bytes` to `bytes`. There is some room at the memory limit too,
+/// since a script may be how an application deletes.
+fn check_room(
+    db: &Db,
+    (old_bytes, bytes): (usize, usize),
+    what: &str,
+    remedy: &str,
+) -> Result<(), Fail> {
     let room = (db.max_memory_bytes() / ROOM_DIVISOR).clamp(MIN_ROOM_BYTES, MAX_ROOM_BYTES);
+    // A block may be a quarter larger than what it holds.
+    let room = room.min(old_bytes.saturating_add(db.script_room_bytes()) / 5 * 4);
     if bytes > room {
         let kib = room >> 10;
         return Err(format!(
@@ -220,7 +228,7 @@ fn load(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         with_engine(db, |engine, db| engine.add_script(sha, source, &mut Caller::idle(db)))?;
         let bytes: usize = loaded(db)?.map(Entry::memory_bytes).sum();
         let remedy = "pass values in ARGV and not in a script's text, and run SCRIPT FLUSH";
-        check_room(db, bytes + source.len(), "scripts", remedy)?;
+        check_room(db, (bytes, bytes + source.len()), "scripts", remedy)?;
         change(db, &sha.0, Effect::Put(Scalar::Bytes(source), None))?;
     }
     Ok(out.bulk(&sha.0))

@@ -1,11 +1,13 @@
 //! Taking over what another consumer has pending.
 
+use std::collections::VecDeque;
+
 use tidemark_command::args::Word;
 use tidemark_command::{Args, SHOWN_BYTES, parse_int, shown};
 
 use super::groups::with_group;
 use super::id::Id;
-use super::layout::{Group, Pending, StreamMut};
+use super::layout::{Group, Pending, STEP_WORK, StreamMut};
 use super::reply_entry;
 use crate::commands::{Done, Fail, Out, Outcome, SYNTAX, fail};
 use crate::db::Db;
@@ -13,6 +15,8 @@ use crate::limits::Refusal;
 
 /// `XAUTOCLAIM` looks at this many pending entries for each that it may claim.
 const LOOKS_PER_CLAIM: usize = 10;
+/// It finds this many of their ids with one search.
+const READ_AHEAD: usize = 32;
 
 #[derive(Default)]
 struct Claim<'a> {
@@ -31,14 +35,20 @@ struct Claim<'a> {
 
 impl Claim<'_> {
     fn attempt(&mut self, stream: &mut StreamMut, id: Id) -> Result<(), Refusal> {
+        let key = stream.key;
+        stream.db.within_memory(|db| self.take(&mut StreamMut { db, key }, id))
+    }
+
+    fn take(&mut self, stream: &mut StreamMut, id: Id) -> Result<(), Refusal> {
         stream.db.charge(0)?;
         if stream.read().entry(id).is_none() {
             self.removed.extend(stream.set_pending(self.group, id, None)?.then_some(id));
             return Ok(());
         }
         let idle_ms = |pending: &Pending| stream.db.now_ms.saturating_sub(pending.delivered_ms);
-        let before = match stream.read().pending(self.group, id) {
-            Some(pending) if idle_ms(&pending).max(0) >= self.least_idle_ms => pending.deliveries,
+        let old = stream.read().pending(self.group, id);
+        let before = match &old {
+            Some(pending) if idle_ms(pending).max(0) >= self.least_idle_ms => pending.deliveries,
             None if self.is_forced => 1,
             _ => return Ok(()),
         };
@@ -49,9 +59,10 @@ impl Claim<'_> {
         let deliveries =
             self.deliveries.unwrap_or(before.saturating_add((!self.wants_only_ids).into()));
         let (delivered_ms, consumer) = (self.delivered_ms, self.consumer.into());
-        stream.set_pending(
+        stream.replace_pending(
             self.group,
             id,
+            old,
             Some(&Pending { delivered_ms, deliveries, consumer }),
         )?;
         Ok(())
@@ -136,12 +147,17 @@ pub fn xautoclaim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     }
     let mut next = with_group(db, key, group)?.0.pending_ids(group, None, start..=Id::MAX).next();
     let (mut stream, mut looks_left) = (StreamMut { db, key }, count * LOOKS_PER_CLAIM);
+    let mut ahead = VecDeque::new();
     while let Some(id) = next
         && looks_left > 0
         && claim.claimed.len() + claim.removed.len() < count
     {
         claim.attempt(&mut stream, id)?;
-        next = stream.read().pending_ids(group, None, super::after(id)).next();
+        if ahead.is_empty() {
+            stream.db.count(READ_AHEAD * STEP_WORK);
+            ahead.extend(stream.read().pending_ids(group, None, super::after(id)).take(READ_AHEAD));
+        }
+        next = ahead.pop_front();
         looks_left -= 1;
     }
     out.array(3);

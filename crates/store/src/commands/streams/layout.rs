@@ -32,6 +32,7 @@ const BLOCK_WORK: usize = 300;
 /// Passing a cell in a walk that keeps nothing.
 pub const STEP_WORK: usize = 20;
 
+const CACHED_CELLS: usize = 32;
 const SHORT_NAME_BYTES: usize = 256;
 
 const HEADER: u8 = 0;
@@ -170,7 +171,10 @@ impl<'a> Stream<'a> {
     }
 
     fn search(self, name: CellName) -> CellName {
-        self.count(cost::descent(self.cells.len()) + 2 * name.len());
+        // Headers, groups and consumers are few and lie first, so the way to them stays in the cache.
+        let cells =
+            if name[0] < PENDING { self.cells.len().min(CACHED_CELLS) } else { self.cells.len() };
+        self.count(cost::descent(cells) + 2 * name.len());
         name
     }
 
@@ -373,7 +377,17 @@ impl StreamMut<'_, '_, '_> {
         id: Id,
         new: Option<&Pending>,
     ) -> Result<bool, Refusal> {
-        let old = self.read().pending(group, id);
+        self.replace_pending(group, id, self.read().pending(group, id), new)
+    }
+
+    /// The same, for a caller that has looked up what is pending.
+    pub fn replace_pending(
+        &mut self,
+        group: &[u8],
+        id: Id,
+        old: Option<Pending>,
+        new: Option<&Pending>,
+    ) -> Result<bool, Refusal> {
         if old.is_none() && new.is_none() {
             return Ok(false);
         }

@@ -13,6 +13,12 @@ use crate::data::Key;
 use crate::db::Db;
 use crate::limits::Refusal;
 
+/// Deliveries leave this much of a full worker's last memory to the groups that acknowledge, and to claims.
+const KEPT_BYTES: usize = 1 << 20;
+/// A group with fewer entries pending need leave only room for one more entry.
+const FEW_PENDING: u64 = 128;
+const ENTRY_ROOM_BYTES: usize = 16 << 10;
+
 #[derive(Clone, Copy)]
 struct Reader<'a> {
     group: &'a [u8],
@@ -104,17 +110,25 @@ pub fn xread(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
 }
 
 pub fn xreadgroup(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
+    db.within_memory(|db| read_as_group(db, args, out))
+}
+
+fn read_as_group(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     let request = Request::parse(args, true)?;
     let reader = request.reader.ok_or(fail("ERR Missing GROUP option for XREADGROUP"))?;
     let starts = request.streams().map(|(name, id)| start_of(db, name, reader.group, id));
     let starts = starts.collect::<Result<Vec<_>, _>>()?;
-    let (mut buffer, mut streams) = (Vec::new(), 0);
+    let (mut buffer, mut streams, mut lacks_room) = (Vec::new(), 0, false);
     let mut replies = out.aside(&mut buffer);
     for (key, history_after) in starts {
         let mut stream = StreamMut { db, key };
         let ids = match history_after {
             Some(id) => redeliver(&mut stream, reader, id, request.count)?,
-            None => deliver(&mut stream, reader, &request)?,
+            None => {
+                let ids = deliver(&mut stream, reader, &request)?;
+                lacks_room |= ids.is_none();
+                ids.unwrap_or_default()
+            }
         };
         if ids.is_empty() && history_after.is_none() {
             continue;
@@ -126,6 +140,9 @@ pub fn xreadgroup(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
         for id in ids {
             reply_entry(stream.db, &mut replies, id, stream.read().entry(id))?;
         }
+    }
+    if lacks_room && streams == 0 {
+        return Err(db.refuse(Refusal::Memory).into());
     }
     Ok(finish(out, streams, &replies))
 }
@@ -157,25 +174,39 @@ fn start_of<'k>(
     }
 }
 
-fn deliver(stream: &mut StreamMut, reader: Reader, request: &Request) -> Result<Vec<Id>, Refusal> {
-    let mut group: Group = stream.read().group(reader.group).unwrap_or_default();
-    let entries = stream.read().entries(after(group.last_delivered)).take(request.count);
-    let ids = gather(stream.db, entries.map(|(id, _)| id))?;
+/// Gives as many new entries as there is memory to keep pending, or `None` if that is not even one.
+fn deliver(
+    stream: &mut StreamMut,
+    reader: Reader,
+    request: &Request,
+) -> Result<Option<Vec<Id>>, Refusal> {
+    let before: Group = stream.read().group(reader.group).unwrap_or_default();
+    let entries = stream.read().entries(after(before.last_delivered)).take(request.count);
+    let mut ids = gather(stream.db, entries.map(|(id, _)| id))?;
     if ids.is_empty() {
-        return Ok(ids);
+        return Ok(Some(ids));
+    }
+    let (delivered_ms, consumer) = (stream.db.now_ms, reader.consumer.into());
+    let pending = Pending { delivered_ms, deliveries: 1, consumer };
+    for count in (0..ids.len()).filter(|_| !request.is_acknowledged) {
+        let has_few = before.pending + (count as u64) < FEW_PENDING;
+        if !stream.db.has_room_for(if has_few { ENTRY_ROOM_BYTES } else { KEPT_BYTES }) {
+            ids.truncate(count);
+            break;
+        }
+        stream.set_pending(reader.group, ids[count], Some(&pending))?;
+    }
+    if ids.is_empty() {
+        return Ok(None);
     }
     let extent = Extent::of(stream.read());
+    let mut group = stream.read().group(reader.group).unwrap_or_default();
     for &id in &ids {
         group.entries_read = extent.entries_read_at(id, group.entries_read);
         group.last_delivered = id;
     }
     stream.set_group(reader.group, Some(group))?;
-    let (delivered_ms, consumer) = (stream.db.now_ms, reader.consumer.into());
-    let pending = Pending { delivered_ms, deliveries: 1, consumer };
-    for &id in ids.iter().filter(|_| !request.is_acknowledged) {
-        stream.set_pending(reader.group, id, Some(&pending))?;
-    }
-    Ok(ids)
+    Ok(Some(ids))
 }
 
 fn redeliver(

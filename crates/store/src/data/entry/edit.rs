@@ -17,8 +17,8 @@ pub struct Entries {
     pool: Pool,
     /// Of the entries that are not pooled.
     owned_bytes: usize,
-    /// How many entries hold a list or a sorted set. The keyspace counts them.
-    pub lists_and_zsets: usize,
+    /// See [`Store::once_uncounted_bytes`](crate::Store::once_uncounted_bytes). The keyspace counts them.
+    pub once_uncounted_bytes: usize,
 }
 
 impl Entries {
@@ -27,7 +27,7 @@ impl Entries {
             table: Table::new(seed, &region),
             pool: Pool::new(region),
             owned_bytes: 0,
-            lists_and_zsets: 0,
+            once_uncounted_bytes: 0,
         }
     }
 
@@ -35,10 +35,10 @@ impl Entries {
     pub fn join(parts: Vec<Entries>) -> Entries {
         let mut whole = Entries::new(parts[0].table.seed(), parts[0].region().clone());
         let mut tables = Vec::new();
-        for Entries { table, pool, owned_bytes, lists_and_zsets } in parts {
+        for Entries { table, pool, owned_bytes, once_uncounted_bytes } in parts {
             whole.pool.absorb(pool);
             whole.owned_bytes += owned_bytes;
-            whole.lists_and_zsets += lists_and_zsets;
+            whole.once_uncounted_bytes += once_uncounted_bytes;
             tables.push(table);
         }
         whole.table = Table::join(tables);

@@ -320,6 +320,18 @@ impl Entry {
         self.body()[header.key_len..].first_chunk().map(Timer::from_bytes)
     }
 
+    /// Replaces the timer of an entry that has one.
+    pub fn renew_timer(&mut self, timer: Timer) {
+        let header = self.header();
+        self.body_mut()[header.key_len..header.value_at()].copy_from_slice(&timer.to_bytes());
+    }
+
+    /// A deadline lies before the value, which moves when it comes or goes.
+    pub fn bytes_moved_for(&self, deadline: Option<Deadline>) -> usize {
+        let header = self.header();
+        if header.timed == deadline.is_some() { 0 } else { header.body_len }
+    }
+
     #[inline(always)]
     pub fn deadline(&self) -> Option<Deadline> {
         self.timer().map(|timer| timer.deadline)

@@ -21,8 +21,12 @@ fn a_log_with_many_effects_is_cut_before_its_size_calls_for_it() {
         paths.get("worker: cuts a log only for its effects").copied().unwrap_or(0)
     };
     let in_all = |retune| (0..4).map(|seed| cuts(seed, retune)).sum::<u64>();
-    assert!(in_all(|drawn| Tuning { min_log_bytes: 0, max_log_effects: 10, ..drawn }) >= 10);
-    assert_eq!(in_all(|drawn| Tuning { min_log_bytes: 0, ..drawn }), 0);
+    // These logs have only a few effects in each sector.
+    fn scaled(drawn: Tuning) -> Tuning {
+        Tuning { min_log_bytes: 0, snapshot_bytes_per_effect: 4096, ..drawn }
+    }
+    assert!(in_all(|drawn| Tuning { max_log_effects: 10, ..scaled(drawn) }) >= 10);
+    assert_eq!(in_all(scaled), 0);
 }
 
 /// The third disk falls behind again as soon as it is refilled, so some shard always wants a refill.
