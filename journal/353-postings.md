@@ -21,3 +21,4 @@ A posting outlives its connection for ten minutes, since a client may close that
 For the others, unwatched transactions wait about 0.1 s after their shard arrives.
 
 **What it does not cover.** A client that does not name its library with `CLIENT SETINFO`, and one that reconnects unseen between `WATCH` and `EXEC` because its worker has died.
+[500](500-watches-outlive-their-worker.md) has since covered the second, and removed the wait of 0.1 s.

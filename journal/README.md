@@ -237,6 +237,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 352 | [A gateway that was paused or cut off](352-gaps.md) |
 | 390 | [A blocking command has no deadline, and puts back what nobody received](390-a-blocking-command-has-no-deadline.md) |
 | 353 | [Postings, and a watch that is left behind](353-postings.md) |
+| 500 | [A watch is posted where its transaction will find it](500-watches-outlive-their-worker.md) |
 | 391 | [A wait that may be a repeat answers for the whole cluster](391-a-wait-that-may-be-a-repeat.md) |
 | 305 | [One wait for a lost leader](305-one-wait-for-a-lost-leader.md) |
 | 306 | [Loading a shard in parts](306-loading-in-parts.md) |
@@ -374,6 +375,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A100 | [A chain destroys gold if its credit overflows or meets another type, or if its pay-back fails](bug-A100-chain-destroys-gold-when-credit-or-pay.md) |
 | A101 | [Near the memory limit, a chain can keep its debit and give nothing](bug-A101-chain-keeps-debit-at-memory-limit.md) |
 | A116 | [After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops](bug-A116-stale-pops-take-jobs-glide.md) |
+| A121 | [If a worker dies under redis-py's chain, the credit commits without the debit](bug-A121-killed-worker-makes-redis-py-run-chain-loose.md) |
+| A122 | [GLIDE's cluster client scatters a chain, so the credit commits without the debit](bug-A122-glide-scatters-a-chain.md) |
 | A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
 | A125 | [Two rotten bytes where a block meets its parity lose an only copy's shard](bug-A125-two-rotten-bytes-beside-parity-lose-a-shard.md) |
 | A118 | [With one copy, `rewind --from` goes ahead though other machines lack its logs, and loses their shards](bug-A118-rewind-from-loses-other-machines-shards.md) |
@@ -515,6 +518,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | B114 | [`import` does not compare streams' idle times](bug-B114-import-does-not-compare-streams-idle-times.md) |
 | B115 | [After a second restore, a loaded function misses a node whose clock is ahead](bug-B115-functions-loaded-after-second-restore-miss-node.md) |
 | B116 | [GLIDE loses its `WATCH` if it lists the slots again after a move](bug-B116-client-lists-slots-again-loses-watch.md) |
+| B125 | [After a node is drained, ioredis and GLIDE run a third of their transactions without their `WATCH`](bug-B125-transactions-run-without-their-watch-after-drain.md) |
+| B127 | [After a move, redis-py's `SSUBSCRIBE` is confirmed, and never hears anything](bug-B127-redis-py-never-hears-moved-sharded-channel.md) |
+| B128 | [A clean stop ends a watch unseen, and the transaction runs unguarded](bug-B128-clean-stop-lets-watched-transaction-run.md) |
 | B117 | [Cancelling `run` after a rollback hides the loss](bug-B117-cancelled-run-hides-its-rollback.md) |
 | B118 | [A library's `publish` counts nobody once it has routes](bug-B118-routed-publish-counts-nobody.md) |
 | B119 | [`PUBSUB SHARDCHANNELS` is refused as unknown](bug-B119-pubsub-shardchannels-is-refused.md) |

@@ -34,6 +34,7 @@ mod suspensions;
 mod table;
 mod token_age;
 mod waiters;
+mod watches;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -61,6 +62,7 @@ use tidemark_dpr::{ClientId, Now, RanAt, Rollback, Session, SessionId, ShardId, 
 use tidemark_proto::{Links, Point, Release, RestoreId, View};
 pub use token_age::TokenAge;
 use waiters::Waiters;
+use watches::Watches;
 
 /// How many replies or completions ahead their entries are prefetched.
 const LOOKAHEAD: usize = 8;
@@ -102,6 +104,7 @@ pub struct Core<T> {
     waiters: Waiters,
     listener: Listener,
     posted: Posted,
+    watches: Watches,
 }
 
 impl<T> Core<T> {
@@ -137,6 +140,7 @@ impl<T> Core<T> {
             waiters: Waiters::default(),
             listener: Listener::default(),
             posted: Posted::default(),
+            watches: Watches::default(),
         }
     }
 

@@ -27,13 +27,21 @@ impl<T> Core<T> {
     }
 
     pub fn post(&mut self, shard: ShardId, posting: Posting) -> PostingId {
-        let id = PostingId(self.new_session().id().0 as u64);
+        let id = self.new_posting_id();
+        self.put(shard, id, posting);
+        id
+    }
+
+    pub(super) fn new_posting_id(&mut self) -> PostingId {
+        PostingId(self.new_session().id().0 as u64)
+    }
+
+    pub(super) fn put(&mut self, shard: ShardId, id: PostingId, posting: Posting) {
         let (link, postings) = self.posted.by_shard.entry(shard).or_default();
         if let Some(link) = *link {
             self.links.send(link, &TrustedToWorker::Post(Post::Put(id, posting.clone())));
         }
         postings.insert(id, posting);
-        id
     }
 
     pub fn retract(&mut self, shard: ShardId, id: PostingId) {
@@ -43,7 +51,7 @@ impl<T> Core<T> {
     }
 
     /// Leaves it where it is, and gives the link that it went on.
-    pub fn abandon_posting(&mut self, shard: ShardId, id: PostingId) -> Option<Link> {
+    pub(super) fn abandon_posting(&mut self, shard: ShardId, id: PostingId) -> Option<Link> {
         let (link, postings) = self.posted.by_shard.get_mut(&shard)?;
         postings.remove(&id);
         *link
@@ -81,7 +89,7 @@ impl<T> Core<T> {
         self.posted.by_shard = by_shard;
     }
 
-    fn link_to(&mut self, shard: ShardId) -> Option<Link> {
+    pub(super) fn link_to(&mut self, shard: ShardId) -> Option<Link> {
         let lane = self.lanes.get(shard.index()).filter(|lane| lane.paused_until.is_none())?;
         Some(self.peers.link(self.latest, lane.route?.peer, &mut self.links))
     }

@@ -201,12 +201,15 @@ impl Entry {
         let flags = match self.name {
             "ssubscribe" | "sunsubscribe" | "spublish" | "publish" => &["pubsub", "fast"],
             "subscribe" | "unsubscribe" | "psubscribe" | "punsubscribe" => &["pubsub", "fast"],
-            "multi" | "session" => &["fast", "movablekeys"],
+            "session" => &["fast", "movablekeys"],
             _ => self.spec.map_or(&["fast"][..], Spec::flags),
         };
         let (first, last, step) = match self.name {
             "watch" | "ssubscribe" | "sunsubscribe" => (1, -1, 1),
             "spublish" => (1, 1, 1),
+            // The two words of `MULTI CHAIN` stand for the keys of `is_bracket`. A client then need not
+            // ask for those, which it could not do just as its worker died.
+            "multi" => (0, 1, 1),
             // Nearly every command's first argument is a key. Any other is forwarded.
             "session|do" | "session|retry" => (4, 4, 1),
             _ => self.spec.map_or((0, 0, 0), Spec::key_positions),

@@ -11,6 +11,7 @@ use tidemark_client_core::CLIENTS_SHARD;
 use tidemark_command::reply::Item;
 use tidemark_proto::{Posting, PostingId};
 
+use super::cluster::Library;
 use super::conversation::Conversation;
 use super::keyword::{Keyword, integer};
 use super::refusal::Refusal;
@@ -76,7 +77,7 @@ impl Conversation {
                 if let (Some(client), b"LIB-NAME") =
                     (&mut self.cluster_client, Keyword::of(field).bytes())
                 {
-                    client.watches.note_library(value);
+                    client.library = Library::named(value, turn.now.time);
                 }
                 self.reply().ok();
             }

@@ -116,6 +116,7 @@ impl Connection {
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
             if let Some(client) = &mut self.conversation.cluster_client {
                 client.is_turned_away &= !was_all_answered;
+                client.sole_piece_bytes = had_all_started.then_some(bytes.len());
             }
             (self.has_spoken, self.sightings.has_new_input) = (true, true);
             self.pieces.note_input(bytes.len());
@@ -188,6 +189,10 @@ impl Connection {
     /// Returns false if the subscriber is too far behind to be sent the message.
     pub fn deliver(&mut self, topic: &Topic, delivery: &Delivery, holdings: Holdings) -> bool {
         self.conversation.deliver(topic, delivery, holdings)
+    }
+
+    pub fn keeps_sharded_subscriptions(&self) -> bool {
+        self.conversation.keeps_sharded_subscriptions()
     }
 
     pub fn end_sharded_subscription(&mut self, name: &[u8]) {
@@ -271,7 +276,7 @@ impl Connection {
         if !self.conversation.listing.is_current {
             self.conversation.update_listing(turn);
         }
-        self.conversation.post_stray_watch(turn);
+        self.conversation.review_posted_watches(turn, self.is_abandoned());
         self.end_turn(turn);
         has_more
     }

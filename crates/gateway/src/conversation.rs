@@ -258,7 +258,9 @@ impl Conversation {
 
     #[cold]
     fn refuse_command(&mut self, args: &[&[u8]], refusal: Refusal) -> Step {
-        self.refuse_as(Setup::of(args), is_exec(args), refusal)
+        // A `WATCH` is redirected only if it came alone, so nothing here rests on it.
+        let setup = Setup::of(args).filter(|_| !matches!(refusal, Refusal::Moved { .. }));
+        self.refuse_as(setup, is_exec(args), refusal)
     }
 
     /// What a refusal does to the connection depends on the command alone, and never on the reason.

@@ -215,6 +215,11 @@ impl Gateway {
             self.slot(id).connection.wake_blocked();
             self.wake(id);
         }
+        while let Some(index) = core.poll_watches_found() {
+            if self.slots.get(index).is_some_and(Option::is_some) {
+                self.wake(ConnectionId(index));
+            }
+        }
         self.take_messages(core);
         let mut work_left = if self.home.is_some() { MAX_HOSTED_WORK } else { usize::MAX };
         for _ in 0..self.ready.len() {

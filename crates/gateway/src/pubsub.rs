@@ -66,6 +66,10 @@ impl Conversation {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }
+        let mut sharded = names.iter().filter(|_| kind == TopicKind::ShardChannel);
+        if let Some(refusal) = sharded.find_map(|name| self.redirect_subscription(turn, name)) {
+            return if is_held { Ok(Step::Later) } else { Err(refusal) };
+        }
         if let Err(refusal) = turn.topics.check_room(names) {
             return if is_held { Ok(Step::Later) } else { Err(refusal) };
         }
@@ -78,15 +82,7 @@ impl Conversation {
             let mut reply = Writer::new(&mut replies, self.protocol);
             reply.push(3).bulk(word(kind, "subscribe")).bulk(name).int(subscriber.count(kind));
         }
-        let step = self.hold(turn, &replies, Some(before));
-        for &name in names.iter().filter(|_| kind == TopicKind::ShardChannel) {
-            if turn.home.is_some_and(|home| home.has_lost_key(turn.view(), name))
-                && turn.topics.remove(turn.id, &Topic { kind, name: name.to_vec() })
-            {
-                self.end_sharded_subscription(name);
-            }
-        }
-        Ok(step)
+        Ok(self.hold(turn, &replies, Some(before)))
     }
 
     /// A worker has no room for this subscription, so the command that made it is undone, and fails. Returns

@@ -131,7 +131,7 @@ pub enum Refusal {
     Unguarded,
     #[error(
         "EXECABORT Transaction discarded because its slot has moved, and your client may have left a \
-         WATCH at the former owner. Begin again."
+         WATCH at another worker. Begin again."
     )]
     WatchedElsewhere,
     #[error(

@@ -1,6 +1,6 @@
 //! `WATCH`. The shard keeps the watches, and the connection only what it must name in its `EXEC`.
 
-use tidemark_command::{Database, WATCH_ID_MARK, encode_command, slot_of};
+use tidemark_command::{Database, WATCH_ID_MARK, encode_command};
 
 use super::conversation::Conversation;
 use super::refusal::Refusal;
@@ -38,10 +38,6 @@ impl Watched {
         self.words[1].clear();
     }
 
-    pub fn first_slot(&self) -> u16 {
-        slot_of(&self.words[0])
-    }
-
     /// A request of the connection's session has come back. A rollback takes a `WATCH`, but not its watches.
     pub fn note_answer(&mut self, is_result: bool) {
         if std::mem::take(&mut self.is_unanswered) && !is_result {
@@ -66,6 +62,7 @@ impl Conversation {
         let start = self.plain.end();
         let step = self.data_command(turn, &args)?;
         if let Step::Taken | Step::Run(_) = step {
+            self.post_watches(turn, keys);
             let (database, doubts) = (Some(self.database), self.plain.doubts);
             let none =
                 Watched { words: Vec::new(), bytes: 0, database, doubts, is_unanswered: true };

@@ -78,7 +78,6 @@ fn across_a_move(cluster: &Cluster, commands: &str) -> (String, SocketAddr, Sock
     eventually("the seed to know", || !owners(cluster).contains(&first));
     let begin = |(shard, owner)| {
         let (key, mut client) = (key_on(shard, 6), Raw::at(owner));
-        // This waits until the owner has served the shard for a moment.
         client.call(&format!("CLIENT SETINFO LIB-NAME GlidePy; MULTI; SET {key} 1; EXEC"));
         client.call(&commands.replace("KEY", &key));
         (key, owner, first, client)
@@ -92,20 +91,84 @@ fn across_a_move(cluster: &Cluster, commands: &str) -> (String, SocketAddr, Sock
 #[test]
 fn a_worker_ends_the_sharded_subscriptions_of_a_shard_that_has_left() {
     let cluster = Cluster::up(THREE_NODES);
-    let (key, _, _, mut subscriber) = across_a_move(&cluster, "SSUBSCRIBE KEY");
+    let (key, _, new, mut subscriber) =
+        across_a_move(&cluster, "CLIENT SETINFO LIB-NAME ioredis; SSUBSCRIBE KEY");
     assert_eq!(subscriber.read(), format!("[sunsubscribe {key} :0]"));
-    assert_eq!(subscriber.call(&format!("SSUBSCRIBE {key}")), format!("[ssubscribe {key} :1]"));
-    assert_eq!(subscriber.read(), format!("[sunsubscribe {key} :0]"));
+    let reply = subscriber.call(&format!("SSUBSCRIBE {key}"));
+    assert!(reply.starts_with("-MOVED") && reply.ends_with(&new.to_string()), "{reply}");
+}
+
+fn await_loss(former: SocketAddr, key: &str) {
+    let mut asker = Raw::at(former);
+    eventually("the former owner to know", || {
+        asker.call(&format!("TIDEMARK REDIRECT; GET {key}")).contains("MOVED")
+    });
+}
+
+#[test]
+fn a_library_that_ignores_sunsubscribe_goes_on_hearing_at_the_former_owner() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (key, former, new, earlier) = across_a_move(&cluster, "SSUBSCRIBE KEY");
+    await_loss(former, &key);
+    let mut later = Raw::at(former);
+    later.call(&format!("CLIENT SETINFO LIB-NAME redis-py; SSUBSCRIBE {key}"));
+    Raw::at(new).call(&format!("SPUBLISH {key} hello"));
+    for mut subscriber in [earlier, later] {
+        assert_eq!(subscriber.read(), format!("[smessage {key} hello]"));
+    }
+}
+
+fn glide_at(worker: SocketAddr) -> Raw {
+    let mut client = Raw::at(worker);
+    assert_eq!(client.call("CLIENT SETINFO LIB-NAME GlidePy"), "+OK");
+    client
+}
+
+#[test]
+fn a_transaction_is_refused_whichever_other_worker_has_its_watch() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (key, workers) = (key_on(0, 6), BTreeSet::from_iter(owners(&cluster)));
+    let buy = format!("MULTI; DECR {key}; EXEC");
+    for (&watched_at, &sent_to) in workers.iter().flat_map(|a| workers.iter().map(move |b| (a, b)))
+    {
+        let mut watcher = glide_at(watched_at);
+        assert_eq!(watcher.call(&format!("SET {key} 1; WATCH {key}")), "+OK; +OK");
+        assert_eq!(watcher.call(&format!("GET {key}")), "1");
+        // Two connections to one worker are two clients.
+        let expected = if watched_at == sent_to { "[:0]" } else { "-EXECABORT" };
+        let replies = glide_at(sent_to).call(&buy);
+        assert!(replies.contains(expected), "{watched_at} and {sent_to}: {replies}");
+        assert_eq!(watcher.call("UNWATCH"), "+OK");
+        watcher.call(&format!("GET {key}"));
+    }
+}
+
+#[test]
+fn a_library_that_picks_workers_at_random_is_told_the_new_owner_once() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (first, key) = (owners(&cluster)[0], key_on(0, 6));
+    let mut other = glide_at(owners(&cluster)[5]);
+    assert_eq!(other.call(&format!("SET {key} 1")), "+OK");
+    assert_eq!(glide_at(owners(&cluster)[3]).call(&format!("GET {key}")), "1");
+    run(&cluster, "drain 0");
+    eventually("the seed to know", || !owners(&cluster).contains(&first));
+    let owners = owners(&cluster);
+    let third = *owners.iter().find(|&&it| it != owners[0]).unwrap();
+    let get = format!("GET {key}");
+    eventually("a redirection", || glide_at(third).call(&get).starts_with("-MOVED"));
+    other = glide_at(third);
+    assert_eq!(other.call(&format!("{get}; {get}")), "1; 1");
+    assert!(other.call(&format!("WATCH {key}")).starts_with("-MOVED"));
+    assert_eq!(other.call(&get), "1");
+    assert_eq!(other.call(&format!("MULTI; {get}; EXEC")), "+OK; +QUEUED; [1]");
+    assert_eq!(Raw::at(third).call(&get), "1");
 }
 
 #[test]
 fn a_transaction_is_refused_if_its_client_has_left_a_watch_at_the_former_owner() {
     let cluster = Cluster::up(THREE_NODES);
     let (key, former, new, mut watcher) = across_a_move(&cluster, "WATCH KEY");
-    let mut asker = Raw::at(former);
-    eventually("the former owner to know", || {
-        asker.call(&format!("TIDEMARK REDIRECT; GET {key}")).contains("MOVED")
-    });
+    await_loss(former, &key);
     // This follows the word of the watch to the new owner.
     assert_eq!(watcher.call(&format!("GET {key}")), "1");
     let buy = |library| {

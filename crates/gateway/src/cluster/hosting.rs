@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_client_core::Core;
 use tidemark_command::{shard_of, slot_of};
-use tidemark_dpr::{ClientId, Now, ShardId, Time, long_turn};
+use tidemark_dpr::{ClientId, Epoch, Now, ShardId, Time, long_turn};
 use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, Postings, Revision, View, WorkerId};
 
 use super::senior::Handovers;
@@ -44,8 +44,10 @@ pub struct Home {
     /// The one for native clients, as the view has it.
     pub(crate) address: SocketAddr,
     pub(super) handovers: Handovers,
-    /// When each was last seen to arrive, and when it was last seen.
-    held: BTreeMap<ShardId, (Time, Time)>,
+    /// When each was last seen here.
+    held: BTreeMap<ShardId, Time>,
+    /// Of every shard, when it was last seen in service.
+    owners: Vec<Option<Ownership>>,
     reviewed_at: Option<Time>,
     /// That of the gateway's own view, by which the next two were judged.
     revision: Revision,
@@ -53,10 +55,18 @@ pub struct Home {
     pub(crate) is_senior: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Ownership {
+    epoch: Epoch,
+    worker: WorkerId,
+    /// Who had the shard in the epoch that was seen before.
+    former: Option<WorkerId>,
+}
+
 impl Home {
     pub fn new(worker: WorkerId, address: SocketAddr) -> Home {
-        let (handovers, held, reviewed_at, revision, lost, is_senior) = Default::default();
-        Home { worker, address, handovers, held, reviewed_at, revision, lost, is_senior }
+        let (handovers, held, owners, reviewed_at, revision, lost, is_senior) = Default::default();
+        Home { worker, address, handovers, held, owners, reviewed_at, revision, lost, is_senior }
     }
 
     #[inline]
@@ -70,13 +80,18 @@ impl Home {
         if self.reviewed_at.is_some_and(|at| now < at + REVIEW_EVERY) {
             return;
         }
-        let before = self.reviewed_at.replace(now);
+        self.reviewed_at = Some(now);
         let Some(view) = host.view() else { return };
         self.handovers.review(now, view, self.worker);
         for shard in host.shards().filter(|&shard| view.layout.route(shard).is_some()) {
-            let (arrived_at, seen_at) = self.held.entry(shard).or_insert((now, now));
-            if Some(std::mem::replace(seen_at, now)) != before {
-                *arrived_at = now;
+            self.held.insert(shard, now);
+        }
+        self.owners.resize(view.settings.shards, None);
+        for (shard, known) in ShardId::all(view.settings.shards).zip(&mut self.owners) {
+            let epoch = view.layout.shards[shard.index()].epoch;
+            if known.is_none_or(|it| it.epoch != epoch) && view.layout.route(shard).is_some() {
+                let (worker, former) = (view.layout.owner(shard), known.map(|it| it.worker));
+                *known = Some(Ownership { epoch, worker, former });
             }
         }
     }
@@ -107,10 +122,11 @@ impl Home {
         self.has_lost(shard_of(slot_of(key), view.settings.shards))
     }
 
-    /// For how long it is known to have served a shard without a break.
-    pub(super) fn has_served_for(&self, shard: ShardId) -> Duration {
-        let held = self.held.get(&shard).filter(|(_, seen_at)| Some(*seen_at) == self.reviewed_at);
-        held.map_or(Duration::ZERO, |&(arrived_at, seen_at)| seen_at - arrived_at)
+    /// Whether a shard last moved from another worker, or restarted there, and has not been here since a time.
+    pub(super) fn has_moved_between_others(&self, shard: ShardId, since: Time) -> bool {
+        let former = self.owners.get(shard.index()).and_then(|it| it.as_ref()?.former);
+        former.is_some_and(|it| it != self.worker)
+            && self.held.get(&shard).is_none_or(|&seen_at| seen_at + REVIEW_EVERY < since)
     }
 }
 

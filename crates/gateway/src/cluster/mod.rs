@@ -3,11 +3,12 @@
 //!
 //! Every one of these ports serves every key. A command for another worker's slot is *forwarded*, through
 //! the gateway's client, as on any other port. So a move parts nothing that was sent on one connection.
-//! `admission` has the two exceptions, and `senior` says who answers for the whole cluster.
+//! `admission` has the exceptions, and `senior` says who answers for the whole cluster.
 
 mod admission;
 mod direct;
 mod hosting;
+mod library;
 mod senior;
 mod stray_watches;
 mod topology;
@@ -17,6 +18,7 @@ use std::net::SocketAddr;
 pub use admission::{Applicant, ClusterClient, slot_for_clients};
 pub use direct::{Call, Round};
 pub use hosting::{Home, Host};
+pub use library::Library;
 pub use senior::{HANDOVER_SPAN, Rank};
 
 /// As Redis writes one, with no brackets round an IPv6 address.

@@ -12,6 +12,9 @@ use crate::{Shared, Tag};
 impl Connection {
     pub fn stop(&mut self, now: Time) {
         let conversation = &mut self.conversation;
+        if let Some(client) = &mut conversation.cluster_client {
+            client.watches.outlast_connection = true;
+        }
         if conversation.has_written_without_token || conversation.transaction.is_some() {
             conversation.stopping = Some(Box::new(Stopping::new(now)));
         } else {
@@ -72,7 +75,7 @@ impl Connection {
         let Conversation { client_id, listing, cluster_client, .. } = &self.conversation;
         shared.clients.get().remove(client_id);
         listing.posting.into_iter().for_each(|id| core.retract(CLIENTS_SHARD, id));
-        cluster_client.iter().for_each(|client| client.watches.abandon(core));
+        cluster_client.iter().for_each(|client| client.watches.close(core));
     }
 
     /// One that has not is about to, and a drained worker lets it. Some clients never retry a handshake.

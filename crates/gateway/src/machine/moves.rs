@@ -15,11 +15,12 @@ impl Gateway {
             let all = self.topics.all().filter(|(topic, _)| topic.kind == TopicKind::ShardChannel);
             let ended = all.filter(|(topic, _)| home.has_lost_key(view, &topic.name));
             for (topic, id) in ended.map(|(topic, id)| (topic.clone(), id)).collect::<Vec<_>>() {
-                self.topics.remove(id, &topic);
-                self.slot(id).connection.end_sharded_subscription(&topic.name);
+                if !self.slot(id).connection.keeps_sharded_subscriptions() {
+                    self.topics.remove(id, &topic);
+                    self.slot(id).connection.end_sharded_subscription(&topic.name);
+                    self.wake(id);
+                }
             }
-            // Some may have watches on those shards.
-            self.wake_all();
         }
         if news.has_new_rank {
             // Two workers cannot agree on the last expiry that the former senior passes on.

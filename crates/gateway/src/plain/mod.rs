@@ -21,6 +21,7 @@ mod wait;
 
 pub use lanes::{BatchId, session_after};
 pub use pipeline::Pipeline;
+pub use queue::EntryId;
 use split::Split;
 use tidemark_command::{Command, CrossSlot};
 pub use wait::Wait;
@@ -70,6 +71,9 @@ impl Conversation {
             if let Some(outcome) = self.admit(turn, Applicant { slot, is_write, has_token: false })
             {
                 return outcome;
+            }
+            if let Some(refusal) = self.correct_route(turn, command, route?, args) {
+                return Err(refusal);
             }
             if command.spec().name == "pubsub" && self.answer_pubsub_as_junior(turn, args)? {
                 return Ok(Step::Taken);

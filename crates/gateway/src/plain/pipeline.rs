@@ -173,6 +173,10 @@ impl Pipeline {
         self.queue.ids().end
     }
 
+    pub fn has_answered_before(&self, id: EntryId) -> bool {
+        self.queue.ids().start >= id
+    }
+
     /// The command that stands there is a `WATCH`.
     pub fn note_watch(&mut self, start: EntryId) {
         for id in start..self.end() {
