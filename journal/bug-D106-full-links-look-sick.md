@@ -24,4 +24,12 @@ Load is uneven, so the fullest machines can be four times as late as the median.
 | Roll back for no sick machine while many are sick | A slow zone would keep its shards |
 | Evict all the sick machines in one rollback | It would only have made nine rollbacks five at most |
 
+**One cause of the rollbacks is fixed.** A move waited for its preload until the time for a handover was up, so a false alarm cost a rollback wherever shards were large or disks were busy.
+In the last three leases it now goes ahead without the preload. The shard is then down while it loads, as it would be after the rollback, and nothing is lost. The price is that same outage for a preload that would have ended in those 1.8 s.
+`shards_that_take_long_to_preload_leave_a_slow_machine_with_no_rollback` guards it. A machine whose link is too full to commit its last writes in that time still costs a rollback.
+
+**An attempt that failed.** A build let a machine back at once if its lateness ended as a shard left it, and began at that shard's next owner. After two such moves it excused the shard's owner for 30 s.
+The story then passed on 3 seeds of 15. A heartbeat remembers lapses for ten seconds, so once the load had passed through two coordinators' machines, the third found all its hearers late and was blamed.
+It would also have excused a sick machine whose fault began just as another's ended. It took 150 lines, and was not kept.
+
 **Test.** `machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links` is expected to fail. It shows the alarms in the simulator, with a delay that follows one shard. It does not show the rollbacks.

@@ -32,6 +32,8 @@ const SICK_ABOVE: u32 = 2;
 const REPORT_LASTS: u32 = 3;
 /// As long as a heartbeat remembers a lapse.
 const HEARER_STAYS_SLOW: u32 = 16;
+/// The last part of the time for a handover, in which no move waits for a preload.
+const HURRY_FOR: u32 = 3;
 const FIRST_STAY: u32 = 50;
 /// How long a silence or a stay is held against it.
 const REMEMBERED: u32 = 1000;
@@ -171,11 +173,20 @@ impl Sickness {
 
     /// Whether the shards that it still has are worth a rollback.
     pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
+        self.is_overdue_in(now, node, Duration::ZERO) && !planted("wait for a sick machine's moves")
+    }
+
+    /// Whether they soon will be. A shard that leaves without its preload is down for no longer, and loses nothing.
+    pub fn must_hurry(&self, now: Time, node: NodeId) -> bool {
+        self.is_overdue_in(now, node, self.lease * HURRY_FOR)
+            && !planted("preload until the rollback")
+    }
+
+    fn is_overdue_in(&self, now: Time, node: NodeId, wait: Duration) -> bool {
         self.is_sick(now, node)
-            && !planted("wait for a sick machine's moves")
             && self.stays.get(&node).is_some_and(|stay| {
                 let is_inherited = stay.began - self.since < self.lease * REPORT_LASTS;
-                let lapse = Lapse(now - stay.began, Excuse::HandingOver { is_inherited });
+                let lapse = Lapse(now + wait - stay.began, Excuse::HandingOver { is_inherited });
                 !stay.has_failed && lapse.is_overdue(self.lease)
             })
     }

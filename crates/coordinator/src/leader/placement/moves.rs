@@ -145,6 +145,7 @@ impl Moves {
             let (since, outrun_at) = *self.remote_preloads.entry(shard).or_insert(begun);
             if cx.preloads.outcome(worker, shard).is_some()
                 || offset > outrun_at
+                || cx.sickness.must_hurry(now, placement.owner)
                 || now - since.max(cx.roster.worked_at(worker)) > PRELOAD_TIMEOUT
                 || planted("move with no preload")
             {

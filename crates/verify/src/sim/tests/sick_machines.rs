@@ -11,7 +11,7 @@ use super::zones::within;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::nemesis::pause_node;
 use crate::sim::network::Host;
-use crate::sim::run::finish;
+use crate::sim::run::{add_players, finish};
 use crate::sim::world::{Role, World};
 
 type Outcome = Result<(), String>;
@@ -312,4 +312,19 @@ fn machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links() {
         assert!(blamed < 2, "open bug D106: {blamed} sound machines were put out");
     }
     heal_and_finish(world, 0).unwrap();
+}
+
+#[test]
+fn shards_that_take_long_to_preload_leave_a_slow_machine_with_no_rollback() {
+    guards_against("preload until the rollback", |seed| {
+        let world = &mut six_nodes(seed);
+        allow_rollbacks(world);
+        // A read of under 1 KiB takes no time, so the shards must first outgrow that.
+        (0..3).for_each(|_| add_players(world));
+        play(world, 5000);
+        world.env.machines.iter_mut().for_each(|it| it.read_time_per_kib = Duration::from_secs(6));
+        delay(world, SICK, 140);
+        within(world, 10_000, "it is out", |world| is_out(world, SICK))?;
+        ensure(status(world).worldline == WorldLine(1), "it cost a rollback")
+    });
 }
