@@ -90,8 +90,12 @@ impl<T> Core<T> {
             (earlier.and_then(|it| it.unanswered_in), commands.starts_with(&chain::PREFIX));
         let chain = earlier.map_or_else(|| is_chain.then(|| self.count_chain()), |it| it.chain);
         let (kind, stamp, made_in) = match mode {
-            Mode::Native if is_chain => (Kind::OneChain, Stamp::default(), session.worldline()),
-            Mode::Native | Mode::Read => (Kind::Native, Stamp::default(), session.worldline()),
+            Mode::Native | Mode::Plain if is_chain => {
+                (Kind::OneChain, Stamp::default(), session.worldline())
+            }
+            Mode::Native | Mode::Plain | Mode::Read => {
+                (Kind::Native, Stamp::default(), session.worldline())
+            }
             Mode::Token { stamp, made_in } => (Kind::Token, stamp, made_in),
             Mode::Retry { stamp } => (Kind::Retry, stamp, session.worldline()),
         };
@@ -109,6 +113,8 @@ impl<T> Core<T> {
             waits_since: None,
             was_deferred: false,
             was_doubted: false,
+            may_be_undone: false,
+            is_plain: mode == Mode::Plain,
             on_deferral,
             reply_limit,
             stamp,

@@ -45,6 +45,9 @@ pub struct Call<'a> {
 pub enum Mode {
     /// This client's. Nobody else can repeat the request.
     Native,
+    /// As `Native`, for a request that is no operation of a caller's session. `OutOfMemory` then says
+    /// only that no attempt survives, and not that nobody saw one.
+    Plain,
     /// Nobody's: the commands only read, and the session does not count them. The answer names the
     /// version that last changed what they saw, or none if that is known to be committed.
     Read,

@@ -130,7 +130,7 @@ impl<T> Core<T> {
         {
             self.late_answers.forget(pending.session.id());
             if pending.run().kind == Kind::OneChain && super::chains::lacked_memory(&held.replies) {
-                return self.complete(key, Err(Failure::OutOfMemory));
+                return self.fail_for_memory(key);
             }
             let operations = pending.run().operations.into();
             pending.session.record(at, operations, now);
@@ -179,6 +179,7 @@ impl<T> Core<T> {
             _ if run.is_doubtful() => Attempt::Again,
             _ => Attempt::First,
         };
+        run.may_be_undone |= run.unanswered_in.is_some_and(|it| it < session.worldline());
         let is_native = run.kind == Kind::Native;
         let Ticket { slot, serial } = match run.ticket {
             Some(ticket) => ticket,
@@ -309,9 +310,7 @@ impl<T> Core<T> {
                 self.advance(now, key);
             }
             Outcome::Doubted => self.complete(key, Err(Failure::InDoubt)),
-            Outcome::OutOfMemory | Outcome::Refused => {
-                self.complete(key, Err(Failure::OutOfMemory))
-            }
+            Outcome::OutOfMemory | Outcome::Refused => self.fail_for_memory(key),
             Outcome::Blocked { .. } => {
                 let failure = self.note_blocked(key, shard, body);
                 self.complete(key, Err(failure));
@@ -330,6 +329,17 @@ impl<T> Core<T> {
         }
     }
 
+    /// `OutOfMemory` tells a session that nobody saw its request run, which a shard cannot know of an
+    /// attempt before a rollback. A token's, or a plain command's, says only that none survives.
+    #[cold]
+    fn fail_for_memory(&mut self, key: Key) {
+        let run = self.table[key].run();
+        if run.may_be_undone && run.kind.is_ours() && !run.is_plain {
+            return self.complete(key, Err(Failure::InDoubt));
+        }
+        self.complete(key, Err(Failure::OutOfMemory));
+    }
+
     /// Fails a request whose replies are too long, with all that it takes to send it again.
     #[cold]
     fn hand_back(&mut self, key: Key, reply_bytes: usize) {
@@ -337,6 +347,7 @@ impl<T> Core<T> {
         let (deadline, seen, run) = (pending.deadline, pending.seen, pending.run());
         let mode = match run.kind {
             Kind::Native if run.asks_last_change => Mode::Read,
+            Kind::Native | Kind::OneChain if run.is_plain => Mode::Plain,
             Kind::Native | Kind::OneChain => Mode::Native,
             Kind::Token => Mode::Token { stamp: run.stamp, made_in: run.made_in },
             Kind::Retry => Mode::Retry { stamp: run.stamp },

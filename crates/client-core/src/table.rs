@@ -83,6 +83,11 @@ pub struct Run {
     pub ticket: Option<Ticket>,
     /// The latest world-line in which an attempt of ours went unanswered.
     pub unanswered_in: Option<WorldLine>,
+    /// Whether a rollback came after such an attempt. Others may have seen that one run, though its
+    /// shard no longer knows of it.
+    pub may_be_undone: bool,
+    /// For [`Mode::Plain`](super::Mode::Plain).
+    pub is_plain: bool,
     /// A retry's answer, which counts only once it is committed.
     pub held: Option<Box<Held>>,
 }

@@ -72,7 +72,8 @@ impl Conversation {
         let shard = chain.encode_chain(turn, self.database)?;
         self.note_write_if(true);
         let (session, bytes) = (self.take_session(), turn.scratch.len());
-        let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline: turn.deadline };
+        let mode = if self.port == Port::Session { Mode::Native } else { Mode::Plain };
+        let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline };
         self.submit(turn, session, to, Pending::Chain { bytes });
         Ok(Step::Taken)
     }

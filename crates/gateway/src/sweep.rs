@@ -383,7 +383,7 @@ impl Conversation {
     fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
         let shard = sweep.shards().next().expect("its reply is not yet known");
         turn.scratch.clone_from(&sweep.command);
-        let to = Dispatch { shard, operations: 1, mode: Mode::Native, deadline: sweep.due };
+        let to = Dispatch { shard, operations: 1, mode: Mode::Plain, deadline: sweep.due };
         self.submit(turn, session, to, Pending::Sweep(sweep));
     }
 }

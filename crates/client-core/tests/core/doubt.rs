@@ -153,6 +153,24 @@ fn a_refusal_that_the_shard_has_recorded_ends_a_doubtful_request() {
 }
 
 #[test]
+fn a_refusal_says_nothing_of_an_attempt_that_a_rollback_may_have_undone() {
+    for loses_another_reply in [false, true] {
+        let mut script = Script::new();
+        script.start(1, Mode::Native, None);
+        script.one_sent();
+        script.roll_back([4, 4, 4]);
+        let mut latest = script.one_sent();
+        if loses_another_reply {
+            script.cut_link(latest.link);
+            script.pass(1);
+            latest = script.one_sent();
+        }
+        script.answer(latest, Outcome::Refused);
+        assert_eq!(script.failure(), Failure::InDoubt);
+    }
+}
+
+#[test]
 fn a_request_whose_every_attempt_was_refused_did_not_run() {
     let mut script = Script::new();
     script.start(0, Mode::Native, script.in_ms(1));

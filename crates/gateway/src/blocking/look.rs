@@ -204,7 +204,7 @@ impl Conversation {
             commands: &commands,
             // The client counts operations to report how many answered ones a rollback lost.
             operations: u32::from(!is_durable),
-            mode: if is_durable && !is_write { Mode::Read } else { Mode::Native },
+            mode: if is_durable && !is_write { Mode::Read } else { Mode::Plain },
             deadline: Some(turn.deadline),
         };
         let tag = turn.tag(Purpose::Look(head.waiter));

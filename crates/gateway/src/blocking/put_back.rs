@@ -112,7 +112,7 @@ impl Leftover {
             shard,
             commands: &self.command,
             operations: 0,
-            mode: Mode::Native,
+            mode: Mode::Plain,
             deadline: None,
         };
         turn.core.submit(

@@ -298,7 +298,7 @@ impl Lanes {
             replies,
         };
         let tag = turn.tag(Purpose::Batch(BatchId(self.batches.insert(batch) as u32)));
-        let mode = if is_read_only { Mode::Read } else { Mode::Native };
+        let mode = if is_read_only { Mode::Read } else { Mode::Plain };
         // The client counts operations to report how many answered ones a rollback lost.
         let operations = if self.is_durable { 0 } else { parts };
         let call =

@@ -16,7 +16,7 @@ use tidemark_dpr::Time;
 
 use super::survival::times_applied;
 use super::{Checker, Fate, KeyOps, Op, OpIndex, Proof, Rule};
-use crate::history::{Action, History, Kind, Outcome, Value, marks_in};
+use crate::history::{Action, History, Kind, Value, marks_in};
 
 impl Checker<'_> {
     pub(super) fn check_key(&mut self, key: &KeyOps) {
@@ -75,7 +75,7 @@ impl Checker<'_> {
                 let is_observed = self.writer_named_by(op) == Some(lost)
                     || marks_seen_by(op).is_some_and(|marks| marks & writer.action.mark() != 0);
                 let has_survived = matches!(op.fate, Fate::Survived(_));
-                if is_observed && (has_survived || self.is_never_visible(writer, op)) {
+                if is_observed && (has_survived || self.has_never_run(writer)) {
                     self.object_to_loss(writer, Proof::ObservedBy(index));
                     is_sound = false;
                 }
@@ -85,13 +85,9 @@ impl Checker<'_> {
     }
 
     /// A plain command may get `TRYAGAIN` after a rollback took an attempt that others had seen.
-    /// So may a session's get `OOM`, if the reader was sent before that answer came.
-    fn is_never_visible(&self, op: Op, reader: Op) -> bool {
-        let refusal = self.event(op.at);
-        let was_undone = || self.may_roll_back(op.sent, refusal.replied);
-        let may_have_run = self.kind_of(op.at).is_plain()
-            || (refusal.outcome == Outcome::RefusedAfterRollback && reader.sent <= refusal.replied);
-        op.fate == Fate::NotRun && !(may_have_run && was_undone())
+    fn has_never_run(&self, op: Op) -> bool {
+        let was_undone = || self.may_roll_back(op.sent, self.event(op.at).replied);
+        op.fate == Fate::NotRun && !(self.kind_of(op.at).is_plain() && was_undone())
     }
 }
 

@@ -87,9 +87,7 @@ impl Checker<'_> {
             (Ask::Do(_) | Ask::Retry(_) | Ask::Info, _, &Outcome::Rollback(rollback)) => {
                 self.roll_back(dialogue, rollback, at);
             }
-            (Ask::Do(_), Some(op), Outcome::NotRun | Outcome::RefusedAfterRollback) => {
-                self.refuse(dialogue, op, at)
-            }
+            (Ask::Do(_), Some(op), Outcome::NotRun) => self.refuse(dialogue, op, at),
             (Ask::Do(_), Some(op), Outcome::Halted) if dialogue.halted_by.is_some() => {
                 self.ops[op as usize].fate = Fate::NotRun;
                 dialogue.in_doubt.pop();
@@ -122,11 +120,7 @@ impl Checker<'_> {
         let event = self.event(at);
         let is_connection =
             self.history.sessions[at.session as usize].kind == SessionKind::Connection;
-        let outcome = match &event.outcome {
-            Outcome::RefusedAfterRollback => &Outcome::NotRun,
-            other => other,
-        };
-        match (dialogue.halted_by, event.ask, outcome) {
+        match (dialogue.halted_by, event.ask, &event.outcome) {
             (None, Ask::Do(_), Outcome::NotRun | Outcome::Unknown) if is_connection => {
                 dialogue.halted_by = Some(at);
             }

@@ -177,21 +177,15 @@ fn a_tokens_write_that_got_oom_does_not_survive() {
 }
 
 #[test]
-fn a_native_write_that_was_refused_may_have_been_seen_only_before_a_rollback_that_took_it() {
-    for flaw in ["no rollback", "seen afterwards", "kept"] {
-        guards(Rule::NotExecuted, &[Native, SessionKind::Fast], |s, broken| {
-            let [push, last] = s.on_one_key([Push, Last]);
-            let has = |it| broken && flaw == it;
-            let outcome =
-                if has("no rollback") { Outcome::NotRun } else { Outcome::RefusedAfterRollback };
-            s.say(0, Ask::Do(push), outcome);
-            if !has("seen afterwards") {
-                s.now = Time(0);
-            }
-            s.run(1, last, Int(push.value()));
-            s.ends_with(push, &[push.value()][..usize::from(has("kept"))]);
-        });
-    }
+fn a_sessions_write_that_was_refused_is_not_seen_even_before_a_rollback() {
+    guards(Rule::NotExecuted, &[Native, SessionKind::Fast], |s, broken| {
+        let [push, last] = s.on_one_key([Push, Last]);
+        s.say(0, Ask::Do(push), if broken { Outcome::NotRun } else { Outcome::Unknown });
+        s.history.sessions[0].is_over = true;
+        s.now = Time(0);
+        s.run(1, last, Int(push.value()));
+        s.ends_with(push, &[]);
+    });
 }
 
 #[test]
@@ -220,7 +214,7 @@ fn nothing_pipelined_behind_an_unexecuted_command_runs() {
 
 #[test]
 fn a_halted_session_is_served_nothing_but_info() {
-    for failure in [Outcome::NotRun, Outcome::RefusedAfterRollback, Outcome::Unknown] {
+    for failure in [Outcome::NotRun, Outcome::Unknown] {
         guards(Rule::ExactPrefix, &[Connection], |s, broken| {
             let [debit] = s.on_one_key([ANY_DEBIT]);
             s.say(0, Ask::Do(debit), failure.clone());

@@ -220,9 +220,6 @@ pub enum Outcome {
     Expired,
     /// Anything else. It is a violation.
     Error(Box<str>),
-    /// `OOM` without a token, in a later world-line than the request was made in. It has no
-    /// effect, but what the rollback took may have seen an attempt that the rollback took too.
-    RefusedAfterRollback,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -245,7 +242,6 @@ impl fmt::Display for Outcome {
             Outcome::Rollback(rollback) => rollback.fmt(f),
             Outcome::LostWrite => f.write_str("ROLLBACK"),
             Outcome::NotRun => f.write_str("TRYAGAIN"),
-            Outcome::RefusedAfterRollback => f.write_str("OOM, after a rollback"),
             Outcome::Halted => f.write_str("HALTED"),
             Outcome::Unknown => f.write_str("fate unknown"),
             Outcome::Dropped => f.write_str("reply dropped"),

@@ -176,8 +176,6 @@ pub struct Env {
     pub old_configs: Vec<Host>,
     /// The nodes whose config has taken the coordinator away from node 0.
     pub new_configs: Vec<Host>,
-    /// By a client's end of a connection, when its gateway last entered a later world-line.
-    pub rolled_back_at: BTreeMap<Socket, Time>,
 }
 
 impl Env {
@@ -225,7 +223,6 @@ impl Env {
             replacement_asked_at: None,
             old_configs: Vec::new(),
             new_configs: Vec::new(),
-            rolled_back_at: BTreeMap::new(),
             dice,
             shape,
         }

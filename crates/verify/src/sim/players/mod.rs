@@ -124,7 +124,7 @@ impl Player {
                 (self.issued, self.committed) = (loss.kept, loss.kept);
             }
             (_, Outcome::Acked) => self.told = None,
-            (Ask::Do(_), Outcome::NotRun | Outcome::RefusedAfterRollback | Outcome::Unknown)
+            (Ask::Do(_), Outcome::NotRun | Outcome::Unknown)
                 if self.kind == SessionKind::Connection =>
             {
                 self.is_halted = true;

@@ -2,7 +2,7 @@
 
 use tidemark_client::{Answer, Call, Completion, Core, Failure, Mode};
 use tidemark_command::Reply;
-use tidemark_dpr::{ClientId, Session, Time, WorldLine};
+use tidemark_dpr::{ClientId, Session, Time};
 
 use super::{Move, Player};
 use crate::history::{Ask, Outcome, SessionKind};
@@ -20,8 +20,6 @@ pub struct GameServer {
 struct Sent {
     player: usize,
     at: Time,
-    /// Of the client's view, if it had one.
-    worldline: Option<WorldLine>,
     what: Move,
 }
 
@@ -44,8 +42,7 @@ impl GameServer {
         let (player, slot) = &mut self.players[index];
         let Some(what) = player.next(env) else { return };
         let (now, mut session) = (env.clock(me), slot.take().expect("it has no request out"));
-        let worldline = self.core.view().map(|view| view.frontier.worldline);
-        let sent = |what| Sent { player: index, at: env.now, worldline, what };
+        let sent = |what| Sent { player: index, at: env.now, what };
         let deadline = Some(now.time + env.shape.op_timeout);
         match what {
             Move::Do(ref ops) => {
@@ -85,11 +82,6 @@ impl GameServer {
                 }
                 (_, Err(Failure::NotRun)) if matches!(tag.what, Move::Wait(_)) => {
                     Outcome::Progress { committed, issued }
-                }
-                (_, Err(Failure::OutOfMemory))
-                    if session.worldline() > tag.worldline.unwrap_or(WorldLine(1)) =>
-                {
-                    Outcome::RefusedAfterRollback
                 }
                 (_, Err(failure)) => outcome_of(failure),
             };

@@ -174,13 +174,8 @@ impl RedisClient {
             Some(Ask::Do(op)) if self.is_stock => of_only_attempt(workload, op, reply),
             _ => reply,
         };
-        let is_full = matches!(&reply, Reply::Error(error) if error.starts_with("OOM"));
-        let has_rolled_back = env.rolled_back_at.get(&socket).is_some_and(|&at| at > sent);
-        let (mut outcome, token) =
+        let (outcome, token) =
             interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply, self.has_token());
-        if outcome == Outcome::NotRun && is_full && has_rolled_back {
-            outcome = Outcome::RefusedAfterRollback;
-        }
         self.token = token.or(self.token.take());
         let is_over = matches!(outcome, Outcome::Expired | Outcome::Error(_));
         let is_final = self.is_stock && matches!(outcome, Outcome::Value(_));

@@ -218,12 +218,8 @@ impl GatewayProcess {
 
 impl Program for GatewayProcess {
     fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
-        let before = self.core.view().map(|view| view.frontier.worldline);
         self.receive(env, me, inbox);
         self.gateway.advance(env.clock(me), &mut self.core);
-        if before.is_some() && self.core.view().map(|view| view.frontier.worldline) > before {
-            env.rolled_back_at.extend(self.ids.keys().map(|socket| (socket.peer(), env.now)));
-        }
         self.send(env, me)
     }
 }
