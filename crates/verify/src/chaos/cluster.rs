@@ -15,6 +15,7 @@ use tidemark_runtime::Security;
 
 use super::host::{self, Daemon, Disk, Firewall};
 use super::load::Target;
+use super::load::resp::{CLUSTER_DURABLE, CLUSTER_FAST};
 use super::{Shape, skip};
 
 pub const ETCD_MEMBERS: usize = 3;
@@ -24,6 +25,8 @@ pub const CLIENTS: Ipv4Addr = Ipv4Addr::LOCALHOST;
 pub const HEAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The contract's default for `--op-timeout-ms`.
 const OP_TIMEOUT: Duration = Duration::from_secs(3);
+/// How far they are above the session port.
+const FIRST_WORKERS_CLUSTER_PORTS: [u16; 2] = [340, 670];
 
 pub fn node_ip(node: usize) -> Ipv4Addr {
     Ipv4Addr::new(127, 0, 0, 10 + node as u8)
@@ -133,6 +136,16 @@ impl Cluster {
             has_plain_ports: true,
             op_timeout: OP_TIMEOUT,
         })
+    }
+
+    /// Where a process with this role serves cluster clients.
+    pub fn cluster_ports(&self, node: usize, role: &str) -> Vec<SocketAddr> {
+        let offsets = match role.strip_prefix("worker-").and_then(|it| it.parse::<u16>().ok()) {
+            Some(index) => FIRST_WORKERS_CLUSTER_PORTS.map(|first| first + index),
+            None if role == "gateway" => [CLUSTER_FAST, CLUSTER_DURABLE],
+            None => return Vec::new(),
+        };
+        offsets.map(|offset| (node_ip(node), self.shape.port + offset).into()).into()
     }
 
     pub fn firewall(&self) -> Result<&Firewall> {

@@ -266,16 +266,23 @@ fn break_own_cluster(
     };
     let load = Load::start(target, mix(args), libraries, seed)?;
     let rng = SmallRng::seed_from_u64(!seed);
-    let (faults, outages) = Default::default();
-    let mut injector =
-        Injector { cluster: &mut cluster, load: &load, rng, is_interrupted, faults, outages };
+    let (faults, outages, ports_hit) = Default::default();
+    let mut injector = Injector {
+        cluster: &mut cluster,
+        load: &load,
+        rng,
+        is_interrupted,
+        faults,
+        outages,
+        ports_hit,
+    };
     let result = match args.flood {
         Some(requests) => crash_in_flood(&mut injector, requests),
         None => injector.run(&kinds, Duration::from_secs(args.seconds)),
     };
-    let Injector { faults, outages, .. } = injector;
+    let Injector { faults, outages, ports_hit, .. } = injector;
     cluster.objections.extend(result.err().map(|error| format!("{error:#}")));
-    let history = History { faults, outages, ..load.finish()? };
+    let history = History { faults, outages, ports_hit, ..load.finish()? };
     Ok((history, cluster.stop()))
 }
 
@@ -332,5 +339,8 @@ fn watch_cluster(args: &Args, seed: u64, is_interrupted: &AtomicBool) -> Result<
     let faults = vec![Fault { what, began: Time(0), ended: load.now(), may_roll_back: true }];
     // The faults may end at the last moment, so any delay while sessions settle is excused.
     let (recovery, outages) = (Duration::from_secs(3600), vec![(Time(0), load.now())]);
-    Ok(History { faults, recovery, outages, ..load.finish()? })
+    let history = load.finish()?;
+    let ports = history.disconnections.iter().filter_map(|it| it.cluster_port);
+    let ports_hit = ports.map(|port| (port, 0)).collect();
+    Ok(History { faults, recovery, outages, ports_hit, ..history })
 }

@@ -282,13 +282,16 @@ impl<'a> Checker<'a> {
 
     /// A stock client may send a command again only after its connection really broke.
     fn check_disconnection(&mut self, disconnection: &Disconnection) {
-        let &Disconnection { ref what, last_heard, ended, resent, is_to_cluster_port } =
-            disconnection;
+        let &Disconnection { ref what, last_heard, ended, resent, cluster_port } = disconnection;
         let explains = |&(from, to): &(Time, Time)| from <= ended && last_heard <= to + TIME_TO_DIE;
-        let mut faults = self.history.faults.iter().map(|fault| (fault.began, fault.ended));
-        if self.history.outages.iter().any(explains)
-            || (is_to_cluster_port && faults.any(|it| explains(&it)))
-        {
+        let History { faults, outages, ports_hit, .. } = self.history;
+        let is_excused = match cluster_port {
+            Some(port) => ports_hit.iter().any(|&(hit, index)| {
+                hit == port && explains(&(faults[index].began, faults[index].ended))
+            }),
+            None => outages.iter().any(explains),
+        };
+        if is_excused {
             return;
         }
         let (rule, summary) = match resent {

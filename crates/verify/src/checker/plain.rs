@@ -3,10 +3,15 @@
 //! Plain commands have no session, so no survivor proves that an earlier command survived. The
 //! proofs are a result on the durable port, a wait that gave 1, and a time with no fault.
 
+use std::time::Duration;
+
 use tidemark_dpr::Time;
 
 use super::{At, Checker, Fate, OpIndex, Proof, Rule};
 use crate::history::{Action, Ask, Outcome, SessionKind, Value};
+
+/// For this long after a rollback, a gateway refuses a wait that may have been sent again.
+const RECONNECT_TIME: Duration = Duration::from_secs(60);
 
 /// What a connection was told.
 #[derive(Default)]
@@ -61,6 +66,7 @@ impl Checker<'_> {
                 (connection.suspects, connection.reports) = (0, 0);
             }
             (None, Outcome::Progress { committed: 0, issued: None }) if has_unsettled => {}
+            (None, Outcome::MayBeParted) if self.may_be_parted(at) => {}
             (None, Outcome::LostWrite) => {
                 self.report.tally.losses_told_by_waits += 1;
                 connection.suspects = connection.unsettled.len();
@@ -69,6 +75,15 @@ impl Checker<'_> {
             }
             _ => self.flag_events(Rule::Protocol, "the contract allows no such reply here", &[at]),
         }
+    }
+
+    /// Such a wait is refused only for a recent rollback, or while a fault keeps a shard out of reach.
+    fn may_be_parted(&self, at: At) -> bool {
+        let event = self.event(at);
+        let earlier = Time(0) + (event.sent - Time(0)).saturating_sub(RECONNECT_TIME);
+        self.kind_of(at) == SessionKind::Fast
+            && (self.may_roll_back(earlier, event.replied)
+                || self.faults_between(event.sent, event.replied).next().is_some())
     }
 
     /// Nothing is rolled back without a fault. So a command survived if its shard went on to commit

@@ -36,6 +36,7 @@ mod scripts;
 mod workload;
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use chains::ChainStep;
@@ -53,6 +54,8 @@ pub struct History {
     pub faults: Vec<Fault>,
     /// The faults that may break or stall a connection between a client and a gateway.
     pub outages: Vec<(Time, Time)>,
+    /// The cluster ports whose own process or machine a fault hit, each with that fault's index.
+    pub ports_hit: Vec<(SocketAddr, usize)>,
     pub disconnections: Vec<Disconnection>,
     #[serde(default)]
     pub queues: crate::queues::Ledger,
@@ -77,6 +80,7 @@ impl History {
             max_loss,
             faults: Vec::new(),
             outages: Vec::new(),
+            ports_hit: Vec::new(),
             disconnections: Vec::new(),
             queues: Default::default(),
             recovery: Duration::from_secs(5),
@@ -108,8 +112,8 @@ pub struct Disconnection {
     pub ended: Time,
     /// How many of its commands the client then sent again by itself.
     pub resent: u32,
-    /// It was to a cluster port, and so ends with its worker. Any fault may do that.
-    pub is_to_cluster_port: bool,
+    /// Its server, if that is a cluster port. Only a fault that hit this port may then end it.
+    pub cluster_port: Option<SocketAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,6 +224,8 @@ pub enum Outcome {
     Expired,
     /// Anything else. It is a violation.
     Error(Box<str>),
+    /// The `ERR` of a wait whose client may have left a lost write on another connection.
+    MayBeParted,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -242,6 +248,7 @@ impl fmt::Display for Outcome {
             Outcome::Rollback(rollback) => rollback.fmt(f),
             Outcome::LostWrite => f.write_str("ROLLBACK"),
             Outcome::NotRun => f.write_str("TRYAGAIN"),
+            Outcome::MayBeParted => f.write_str("ERR, for another connection's writes"),
             Outcome::Halted => f.write_str("HALTED"),
             Outcome::Unknown => f.write_str("fate unknown"),
             Outcome::Dropped => f.write_str("reply dropped"),

@@ -22,19 +22,23 @@ impl Injector<'_> {
             true => (self.cluster.shape.nodes, "the coordinator's store".into()),
             false => (node, format!("the disk of node {node}")),
         };
-        self.fault(format!("stall {whose}"), may_roll_back, |this| {
-            let _frozen = this.cluster.disks[disk].freeze()?;
-            this.sleep(ms);
-            // Dying at the end of a stall is what puts the most at risk.
-            if may_roll_back && this.rng.random_bool(0.5) {
-                this.kill("worker", true)?;
-            }
-            Ok(())
-        })
+        self.on_nodes((disk == node).then_some(node)).fault(
+            format!("stall {whose}"),
+            may_roll_back,
+            |this| {
+                let _frozen = this.cluster.disks[disk].freeze()?;
+                this.sleep(ms);
+                // Dying at the end of a stall is what puts the most at risk.
+                if may_roll_back && this.rng.random_bool(0.5) {
+                    this.kill("worker", true)?;
+                }
+                Ok(())
+            },
+        )
     }
 
     pub(super) fn lose_power(&mut self, node: usize) -> Result<()> {
-        self.fault(format!("power loss on node {node}"), true, |this| {
+        self.on_nodes([node]).fault(format!("power loss on node {node}"), true, |this| {
             this.reboot(node, |this| {
                 this.sleep(0..1500);
                 Ok(())
@@ -43,7 +47,7 @@ impl Injector<'_> {
     }
 
     pub(super) fn fail_disk(&mut self, node: usize) -> Result<()> {
-        self.fault(format!("disk errors on node {node}"), true, |this| {
+        self.on_nodes([node]).fault(format!("disk errors on node {node}"), true, |this| {
             this.cluster.disks[node].fail()?;
             this.sleep(200..2000);
             this.reboot(node, |_| Ok(()))
@@ -93,7 +97,7 @@ impl Injector<'_> {
         let is_replaced = self.rng.random_bool(0.5);
         self.cluster.wait_until_healthy(STEADY)?;
         let what = format!("lose node {node}{}", if is_replaced { ", and replace it" } else { "" });
-        self.fault(what, true, |this| {
+        self.on_nodes([node]).fault(what, true, |this| {
             this.reboot(node, |this| {
                 host::persist(HEAL_TIMEOUT, || {
                     let shards = this.cluster.status()?.shards;
@@ -121,7 +125,7 @@ impl Injector<'_> {
         }
         self.cluster.wait_until_healthy(STEADY)?;
         let what = format!("{kind:?} disk on node {node}").to_lowercase();
-        self.fault(what, true, |this| {
+        self.on_nodes([node]).fault(what, true, |this| {
             this.reboot(node, |this| {
                 match kind {
                     FaultKind::Damage => damage(&dir, &mut this.rng)?,
@@ -140,7 +144,7 @@ impl Injector<'_> {
         self.cluster.wait_until_healthy(STEADY)?;
         for node in 0..self.cluster.shape.nodes {
             let dir = self.cluster.node_dir(node);
-            self.fault(format!("wipe node {node} in its turn"), true, |this| {
+            self.on_nodes([node]).fault(format!("wipe node {node} in its turn"), true, |this| {
                 this.reboot(node, |_| empty(&dir))
             })?;
             self.cluster.wait_until_healthy(Duration::ZERO)?;
@@ -149,7 +153,7 @@ impl Injector<'_> {
     }
 
     pub(super) fn fill_disk(&mut self, node: usize) -> Result<()> {
-        self.fault(format!("fill the disk of node {node}"), true, |this| {
+        self.on_nodes([node]).fault(format!("fill the disk of node {node}"), true, |this| {
             let _ballast = this.cluster.disks[node].fill()?;
             this.sleep(1000..6000);
             if this.rng.random_bool(0.5) { this.kill("worker", true) } else { Ok(()) }

@@ -31,7 +31,7 @@ impl Injector<'_> {
         };
         let loses_power = self.rng.random_bool(0.5);
         let what = format!("{} zone {zone}", if loses_power { "lose" } else { "cut off" });
-        self.fault(what.clone(), true, |this| {
+        self.on_nodes(nodes.iter().copied()).fault(what.clone(), true, |this| {
             if loses_power {
                 return this.reboot_all(&nodes, until_served);
             }
@@ -58,7 +58,7 @@ impl Injector<'_> {
             slow.first().copied().unwrap_or(self.rng.random_range(1..self.cluster.shape.nodes));
         let what = format!("keep pausing node {node}");
         self.outage(true, |this| {
-            this.fault(what.clone(), true, |this| {
+            this.on_nodes([node]).fault(what.clone(), true, |this| {
                 host::persist(HEAL_TIMEOUT, || {
                     let pids = this.cluster.pids_on(node);
                     host::signal(&pids, Signal::STOP);

@@ -28,16 +28,20 @@ impl Injector<'_> {
         let exchange = || Ok(renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE)?);
         // A disk that has just been damaged or emptied has no label yet.
         self.cluster.wait_until_healthy(STEADY)?;
-        self.fault(format!("swap the disks of nodes {node} and {other}"), true, |this| {
-            if are_mounted {
-                mount_crosswise(&a, &b, &aside)?
-            } else {
-                exchange()?
-            }
-            this.maybe_crash_worker()?;
-            this.sleep(500..6000);
-            if are_mounted { unmount(&[&a, &b, &aside]) } else { exchange() }
-        })
+        self.on_nodes([node, other]).fault(
+            format!("swap the disks of nodes {node} and {other}"),
+            true,
+            |this| {
+                if are_mounted {
+                    mount_crosswise(&a, &b, &aside)?
+                } else {
+                    exchange()?
+                }
+                this.maybe_crash_worker()?;
+                this.sleep(500..6000);
+                if are_mounted { unmount(&[&a, &b, &aside]) } else { exchange() }
+            },
+        )
     }
 
     fn maybe_crash_worker(&mut self) -> Result<()> {

@@ -10,6 +10,7 @@ mod mistakes;
 mod network;
 mod processes;
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -23,7 +24,7 @@ use rustix::process::Signal;
 use tidemark_dpr::Time;
 use tidemark_node::OnCrash;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, Process};
 use super::host;
 use super::load::Load;
 use crate::history::Fault;
@@ -132,6 +133,7 @@ pub struct Injector<'a> {
     pub is_interrupted: &'a AtomicBool,
     pub faults: Vec<Fault>,
     pub outages: Vec<(Time, Time)>,
+    pub ports_hit: Vec<(SocketAddr, usize)>,
 }
 
 impl Injector<'_> {
@@ -161,9 +163,11 @@ impl Injector<'_> {
                 self.without_rollback(|this| this.pause_any("worker", false))?;
             }
             FaultKind::KillWorker => self.kill("worker", true)?,
-            FaultKind::KillNode => self.fault(format!("kill node {node}"), true, |this| {
-                this.outage(true, |this| host::halt(&this.cluster.pids_on(node), Signal::KILL))
-            })?,
+            FaultKind::KillNode => {
+                self.on_nodes([node]).fault(format!("kill node {node}"), true, |this| {
+                    this.outage(true, |this| host::halt(&this.cluster.pids_on(node), Signal::KILL))
+                })?
+            }
             FaultKind::KillAll => self.restart_everything("kill everything", false)?,
             FaultKind::StopAll => self.outage(true, Self::stop_everything)?,
             FaultKind::Quorum => self.pause_quorum()?,
@@ -226,6 +230,32 @@ impl Injector<'_> {
         let result = body(self);
         self.faults[index].ended = self.load.now();
         result
+    }
+
+    /// Says that the next fault hits these processes, so it may end connections to their cluster ports.
+    fn on_processes(&mut self, processes: &[Process]) -> &mut Self {
+        for Process { node, role, .. } in processes {
+            self.hit(*node, role);
+        }
+        self
+    }
+
+    /// The same for every process of these nodes, even one that is just being restarted.
+    fn on_nodes(&mut self, nodes: impl IntoIterator<Item = usize>) -> &mut Self {
+        for node in nodes {
+            self.hit(node, "gateway");
+            (0..self.cluster.shape.workers).for_each(|it| self.hit(node, &format!("worker-{it}")));
+        }
+        self
+    }
+
+    fn on_every_node(&mut self) -> &mut Self {
+        self.on_nodes(0..self.cluster.shape.nodes)
+    }
+
+    fn hit(&mut self, node: usize, role: &str) {
+        let ports = self.cluster.cluster_ports(node, role).into_iter();
+        self.ports_hit.extend(ports.map(|port| (port, self.faults.len())));
     }
 
     /// Runs part of a fault, and records it if it `is_outage`: if it stops a gateway, or comes

@@ -30,7 +30,7 @@ impl Injector<'_> {
         let ways = [("to", true, false), ("from", false, true), ("to and from", true, true)];
         let (way, is_outward, is_inward) = ways[self.rng.random_range(0..4).min(2)];
         self.outage(others.contains(&CLIENTS), |this| {
-            this.fault(format!("cut node {node} {way} {whom}"), true, |this| {
+            this.on_nodes([node]).fault(format!("cut node {node} {way} {whom}"), true, |this| {
                 let firewall = this.cluster.firewall()?;
                 if is_outward {
                     firewall.cut("partition", &[node_ip(node)], &others)?;
@@ -56,15 +56,19 @@ impl Injector<'_> {
 
     /// Requests and replies are lost with their links, though every process lives.
     pub(super) fn reset_links(&mut self, node: usize) -> Result<()> {
-        self.fault(format!("reset the connections of node {node}"), false, |this| {
-            for _ in 0..5 {
-                let firewall = this.cluster.firewall()?;
-                firewall.harass(node_ip(node), 20, "reject with tcp reset")?;
-                firewall.heal(Firewall::HARASSMENT)?;
-                this.sleep(200..400);
-            }
-            Ok(())
-        })
+        self.on_nodes([node]).fault(
+            format!("reset the connections of node {node}"),
+            false,
+            |this| {
+                for _ in 0..5 {
+                    let firewall = this.cluster.firewall()?;
+                    firewall.harass(node_ip(node), 20, "reject with tcp reset")?;
+                    firewall.heal(Firewall::HARASSMENT)?;
+                    this.sleep(200..400);
+                }
+                Ok(())
+            },
+        )
     }
 
     /// A node's connections to the leader, or to relays, stall in turn, each for over a lease.
@@ -120,12 +124,16 @@ impl Injector<'_> {
     /// Each loss holds one link up while the others run on.
     pub(super) fn lose_packets(&mut self, node: usize) -> Result<()> {
         let percent = self.rng.random_range(2..30);
-        self.fault(format!("lose {percent}% of the packets of node {node}"), true, |this| {
-            this.cluster.firewall()?.harass(node_ip(node), percent, "drop")?;
-            this.sleep(1000..2000);
-            this.maybe_crash(0.5, 0..500)?;
-            this.sleep(0..2000);
-            this.cluster.firewall()?.heal(Firewall::HARASSMENT)
-        })
+        self.on_nodes([node]).fault(
+            format!("lose {percent}% of the packets of node {node}"),
+            true,
+            |this| {
+                this.cluster.firewall()?.harass(node_ip(node), percent, "drop")?;
+                this.sleep(1000..2000);
+                this.maybe_crash(0.5, 0..500)?;
+                this.sleep(0..2000);
+                this.cluster.firewall()?.heal(Firewall::HARASSMENT)
+            },
+        )
     }
 }

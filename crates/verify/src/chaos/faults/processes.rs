@@ -1,5 +1,6 @@
 //! Faults that need only signals and the operator's commands.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -16,10 +17,14 @@ impl Injector<'_> {
     pub(super) fn kill(&mut self, role: &str, may_roll_back: bool) -> Result<()> {
         let process = self.any_process(role)?;
         self.outage(role == "gateway", |this| {
-            this.fault(format!("kill {}", name(&process)), may_roll_back, |_| {
-                host::signal(&[process.pid()], Signal::KILL);
-                Ok(())
-            })
+            this.on_processes(from_ref(&process)).fault(
+                format!("kill {}", name(&process)),
+                may_roll_back,
+                |_| {
+                    host::signal(&[process.pid()], Signal::KILL);
+                    Ok(())
+                },
+            )
         })
     }
 
@@ -31,7 +36,7 @@ impl Injector<'_> {
             *it == first || (it.role.starts_with("worker") && self.rng.random::<f64>() < share)
         });
         let names: Vec<_> = victims.iter().map(name).collect();
-        self.fault(format!("kill {}", names.join(", ")), false, |_| {
+        self.on_processes(&victims).fault(format!("kill {}", names.join(", ")), false, |_| {
             host::signal(&victims.iter().map(Process::pid).collect::<Vec<_>>(), Signal::KILL);
             Ok(())
         })
@@ -46,7 +51,7 @@ impl Injector<'_> {
         let pids: Vec<_> = processes.iter().map(Process::pid).collect();
         let has_gateway = processes.iter().any(|process| process.role == "gateway");
         self.outage(has_gateway, |this| {
-            this.fault(format!("pause {whom}"), may_roll_back, |this| {
+            this.on_processes(processes).fault(format!("pause {whom}"), may_roll_back, |this| {
                 host::signal(&pids, Signal::STOP);
                 this.sleep(200..1500);
                 if may_roll_back && this.rng.random_bool(0.3) {
@@ -71,10 +76,14 @@ impl Injector<'_> {
     pub(super) fn hold_event_loop(&mut self) -> Result<()> {
         let worker = self.any_process("worker")?;
         let span = Duration::from_millis(self.rng.random_range(2200..3500));
-        self.fault(format!("hold the event loop of {}", name(&worker)), false, |_| {
-            host::hold_first_thread(worker.pid(), span)
-                .or_else(|why| skip(format!("that: {why:#}")))
-        })
+        self.on_processes(from_ref(&worker)).fault(
+            format!("hold the event loop of {}", name(&worker)),
+            false,
+            |_| {
+                host::hold_first_thread(worker.pid(), span)
+                    .or_else(|why| skip(format!("that: {why:#}")))
+            },
+        )
     }
 
     pub(super) fn disturb(&mut self, role: &str) -> Result<()> {
@@ -109,7 +118,7 @@ impl Injector<'_> {
     }
 
     pub(super) fn stop_everything(&mut self) -> Result<()> {
-        self.fault("stop everything".into(), true, |this| {
+        self.on_every_node().fault("stop everything".into(), true, |this| {
             this.cluster.stop_supervisor()?;
             this.cluster.start_everything()?;
             this.any_process("gateway").map(drop)
@@ -118,14 +127,14 @@ impl Injector<'_> {
 
     pub(super) fn terminate_worker(&mut self) -> Result<()> {
         let worker = self.any_process("worker")?;
-        self.fault(format!("stop {}", name(&worker)), false, |_| {
+        self.on_processes(from_ref(&worker)).fault(format!("stop {}", name(&worker)), false, |_| {
             host::halt(&[worker.pid()], Signal::TERM)
         })
     }
 
     pub(super) fn restart_everything(&mut self, what: &str, loses_power: bool) -> Result<()> {
         self.outage(true, |this| {
-            this.fault(what.into(), true, |this| {
+            this.on_every_node().fault(what.into(), true, |this| {
                 let each_disk = |cluster: &Cluster, action: fn(&Disk) -> Result<()>| {
                     cluster.disks.iter().filter(|_| loses_power).try_for_each(action)
                 };
@@ -141,7 +150,7 @@ impl Injector<'_> {
 
     pub(super) fn drain(&mut self, node: usize, with_crash: bool) -> Result<()> {
         self.cluster.wait_until_healthy(Duration::ZERO)?;
-        self.fault(format!("drain node {node}"), false, |this| {
+        self.on_nodes([node]).fault(format!("drain node {node}"), false, |this| {
             let (mut command, log) =
                 (this.cluster.tidemark("drain")?, this.cluster.log_path("drain"));
             let _drain = Daemon::start(command.arg(node.to_string()), &log)?;

@@ -154,27 +154,44 @@ fn only_an_outage_may_end_a_connection_or_make_a_client_send_again() {
                 last_heard,
                 ended: s.now,
                 resent,
-                is_to_cluster_port: false,
+                cluster_port: None,
             });
         });
     }
 }
 
 #[test]
-fn only_a_fault_may_end_a_connection_to_a_cluster_port() {
-    guards(Rule::Progress, &[], |s, broken| {
-        let crash = s.history.faults[0].began;
-        s.calm_down();
-        let (what, last_heard) = ("a client".into(), if broken { s.now } else { crash });
-        let (ended, resent, is_to_cluster_port) = (s.now, 0, true);
-        s.history.disconnections.push(Disconnection {
-            what,
-            last_heard,
-            ended,
-            resent,
-            is_to_cluster_port,
+fn only_a_fault_of_its_own_server_may_end_a_connection_to_a_cluster_port() {
+    for flaw in ["too late", "another worker"] {
+        guards(Rule::Progress, &[], |s, broken| {
+            let has = |it| broken && flaw == it;
+            let [own, other] = [6719, 6720].map(|port| ([127, 0, 0, 1], port).into());
+            let crash = s.history.faults[0].began;
+            s.history.outages.push((crash, crash));
+            s.history.ports_hit.push((if has("another worker") { other } else { own }, 0));
+            s.calm_down();
+            s.history.disconnections.push(Disconnection {
+                what: "a client".into(),
+                last_heard: if has("too late") { s.now } else { crash },
+                ended: s.now,
+                resent: 0,
+                cluster_port: Some(own),
+            });
         });
-    });
+    }
+}
+
+#[test]
+fn in_calm_a_wait_is_refused_only_within_a_minute_of_a_possible_rollback() {
+    for flaw in ["too late", "no rollback"] {
+        guards(Rule::Protocol, &[SessionKind::Fast], |s, broken| {
+            let has = |it| broken && flaw == it;
+            s.history.faults[0].may_roll_back = !has("no rollback");
+            let seconds = if has("too late") { 61 } else { 59 };
+            s.now = Time(0) + s.history.recovery + Duration::from_secs(seconds);
+            s.say(0, Ask::Info, Outcome::MayBeParted);
+        });
+    }
 }
 
 #[test]

@@ -75,6 +75,7 @@ struct Attempt {
 struct Connection {
     client: TcpStream,
     gateway: TcpStream,
+    server: SocketAddr,
     opened: Time,
     state: Mutex<State>,
 }
@@ -173,15 +174,21 @@ impl<'a> Proxy<'a> {
     ) -> io::Result<()> {
         let (mut gateways, last_heard) = (servers.to_vec(), self.shared.now());
         gateways.shuffle(rng);
-        let dial = |address| TcpStream::connect_timeout(address, CONNECT_TIMEOUT).ok();
-        let gateway = gateways.iter().find_map(dial).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let dial = |to| Some((to, TcpStream::connect_timeout(&to, CONNECT_TIMEOUT).ok()?));
+        let (server, gateway) =
+            gateways.into_iter().find_map(dial).ok_or(io::ErrorKind::ConnectionRefused)?;
         [&client, &gateway].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
         // A gateway that loses power says nothing, and the client's own keepalives end here.
         SockRef::from(&gateway).set_tcp_keepalive(&KEEPALIVE)?;
         let (asked, earlier_logs, end, resent) = Default::default();
         let state = State { asked, log: self.new_log(), earlier_logs, last_heard, end, resent };
-        let connection =
-            Arc::new(Connection { client, gateway, opened: last_heard, state: Mutex::new(state) });
+        let connection = Arc::new(Connection {
+            client,
+            gateway,
+            server,
+            opened: last_heard,
+            state: Mutex::new(state),
+        });
         self.connections.lock().unwrap().push(connection.clone());
         if self.doors.is_closed() {
             self.end(&connection, End::Proxy);
@@ -340,14 +347,7 @@ impl<'a> Proxy<'a> {
                 self.answered_by_workers.fetch_add(self.is_cluster.into(), Relaxed);
                 if self.kind != SessionKind::Token {
                     let outcome = self.judge(&attempt, now, reply);
-                    // A wait that may have been sent again is refused for a minute after a rollback.
-                    let is_refused_wait = matches!(
-                        (attempt.ask, &outcome, reply),
-                        (Ask::Info, Outcome::NotRun, Reply::Error(it)) if it.starts_with("ERR")
-                    );
-                    if !is_refused_wait {
-                        state.log.record(attempt.sent, now, attempt.ask, outcome);
-                    }
+                    state.log.record(attempt.sent, now, attempt.ask, outcome);
                 }
                 return true;
             }
@@ -375,11 +375,10 @@ impl<'a> Proxy<'a> {
             {
                 Outcome::NotRun
             }
-            // A connection's first wait may decline to answer, as any wait may with `TRYAGAIN`.
             Reply::Error(error)
                 if error.starts_with("ERR your client may have sent this wait's") =>
             {
-                Outcome::NotRun
+                Outcome::MayBeParted
             }
             _ => outcome(attempt.ask, reply),
         }
@@ -401,14 +400,14 @@ impl<'a> Proxy<'a> {
             // A cluster client closes connections as it sees fit, as when another of them breaks.
             let end = state.end.filter(|&(who, _)| !self.is_cluster || who == End::Gateway);
             if let Some((who @ (End::Gateway | End::Client), ended)) = end {
-                let what = format!("{}: the {who:?} closed it", self.name);
+                let what = format!("{} to {}: the {who:?} closed it", self.name, connection.server);
                 let State { last_heard, resent, .. } = *state;
                 records.disconnections.push(Disconnection {
                     what,
                     last_heard,
                     ended,
                     resent,
-                    is_to_cluster_port: self.is_cluster,
+                    cluster_port: self.is_cluster.then_some(connection.server),
                 });
             }
         }
