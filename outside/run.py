@@ -54,6 +54,10 @@ SHAPES = {
     "mistakes-one-copy": dict(shards=8, nodes=3, workers=3, copies=1),
     "mistakes-two-copies": dict(shards=8, nodes=3, workers=6, copies=2),
 }
+# Mirrors are the default, so each shape that turns them off has a twin that keeps them. There a session loses work when
+# a power cut takes an owner together with its mirror.
+SHAPES |= {f"{name}-mirrors": dict(flags, mirrors=True) for name, flags in SHAPES.items()
+           if flags["copies"] == 2 and "mirrors" not in flags and not name.startswith("crashes")}
 # Faults that leave every gateway running and within its clients' reach.
 SPARE_GATEWAYS = re.compile("kill_(worker|coordinator|during_.*|etcd_member)|freeze_.*|fill_disk|cut_(off_from_peers|one_.*)|lose_etcd_quorum")
 # What a shape with each setting must show to have happened.
