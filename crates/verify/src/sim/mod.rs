@@ -84,6 +84,11 @@ pub struct Args {
     /// Give every seed two copies and mirrors, which otherwise a third have. That changes the story too
     #[arg(long)]
     mirrors: bool,
+    // It is off so that a sweep also tests clusters without zones. Use it after changing placement
+    // (journal/510-eased-checks-put-back.md).
+    /// Give zones to every seed that has two copies, and not to one in five
+    #[arg(long)]
+    zones: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -126,6 +131,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_chains: args.chains,
         has_queues: args.queues,
         has_cluster_clients: args.cluster_clients,
+        has_zones: args.zones,
         has_mirrors: args.mirrors,
         may_draw_mirrors: true,
     };
@@ -187,6 +193,8 @@ pub struct Campaign {
     pub has_queues: bool,
     pub has_cluster_clients: bool,
     pub has_mirrors: bool,
+    /// Whether every seed that has two copies has zones too. Otherwise one in five has.
+    pub has_zones: bool,
     // It is off where planted bugs are sought, since mirrors leave a rollback little to get wrong
     // (journal/297-mirrors-by-default.md). Turn it on in a campaign that must be clean.
     /// Whether most seeds that have two copies have mirrors too.
@@ -206,6 +214,7 @@ impl Default for Campaign {
             has_queues: false,
             has_cluster_clients: false,
             has_mirrors: false,
+            has_zones: false,
             may_draw_mirrors: false,
         }
     }

@@ -78,7 +78,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         && shape.coordinators > 1
         && shape.settings.copies > 1;
     shape.extras.has_chains = campaign.has_chains;
-    if seed % ZONES_EVERY == 3 && shape.settings.copies > 1 {
+    if (campaign.has_zones || seed % ZONES_EVERY == 3) && shape.settings.copies > 1 {
         shape.zones = &[0, 1, 2];
     }
     shape.has_mirrors |= campaign.may_draw_mirrors
