@@ -12,7 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use common::{Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal, wait_for};
+use common::{
+    Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal, stat_field, wait_for,
+};
 use redis::{RedisResult, Value};
 use rustix::fs::{CWD, FileType, Mode, OFlags, fcntl_setfl, mknodat, open};
 use tidemark_node::admin::Admin;
@@ -539,15 +541,31 @@ fn a_backup_ends_although_the_writes_outrun_its_rate() {
     succeed(&cluster, "restore --check", &dir);
 }
 
+/// Holds a call to the default timeout, in the cluster's processor time, which a busy machine does not stretch.
+#[track_caller]
+fn within_the_default_timeout<T>(cluster: &Cluster, call: impl FnOnce() -> RedisResult<T>) -> T {
+    let pids = cluster.status().pids("");
+    let used_ms = || -> u64 {
+        let stats = pids.iter().map(|pid| fs::read_to_string(format!("/proc/{pid}/stat")).unwrap());
+        stats.map(|stat| 10 * (stat_field(&stat, 14) + stat_field(&stat, 15))).sum()
+    };
+    let (before, reply) = (used_ms(), call().unwrap());
+    let took_ms = used_ms() - before;
+    assert!(took_ms < 3000, "it took {took_ms} ms of processor time");
+    reply
+}
+
 #[test]
 fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
     let source = Cluster::up("--shards 2 --workers 1 --op-timeout-ms 30000");
     let (name, element) = (format!("{{k}}{}", "n".repeat(2 << 20)), "x".repeat(63 << 20));
     let far_off = i64::MAX - 1;
     let mut client = source.connect();
-    client.call::<()>(&format!("RPUSH {{k}} {element}")).unwrap();
-    client.call::<()>(&format!("RENAME {{k}} {name}")).unwrap();
-    client.call::<()>(&format!("PEXPIREAT {name} {far_off}")).unwrap();
+    within_the_default_timeout(&source, || client.call::<()>(&format!("RPUSH {{k}} {element}")));
+    within_the_default_timeout(&source, || client.call::<()>(&format!("RENAME {{k}} {name}")));
+    within_the_default_timeout(&source, || {
+        client.call::<()>(&format!("PEXPIREAT {name} {far_off}"))
+    });
     client.commit();
     let backup = back_up(&source, "backup", "1GiB");
 
@@ -557,7 +575,8 @@ fn a_key_that_no_one_command_could_write_comes_back_and_survives_a_crash() {
     target.crash();
     target.start(flags);
     let mut client = target.connect();
-    assert!(client.call::<Vec<String>>(&format!("LRANGE {name} 0 -1")).unwrap() == [element]);
+    let read = || client.call::<Vec<String>>(&format!("LRANGE {name} 0 -1"));
+    assert!(within_the_default_timeout(&target, read) == [element]);
     assert_eq!(client.call::<i64>(&format!("PEXPIRETIME {name}")).unwrap(), far_off);
 }
 

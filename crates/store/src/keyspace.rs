@@ -512,7 +512,9 @@ impl Keyspace {
     fn remove_cells(&mut self, at: Located, first: &[u8], end: &[u8], past: &mut impl Past) {
         self.edit_cells(at, false, past, |cells, past| {
             let removed = Box::new(cells.remove_range(first, end));
-            past.keep(Displaced::Cells(at.key.name.into(), removed));
+            if !planted("streams: keep no removed range") {
+                past.keep(Displaced::Cells(at.key.name.into(), removed));
+            }
         });
     }
 

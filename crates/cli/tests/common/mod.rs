@@ -130,6 +130,11 @@ pub fn is_alive(pid: u32) -> bool {
         || std::fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.count() > 1)
 }
 
+/// A field of a `stat` file that comes after the name, numbered as in proc(5).
+pub fn stat_field(stat: &str, number: usize) -> u64 {
+    stat.rsplit_once(") ").unwrap().1.split(' ').nth(number - 3).unwrap().parse().unwrap()
+}
+
 /// `first..first + Ports::COUNT` on every loopback address, and the two ranges that workers' ports are
 /// shifted to, shared with no other test in any process. They lie below the range that outgoing connections are given.
 pub struct Ports {

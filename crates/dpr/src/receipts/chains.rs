@@ -216,7 +216,7 @@ impl Chains {
 
     pub fn check(&self, id: StepId) -> StepVerdict<'_> {
         let Some(steps) = self.steps.get(&id.home) else { return StepVerdict::New };
-        if id.chain < steps.floor {
+        if id.chain < steps.floor && !planted("chains: dropped receipts leave no floor") {
             reached("chains: a step arrives below the floor");
             return StepVerdict::Stale;
         }
@@ -543,5 +543,13 @@ mod tests {
         assert_eq!(chains.step_receipts(), 0);
         assert_eq!(chains.check(step(4)), StepVerdict::Stale);
         assert_eq!(chains.check(step(5)), StepVerdict::New);
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    #[should_panic(expected = "Stale")]
+    fn a_step_below_the_floor_is_caught() {
+        let story = a_step_whose_receipt_has_been_dropped_is_never_taken_for_new;
+        crate::probe::observe(Some("chains: dropped receipts leave no floor"), story);
     }
 }

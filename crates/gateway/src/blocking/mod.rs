@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use tidemark_command::{Database, MAX_WAIT_BYTES, Timeout};
 use tidemark_dpr::Time;
+use tidemark_dpr::probe::planted;
 use tidemark_proto::{BlockingHead, Intent};
 
 use self::look::{Fate, Look, Ran};
@@ -230,7 +231,8 @@ impl Conversation {
         if self.stopping.is_some() {
             blocked.stops_at.get_or_insert(now + turn.config.op_timeout.min(RUN_TIMEOUT));
         }
-        let (is_gone, is_stopping) = (client == Presence::Gone, blocked.stops_at.is_some());
+        let is_gone = client == Presence::Gone && !planted("wait for a client that has left");
+        let is_stopping = blocked.stops_at.is_some();
         let is_ending = is_gone || self.is_over || (is_stopping && blocked.has_waited);
         if is_ending && blocked.head.intent != Intent::Withdraw {
             blocked.head.intent = Intent::Withdraw;

@@ -464,6 +464,8 @@ impl Lanes {
             lane.newest = lane.newest.max(Some(seq));
             return Some(true);
         }
+        let seq =
+            if planted("judge a lane by whole versions") { Seq::whole(seq.version) } else { seq };
         let is_covered = frontier.cut_of(worldline)?.reaches(batch.shard, seq);
         let has_survived = (is_covered || planted("never rerun a plain command"))
             && !planted("rerun a plain command that survived");

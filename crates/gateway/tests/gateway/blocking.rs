@@ -285,6 +285,16 @@ fn a_look_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left()
 }
 
 #[test]
+#[cfg(debug_assertions)]
+#[should_panic]
+fn a_pop_for_a_client_that_has_left_is_caught() {
+    tidemark_dpr::probe::observe(
+        Some("wait for a client that has left"),
+        a_look_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left,
+    );
+}
+
+#[test]
 fn a_stop_closes_a_waiting_connection_unless_a_write_would_then_be_sent_again() {
     on_each_port(|rig, id| {
         rig.send(id, "BLPOP q 0");

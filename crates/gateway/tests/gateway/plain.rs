@@ -162,6 +162,16 @@ fn of_a_version_that_is_held_only_the_later_parts_run_again() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+#[should_panic]
+fn a_lane_judged_by_whole_versions_is_caught() {
+    tidemark_dpr::probe::observe(
+        Some("judge a lane by whole versions"),
+        of_a_version_that_is_held_only_the_later_parts_run_again,
+    );
+}
+
+#[test]
 fn a_reply_is_judged_by_the_cut_that_ended_its_own_world_line() {
     let (mut rig, id) = connected(Port::Durable);
     rig.send(id, "INCR {a}");

@@ -229,3 +229,22 @@ fn set_of(cores: impl IntoIterator<Item = CoreId>) -> CpuSet {
     cores.into_iter().for_each(|core| set.set(core));
     set
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pinners_that_cannot_see_each_others_claims_do_not_choose_in_step() {
+        let [first, second] = [(); 2].map(|()| {
+            let mut state = State::new(set_of(0..32), 32);
+            let idle = |&id| Core { id, busy: 0.0, is_anothers: false };
+            let cores: Vec<_> = state.cores.iter().map(idle).collect();
+            let mut loops = [Loop::default(); 16];
+            loops.iter_mut().for_each(|it| it.running = 0.5);
+            state.placement.review(REVIEW_EVERY, &cores, &mut loops, 0.0);
+            loops.map(|it| it.core.expect("there is room"))
+        });
+        assert_ne!(first, second);
+    }
+}

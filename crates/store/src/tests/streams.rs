@@ -30,6 +30,16 @@ fn a_large_group_and_its_stream_can_be_removed_at_the_memory_limit_and_that_can_
 }
 
 #[test]
+#[cfg(debug_assertions)]
+#[should_panic]
+fn a_destroyed_group_that_a_rollback_leaves_empty_is_caught() {
+    tidemark_dpr::probe::observe(
+        Some("streams: keep no removed range"),
+        a_large_group_and_its_stream_can_be_removed_at_the_memory_limit_and_that_can_be_undone,
+    );
+}
+
+#[test]
 fn no_group_or_consumer_is_created_at_the_memory_limit() {
     let mut shard = Shard::new(0);
     shard.say("xgroup create s g 0 mkstream");

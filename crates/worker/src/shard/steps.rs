@@ -117,6 +117,8 @@ impl Shard {
         let lacks_room = budget.is_out_of_memory() && self.has_too_many_receipts();
         if outcome != Outcome::OutOfMemory {
             self.not_run(now.time, Some(*claim), outcome)
+        } else if planted("chains: an OOM leaves no receipt") {
+            Outcome::Refused
         } else if claim.number != ONE_CHAIN_CLAIM {
             self.refuse_at_limit(now.time, Some(*claim), request, run, budget, out)
         } else if budget.has_reserve() && !lacks_room {

@@ -56,6 +56,16 @@ fn a_chain_that_was_refused_for_memory_never_begins_later() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+#[should_panic]
+fn an_oom_with_no_receipt_is_caught() {
+    tidemark_dpr::probe::observe(
+        Some("chains: an OOM leaves no receipt"),
+        a_chain_that_was_refused_for_memory_never_begins_later,
+    );
+}
+
+#[test]
 fn a_late_attempt_at_a_chain_that_was_rolled_back_begins_only_as_a_retry() {
     let mut rig = Rig::serving(1 << 20);
     assert!(send(&mut rig, Attempt::First, 1).1);
