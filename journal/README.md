@@ -274,6 +274,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 470 | [Charging work in the primitives](470-charging-in-the-primitives.md) |
 | 471 | [One count of a worker's memory](471-one-count-of-memory.md) |
 | 472 | [Bounding subscriptions](472-bounding-subscriptions.md) |
+| 510 | [Putting the eased checks back](510-eased-checks-put-back.md) |
 
 ## Bugs
 

@@ -15,4 +15,4 @@ Trigger: two copies, mirrors. Default ioredis on the fast port calls `Promise.al
 **Cost.** Such a wait visits every shard. For a minute after a rollback it gets an error, though mostly nothing of its client's was lost.
 
 **This eased a check.** A run of `tidemark chaos` flagged a wait that was refused at once, six seconds after the last fault. We infer that it was this refusal, so the stock clients' proxy no longer records it.
-It does not check that a rollback came within the minute before, and nobody else has checked the change.
+That was too loose, and [the check is back](510-eased-checks-put-back.md#closed-connections-and-refused-waits).
