@@ -229,6 +229,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 370 | [A chain is checked before its first step](370-checking-a-chain-first.md) |
 | 425 | [Holds in a move, and writes that wait for many keys](425-holds-in-a-move-and-waiting-writes.md) |
 | 480 | [A chain's holds are logged](480-logged-holds.md) |
+| 481 | [An element is put back as if it had never been popped](481-putting-back.md) |
 | 371 | [No shard and no clock is trusted for the functions](371-the-newest-functions.md) |
 | 297 | [Mirrors by default](297-mirrors-by-default.md) |
 | 310 | [A pipeline's order, without `ASK`](310-order-without-ask.md) |

@@ -1,13 +1,12 @@
 # B123. A pushed-back element outlives a confirmed FLUSHALL or DEL, loses its deadline, and is reordered
 
-**Open.** The independent check of the fixes to the ports found it.
+**Open** only for a shard that forgets a removal. The independent check of the fixes to the ports found it.
 
-- **Promise:** P42 (FLUSHALL removes every earlier key for good), P43 (a key lives no longer than its deadline), P19, P138 ("a client that has left takes nothing").
-- **Trigger:** the coordinator is paused for 2 s. Consumers at the durable port send BLPOP, and hang up before the commit.
-  1. Another client's FLUSHALL or DEL, sent after the pop, is confirmed. The list then exists again, with a cancelled job, though no client has written since.
-  2. The pop took the last element of a list with `EXPIRE 100`. The list is back with TTL -1, for ever.
-  3. Three consumers that leave in the order in which they came (as with equal timeouts) turn 1 2 3 4 into 3 2 1 4 or 3 1 2 4.
-- **Cause:** crates/gateway/src/blocking/put_back.rs:141 (`push_for`) is a bare LPUSH, RPUSH or ZADD NX, sent by each connection on its own. It knows neither the key's deadline, nor whether the key was deleted, flushed or renamed since, nor the other put-backs. By reading, ZREM and LREM are undone too. Chains' pay-backs already carry the deadline (P129).
-- **Repeated:** 3 of 3 at c5ff1759. Control (consumers stay) 0 of 1. **New in 0117b712:** the last release holds (it loses the elements instead).
+- **How it showed:** commits stalled, and consumers hung up on their `BLPOP`s. A list was back after a confirmed `FLUSHALL` or `DEL` (P42), another had lost its deadline (P43), and 1 2 3 4 became 3 2 1 4 (P19).
+- **Cause:** the [put-back](390-a-blocking-command-has-no-deadline.md) was a bare push, which knew nothing of what had followed its pop.
+- **Fix:** the shard [treats the element as if it had never been popped](481-putting-back.md).
+- **What is left:** the shard keeps those removals only in memory. It forgets one if it is loaded again before the put-back, or after about a thousand other popped keys or changes to them.
+  The element then comes back. So does one that only a trim, or a removal of some ranks or names, would have reached.
 
-**Test.** `B123_a_pushed_back_element_outlives_flushall_and_its_deadline.py` in `tests/bugs/cases`.
+**Tests.** `crates/store/src/tests/put_back.rs` compares each case with a store that never popped. Its `a_new_owner_heeds_a_removal_that_the_last_one_ran` is expected to fail.
+`B123_a_pushed_back_element_outlives_flushall_and_its_deadline.py` in `tests/bugs/cases` guards the fix.

@@ -7,6 +7,8 @@
 //! An annex is encoded as a command's words are. The first is the user's [`Permit`], or empty. Then
 //! come the hash and the source of each script that the command names by its hash, once each.
 //!
+//! A blocking pop has one too, and so does the push that undoes it. Theirs has a *note* in place of a source.
+//!
 //! It lies outside the arguments, so no client's value is taken for it. Nor is it part of what makes
 //! two attempts the same command, since gateways differ in what they know. A native client that
 //! writes its own gains nothing: a permit only forbids, and a shard checks each source's hash.
@@ -16,6 +18,9 @@ use crate::{CommandWriter, Sha, varint, words_of};
 
 /// No command has 0 arguments, and no database has this number.
 pub(crate) const MARK: [u8; 2] = [0, 0xA0];
+
+/// Stands in place of a hash, and is too short to be one.
+const POP_NOTE: &[u8] = b"pop";
 
 /// The default is that of a command which has none.
 #[derive(Clone, Copy, Default)]
@@ -28,13 +33,35 @@ impl<'a> Annex<'a> {
         permit: Option<Permit>,
         sources: impl IntoIterator<Item = (Sha, &'s [u8])>,
     ) {
+        Annex::attach_with(request, |writer| {
+            writer.push(permit.map_or(&[], |permit| permit.0));
+            for (sha, source) in sources {
+                writer.push(&sha.0);
+                writer.push(source);
+            }
+        });
+    }
+
+    /// With an empty note, a blocking pop that takes something gives a second reply. That is the note for a
+    /// push that puts it back.
+    pub fn attach_pop_note(request: &mut Vec<u8>, note: &[u8]) {
+        Annex::attach_with(request, |writer| {
+            [&[], POP_NOTE, note].into_iter().for_each(|it| writer.push(it))
+        });
+    }
+
+    #[inline]
+    pub fn pop_note(self) -> Option<&'a [u8]> {
+        if self.0.is_empty() {
+            return None;
+        }
+        self.sources().next().filter(|(mark, _)| *mark == POP_NOTE).map(|(_, note)| note)
+    }
+
+    fn attach_with(request: &mut Vec<u8>, write: impl FnOnce(&mut CommandWriter)) {
         let mut annex = Vec::new();
         let mut writer = CommandWriter::new(&mut annex);
-        writer.push(permit.map_or(&[], |permit| permit.0));
-        for (sha, source) in sources {
-            writer.push(&sha.0);
-            writer.push(source);
-        }
+        write(&mut writer);
         writer.finish();
         request.splice(..0, MARK);
         varint::put_bytes(request, &annex);

@@ -3,6 +3,7 @@
 mod budget;
 mod field_expiry;
 mod memory;
+mod popped_keys;
 
 use std::cell::Cell;
 
@@ -28,6 +29,7 @@ use crate::keyspace::{Keyspace, Located};
 use crate::limits::{Execution, Limits, Refusal, cost};
 use crate::messages::Message;
 use crate::observers::{KeyId, Observers};
+use crate::recent_pops::Change;
 use crate::subscriptions::Audience;
 
 /// An expiry is not published if matching it against the patterns would take more than this.
@@ -362,6 +364,10 @@ impl<'s> Db<'s> {
                 2 * cost::REORDER
             }
             (Effect::Expire(deadline), Some(place)) => {
+                self.note_if_popped(at.key, |db| Change::Deadline {
+                    set_at_ms: db.now_ms,
+                    deadline,
+                });
                 self.charge(cost::reading(self.table().item(place).bytes_moved_for(deadline)))?;
                 cost::REORDER
             }
@@ -379,6 +385,7 @@ impl<'s> Db<'s> {
     /// Returns whether there was a key to delete. Its size does not matter: the value is moved to
     /// the undo, and freed by another thread.
     pub fn delete(&mut self, key: Key) -> Result<bool, Refusal> {
+        self.note_if_popped(key, |_| Change::Removed);
         let exists = self.exists(key);
         if exists {
             self.write(key, Effect::Delete)?;
@@ -393,6 +400,7 @@ impl<'s> Db<'s> {
         // Logging it passes every slot of a table, and writes no more than the value takes.
         self.charge(cells * cost::VISIT + entry.memory_bytes())?;
         self.delete(to)?;
+        self.note_rename(from, to);
         let bytes = self.changes.rename(self.keyspace, from, to);
         self.charge(cost::EFFECT + 2 * cost::REORDER + 2 * bytes + to.name.len())
     }
@@ -415,7 +423,7 @@ impl<'s> Db<'s> {
         mut cells: impl ExactSizeIterator<Item = Effect<'e>>,
     ) -> Result<(), Refusal> {
         let deadline = self.deadline(key).filter(|_| cells.len() > 0);
-        self.delete(key)?;
+        self.write(key, Effect::Delete)?;
         cells.try_for_each(|cell| self.write(key, cell))?;
         deadline.map_or(Ok(()), |at| self.write(key, Effect::Expire(Some(at))))
     }
@@ -424,7 +432,7 @@ impl<'s> Db<'s> {
     pub fn expire_at(&mut self, key: Key, deadline: Deadline) -> Result<(), Refusal> {
         let passed = deadline <= self.now_ms;
         if passed {
-            return self.write(key, Effect::Delete);
+            return self.delete(key).map(drop);
         }
         self.within_memory(|db| db.write(key, Effect::Expire(Some(deadline))))
     }

@@ -19,6 +19,7 @@ use crate::holds::Holds;
 use crate::keyspace::Keyspace;
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 use crate::observers::{KeyId, Takers};
+use crate::recent_pops::RecentPops;
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
 use crate::suspects;
@@ -237,6 +238,12 @@ impl Store {
 
     pub fn holds(&mut self) -> &mut Holds {
         &mut self.keyspace.observers.holds
+    }
+
+    /// It must be told of each new version, and of each rollback.
+    #[inline]
+    pub fn recent_pops(&mut self) -> &mut RecentPops {
+        &mut self.keyspace.observers.pops
     }
 
     /// Hashes what a command names. Take hints for a batch of commands, then

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B123.
 """What is pushed back for a consumer that has left outlives a confirmed FLUSHALL or DEL, loses its deadline, and comes back out of order.
 
 Promise: a confirmed FLUSHALL has removed every earlier key for good (P42), a key lives no longer than its deadline (P43), and the

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidemark_client_core::{Answer, Call, Failure, Mode};
 use tidemark_command::Command;
+use tidemark_command::annex::Annex;
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{RanAt, Seq, Session, ShardId, Time, Version, WorldLine};
@@ -168,8 +169,12 @@ impl Conversation {
     fn send_look(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         let &Blocked { head, is_write, reply_bytes, .. } =
             self.blocked.as_deref().expect("the caller checked");
-        let mut commands = head.to_bytes();
-        let route = encode(&mut commands, self.database, args)?.route()?;
+        let mut command = Vec::new();
+        let route = encode(&mut command, self.database, args)?.route()?;
+        if put_back::is_pop(&command) {
+            Annex::attach_pop_note(&mut command, &[]);
+        }
+        let commands = [head.to_bytes(), command].concat();
         self.has_sent_data = true;
         if let Some(refusal) = self.refusal_if_halted(turn) {
             return Err(self.of_attempt(refusal, is_write));

@@ -3,10 +3,14 @@
 //! A pop's reply may wait for a commit, and its client may time out meanwhile. What it took is then
 //! pushed back where it came from. The push depends on the pop, so it never survives without it. It is
 //! sent again until it is committed, or the pop is lost.
+//!
+//! It carries a note that came with the pop's reply. By that, the shard drops what others would have
+//! removed meanwhile, and restores the elements' order and their key's deadline.
 
 use std::time::Duration;
 
 use tidemark_client_core::{Call, Failure, Mode};
+use tidemark_command::annex::Annex;
 use tidemark_command::{Command, Database, Keys, Reply, encode_command};
 use tidemark_dpr::Time;
 use tidemark_proto::WaiterId;
@@ -140,7 +144,8 @@ pub fn is_pop(command: &[u8]) -> bool {
 /// The command that undoes a pop which gave this reply.
 fn push_for(database: Database, pop: &[u8], reply: &[u8]) -> Option<Vec<u8>> {
     let (pop, mut words) = (Command::parse(pop).ok()?.0, Vec::new());
-    flatten(Reply::decode(reply).ok()?.0, &mut words);
+    let (reply, note) = Reply::decode(reply).ok()?;
+    flatten(reply, &mut words);
     let (key, taken) = words.split_first()?;
     let end = pop.args().nth(2 + pop.keys().count());
     let mut args: Vec<&[u8]> = match pop.spec().name {
@@ -155,6 +160,9 @@ fn push_for(database: Database, pop: &[u8], reply: &[u8]) -> Option<Vec<u8>> {
     let mut push = Vec::new();
     database.write_prefix(&mut push);
     encode_command(&mut push, &args);
+    if let Ok((Reply::Bulk(note), _)) = Reply::decode(note) {
+        Annex::attach_pop_note(&mut push, &note);
+    }
     Some(push)
 }
 

@@ -5,7 +5,8 @@ use tidemark_command::reply::Item;
 use tidemark_command::{Args, Keys, Timeout};
 
 use super::lists::{self, ENDS, End};
-use super::{Fail, Family, Out, Outcome, grow, write, zsets};
+use super::put_back::pop_with_note;
+use super::{Fail, Family, Handler, Out, Outcome, grow, write, zsets};
 use crate::db::Db;
 
 pub const FAMILY: Family = Family {
@@ -17,7 +18,7 @@ pub const FAMILY: Family = Family {
         write("brpop", -3, |db, args, out| pop_list(db, args, out, End::Right))
             .keys(Keys::BeforeTimeout)
             .doc("key… timeout", "Takes an element from a tail, and waits if there is none."),
-        write("blmpop", -5, |db, args, out| lists::lmpop(db, after_timeout(args, ENDS)?, out))
+        write("blmpop", -5, |db, args, out| pop_many(db, args, out, ENDS, lists::lmpop))
             .keys(Keys::AfterTimeout)
             .doc("timeout numkeys key… LEFT|RIGHT [COUNT n]", "`LMPOP` that waits."),
         grow("blmove", 6, blmove)
@@ -32,11 +33,9 @@ pub const FAMILY: Family = Family {
         write("bzpopmax", -3, |db, args, out| pop_zset(db, args, out, true))
             .keys(Keys::BeforeTimeout)
             .doc("key… timeout", "Takes the highest member, and waits if there is none."),
-        write("bzmpop", -5, |db, args, out| {
-            zsets::zmpop(db, after_timeout(args, zsets::ENDS)?, out)
-        })
-        .keys(Keys::AfterTimeout)
-        .doc("timeout numkeys key… MIN|MAX [COUNT n]", "`ZMPOP` that waits."),
+        write("bzmpop", -5, |db, args, out| pop_many(db, args, out, zsets::ENDS, zsets::zmpop))
+            .keys(Keys::AfterTimeout)
+            .doc("timeout numkeys key… MIN|MAX [COUNT n]", "`ZMPOP` that waits."),
     ],
 };
 
@@ -45,10 +44,11 @@ fn before_timeout(args: Args) -> Result<Args, Fail> {
 }
 
 /// Redis checks the timeout last.
-fn after_timeout<'a>(mut args: Args<'a>, ends: [&[u8]; 2]) -> Result<Args<'a>, Fail> {
+fn pop_many(db: &mut Db, mut args: Args, out: &mut Out, ends: [&[u8]; 2], pop: Handler) -> Outcome {
     let timeout = args.bytes();
-    args.clone().multi_pop(ends)?;
-    Timeout::of_seconds(timeout).map(|_| args)
+    let names = args.clone().multi_pop(ends)?.keys.into_iter();
+    Timeout::of_seconds(timeout)?;
+    pop_with_note(db, names, out, |db, out| pop(db, args, out))
 }
 
 fn blmove(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
@@ -60,26 +60,32 @@ fn blmove(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
 
 fn pop_list(db: &mut Db, args: Args, out: &mut Out, end: End) -> Outcome {
     let keys = args.len() - 1;
-    for name in before_timeout(args)?.take(keys) {
-        let key = db.key(name);
-        if let Some([element]) = lists::take(db, key, end, 1)?.as_deref() {
-            db.delete_if_empty(key)?;
-            return Ok(out.bulks(Item::Array, &[name, element]));
+    let names = before_timeout(args)?.take(keys);
+    pop_with_note(db, names.clone(), out, |db, out| {
+        for name in names {
+            let key = db.key(name);
+            if let Some([element]) = lists::take(db, key, end, 1)?.as_deref() {
+                db.delete_if_empty(key)?;
+                return Ok(out.bulks(Item::Array, &[name, element]));
+            }
         }
-    }
-    Ok(out.item(Item::NilArray))
+        Ok(out.item(Item::NilArray))
+    })
 }
 
 fn pop_zset(db: &mut Db, args: Args, out: &mut Out, highest: bool) -> Outcome {
     let keys = args.len() - 1;
-    for name in before_timeout(args)?.take(keys) {
-        let key = db.key(name);
-        if let Some(item) = zsets::take(db, key, 1, highest)?.first() {
-            let done = out.array(3);
-            out.bulk(name);
-            out.member(item, true);
-            return Ok(done);
+    let names = before_timeout(args)?.take(keys);
+    pop_with_note(db, names.clone(), out, |db, out| {
+        for name in names {
+            let key = db.key(name);
+            if let Some(item) = zsets::take(db, key, 1, highest)?.first() {
+                let done = out.array(3);
+                out.bulk(name);
+                out.member(item, true);
+                return Ok(done);
+            }
         }
-    }
-    Ok(out.item(Item::NilArray))
+        Ok(out.item(Item::NilArray))
+    })
 }

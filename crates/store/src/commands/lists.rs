@@ -7,12 +7,13 @@ use tidemark_command::{Args, Keys};
 
 use super::args;
 use super::{
-    Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, read, write, wrong_arity,
+    Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, put_back, read, write, wrong_arity,
 };
 use crate::data::{Key, List, Scalar};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
+use crate::recent_pops::Change;
 
 const SHIFTS: &str = "Logs every element between the change and the nearer end of the list.";
 pub const ENDS: [&[u8]; 2] = [b"left", b"right"];
@@ -66,7 +67,7 @@ impl End {
     }
 
     /// A list's elements and their absolute indexes, starting from this end.
-    fn walk(self, list: &List) -> impl Iterator<Item = (i64, &[u8])> {
+    pub fn walk(self, list: &List) -> impl Iterator<Item = (i64, &[u8])> {
         let mut all = list.range(list.span());
         std::iter::from_fn(move || if self == End::Left { all.next() } else { all.next_back() })
     }
@@ -99,7 +100,7 @@ fn len_of(list: &List, span: &Range<i64>) -> usize {
     list.len().min(span.end.abs_diff(span.start) as usize)
 }
 
-fn push(db: &mut Db, key: Key, end: End, element: &[u8]) -> Result<(), Fail> {
+pub fn push(db: &mut Db, key: Key, end: End, element: &[u8]) -> Result<(), Fail> {
     let span = db.list(key)?.map_or(0..0, List::span);
     let index = if end == End::Left { span.start - 1 } else { span.end };
     db.write(key, Effect::Element(index, Some(element)))?;
@@ -107,6 +108,9 @@ fn push(db: &mut Db, key: Key, end: End, element: &[u8]) -> Result<(), Fail> {
 }
 
 fn push_all(db: &mut Db, mut args: Args, out: &mut Out, end: End, create: bool) -> Outcome {
+    if let Some(note) = db.annex.pop_note() {
+        return put_back::into_list(db, args, out, end, note);
+    }
     let key = db.key(args.bytes());
     if db.list(key)?.is_some() || create {
         args.try_for_each(|element| push(db, key, end, element))?;
@@ -215,6 +219,10 @@ fn lset(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, start, stop) = (db.key(args.bytes()), args.int()?, args.int()?);
+    // Only this range is empty whatever the list's length.
+    if start > stop && (start < 0) == (stop < 0) {
+        db.note_if_popped(key, |_| Change::Removed);
+    }
     let Some(list) = db.list(key)? else { return Ok(out.ok()) };
     let (all, kept) = (list.span(), span(list, start, stop));
     let removed = list.len() - len_of(list, &kept);
@@ -271,8 +279,11 @@ fn linsert(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 
 fn lrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, count, element) = (db.key(args.bytes()), args.int()?, args.bytes());
-    let Some(list) = db.list(key)? else { return Ok(out.int(0)) };
     let most = if count == 0 { usize::MAX } else { count.unsigned_abs() as usize };
+    let Some(list) = db.list(key)? else {
+        db.note_unwanted(key, element, most);
+        return Ok(out.int(0));
+    };
     let mut found: Vec<_> =
         End::new(count < 0).find(db, list, element, usize::MAX).take(most).collect();
     db.expect_work(found.len() * cost::WRITE)?;
@@ -289,6 +300,7 @@ fn lrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     replace(db, key, End::Left, all.start..start, &before)?;
     replace(db, key, End::Right, end..all.end, &after)?;
     db.delete_if_empty(key)?;
+    db.note_unwanted(key, element, most - found.len());
     Ok(out.count(found.len()))
 }
 

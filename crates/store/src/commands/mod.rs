@@ -22,6 +22,7 @@ mod lists;
 mod messages;
 mod out;
 mod pick;
+pub mod put_back;
 mod scan;
 mod scripts;
 mod sets;

@@ -11,6 +11,7 @@ use crate::data::{Scored, Zset};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
 use crate::limits::cost;
+use crate::recent_pops::Change;
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets: ranges",
@@ -211,6 +212,17 @@ fn count(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
 fn remove(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     let key = db.key(args.bytes());
     let query = Query::new(db, by, false, args.bytes(), args.bytes())?;
+    match query.bounds {
+        Bounds::Ranks(0, -1) | Bounds::Between(Point::Start, Point::End) => {
+            db.note_if_popped(key, |_| Change::Removed)
+        }
+        Bounds::Between(Point::Score(min, lacks_min), Point::Score(max, has_max)) => {
+            let min = if lacks_min { min.next_up() } else { min };
+            let max = if has_max { max } else { max.next_down() };
+            db.note_if_popped(key, |_| Change::WithoutScores(min..=max));
+        }
+        _ => {}
+    }
     let Some(zset) = db.zset(key)? else { return Ok(out.int(0)) };
     let ranks = query.ranks(db, zset);
     if is_mostly_removed(ranks.len(), zset.len()) {

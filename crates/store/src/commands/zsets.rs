@@ -120,7 +120,7 @@ impl Out<'_> {
 }
 
 #[inline(always)]
-fn parse_score(db: &Db, arg: &[u8]) -> Result<Score, Fail> {
+pub fn parse_score(db: &Db, arg: &[u8]) -> Result<Score, Fail> {
     db.float(arg)?.and_then(Score::new).ok_or(NOT_FLOAT)
 }
 
@@ -179,6 +179,9 @@ impl AddOptions {
 }
 
 fn zadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    if let Some(note) = db.annex.pop_note() {
+        return super::put_back::into_zset(db, args, out, note);
+    }
     let key = db.key(args.bytes());
     let options = AddOptions::parse(&mut args)?;
     args.clone().pairs().try_for_each(|(score, _)| parse_score(db, score).map(drop))?;
@@ -221,6 +224,7 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let mut removed = 0;
     for member in args {
+        db.note_unwanted(key, member, usize::MAX);
         db.charge(cost::LOOKUP)?;
         if let Some(zset) = db.zset(key)?.filter(|zset| zset.score(member).is_some()) {
             if packing::hides_size(zset, [member].into_iter()) {

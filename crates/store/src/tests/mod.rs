@@ -13,6 +13,7 @@ mod lua;
 mod model;
 mod observers;
 mod patterns;
+mod put_back;
 mod recovery;
 mod scripts;
 mod shrinking;

@@ -1,0 +1,125 @@
+//! What is pushed back ends up as it would have if it had never been popped.
+
+use tidemark_command::annex::Annex;
+use tidemark_dpr::Version;
+
+use super::*;
+
+/// Runs a pop, and returns the push that undoes it.
+fn pop(shard: &mut Shard, pop: &str, push: &str) -> Vec<u8> {
+    let (mut pop, mut push, mut replies) = (words(pop), words(push), Vec::new());
+    Annex::attach_pop_note(&mut pop, &[]);
+    let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
+    shard.store.execute(command, now, &mut shard.changes, &mut replies);
+    let (_, rest) = Reply::decode(&replies).unwrap();
+    let Ok((Reply::Bulk(note), [])) = Reply::decode(rest) else { panic!("it has no note") };
+    Annex::attach_pop_note(&mut push, &note);
+    push
+}
+
+fn play(shard: &mut Shard, lines: &str) {
+    for line in lines.split(';') {
+        match line.parse::<u64>() {
+            Ok(ms) => shard.now_ms += ms,
+            Err(_) => _ = shard.say(line),
+        }
+        while shard.expire(100) {}
+    }
+}
+
+#[test]
+fn an_element_that_is_put_back_meets_the_fate_that_it_would_have() {
+    let (list, zset) = (("blpop k 0", "lpush k a"), ("bzpopmin k 0", "zadd k nx 1 a"));
+    for (setup, (taking, undoing), meanwhile) in [
+        ("rpush k a b", list, "rpush k c;del other"),
+        ("rpush k a", list, "del k"),
+        ("rpush k a", list, "flushall"),
+        ("rpush k a b", list, "flushdb;rpush k c"),
+        ("rpush k a b", list, "expire k 0"),
+        ("rpush k a b", list, "rename k j;rpush k c;rename j i"),
+        ("rpush k a b;rpush j c", list, "rename j k"),
+        ("rpush k a b", list, "ltrim k 1 0"),
+        ("rpush k a b", list, "ltrim k 0 99"),
+        ("rpush k a", list, "lrem k 0 a"),
+        ("rpush k a b a", list, "lrem k -1 a"),
+        ("rpush k a a b", ("blmpop 0 1 k left count 2", "lpush k a a"), "lrem k 1 a"),
+        ("rpush k a;pexpire k 100", list, "50"),
+        ("rpush k a;pexpire k 100", list, "150"),
+        ("rpush k a b;pexpire k 100", list, "150;rpush k c;pexpire k 100"),
+        ("rpush k a b;pexpire k 100", list, "pexpire k 500;rpop k;150"),
+        ("rpush k a b;pexpire k 100", list, "persist k;150"),
+        ("rpush k a b", list, "pexpire k 100;150"),
+        ("zadd k 1 a;pexpire k 100", zset, "zrem k b"),
+        ("zadd k 1 a 2 b", zset, "zadd k 3 a"),
+        ("zadd k 1 a 2 b", zset, "zrem k a"),
+        ("zadd k 1 a 2 b", zset, "zremrangebyscore k 0 1"),
+        ("zadd k 1 a 2 b", zset, "zremrangebyscore k (1 2"),
+        ("zadd k 1 a 2 b", ("bzmpop 0 1 k min", zset.1), "zremrangebyrank k 0 -1"),
+    ] {
+        let (mut popped, mut untouched) = (Shard::new(1), Shard::new(1));
+        play(&mut popped, setup);
+        let push = pop(&mut popped, taking, undoing);
+        play(&mut popped, meanwhile);
+        popped.execute(&push);
+        play(&mut untouched, &format!("{setup};{meanwhile}"));
+        assert_eq!(popped.store.digest(), untouched.store.digest(), "{setup}; {meanwhile}");
+    }
+}
+
+#[test]
+fn elements_return_to_their_order_whichever_comes_back_first() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut shard = Shard::new(1);
+        shard.say("lpush k 1 2 3 4 5");
+        let before = shard.store.digest();
+        let pushes = [
+            pop(&mut shard, "brpop k 0", "rpush k 1"),
+            pop(&mut shard, "blmpop 0 1 k right count 2", "rpush k 3 2"),
+            pop(&mut shard, "brpop k 0", "rpush k 4"),
+        ];
+        order.into_iter().for_each(|at| _ = shard.execute(&pushes[at]));
+        assert_eq!(shard.store.digest(), before, "{order:?}");
+    }
+}
+
+#[test]
+fn a_removal_that_came_before_the_pop_or_does_not_stand_drops_nothing() {
+    let mut shard = Shard::new(1);
+    play(&mut shard, "flushall;del k;rpush k a");
+    let push = pop(&mut shard, "blpop k 0", "lpush k a");
+    shard.execute(&in_database(1, &words("flushdb")));
+    let removal = words("del k");
+    let (request, changes) = ((Command::parse(&removal).unwrap().0, []), &mut shard.changes);
+    shard.store.execute_if(request, WallTime(1), changes, &mut Vec::new(), Limits::NONE, |_| false);
+    shard.store.recent_pops().begin_version(Version(1));
+    shard.say("del k");
+    shard.store.recent_pops().roll_back(Version(0));
+    shard.execute(&push);
+    assert_eq!(shard.say("lpop k"), bulk("a"));
+}
+
+#[test]
+fn a_new_owner_restores_the_deadline_and_heeds_its_own_removals() {
+    for (meanwhile, left_ms) in [("del j", 100), ("del k", -2), ("flushall", -2)] {
+        let mut shard = Shard::new(1);
+        play(&mut shard, "rpush k a;pexpire k 100");
+        let push = pop(&mut shard, "blpop k 0", "lpush k a");
+        shard.store.forget_observers();
+        shard.store.recent_pops().begin_version(Version(1));
+        shard.say(meanwhile);
+        shard.execute(&push);
+        assert_eq!(shard.say("pttl k"), Reply::Int(left_ms));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug B123:")]
+fn a_new_owner_heeds_a_removal_that_the_last_one_ran() {
+    let mut shard = Shard::new(1);
+    shard.say("rpush k a b");
+    let push = pop(&mut shard, "blpop k 0", "lpush k a");
+    shard.say("del k");
+    shard.store.forget_observers();
+    shard.execute(&push);
+    assert_eq!(shard.say("exists k"), Reply::Int(0), "open bug B123: the list is back");
+}
