@@ -1,11 +1,22 @@
 # B122. A cluster client that knows only juniors sees no keys, and its FLUSHALL removes nothing
 
-**Open.** The independent check of the fixes to the ports found it.
+**Open** for reads. Flushes are fixed. The independent check of the fixes to the ports found it.
 
-- **Promise:** P42 (a confirmed FLUSHALL has removed every key), P115, and CONTRACT.md: handing the senior's role over "must hide no key".
-- **Trigger:** no fault. Default redis-py `RedisCluster` lists three nodes. A fourth joins, and the first three are restarted cleanly in turn while the client is idle. Its pool reconnects without listing the slots, and it never gets MOVED. GET finds all 100 keys, DBSIZE and KEYS at all its primaries find 0, and FLUSHALL gives OK three times and leaves all 100. (SCAN was right, presumably through `Rank::Successor`, which lasts ten minutes.)
-- **Cause:** crates/proto/src/masters.rs:18: a restart sends a master to the back, so the newest worker becomes the senior. The juniors then answer as if empty (crates/gateway/src/cluster/senior.rs:43, sweep.rs:101), whether or not the client knows the senior. By reading, PUBSUB and expiry events go the same way.
-- **Idea:** a junior cannot see what the client knows. It could refuse these, in a way that makes clients list the slots, if the senior first joined after the junior's address was first listed, and this host has not listed the slots since.
-- **Repeated:** 3 of 3 at c5ff1759. Control (no restarts) 0 of 1. **New in 4f617765:** the last release holds (1 run).
+**How it shows.** Default redis-py lists three nodes. A fourth joins, and the first three restart in turn while the client is idle. Its pool reconnects without listing the slots.
+`GET` finds all 100 keys, but `DBSIZE` and `KEYS` find none (P115). `FLUSHALL` gave `OK`, and left them all (P42). By reading, `PUBSUB` and expiry events go the same way, and so does `SCAN` after ten minutes.
 
-**Test.** `B122_a_client_that_knows_only_juniors_flushes_nothing.py` in `tests/bugs/cases`.
+**Cause.** A restart sends a master to the back, so the newest becomes the [senior](351-the-senior-master.md). The others answer as if empty, whether or not the client knows it.
+
+**Fixed.** Every master now flushes the whole cluster. A client that sends it to n masters so costs n flushes of each shard.
+
+**No choice of who answers fixes the reads.** After masters A, B and C have restarted in turn, clients may know AB, BC or AC. For each to count a key once, a + b = b + c = a + c = 1, which no whole numbers solve.
+So a junior must learn what its client knows, or make it list the slots. These ways were argued, and none was built.
+
+| Way | Trouble |
+| --- | --- |
+| Give the role to the master that has been listed longest in all | This case passes, and a client that listed the slots during that master's restart fails instead |
+| Refuse a connection's first such command with `CLUSTERDOWN` | Every junior does so once, which is more than redis-py retries. ioredis passes the error on. Sound clients would fail after every rolling restart |
+| Refuse unless that host has listed the slots since | Every gateway must share that, and a second process on the host hides the stale one |
+| Redirect to the senior | The client may ask the senior anyway, and count twice |
+
+**Tests.** `crates/cli/tests/gateway/cluster.rs` flushes at a junior. `B122_a_client_that_knows_only_juniors_flushes_nothing.py` in `tests/bugs/cases` is expected to fail.

@@ -99,9 +99,8 @@ impl Sweep {
         let (rank, all_if) = (turn.rank(), |is_so| if is_so { all() } else { Vec::new() });
         let (goal, route) = match Keyword::of(args[0]).bytes() {
             b"DBSIZE" => (Goal::Size(0), all_if(rank.counts()?)),
-            b"FLUSHALL" | b"FLUSHDB" => {
-                (Goal::Write, all_if(matches!(rank, Rank::Senior | Rank::Former)))
-            }
+            // A client may not know the senior, and a second flush hides nothing.
+            b"FLUSHALL" | b"FLUSHDB" => (Goal::Write, all()),
             b"FUNCTION" if changes_code(args[1]) => {
                 let may_repeat = turn.home.is_some();
                 if may_repeat && args.len() == 3 && args[1].eq_ignore_ascii_case(b"LOAD") {

@@ -48,7 +48,7 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others_if_asked() {
             "+OK; +QUEUED; +QUEUED; [:0 :5]"
         );
         assert_eq!(a.call("FLUSHALL; DBSIZE"), "+OK; :0");
-        assert_eq!(b.call("GET b; FLUSHALL"), "5; +OK");
+        assert_eq!(b.call("GET b; FLUSHALL"), "$-1; +OK");
     }
     let mut fast = Raw::on(&cluster, 0, Port::Fast);
     assert_starts(fast.call("CLUSTER SLOTS"), "-ERR This instance has cluster support disabled");
