@@ -30,6 +30,8 @@ pub(crate) struct Blocking {
     pub is_woken: bool,
     /// It lacks its turn only because earlier waiters have yet to take theirs.
     pub is_behind: bool,
+    /// Whether the worker could remember it as a waiter.
+    pub has_room: bool,
     pub intent: Intent,
     /// For a read, as [`Shard::last_change`](crate::shard::Shard::last_change) gives it.
     pub last_change: Version,

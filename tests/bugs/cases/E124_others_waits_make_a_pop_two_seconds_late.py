@@ -1,4 +1,3 @@
-# Expected to fail: open bug E124.
 """Promise: waiters are served in their order, and `LPOP` waits for a woken one. A blocking command may name 30,000 keys, and nothing that a
 client sends harms another (P48, P67).
 

@@ -48,6 +48,7 @@ impl Requests {
             has_turn,
             is_woken: standing == Standing::First,
             is_behind: standing == Standing::Behind,
+            has_room: self.waiters.has_room_for(name, bytes),
             intent,
             last_change: if run.is_write { Version(0) } else { shard.last_change(&run) },
         });

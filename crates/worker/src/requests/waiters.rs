@@ -26,9 +26,11 @@ use crate::shard::Shard;
 const WAKE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A gateway asks again far more often. A waiter that it has given up is dropped after one or two of these.
 const MAX_UNASKED: Duration = Duration::from_secs(10);
-/// What all of a worker's waiters may take. Any more are not remembered, and are served only when
-/// their gateways ask again of their own accord.
-const MAX_BYTES: usize = 128 << 20;
+/// What a worker's small waiters may take, and its large ones again. Any more are refused. So a few
+/// commands with many keys keep out no ordinary one.
+const MAX_BYTES: usize = if cfg!(test) { 1 << 20 } else { 128 << 20 };
+/// About 80 short keys.
+const MAX_SMALL_WAITER_BYTES: usize = 64 << 10;
 /// A stream's new entries are counted only this far.
 const MAX_COUNTED: usize = 256;
 
@@ -70,7 +72,8 @@ pub(crate) struct Waiters {
     /// ask again when that changes.
     shards: BTreeMap<ShardId, (Epoch, usize)>,
     arrivals: Arrival,
-    bytes: usize,
+    /// By [`size_class`].
+    bytes: [usize; 2],
     /// Keys whose first waiter may have changed.
     to_review: BTreeSet<(ShardId, KeyId)>,
     /// Keys whose first waiter is behind another at some other key.
@@ -89,6 +92,11 @@ impl Waiters {
 
     pub(super) fn has(&self, name: Name) -> bool {
         self.by_name.contains_key(&name)
+    }
+
+    /// One that is waiting keeps its room.
+    pub(super) fn has_room_for(&self, name: Name, bytes: usize) -> bool {
+        self.has(name) || self.bytes[size_class(bytes)] + bytes <= MAX_BYTES
     }
 
     /// A pop takes from the first of its keys that has anything, and a read of streams from all.
@@ -123,13 +131,10 @@ impl Waiters {
         self.arrivals += 1;
         let known = self.by_name.get(&waiter.name).copied();
         known.into_iter().for_each(|arrival| self.remove_at(cx, arrival));
-        if self.bytes + waiter.bytes > MAX_BYTES {
-            return;
-        }
         let epoch = cx.shards.get(waiter.shard).expect("it has just answered").epoch;
         let arrival = known.unwrap_or(self.arrivals);
         self.shards.entry(waiter.shard).or_insert((epoch, 0)).1 += 1;
-        self.bytes += waiter.bytes;
+        self.bytes[size_class(waiter.bytes)] += waiter.bytes;
         self.by_name.insert(waiter.name, arrival);
         self.waiters.insert(arrival, waiter);
         self.set_queued(cx, arrival, true);
@@ -298,13 +303,17 @@ impl Waiters {
         self.set_queued(cx, arrival, false);
         let waiter = self.waiters.remove(&arrival).expect("the caller found it");
         self.by_name.remove(&waiter.name);
-        self.bytes -= waiter.bytes;
+        self.bytes[size_class(waiter.bytes)] -= waiter.bytes;
         let (_, count) = self.shards.get_mut(&waiter.shard).expect("it was counted");
         *count -= 1;
         if *count == 0 {
             self.shards.remove(&waiter.shard);
         }
     }
+}
+
+fn size_class(waiter_bytes: usize) -> usize {
+    usize::from(waiter_bytes > MAX_SMALL_WAITER_BYTES)
 }
 
 fn takes(want: &Want) -> bool {

@@ -14,6 +14,8 @@ use crate::run::{Blocking, Pending};
 
 const GROUP_GONE: &str =
     "NOGROUP the stream or the consumer group that this client was blocked on no longer exists";
+const NO_ROOM: &str =
+    "ERR clients already wait for too many keys at this worker; wait for fewer, or try again";
 
 impl Shard {
     /// Returns the request's outcome if it has not run. Otherwise its reply is in `out`.
@@ -22,7 +24,7 @@ impl Shard {
         &mut self,
         now: Now,
         (pending, hint): (&Pending, &Hint),
-        Blocking { has_turn, is_woken, is_behind, intent, last_change }: Blocking,
+        Blocking { has_turn, is_woken, is_behind, has_room, intent, last_change }: Blocking,
         budget: &mut Budget,
         out: &mut Vec<u8>,
     ) -> Option<Outcome> {
@@ -36,6 +38,9 @@ impl Shard {
         let reply = match Reader::new(&out[start..]).next() {
             Ok(Item::Error(error)) if was_reading_group && error.starts_with("WRONGTYPE") => {
                 Some(Item::Error(GROUP_GONE))
+            }
+            Ok(Item::Nil | Item::NilArray) | Err(_) if intent == Intent::Wait && !has_room => {
+                Some(Item::Error(NO_ROOM))
             }
             Ok(Item::Nil | Item::NilArray) | Err(_) => {
                 (intent == Intent::Finish && !is_behind).then_some(Item::NilArray)

@@ -16,11 +16,15 @@ struct Consumer {
 }
 
 impl Consumer {
-    fn blocked_in(rig: &mut Rig, client: u128, line: &'static str) -> Consumer {
+    fn new(rig: &mut Rig, client: u128, line: &'static str) -> Consumer {
         let link = rig.worker.links().accept();
         rig.worker.handle_event(Now::default(), Event::Accepted(link, Trust::Peer));
         rig.tell(link, ClientToWorker::Hello { client: ClientId(client), cluster: None });
-        let mut consumer = Consumer { link, line, looks: 0 };
+        Consumer { link, line, looks: 0 }
+    }
+
+    fn blocked_in(rig: &mut Rig, client: u128, line: &'static str) -> Consumer {
+        let mut consumer = Consumer::new(rig, client, line);
         assert_eq!(consumer.look(rig, 0, Intent::Wait), None);
         consumer
     }
@@ -78,4 +82,23 @@ fn a_pop_whose_time_is_up_waits_out_all_silent_links_at_once() {
     assert_eq!(last.look(rig, 260, Intent::Finish), None);
     rig.worker.tick(at_ms(500));
     assert_eq!(last.look(rig, 510, Intent::Finish), popped("q", "job"));
+}
+
+#[test]
+fn a_waiter_that_finds_no_room_is_refused_and_large_ones_keep_out_no_small_one() {
+    let rig = &mut Rig::serving(1 << 30);
+    let keys: String = (0..500).map(|number| format!("{{q}}{number} ")).collect();
+    let many = &*format!("blpop {keys}0").leak();
+    let mut large = [2, 3].map(|client| Consumer::blocked_in(rig, client, many));
+    let refusal = Consumer::new(rig, 4, many).look(rig, 0, Intent::Wait);
+    assert!(
+        matches!(&refusal, Some(Reply::Error(it)) if it.contains("too many keys")),
+        "{refusal:?}"
+    );
+    assert_eq!(large[0].look(rig, 0, Intent::Wait), None);
+
+    let small = Consumer::blocked_in(rig, 5, "blpop jobs 0");
+    rig.ask(1, "rpush jobs a");
+    rig.worker.tick(at_ms(0));
+    assert!(small.is_woken(rig));
 }
