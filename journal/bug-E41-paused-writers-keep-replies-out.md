@@ -8,4 +8,7 @@ Clients that have only read can [do the same](bug-E4b-greedy-readers-halt-a-byst
 **How far the argument goes.** A22 shows that enough such clients fill any bound, and that the gateway must then lose a popped value or refuse a reply. That is sound, and losing the value is worse. But it does not show that the bound must be as low as 256 MiB.
 Writing unread replies to a disk would raise it, and is a new feature. So is a setting that drops a writer after some time.
 
-**Test.** `paused_writers_cost_a_bystander_nothing`, in `crates/server/tests/gateway/replies.rs`, is expected to fail.
+**Narrowed.** The last 32 MiB are now kept for connections that have not written without a token. Those can be dropped, so nobody keeps that room for good, and they get replies of up to 2 MiB whatever the writers do.
+A bystander that has written cannot be told from one that is about to pause, so the argument above still holds for it. Writers now have 224 MiB.
+
+**Tests.** `paused_writers_leave_room_for_a_client_that_only_reads` guards that. `paused_writers_cost_a_bystander_nothing`, in `crates/gateway/tests/gateway/replies.rs`, is expected to fail.

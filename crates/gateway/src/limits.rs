@@ -36,6 +36,9 @@ const MAX_EARLY_INPUT_BYTES: usize = 112 << 20;
 const MAX_RUNNING_BYTES: usize = 192 << 20;
 /// Nothing is reserved past this much of replies. It is twice the longest.
 const MAX_REPLY_BYTES: usize = 256 << 20;
+/// A connection that has written without a token is never dropped, however long it leaves its replies
+/// unread. So it may not reserve this last part, which is for those that can be.
+const READERS_REPLY_BYTES: usize = 32 << 20;
 /// Past this much of running commands and replies together, pipelines are kept shallow.
 const SCARCE_FROM_BYTES: usize = 64 << 20;
 /// Free limits are not counted, so a flood of requests can overshoot. Past this much of replies, a
@@ -119,8 +122,9 @@ impl Holdings {
 
     /// A longer reply must leave more room free, so that long ones never keep out shorter ones.
     #[inline]
-    fn can_reserve(&self, bytes: usize) -> bool {
-        self.replies + bytes + (8 * bytes).min(MAX_REPLY_BYTES / 8) <= MAX_REPLY_BYTES
+    fn can_reserve(&self, bytes: usize, has_written: bool) -> bool {
+        let most = MAX_REPLY_BYTES - if has_written { READERS_REPLY_BYTES } else { 0 };
+        self.replies + bytes + (8 * bytes).min(MAX_REPLY_BYTES / 8) <= most
     }
 }
 
@@ -245,7 +249,7 @@ impl Turn<'_> {
             None => (expected_bytes.min(MAX_SHARED_REPLY_BYTES), usize::MAX),
         };
         let limit = ReplyLimit::at_least(wanted.max(known_bytes));
-        if limit.bytes() <= own_room && self.holdings.can_reserve(limit.bytes()) {
+        if limit.bytes() <= own_room && self.holdings.can_reserve(limit.bytes(), self.has_written) {
             return Some(Grant { limit, reserved_bytes: limit.bytes() });
         }
         let is_first = ahead_of_turn.is_none();

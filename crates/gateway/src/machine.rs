@@ -386,6 +386,7 @@ impl Gateway {
             sources,
             holdings,
             room,
+            has_written: slot.connection.has_written_without_token(),
             lacks_room,
             work: 0,
         };

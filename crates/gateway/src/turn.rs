@@ -47,6 +47,8 @@ pub struct Turn<'a> {
     /// Those of the whole thread.
     pub holdings: Holdings,
     pub room: Room,
+    /// Whether the connection wrote without a token in an earlier turn.
+    pub has_written: bool,
     /// Set if the connection's next step waits for other connections to free memory.
     pub lacks_room: bool,
     /// How many commands it has started, with more for each that may have taken long.

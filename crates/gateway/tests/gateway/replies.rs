@@ -209,12 +209,32 @@ fn pause_writers(rig: &mut Rig) -> Vec<ConnectionId> {
     paused
 }
 
+fn connect_and_write(rig: &mut Rig) -> ConnectionId {
+    let id = rig.connect_to(Port::Fast);
+    rig.send(id, "INCR {b}");
+    rig.pass_ms(100);
+    rig.serve();
+    assert_eq!(rig.hear(id), ":1");
+    id
+}
+
+#[test]
+fn paused_writers_leave_room_for_a_client_that_only_reads() {
+    let (mut rig, large) = (Rig::new(), value(2_000_000));
+    pause_writers(&mut rig);
+    let reader = rig.connect_to(Port::Fast);
+    rig.send(reader, "GET {b}");
+    rig.serve_all(|_| Some(&large));
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(rig.read(reader), ["$2000000"]);
+}
+
 #[test]
 #[should_panic(expected = "open bug E41:")]
 fn paused_writers_cost_a_bystander_nothing() {
     let (mut rig, modest) = (Rig::new(), value(200_000));
     pause_writers(&mut rig);
-    let bystander = rig.connect_to(Port::Fast);
+    let bystander = connect_and_write(&mut rig);
     rig.send(bystander, "GET {b}");
     rig.serve_all(|_| Some(&modest));
     rig.pass_ms(OP_TIMEOUT_MS);
@@ -226,7 +246,7 @@ fn paused_writers_cost_a_bystander_nothing() {
 fn paused_writers_keep_out_large_replies_until_they_read_and_lose_none_of_their_own() {
     let (mut rig, modest) = (Rig::new(), value(200_000));
     let paused = pause_writers(&mut rig);
-    let (popped, bystander) = (rig.ran, rig.connect_to(Port::Fast));
+    let (popped, bystander) = (rig.ran, connect_and_write(&mut rig));
     let ask = |rig: &mut Rig, reply: &Reply| {
         rig.send(bystander, "GET {b}");
         rig.serve_all(|_| Some(reply));
