@@ -13,6 +13,17 @@ It needs node with bullmq.
 **Cause.** The gateway then fails each command with INDOUBT or TRYAGAIN, on a connection that stays open. Libraries wait out only a broken connection or LOADING, which is how Redis is away. BullMQ gives up marking the job done, and later finds it stalled.
 
 **Tried.** With `op_timeout_ms = 25000`, this case and D123's each passed, in one run. So holding commands through the cut is enough. That cannot be the default, since redis-py sends its writes again after 5 s of silence.
-A longer timeout for ioredis alone, which has none of its own, was not built. Its other users would lose their errors after 3 s, and a clean stop would have to cut such waits short. It is the fix to try next.
+
+**No fix keeps every promise.** A gateway that is cut off for longer than its timeout can do four things with a write.
+
+| It can | That breaks |
+| --- | --- |
+| Give an error | P244. By default ioredis repeats a command only when its connection breaks, so the error reaches BullMQ or socket.io |
+| Close the connection | P38. ioredis would also send again a write that may have run |
+| Stay silent | P34, which promises an answer within about `op_timeout_ms` |
+| Report success | The durable port's promise, since nothing is committed |
+
+Silence for eight timeouts was designed, only for Node.js clients in a numbered database. It was not built: it narrows P34, and a longer cut would show the bug again.
+An operator whose clients all wait without a limit can choose that silence, by raising `op_timeout_ms`.
 
 **Test.** `B90_bullmq_repeats_jobs_after_an_outage.py` in `tests/bugs/cases`.

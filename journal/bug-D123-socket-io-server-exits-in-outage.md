@@ -12,4 +12,6 @@ It needs node with socket.io, its Redis adapter and ioredis.
 
 **Cause.** That of B90_bullmq_repeats_jobs_after_an_outage.py. PUBLISH gets INDOUBT, and the adapter does not catch the rejection. While Redis is away for as long, ioredis queues the commands.
 
+**No fix keeps every promise,** as [B90](bug-B90-bullmq-repeats-jobs-after-outage.md) shows. The case passes with `op_timeout_ms = 25000`.
+
 **Test.** `D123_socket_io_server_exits_in_an_outage.py` in `tests/bugs/cases`.
