@@ -369,6 +369,9 @@ impl Connection {
         } else if !self.has_always_been_stranger() {
             self.review_intake(turn);
         }
+        if self.is_starved {
+            self.conversation.note_all_started(turn);
+        }
         self.cork(turn.now.time);
         self.pause_silence(turn);
     }

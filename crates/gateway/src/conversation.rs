@@ -62,6 +62,8 @@ pub struct Conversation {
     pub is_go_redis: bool,
     /// Its library may be repeating what another connection left unanswered, and nothing more.
     pub may_be_resuming: bool,
+    /// Set by the first wait of such a connection, while more may be repeats.
+    pub repeats_until: Option<Time>,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -135,6 +137,7 @@ impl Conversation {
             silence: Silence::default(),
             is_go_redis: false,
             may_be_resuming: false,
+            repeats_until: None,
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,

@@ -3,7 +3,8 @@
 //! Some libraries replace a broken connection, and repeat only what was unanswered. Nothing tells that
 //! from a new pipeline. So if such a library opens a connection with a wait among its first commands, that
 //! wait answers for every write in the cluster. It *probes* each shard for the version to await, and is
-//! refused if there has just been a rollback.
+//! refused if there has just been a rollback. If it fails, so do the waits that came with it, which may be
+//! those of other tasks.
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ const LIBRARIES: [&[u8]; 3] = [b"ioredis", b"iovalkey", b"Lettuce"];
 const RECONNECT_TIME: Duration = Duration::from_secs(60);
 /// Each repeats its commands without waiting for a reply, so a pause this long ends them.
 const PAUSE: Duration = Duration::from_secs(1);
+/// They all arrive within this time of the first wait, even if a packet is lost.
+const REPEATS_SPAN: Duration = Duration::from_millis(250);
 
 impl Conversation {
     pub fn note_library(&mut self, name: &[u8]) {
@@ -37,6 +40,15 @@ impl Conversation {
         if self.may_be_resuming && self.has_sent_data {
             self.may_be_resuming = self.silence.idle_for(turn) < PAUSE;
         }
+        if self.repeats_until.is_some() && !self.silence.idle_for(turn).is_zero() {
+            self.note_all_started(turn);
+        }
+    }
+
+    /// Every command that has been read before now has started.
+    #[inline]
+    pub fn note_all_started(&mut self, turn: &Turn) {
+        self.repeats_until.take_if(|until| *until <= turn.now.time);
     }
 
     pub fn start_wait(&mut self, turn: &Turn, wait: Wait) -> Result<Step, Refusal> {
@@ -69,7 +81,11 @@ impl Conversation {
                 turn.deadline,
             );
         }
-        self.plain.push_wait(Wait { is_cluster_client, ..wait }, self.protocol);
+        if may_be_resuming {
+            self.repeats_until = Some(turn.now.time + REPEATS_SPAN);
+        }
+        let may_be_repeat = self.repeats_until.is_some();
+        self.plain.push_wait(Wait { is_cluster_client, may_be_repeat, ..wait }, self.protocol);
         Ok(Step::Taken)
     }
 }

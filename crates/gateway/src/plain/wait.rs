@@ -22,6 +22,8 @@ pub struct Writes {
     /// The world-line that began with the first loss that no wait has reported.
     unreported: Option<WorldLine>,
     pub others: Others,
+    /// A wait that answered for those has failed.
+    has_doubted_others: bool,
 }
 
 /// What is known of other connections' writes, for a wait that may have been [parted](super::parted).
@@ -114,6 +116,8 @@ impl Writes {
 pub struct Wait {
     pub(super) is_waitaof: bool,
     pub(super) is_cluster_client: bool,
+    /// It may have been sent again, along with the wait that answers for other connections' writes.
+    pub(super) may_be_repeat: bool,
     pub(super) limit: Limit,
 }
 
@@ -125,7 +129,12 @@ pub(super) enum Limit {
 
 impl Wait {
     pub fn of_session(limit: Duration) -> Wait {
-        Wait { is_waitaof: false, is_cluster_client: false, limit: Limit::For(limit) }
+        Wait {
+            is_waitaof: false,
+            is_cluster_client: false,
+            may_be_repeat: false,
+            limit: Limit::For(limit),
+        }
     }
 
     /// As in Redis, a timeout of 0 is no limit, and asking for no disk at all waits for nothing.
@@ -137,7 +146,7 @@ impl Wait {
             (_, 0) => Limit::Until(Time(u64::MAX)),
             (_, ms) => Limit::For(Duration::from_millis(ms)),
         };
-        Ok(Wait { is_waitaof: true, is_cluster_client: false, limit })
+        Ok(Wait { is_waitaof: true, is_cluster_client: false, may_be_repeat: false, limit })
     }
 
     /// Writes the reply, or says what it waits for and until when.
@@ -150,12 +159,15 @@ impl Wait {
         if let Some(worldline) = writes.unreported.take() {
             reached("gateway: a wait reports a lost plain write");
             reply.error(Refusal::LostWrite(worldline));
-            writes.others = Others::Ignored;
+            writes.has_doubted_others |=
+                !matches!(std::mem::take(&mut writes.others), Others::Ignored);
             return Ok(());
         }
-        if let Others::MayBeLost = writes.others {
+        if matches!(writes.others, Others::MayBeLost)
+            || (self.may_be_repeat && writes.has_doubted_others)
+        {
             reply.error(Refusal::WaitMayBeParted);
-            writes.others = Others::Ignored;
+            (writes.others, writes.has_doubted_others) = (Others::Ignored, true);
             return Ok(());
         }
         let until = match self.limit {

@@ -24,6 +24,7 @@ fn commit(rig: &mut Rig, id: ConnectionId) -> String {
     rig.hear_codes(id)
 }
 
+const REPEATS_SPAN_MS: u64 = 250;
 const IOREDIS: &str = "CLIENT SETINFO LIB-NAME ioredis";
 
 #[test]
@@ -43,6 +44,7 @@ fn a_first_wait_that_may_be_a_repeat_is_refused_just_after_a_rollback() {
         let id = connect(rig, greeting);
         assert_eq!(write_and_wait(rig, id), if is_refused { ":1 -ERR" } else { ":1" });
         commit(rig, id);
+        rig.pass_ms(REPEATS_SPAN_MS);
         assert_eq!([write_and_wait(rig, id), commit(rig, id)], [":1", ":1"]);
     }
 }
@@ -59,8 +61,22 @@ fn a_first_wait_still_tells_of_its_own_connections_loss_once() {
         if !waits_first {
             rig.send(id, "SESSION WAIT 0");
         }
+        rig.pass_ms(REPEATS_SPAN_MS);
         assert_eq!(rig.say_codes(id, "SESSION WAIT 0"), ":1 -ROLLBACK :1");
     }
+}
+
+#[test]
+fn the_waits_that_may_have_been_repeated_with_the_first_fail_with_it() {
+    let rig = &mut Rig::new();
+    rig.roll_back();
+    rig.confirm();
+    let id = connect(rig, IOREDIS);
+    for _ in 0..3 {
+        assert_eq!(write_and_wait(rig, id), ":1 -ERR");
+        rig.pass_ms(100);
+    }
+    assert_eq!([write_and_wait(rig, id), commit(rig, id)], [":1", ":1"]);
 }
 
 #[test]
