@@ -385,6 +385,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A119 | [`import` without `--overwrite` puts its library back over one that a client has loaded since](bug-A119-import-replaces-a-library-loaded-meanwhile.md) |
 | A120 | [`import` without `--overwrite` brings back jobs taken from a large list that it is still writing](bug-A120-import-brings-back-a-large-lists-jobs.md) |
 | A124 | [With one copy, a rewind to before a drain goes ahead, and loses the shards that were moved](bug-A124-rewind-past-a-move-loses-the-moved-shards.md) |
+| A123 | [After a cut, the head of an abandoned pipeline overwrites a later confirmed write](bug-A123-abandoned-pipeline-overwrites-confirmed-write.md) |
 | A126 | [Of two waits that ioredis resends, the second confirms a lost write](bug-A126-second-resent-wait-confirms-lost-write.md) |
 | A114 | [A failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
 | A115 | [A rival's `DEL` fails the step after a chain's `SET NX`, despite its hold](bug-A115-rival-changes-what-set-nx-does.md) |

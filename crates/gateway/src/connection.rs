@@ -118,7 +118,8 @@ impl Connection {
                 client.is_turned_away &= !was_all_answered;
                 client.sole_piece_bytes = had_all_started.then_some(bytes.len());
             }
-            (self.has_spoken, self.sightings.has_new_input) = (true, true);
+            self.has_spoken = true;
+            self.sightings.note_input(bytes.len());
             self.pieces.note_input(bytes.len());
             if let Some(stopping) = &mut self.conversation.stopping {
                 stopping.note_input(bytes.len());
@@ -424,7 +425,9 @@ impl Connection {
     /// get as far as reading the last reply.
     #[inline]
     pub fn wants_input(&self) -> bool {
-        let has_room = self.is_starved || self.intake.wants_more(self.input.bytes().len());
+        let unread = self.input.bytes().len();
+        let has_room =
+            self.is_starved || self.intake.wants_more(unread) || self.sightings.wants_more(unread);
         !self.has_input_ended
             && self.abandoned_requests.is_none()
             && ((has_room && !self.shed.is_full()) || self.conversation.is_over)

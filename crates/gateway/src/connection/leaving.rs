@@ -14,13 +14,28 @@ const RESET_DELAY: Duration = Duration::from_millis(100);
 
 /// TCP resends one segment at a time, so a hang-up follows its write only after a delayed acknowledgement.
 const HANG_UP_DELAY: Duration = Duration::from_millis(100);
+/// A hang-up may lie behind all that two machines' socket buffers hold. A client that sends more was
+/// still there after the gap.
+const MAX_READ_OUT_BYTES: usize = 16 << 20;
+/// The delay begins again if this much has come in it, but only so many times.
+const BACKLOG_BYTES: usize = 16 << 10;
+const MAX_DELAYS: u32 = 10;
+
+/// Reading far ahead, in search of a hang-up.
+#[derive(Default)]
+struct ReadOut {
+    delays: u32,
+    /// In the latest of those.
+    bytes: usize,
+}
 
 #[derive(Default)]
 pub struct Sightings {
     opened_at: Time,
     /// Its end has been announced, though input may be left before that.
     has_hung_up: bool,
-    pub has_new_input: bool,
+    has_new_input: bool,
+    read_out: Option<ReadOut>,
     last_input_in: Poll,
     /// The latest gap after which it has been read to its end.
     read_out_after: Poll,
@@ -31,6 +46,17 @@ pub struct Sightings {
 impl Sightings {
     pub fn since(opened_at: Time) -> Sightings {
         Sightings { opened_at, ..Sightings::default() }
+    }
+
+    #[inline]
+    pub fn note_input(&mut self, bytes: usize) {
+        self.has_new_input = true;
+        self.read_out.iter_mut().for_each(|it| it.bytes += bytes);
+    }
+
+    #[inline]
+    pub fn wants_more(&self, unread: usize) -> bool {
+        self.read_out.is_some() && unread < MAX_READ_OUT_BYTES
     }
 }
 
@@ -56,6 +82,11 @@ impl Connection {
     /// Whether its commands must wait for a poll that brings no more of them.
     #[inline]
     pub(super) fn is_being_read_out(&mut self, turn: &Turn) -> bool {
+        if self.sightings.read_out.is_some()
+            && self.sightings.read_out_after == turn.gaps.noticed_in
+        {
+            self.review_delay(turn);
+        }
         self.sightings.read_out_after != turn.gaps.noticed_in
             && !self.is_starved
             && self.read_out(turn)
@@ -68,9 +99,13 @@ impl Connection {
             if std::mem::take(&mut self.sightings.has_new_input) {
                 self.sightings.last_input_in = poll;
             }
+            self.sightings.read_out = turn.holdings.admits_read_ahead().then(ReadOut::default);
             match self.presence() {
                 Presence::There if poll == self.sightings.last_input_in.max(noticed_in) => {
                     return true;
+                }
+                Presence::Unknown if self.sightings.read_out.is_none() => {
+                    self.refuse_unread_writes(turn)
                 }
                 Presence::Unknown => {
                     self.conversation.silence.note_absence(turn, absence, now + RESET_DELAY)
@@ -81,5 +116,28 @@ impl Connection {
         }
         self.sightings.read_out_after = noticed_in;
         false
+    }
+
+    /// Has writes wait on while a backlog is still arriving, as one does when TCP resumes.
+    #[cold]
+    fn review_delay(&mut self, turn: &Turn) {
+        let (now, Sightings { read_out, awaited_until, .. }) = (turn.now.time, &mut self.sightings);
+        if !turn.holdings.admits_read_ahead() {
+            *read_out = None;
+            if now < *awaited_until && self.presence() == Presence::Unknown {
+                self.refuse_unread_writes(turn);
+            }
+        } else if let Some(ReadOut { delays, bytes }) = read_out.take_if(|_| *awaited_until <= now)
+            && bytes >= BACKLOG_BYTES
+            && delays + 1 < MAX_DELAYS
+        {
+            *awaited_until = *awaited_until + HANG_UP_DELAY;
+            *read_out = Some(ReadOut { delays: delays + 1, bytes: 0 });
+        }
+    }
+
+    /// There is no room to read it to its end. If its client has gone, the refusals will draw a reset.
+    fn refuse_unread_writes(&mut self, turn: &Turn) {
+        self.conversation.silence.note_absence(turn, Duration::MAX, turn.now.time + RESET_DELAY);
     }
 }

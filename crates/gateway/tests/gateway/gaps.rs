@@ -89,6 +89,26 @@ fn a_write_that_tcp_delivers_after_a_cut_is_dropped_but_a_later_connection_may_h
 }
 
 #[test]
+fn a_long_pipeline_that_tcp_delivers_after_a_gap_is_read_to_its_end_before_it_writes() {
+    for (port, has_left) in Port::ALL.into_iter().flat_map(|port| [(port, false), (port, true)]) {
+        let mut rig = rig();
+        let id = rig.connect_to(port);
+        rig.suspend_ms(2 * LEASE_MS);
+        for _ in 0..8 {
+            assert!(rig.gateway.wants_input(id));
+            rig.send(id, &format!("SET a {}", "x".repeat(50_000)));
+            rig.confirm();
+            rig.pass_ms(40);
+        }
+        if has_left {
+            rig.gateway.handle_end(id);
+        }
+        (0..2).for_each(|_| regain_touch(&mut rig));
+        assert_eq!(rig.requests().is_empty(), has_left, "{port:?}");
+    }
+}
+
+#[test]
 fn a_pop_whose_client_is_known_to_have_left_never_looks() {
     let mut rig = Rig::new();
     let id = rig.connect_to(Port::Durable);
