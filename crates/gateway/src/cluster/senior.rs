@@ -6,14 +6,19 @@
 //! That role passes on only when the senior loses its last shard. A client may have asked the next
 //! senior just before that. It then asks the former one, or, like GLIDE, whoever now has the former
 //! one's slots. So for a while neither of those answers as if it were empty.
+//!
+//! Nor does any junior until one of the senior's shards has answered it. A client passes over a senior
+//! that is down, and does not go back to a junior that then takes its place.
 
 use std::time::Duration;
 
+use tidemark_command::Command;
 use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::{View, WorkerId};
 
+use crate::conversation::Conversation;
 use crate::refusal::Refusal;
-use crate::turn::Turn;
+use crate::turn::{Step, Turn};
 
 /// How long a client may take to pass through the masters that have nothing to say.
 pub const HANDOVER_SPAN: Duration = Duration::from_secs(5);
@@ -82,6 +87,37 @@ impl Handovers {
             () if now < self.successor_until => Rank::Successor,
             () => Rank::Junior,
         }
+    }
+}
+
+impl Conversation {
+    /// What becomes of a command that a junior may not yet answer as if it were empty.
+    #[inline]
+    pub fn await_senior(&mut self, turn: &Turn, command: Command) -> Option<Result<Step, Refusal>> {
+        match command.spec().name {
+            "dbsize" | "keys" | "pubsub" => self.probe_senior(turn),
+            "scan" if command.args().next() == Some(b"0") => self.probe_senior(turn),
+            _ => None,
+        }
+    }
+
+    #[cold]
+    fn probe_senior(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+        let (view, senior) = (turn.view(), turn.view().senior_master());
+        let is_seniors = |shard: &ShardId| view.layout.owner(*shard) == senior;
+        match self.plain.senior_probe.take() {
+            _ if matches!(turn.rank(), Rank::Senior | Rank::Former) => return None,
+            Some((shard, true)) if is_seniors(&shard) => return None,
+            Some((_, has_answered)) if !has_answered || turn.is_overdue => {
+                return Some(Err(Refusal::NotRun));
+            }
+            _ if !self.plain.is_empty() => {}
+            _ => {
+                let shard = ShardId::all(view.settings.shards).find(is_seniors);
+                self.plain.probe_senior(shard.unwrap_or(ShardId(0)), turn.deadline);
+            }
+        }
+        Some(Ok(Step::Later))
     }
 }
 

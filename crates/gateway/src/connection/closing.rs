@@ -65,7 +65,11 @@ impl Connection {
         let conversation = &mut self.conversation;
         if conversation.watched.is_some() || conversation.transaction.is_some() {
             conversation.stopping = None;
-        } else if self.has_spoken && conversation.stopping.is_none() && !conversation.is_over {
+        } else if self.has_spoken
+            && conversation.stopping.is_none()
+            && !conversation.is_over
+            && !conversation.plain.is_probing_senior()
+        {
             self.stop(now);
         }
     }

@@ -75,6 +75,9 @@ impl Conversation {
             if let Some(refusal) = self.correct_route(turn, command, route?, args) {
                 return Err(refusal);
             }
+            if let Some(outcome) = self.await_senior(turn, command) {
+                return outcome;
+            }
             if command.spec().name == "pubsub" && self.answer_pubsub_as_junior(turn, args)? {
                 return Ok(Step::Taken);
             }

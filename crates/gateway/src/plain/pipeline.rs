@@ -33,6 +33,8 @@ pub struct Pipeline {
     /// How many writes have been answered while an attempt at them may still run, and how many
     /// `WATCH`es have failed.
     pub doubts: u64,
+    /// The shard that was last [probed](Self::probe_senior), and whether it answered.
+    pub senior_probe: Option<(ShardId, bool)>,
     /// No `WATCH` stands here or later.
     watches_end: EntryId,
     /// Everything ends by then, however much time it has been given.
@@ -64,6 +66,7 @@ impl Pipeline {
             timeouts: Timeouts::default(),
             is_for_go_redis: false,
             doubts: 0,
+            senior_probe: None,
             watches_end: 0,
             cutoff: Time(u64::MAX),
             is_exclusive: false,
@@ -152,14 +155,28 @@ impl Pipeline {
         frontier: &Frontier,
         due: Time,
     ) {
+        self.writes.follow(frontier);
+        self.writes.others = Others::Awaited(Vec::new());
+        self.push_pings(shards, Role::Probe, due);
+    }
+
+    pub fn probe_senior(&mut self, its_shard: ShardId, due: Time) {
+        self.push_pings([its_shard], Role::SeniorProbe, due);
+    }
+
+    /// Whether a command that is still in the input waits for such a probe.
+    pub fn is_probing_senior(&mut self) -> bool {
+        let front = self.queue.ids().next().and_then(|id| self.queue.part_at(id));
+        front.is_some_and(|part| part.role == Role::SeniorProbe)
+    }
+
+    fn push_pings(&mut self, shards: impl IntoIterator<Item = ShardId>, role: Role, due: Time) {
         let mut ping = Vec::new();
         encode_command(&mut ping, &[&b"ping"[..]]);
         self.note_arrival(due);
-        self.writes.follow(frontier);
-        self.writes.others = Others::Awaited(Vec::new());
         for shard in shards {
             self.push_part(shard, &ping, false, due, Protocol::default());
-            self.queue.part(self.queue.ids().end - 1).role = Role::Probe;
+            self.queue.part(self.queue.ids().end - 1).role = role;
         }
     }
 
@@ -345,7 +362,9 @@ impl Pipeline {
         let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
         match self.queue.pop().kind {
             Kind::Answered | Kind::Wait(_) => {}
-            Kind::Part(part) if part.role == Role::Probe => self.retire(turn, part, true),
+            Kind::Part(part) if matches!(part.role, Role::Probe | Role::SeniorProbe) => {
+                self.retire(turn, part, true)
+            }
             Kind::Part(part) => self.answer_part(turn, part, &mut reply)?,
             Kind::Join(join) => self.answer_join(turn, *join, &mut reply)?,
         }
@@ -466,6 +485,9 @@ impl Pipeline {
     /// A wait covers a write only if the client was given a result for it, or its own error.
     #[inline]
     fn retire(&mut self, turn: &Turn, part: Part, has_result: bool) {
+        if part.role == Role::SeniorProbe {
+            self.senior_probe = Some((part.shard, self.outcome(&part).is_ok()));
+        }
         let State::Replied(batch, _) = part.state else {
             match part.role {
                 Role::Command => {
@@ -473,6 +495,7 @@ impl Pipeline {
                 }
                 Role::Watch => self.doubts += 1,
                 Role::Probe => self.doubt_others(),
+                Role::SeniorProbe => {}
             }
             if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
                 self.timeouts.note(turn, Some(part.shard));

@@ -57,6 +57,8 @@ pub enum Role {
     Watch,
     /// It has no reply, and only finds a version for a [parted](super::parted) wait to await.
     Probe,
+    /// It only shows that the senior master is there, and has no reply.
+    SeniorProbe,
 }
 
 pub enum State {
