@@ -387,6 +387,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A124 | [With one copy, a rewind to before a drain goes ahead, and loses the shards that were moved](bug-A124-rewind-past-a-move-loses-the-moved-shards.md) |
 | A123 | [After a cut, the head of an abandoned pipeline overwrites a later confirmed write](bug-A123-abandoned-pipeline-overwrites-confirmed-write.md) |
 | A126 | [Of two waits that ioredis resends, the second confirms a lost write](bug-A126-second-resent-wait-confirms-lost-write.md) |
+| A127 | [A rollback opens a refused chain again, beside the rival that took its hold](bug-A127-rollback-reopens-refused-chain-beside-rival.md) |
 | A114 | [A failover leaves racing chains in part](bug-A114-drain-leaves-chains-in-part.md) |
 | A115 | [A rival's `DEL` fails the step after a chain's `SET NX`, despite its hold](bug-A115-rival-changes-what-set-nx-does.md) |
 | A102 | [A second call during `run` makes gold, or confirms a lost write, in Python, TypeScript and C++](bug-A102-second-call-during-run-makes-gold-or.md) |

@@ -380,7 +380,11 @@ impl Drive<'_, '_> {
             let closed = ChainClosed { worldline, home, chain, version, reply };
             self.cx.links.send(link, &WorkerToClient::ChainClosed(closed));
         }
-        release(self.cx, self.peers, self.driver, true);
+        // A rollback could keep the first debit of a chain that stopped later, and have it go on. So its
+        // shards keep their holds, until they ask and hear that the closing is committed.
+        if !(course.is_stopped() && course.index() > 1) {
+            release(self.cx, self.peers, self.driver, true);
+        }
         let queue = self.driver.waited_for.take();
         self.places.ready.extend(queue.and_then(|it| self.places.queues.take_first(it)));
         self.places.ready.extend(self.places.queues.take_all(Wait::Step(home)));

@@ -252,6 +252,22 @@ fn a_debit_that_another_follows_is_held_until_the_closing_is_committed() {
 }
 
 #[test]
+fn a_chain_that_was_paid_back_keeps_its_holds_until_the_closing_is_committed() {
+    let mut bank = Bank::new();
+    bank.call("mset a 1 {a}unused 0");
+    bank.call("set {c}offer sword");
+    bank.stall("debit b 30;debit a 1;rename {c}offer {c}owned");
+    bank.call("debit a 1");
+    bank.pass_ms(5);
+    assert_error(bank.closed.pop(), "INSUFFICIENT");
+    bank.pass_ms(100);
+    assert_eq!(bank.call("del {c}offer"), None);
+    bank.commit();
+    bank.pass_ms(100);
+    assert_eq!(bank.call("del {c}offer"), Some(Reply::Int(1)));
+}
+
+#[test]
 fn a_chain_whose_key_has_expired_is_checked_again_and_paid_back_before_any_credit() {
     let mut bank = Bank::new();
     bank.call("set {a}1 sword px 2000");

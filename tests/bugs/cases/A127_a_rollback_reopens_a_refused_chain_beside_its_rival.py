@@ -1,0 +1,77 @@
+"""A rollback opens a refused chain again, beside the rival that has taken its hold. One pays and gets nothing.
+
+Promise: a chain is whole or absent (P73), and a write that waits for a chain "does so through any move, failover or rollback".
+
+Trigger: Ann's chain buys an offer with two debits. The second fails, since somebody has just spent that balance, so she is
+paid back. Bob's chain then begins to buy the same offer. A crash takes back the spending. Short pauses only order the steps.
+No key has a deadline or a wrong type.
+
+With --control nobody spends the balance. The pauses and the crash are the same.
+"""
+
+import os
+import signal
+import time
+
+from rig.case import CONTROL, finish, need, say, too_slow
+from rig.client import DURABLE, FAST, Client
+from rig.cluster import Cluster, start
+from rig.slots import tags
+
+cluster = start(Cluster("cluster", "--shards", 6, "--workers", 6, "--on-crash", "rollback", "--op-timeout-ms", 30000))
+ANN, GUILD, BOB, SELLER, MARKET, OTHER = range(6)
+places, workers = tags(6), [cluster.worker_of(shard) for shard in range(6)]
+need(len(set(workers)) == 6, "two shards share a worker")
+gold, offer = [tag + "gold" for tag in places], places[MARKET] + "offer"
+admin, reader, ann, bob, spender = Client(DURABLE), Client(FAST), Client(DURABLE), Client(DURABLE), Client()
+admin.many([*(("SET", key, 100) for key in gold), ("SET", offer, "sword")])
+spender.many([("GET", key) for key in gold])
+spender.commit()
+
+
+def pause(shard: int) -> None:
+    os.kill(workers[shard], signal.SIGSTOP)
+
+
+def resume(shard: int) -> None:
+    os.kill(workers[shard], signal.SIGCONT)
+    time.sleep(0.15)
+
+
+def buy(client: Client, name: str, *payers: int) -> None:
+    debits = [("DEBIT", gold[payer], 60 // len(payers)) for payer in payers]
+    client.send(("MULTI", "CHAIN"), *debits, ("INCRBY", gold[SELLER], 60), ("RENAME", offer, places[MARKET] + name), ("EXEC",))
+    time.sleep(0.3)
+
+
+# Ann's checks pass, the seller's last.
+pause(SELLER)
+buy(ann, "ann", ANN, GUILD)
+# The spending follows a write that will never be committed.
+for _ in range(20):
+    last = spender("INCR", gold[OTHER])
+pause(OTHER)
+spender("DEBIT", gold[GUILD], 0 if CONTROL else 100)
+# Her first debit commits before the second runs.
+pause(GUILD)
+resume(SELLER)
+resume(GUILD)
+# Bob's chain gets as far as its last step.
+pause(MARKET)
+buy(bob, "bob", BOB)
+pause(SELLER)
+resume(MARKET)
+pause(MARKET)
+resume(SELLER)
+for shard in OTHER, MARKET:
+    os.kill(workers[shard], signal.SIGKILL)
+
+replies = [[client.read() for _ in range(count)][-1] for client, count in [(ann, 6), (bob, 5)]]
+say("Ann is told", replies[0])
+say("Bob is told", replies[1])
+need(cluster.healthy(), "the cluster did not recover")
+if int(admin("GET", gold[OTHER])) == last:
+    too_slow("the spending was committed before the pause")
+earned = int(admin("GET", gold[SELLER])) - 100
+swords = sum(admin("EXISTS", places[MARKET] + name) for name in ("ann", "bob"))
+finish(earned != 60 * swords, f"the seller got {earned} gold for {swords} sword at 60")
