@@ -533,6 +533,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B122 | [A cluster client that knows only juniors sees no keys, and its FLUSHALL removes nothing](bug-B122-client-knows-only-juniors-flushes.md) |
 | B123 | [A pushed-back element outlives a confirmed FLUSHALL or DEL, loses its deadline, and is reordered](bug-B123-pushed-back-element-outlives-flushall-and.md) |
 | B126 | [While the senior master fails over, `FLUSHALL` is confirmed and removes nothing](bug-B126-flushall-removes-nothing-while-senior-fails-over.md) |
+| B129 | [Python's `run` takes any two errors for the same reply, and tells of a loss that it has made good](bug-B129-python-run-takes-any-two-errors-for-same.md) |
 | B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |

@@ -19,6 +19,7 @@ from ._commands import Conversion
 from ._errors import BadTokenError, Command, InDoubtError, RollbackError, TidemarkError, UnavailableError, UnresolvedError
 from ._gateways import copy_of
 from ._protocol import Outcome, SessionState, Steps
+from ._replies import text_of
 
 PAUSE_S = 0.1
 DIVERGED = (
@@ -34,6 +35,15 @@ class Entry(NamedTuple):
     reply: Any
     # A command that was refused has none.
     number: int | None
+
+
+def _comparable(value: Any) -> Any:
+    """Errors are equal only as text, which their `repr` may leave out."""
+    if isinstance(value, dict):
+        value = list(value.items())
+    if isinstance(value, (list, tuple)):
+        return [_comparable(item) for item in value]
+    return ("error", text_of(value)) if isinstance(value, Exception) else repr(value)
 
 
 class ActionLog:
@@ -66,8 +76,7 @@ class ActionLog:
             outcome = yield from self._send(command, conversion)
             number = outcome.progress.issued if outcome.progress.issued > before else None
             self._entries.append(Entry(command, outcome.raw_reply if number else outcome.result, number))
-            # Errors are equal only as text.
-            self._has_changed_course |= bool(self._lost) and repr(self._lost.pop(0)) != repr(self._entries[-1])
+            self._has_changed_course |= bool(self._lost) and _comparable(self._lost.pop(0)) != _comparable(self._entries[-1])
         self._reached += 1
         return outcome
 
