@@ -381,6 +381,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A122 | [GLIDE's cluster client scatters a chain, so the credit commits without the debit](bug-A122-glide-scatters-a-chain.md) |
 | A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
 | A125 | [Two rotten bytes where a block meets its parity lose an only copy's shard](bug-A125-two-rotten-bytes-beside-parity-lose-a-shard.md) |
+| A128 | [A restore leaves chains in part if their keys have expired since the backup](bug-A128-restore-leaves-chains-in-part-keys-expire.md) |
 | A118 | [With one copy, `rewind --from` goes ahead though other machines lack its logs, and loses their shards](bug-A118-rewind-from-loses-other-machines-shards.md) |
 | A119 | [`import` without `--overwrite` puts its library back over one that a client has loaded since](bug-A119-import-replaces-a-library-loaded-meanwhile.md) |
 | A120 | [`import` without `--overwrite` brings back jobs taken from a large list that it is still writing](bug-A120-import-brings-back-a-large-lists-jobs.md) |

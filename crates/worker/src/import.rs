@@ -7,6 +7,7 @@
 
 use tidemark_command::chain::{Role, Step};
 use tidemark_command::{Command, Reply};
+use tidemark_dpr::WallTime;
 use tidemark_proto::{put_step, take_step};
 use tidemark_store::{Changes, Store};
 
@@ -51,18 +52,19 @@ impl<'a> Piece<'a> {
 }
 
 /// The request with which a restore runs one step of a chain that its backup left unfinished. It is
-/// a write with an ordinary receipt, and its reply is the step's result.
-pub fn encode_step(Step { command, role }: Step) -> Vec<u8> {
+/// a write with an ordinary receipt, and its reply is the step's result. It runs as at `opened_at`, since
+/// the keys that its chain's check found may have expired by now.
+pub fn encode_step(Step { command, role }: Step, opened_at: WallTime) -> Vec<u8> {
     let mut request = STEP_MARK.to_vec();
-    put_step(&role, &mut request);
+    put_step(&(role, opened_at), &mut request);
     request.extend_from_slice(command.as_bytes());
     request
 }
 
-pub(crate) fn decode_step(request: &[u8]) -> Option<Step<'_>> {
+pub(crate) fn decode_step(request: &[u8]) -> Option<(Step<'_>, WallTime)> {
     let mut bytes = request.strip_prefix(&STEP_MARK)?;
-    let role: Role = take_step(&mut bytes)?;
-    Some(Step { command: Command::parse(bytes).ok()?.0, role })
+    let (role, opened_at): (Role, WallTime) = take_step(&mut bytes)?;
+    Some((Step { command: Command::parse(bytes).ok()?.0, role }, opened_at))
 }
 
 /// Whether only a restore may send this.
@@ -99,7 +101,6 @@ impl Import {
 #[cfg(test)]
 mod tests {
     use tidemark_command::{Command, encode_command};
-    use tidemark_dpr::WallTime;
 
     use super::*;
 

@@ -25,7 +25,7 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
                 let result =
                     match shards[shard_of(step.slot(), shards.len()).index()].chains().check(id) {
                         StepVerdict::Repeat(result) => result.to_vec(),
-                        StepVerdict::New => target.run_step(step)?,
+                        StepVerdict::New => target.run_step(step, record.opened_at)?,
                         StepVerdict::Stale => return Err(Stop::Unsettled(home, chain)),
                     };
                 course.advance(&result)?;

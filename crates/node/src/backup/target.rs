@@ -9,7 +9,7 @@ use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
 use tidemark_command::chain::Step;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_command::{Database, Reply, encode_command, shard_of};
-use tidemark_dpr::{ChainNumber, NodeId, Session, SessionId, ShardId, Time};
+use tidemark_dpr::{ChainNumber, NodeId, Session, SessionId, ShardId, Time, WallTime};
 use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
 use tidemark_store::ExportedKey;
 use tidemark_worker::import::{Piece, encode_step};
@@ -215,8 +215,11 @@ impl Target {
     }
 
     /// Runs a step of a chain, and gives its result.
-    pub fn run_step(&mut self, step: Step) -> Result<Vec<u8>, Stop> {
-        Ok(self.run(shard_of(step.slot(), self.shards), &encode_step(step))?.replies.into_vec())
+    pub fn run_step(&mut self, step: Step, opened_at: WallTime) -> Result<Vec<u8>, Stop> {
+        Ok(self
+            .run(shard_of(step.slot(), self.shards), &encode_step(step, opened_at))?
+            .replies
+            .into_vec())
     }
 
     /// Runs one operation.

@@ -300,7 +300,11 @@ impl Requests {
                 return true;
             }
             shard.import.take_if(|_| view.restore.is_none());
+            // The backup's unfinished chains may need keys that have expired since.
+            let is_being_restored =
+                view.restore.as_ref().is_some_and(|it| !it.id.is_of_some_shards());
             if shard.may_log()
+                && !is_being_restored
                 && shard.has_room(now.time, view.settings.max_loss, max_bytes)
                 && self.budget.removals.admits_expiry(shard, now)
             {

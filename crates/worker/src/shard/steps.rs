@@ -5,7 +5,7 @@ use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
     Attempt, Caller, ChainNumber, ChainRecord, Claim, Edge, Now, StepId, StepVerdict, Time,
-    Verdict, Version,
+    Verdict, Version, WallTime,
 };
 use tidemark_proto::{ChainCounts, ONE_CHAIN_CLAIM, Outcome, Request};
 use tidemark_store::{Execution, Limits, MAX_WORK, StepRunner, Trial};
@@ -245,8 +245,8 @@ impl Shard {
     }
 
     /// Runs a step for a restore, which keeps the receipt as it does for any of its writes.
-    pub(super) fn import_step(&mut self, now: Now, step: Step, out: &mut Vec<u8>) {
-        let limits = (now.wall, Limits { work: MAX_STEP_WORK, ..Limits::NONE });
+    pub(super) fn import_step(&mut self, at: WallTime, step: Step, out: &mut Vec<u8>) {
+        let limits = (at, Limits { work: MAX_STEP_WORK, ..Limits::NONE });
         let on = (&mut self.store, &mut self.changes);
         if let Some(refusal) = StepRunner::default().run(step, on, limits, |_| true, out).refusal {
             step.role.write_result(Item::Error(&refusal.to_string()), out);
