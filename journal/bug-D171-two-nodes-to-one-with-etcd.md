@@ -16,6 +16,7 @@ so `has_two_members` (members.rs) holds and both stay witnesses. `status` still 
 | A claim does without a drained witness that its config lacks | A search of the model, since it weakens the check against an old store |
 | A drained node's standby claims later | It only makes the race rarer |
 
-**Fix.** A standby whose config has no other node tells the leader, which gives way if it is the drained witness. The cluster is not `healthy` while that one leads.
+**Fix.** A standby whose config has no other node tells the leader, which gives way if it is the drained witness. After a node's start, such a leader is not `healthy` until a standby has spoken.
+At first it was never `healthy`, and 6 simulator seeds of 1,200 did not heal.
 
 **Test.** `D171_with_etcd_going_from_two_nodes_to_one_stops_the_cluster.py` in `tests/bugs/cases`. It needed node 1 to lead a healthy cluster, which is now impossible. It now needs that, or else that node 1 gave way.

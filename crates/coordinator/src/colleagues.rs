@@ -51,11 +51,11 @@ impl Colleagues {
         }
     }
 
-    pub fn introduce(&mut self, now: Time, cluster: ClusterId, own: SocketAddr, links: &mut Links) {
+    pub fn introduce(&mut self, now: Time, word: &CoordinatorToCoordinator, links: &mut Links) {
         if now >= self.introduce_at {
             self.introduce_at = now + INTRODUCE_EVERY;
             self.introduced.retain(|_, at| now - *at < FORGET_AFTER);
-            self.tell(now, &CoordinatorToCoordinator::Colleague(cluster, own), links);
+            self.tell(now, word, links);
         }
     }
 

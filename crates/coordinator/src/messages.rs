@@ -146,16 +146,16 @@ impl Coordinator {
         | CoordinatorToCoordinator::Leaderless(of, _)
         | CoordinatorToCoordinator::Claiming(of, ..)
         | CoordinatorToCoordinator::Resigning(of)
-        | CoordinatorToCoordinator::OnlyMember(of)
         | CoordinatorToCoordinator::MayFollow(of, _) = message
             && Some(of) != self.likely_cluster()
         {
             return;
         }
         match (message, &mut self.role) {
-            (CoordinatorToCoordinator::Colleague(of, address), _) => {
+            (CoordinatorToCoordinator::Colleague { cluster: of, address, is_alone }, _) => {
                 if Some(of) == cluster && self.config.is_store_shared {
                     self.colleagues.handle_introduction(now, of, address, &mut self.links);
+                    self.note_colleagues_config(now, is_alone);
                 }
             }
             (CoordinatorToCoordinator::Leading(_), role) => {
@@ -167,7 +167,6 @@ impl Coordinator {
             (CoordinatorToCoordinator::Leaderless(_, node), _) => {
                 self.leaderless.note_colleague(now, node)
             }
-            (CoordinatorToCoordinator::OnlyMember(_), _) => self.handle_only_member(now),
             (CoordinatorToCoordinator::Claiming(_, term, heard), _) => {
                 self.handle_claim_notice(now, term, heard)
             }

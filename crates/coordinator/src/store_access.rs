@@ -138,7 +138,6 @@ impl Coordinator {
     pub(super) fn review_fallback(&mut self, now: Time) {
         let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
         let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
-        self.tell_if_only_member(now);
         if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
             let word = CoordinatorToCoordinator::Leaderless(cluster, self.config.node);
             self.colleagues.tell(now, &word, &mut self.links);

@@ -55,20 +55,11 @@ impl Coordinator {
     }
 
     /// Only a leader whose config lacks a drained node can [do without it](crate::members) as a witness.
-    pub(super) fn tell_if_only_member(&mut self, now: Time) {
-        let Role::Standby(standby) = &self.role else { return };
-        let is_only = self.config.nodes == [self.config.node] && !self.is_stopping;
-        if let Some(cluster) = standby.cluster().filter(|_| is_only && standby.sees_leader(now)) {
-            self.colleagues.tell(
-                now,
-                &CoordinatorToCoordinator::OnlyMember(cluster),
-                &mut self.links,
-            );
-        }
-    }
-
-    pub(super) fn handle_only_member(&mut self, now: Time) {
-        if matches!(&self.role, Role::Leader(leader) if leader.is_last_drained_witness())
+    pub(super) fn note_colleagues_config(&mut self, now: Time, is_alone: bool) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        leader.note_whether_left(is_alone);
+        if is_alone
+            && leader.is_last_drained_witness()
             && !self.is_stopping
             && self.abdications.allow(now, Cause::Drained)
         {
@@ -138,7 +129,9 @@ impl Coordinator {
             {
                 self.colleagues.handle_introduction(now, cluster, leader, &mut self.links);
             }
-            self.colleagues.introduce(now, cluster, address, &mut self.links);
+            let is_alone = self.config.nodes == [self.config.node];
+            let word = CoordinatorToCoordinator::Colleague { cluster, address, is_alone };
+            self.colleagues.introduce(now, &word, &mut self.links);
         }
     }
 

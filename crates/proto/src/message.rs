@@ -269,7 +269,8 @@ pub enum CoordinatorToOperator {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CoordinatorToCoordinator {
     /// A coordinator to the others that it knows, each second: it listens at this address.
-    Colleague(ClusterId, SocketAddr),
+    /// It `is_alone` if its config has no other node.
+    Colleague { cluster: ClusterId, address: SocketAddr, is_alone: bool },
     /// The leader to the other coordinators, whose store may not show it: a swap has just succeeded.
     Leading(ClusterId),
     /// A standby on this node to the others, over and over: it has known no leader for a while.
@@ -281,8 +282,6 @@ pub enum CoordinatorToCoordinator {
     Resigning(ClusterId),
     /// The standby on this node could.
     MayFollow(ClusterId, NodeId),
-    /// A standby to a leader that it sees at work, over and over: its config has no other node.
-    OnlyMember(ClusterId),
     /// A leader that is stopping, to the standbys: this revision was its last, so they need not wait.
     Resigned(Revision),
     /// A standby passes on a worker's `Detour`.

@@ -43,6 +43,8 @@ pub(super) struct Marks {
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
     bystanders: Bystanders,
+    /// Whether the config of a node that has joined may lack the leader's. Its coordinator soon says.
+    pub may_have_left: bool,
     /// The id of the record's lineage.
     lineage: u64,
     /// When a commit was announced that no change has named as such yet.
@@ -70,6 +72,7 @@ impl Marks {
             candidates,
             fewest: 0,
             bystanders: Bystanders::default(),
+            may_have_left: true,
             lineage,
             unnamed_since: None,
             seed,
@@ -95,6 +98,7 @@ impl Marks {
     pub fn handle_join(&mut self, link: Link, join: &Join) {
         self.witnesses.handle_join(join.worker.node, link);
         self.bystanders.handle_join(join);
+        self.may_have_left |= join.disk.state.needs_count;
         self.note_record_of(join.worker.node);
     }
 
@@ -536,12 +540,18 @@ impl Marks {
         if self.is_held_up(cx, now) {
             return Some((self.witness_excuse(now), true));
         }
-        if cx.config.site.coordinators.len() > 1 && self.is_leader_last_witness(cx) {
+        let mut coordinators = cx.config.site.coordinators.iter();
+        let has_introductions = cx.config.site.address.is_some();
+        if self.may_have_left
+            && has_introductions
+            && self.is_leader_last_witness(cx)
+            && coordinators.any(|&node| !is_drained(&cx.announced.layout, node))
+        {
             let node = cx.config.node;
-            let problem = format!(
-                "node {node} is drained, and leads until the last node restarts with no other in its config"
-            );
-            return Some((problem, false));
+            return Some((
+                format!("node {node} is drained, and may have to give up the lead"),
+                false,
+            ));
         }
         // An operator who sees no problem may take the next disk away.
         let unmended = self.bystanders.first_unmended(cx, witnesses);

@@ -131,6 +131,10 @@ impl Leader {
         (self.notes.store_problem, self.publisher.marks.fewest) = (problem, fewest_witnesses);
     }
 
+    pub fn note_whether_left(&mut self, has_left: bool) {
+        self.publisher.marks.may_have_left = has_left;
+    }
+
     pub fn is_last_drained_witness(&self) -> bool {
         self.publisher.marks.is_leader_last_witness(&self.cx)
     }
