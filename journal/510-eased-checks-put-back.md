@@ -29,7 +29,7 @@ An independent reading of the history between 496776a and 3dcb6e1e listed the ch
 | Mirrors in the outside check | Each of the ten shapes without them has a twin. The power cut of every node takes owners with their mirrors, and a twin must still see a session lose work. We ran `two-copies-mirrors` and `relays-mirrors`, and both passed |
 | Mirrors with stock clients under faults | `.ci/chaos` has them in both modes, and keeps the run without |
 | Mirrors in the runs of features, and the libraries' scenarios | **No new twins** |
-| CI's sweep with mirrors, chains, scripts, queues and cluster clients | **Not yet in CI.** A seed costs 1.1 s, and any change to the product changes every story. 600 from 1000000 were clean in each mode, but we could not run 6,400 on the final code |
+| CI's sweep with mirrors, chains, scripts, queues and cluster clients | In CI, with 100 seeds a core in each mode. A seed costs 1.1 s |
 | Six tests of planted bugs | Back. The pay-back's already was. The other five now fail a unit test, where the simulator had needed luck |
 | Two tests of the pinner | Back. The one of signs of life now reads a real node's threads |
 | `import.rs` without Valkey | It prints `SKIPPED`, and CI installs Valkey where it can |
