@@ -704,6 +704,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | D152 | [A program that keeps the disk full drains the store's reserve](bug-D152-log-keeps-disk-full-drains-stores-reserve.md) |
 | D153 | [A full btrfs disk serves no reads](bug-D153-full-btrfs-disk-serves-no-reads.md) |
 | D175 | [A full disk that cannot overwrite in place serves no reads](bug-D175-full-disk-that-copies-on-write.md) |
+| D176 | [With relays, a leader whose zone loses large packets stops every shard](bug-D176-with-relays-a-leaders-zone-loses-large-packets.md) |
+| D177 | [A full btrfs disk still serves no reads in the default layout](bug-D177-a-full-btrfs-disk-that-has-the-store-serves-no-reads.md) |
+| D178 | [Leftover files make a needed rewind refuse the newest store](bug-D178-leftover-files-make-a-needed-rewind-refuse.md) |
+| D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D154 | [With one machine down, a pause of 0.3 s floods the cluster and takes gigabytes](bug-D154-with-one-machine-down-short-pause-makes.md) |
 | D155 | [Mirrors fill the memory of a node whose disk hangs](bug-D155-mirrors-fill-memory-of-node-whose-disk.md) |
 | D156 | [While one node is stopped, the others outgrow `max_memory` tenfold](bug-D156-while-node-stopped-others-outgrow-max-memory.md) |
@@ -868,6 +872,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E164 | [One native client's broken link makes the cluster unhealthy, or empties a sound node](bug-E164-game-servers-broken-link-empties-sound-node.md) |
 | E175 | [A new leader keeps a worker's dead link, and closes its live one](bug-E175-new-leader-keeps-a-dead-link.md) |
 | E176 | [`drain` says that the last running coordinator's node can be stopped](bug-E176-drain-clears-the-last-running-coordinator.md) |
+| E177 | [Four pipelines of large writes time out on a slow, sound disk](bug-E177-four-bursts-of-large-writes-time-out-with-no-fault.md) |
+| E178 | [`import` brings back a deleted library that the target had already](bug-E178-import-brings-back-a-library-that-it-found-there.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |

@@ -7,7 +7,8 @@
 //!
 //! A shard whose only disk has come back empty is passed over, since no store would bring it back.
 //! So is one whose only log falls short, if no node has seen a later commit than the store, and
-//! there is no other history. Neither is if another node has its files, since it may have moved there.
+//! there is no other history. Neither is if another node has its files, and the cluster went on
+//! after that record, since the shard may have moved there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,9 +55,15 @@ impl LogChecks {
         };
         let is_any_left = !view.layout.shards.iter().all(is_lost);
         let seen = joined.clone().filter_map(|(it, _)| Some(it.mark?.mark.highest)).max();
+        let source = record::source(contents);
+        let has_one_history = source.is_some_and(|it| !it.is_one_of_two_histories);
+        let is_later = |(join, _): (&Join, Link)| {
+            join.mark.zip(source).is_some_and(|(own, source)| own.mark.refutes(&source.mark))
+        };
+        let may_have_moved = !has_one_history || joined.clone().any(is_later);
         let excuses_damage = view.settings.copies == 1
             && seen.is_some_and(|it| it <= marking.mark.highest)
-            && !record::is_one_of_two_histories(contents);
+            && has_one_history;
         let node_links: BTreeMap<_, _> = joined.map(|(it, link)| (it.worker.node, link)).collect();
         let mut awaited: Option<(ShardId, NodeId)> = None;
         for shard in unchecked {
@@ -73,8 +80,10 @@ impl LogChecks {
             let has_files = |node: &&NodeId| {
                 answer(node).is_some() && fault(node).is_none_or(|it| it.has_files)
             };
-            if let Some(node) = others.iter().find(has_files) {
-                return Some(refusal(&format!("shard {shard}: it has since moved to node {node}")));
+            if let Some(node) = others.iter().find(has_files).filter(|_| may_have_moved) {
+                return Some(refusal(&format!(
+                    "shard {shard}: node {node} has files of it, so it may since have moved there"
+                )));
             }
             let why = copies.iter().find_map(fault);
             let may_be_passed_over =

@@ -43,8 +43,8 @@ const ERAS: &str = "eras";
 const DATED_ERA: &str = "era-date";
 /// Only a store that has been rewound, and not claimed since, may have this.
 const UNCHECKED: &str = "unchecked";
-/// Likewise. It says whether the rewind chose one of two histories.
-const CHOSEN: &str = "chosen";
+/// Likewise. It has a [`Source`].
+const SOURCE: &str = "rewound-from";
 /// An earlier release had the key in the head, in the clear.
 const TOKEN_KEY: &str = "token-key";
 /// One from before there were terms lacks these two.
@@ -446,7 +446,7 @@ impl Record {
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, CHOSEN, GIVEN_UP, Announced::ENTRY, DATED_ERA, UPGRADED_AT, STREAMS]
+            ([UNCHECKED, SOURCE, GIVEN_UP, Announced::ENTRY, DATED_ERA, UPGRADED_AT, STREAMS]
                 .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
@@ -521,14 +521,22 @@ pub(super) fn unchecked(contents: &Contents) -> Vec<ShardId> {
     read(contents, UNCHECKED).unwrap_or_default()
 }
 
-pub(super) fn is_one_of_two_histories(contents: &Contents) -> bool {
-    read(contents, CHOSEN).unwrap_or_default()
+/// The record that a rewind began with.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Source {
+    pub mark: Mark,
+    /// The other history may have the logs that this one lacks.
+    pub is_one_of_two_histories: bool,
 }
 
-pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId], is_one_of_two: bool) {
+pub(super) fn source(contents: &Contents) -> Option<Source> {
+    read(contents, SOURCE).ok()
+}
+
+pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId], source: Source) {
     // A store that is rewound twice has them already.
-    swap.deletes.retain(|name| ![CHOSEN, UNCHECKED].contains(&name.as_str()));
-    swap.puts.push(entry(CHOSEN, &is_one_of_two));
+    swap.deletes.retain(|name| ![SOURCE, UNCHECKED].contains(&name.as_str()));
+    swap.puts.push(entry(SOURCE, &source));
     swap.puts.push(entry(UNCHECKED, &shards));
 }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
 use tidemark_proto::{Copies, Edition, EraId, Eras, Kept, Mark, Phase, Term};
 
-use super::record::{Lineage, Record, ahead, is_one_of_two_histories, may_trail, write_unchecked};
+use super::record::{Lineage, Record, Source, ahead, may_trail, source, write_unchecked};
 use super::sealing::SealedKey;
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
 use super::{Contents, Site, Swap};
@@ -98,16 +98,21 @@ impl GivenUp {
 pub struct Rewind {
     found: Contents,
     record: Record,
-    /// The other history may have the logs that this one lacks.
-    pub is_one_of_two_histories: bool,
+    source: Source,
 }
 
 impl Rewind {
     pub fn of(found: Contents) -> Result<Rewind, String> {
         let record = Record::decode(&found)?;
-        let is_one_of_two_histories =
-            !record.disputes.open.is_empty() || is_one_of_two_histories(&found);
-        Ok(Rewind { record, found, is_one_of_two_histories })
+        let source = source(&found).unwrap_or(Source {
+            mark: record.marking.mark,
+            is_one_of_two_histories: !record.disputes.open.is_empty(),
+        });
+        Ok(Rewind { record, found, source })
+    }
+
+    pub fn is_one_of_two_histories(&self) -> bool {
+        self.source.is_one_of_two_histories
     }
 
     /// A change that the witnesses accepted, and that neither the store nor a given record has.
@@ -125,7 +130,7 @@ impl Rewind {
             && let Ok(mut record) = Record::decode_kept(kept)
         {
             record.view.revision = record.view.revision.max(self.found.revision);
-            self.record = record;
+            (self.source.mark, self.record) = (record.marking.mark, record);
         }
     }
 
@@ -136,7 +141,8 @@ impl Rewind {
             return Err("it is another cluster's".to_owned());
         }
         record.view.revision = record.view.revision.max(self.found.revision);
-        (self.record, self.is_one_of_two_histories) = (record, true);
+        self.source = Source { mark: record.marking.mark, is_one_of_two_histories: true };
+        self.record = record;
         Ok(())
     }
 
@@ -187,7 +193,7 @@ impl Rewind {
         now: WallTime,
         entropy: [u8; 32],
     ) -> Swap {
-        let Rewind { found, mut record, is_one_of_two_histories } = self;
+        let Rewind { found, mut record, source } = self;
         let (mark, view) = (record.marking.mark, &mut record.view);
         let leaps = 1 + seen
             .map_or(0, |it| (it.count / LEAP_CHANGES).saturating_sub(mark.count / LEAP_CHANGES));
@@ -227,7 +233,7 @@ impl Rewind {
         record.disputes = Default::default();
         record.lineage.rewinds.push(id);
         let mut swap = record.replace(&found);
-        write_unchecked(&mut swap, unchecked, is_one_of_two_histories);
+        write_unchecked(&mut swap, unchecked, source);
         swap
     }
 }

@@ -11,11 +11,13 @@ pub struct Libraries {
     may_overwrite: bool,
     /// The code that this run has put in the target.
     loaded: BTreeMap<String, Vec<u8>>,
+    /// All that the target has been seen to have.
+    seen: BTreeSet<String>,
 }
 
 impl Libraries {
     pub fn new(may_overwrite: bool) -> Libraries {
-        Libraries { may_overwrite, loaded: BTreeMap::new() }
+        Libraries { may_overwrite, loaded: BTreeMap::new(), seen: BTreeSet::new() }
     }
 
     /// Loads those that differ, or none if that would replace one unasked.
@@ -27,8 +29,10 @@ impl Libraries {
     ) -> anyhow::Result<()> {
         let (mut differing, copies) = (originals(masters, pass)?, target.libraries()?);
         differing.retain(|library, code| copies.get(library) != Some(code));
-        for (library, own) in self.loaded.iter().filter(|_| !self.may_overwrite) {
-            if copies.get(library) != Some(own) && differing.remove(library).is_some() {
+        self.seen.extend(copies.keys().chain(self.loaded.keys()).cloned());
+        for library in self.seen.iter().filter(|_| !self.may_overwrite) {
+            let is_replaced = |code| self.loaded.get(library).is_some_and(|own| own != code);
+            if copies.get(library).is_none_or(is_replaced) && differing.remove(library).is_some() {
                 pass.note_failure(format!("library {library}"), WRITTEN_BY_ANOTHER);
             }
         }

@@ -116,7 +116,7 @@ impl Plan {
         let mut lost =
             lost_shards(&rewind, &nodes.iter().copied().filter(is_empty).collect::<Vec<_>>());
         let is_newest =
-            !rewind.is_one_of_two_histories && seen.is_some_and(|it| it.highest <= mark.highest);
+            !rewind.is_one_of_two_histories() && seen.is_some_and(|it| it.highest <= mark.highest);
         // With every disk in place, the newest store needs no rewind for its sound shards to serve.
         let may_lack_a_disk = nodes.iter().any(|node| !disks.contains_key(node) || is_empty(node));
         let excuses_damage = rewind.has_one_copy() && is_newest && may_lack_a_disk;

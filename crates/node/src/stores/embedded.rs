@@ -39,6 +39,8 @@ const STORE_FILE: &str = "store.redb";
 const DAMAGED_FILE: &str = "store.redb.damaged";
 /// Its name is older than the nodes that are called witnesses.
 const REVISION_FILE: &str = "witness";
+/// btrfs keeps a smaller file inline, and then needs free space to overwrite it.
+const REVISION_FILE_BYTES: u64 = 4096;
 
 /// A coordinator that was just killed keeps its lock until the kernel has taken its watch down.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -264,6 +266,9 @@ fn lock(dir: &Path) -> Result<File, EmbeddedError> {
             TryLockError::Error(error) => return Err(disk(error)),
         }
     }
+    let length = file.metadata().map_err(disk)?.len();
+    let padding = vec![0; REVISION_FILE_BYTES.saturating_sub(length) as usize];
+    file.write_all_at(&padding, length).map_err(disk)?;
     Ok(file)
 }
 
