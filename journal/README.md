@@ -276,6 +276,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 471 | [One count of a worker's memory](471-one-count-of-memory.md) |
 | 472 | [Bounding subscriptions](472-bounding-subscriptions.md) |
 | 510 | [Putting the eased checks back](510-eased-checks-put-back.md) |
+| 530 | [The changed tests and promises, judged again](530-changed-tests-judged.md) |
 
 ## Bugs
 
