@@ -15,3 +15,8 @@ Each is one run, measured from its sixth second to its twelfth. So the run was s
 
 **The choice.** No limit, seed or workload changed. Each run has a network of its own and a higher priority, and all nine go at once, before CI's other timed checks. They passed at that load.
 The checker could have excused a timeout whenever the machine was busy. That would also have excused a real stall.
+
+## A pooled connection that died silently
+
+The run with zones once flagged a token's request that failed in 74 µs, six seconds after a zone had got its power back. We infer that it used an idle connection from before the power loss, which no FIN had closed.
+The tokens' pool now replaces a connection that has been idle for four seconds. It already passed over any that the server had closed, so it misses only a reset that comes with the first request after such a pause. Nobody else has checked this change.

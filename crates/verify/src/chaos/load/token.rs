@@ -30,6 +30,8 @@ const MAX_OVERDUE: usize = 8;
 const IMPATIENCE: Duration = Duration::from_millis(300);
 /// How long to avoid a server that could not be reached or did not answer.
 const SHUN: Duration = Duration::from_secs(1);
+/// A machine that loses power closes nothing. Its connections must fail while that is still an excuse.
+const MAX_IDLE: Duration = Duration::from_secs(4);
 
 pub fn run(shared: &Shared, rng: SmallRng, stock: Option<Client>) -> Vec<SessionLog> {
     let (servers, abandoned) = Default::default();
@@ -61,7 +63,7 @@ struct Pool<'a> {
     shared: &'a Shared,
     rng: SmallRng,
     stock: Option<Client<'a>>,
-    /// An idle connection to each, and when it may next be used.
+    /// An idle connection to each, and the time from which the server may be used.
     servers: HashMap<SocketAddr, (Option<Redis>, Instant)>,
     abandoned: VecDeque<Redis>,
 }
@@ -98,7 +100,7 @@ impl Pool<'_> {
         let sent = self.shared.now();
         let reply = redis.send(std::slice::from_ref(command)).and_then(|()| redis.receive(timeout));
         if reply.is_ok() {
-            *idle = Some(redis);
+            (*idle, *usable_at) = (Some(redis), Instant::now());
         } else {
             if timeout >= IMPATIENCE {
                 *usable_at = Instant::now() + SHUN;
@@ -141,7 +143,9 @@ impl Pool<'_> {
             }
             std::io::Result::Ok(redis)
         };
-        let redis = idle.take().filter(|redis| !redis.is_closed()).map_or_else(connect, Ok);
+        let is_fresh = usable_at.elapsed() < MAX_IDLE;
+        let redis =
+            idle.take().filter(|redis| is_fresh && !redis.is_closed()).map_or_else(connect, Ok);
         redis.inspect_err(|_| *usable_at = Instant::now() + SHUN).ok()
     }
 }
