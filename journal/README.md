@@ -536,6 +536,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | B123 | [A pushed-back element outlives a confirmed FLUSHALL or DEL, loses its deadline, and is reordered](bug-B123-pushed-back-element-outlives-flushall-and.md) |
 | B126 | [While the senior master fails over, `FLUSHALL` is confirmed and removes nothing](bug-B126-flushall-removes-nothing-while-senior-fails-over.md) |
 | B129 | [Python's `run` takes any two errors for the same reply, and tells of a loss that it has made good](bug-B129-python-run-takes-any-two-errors-for-same.md) |
+| B130 | [The unasked `MOVED` swaps two writes on one connection](bug-B130-unasked-moved-swaps-two-writes.md) |
+| B131 | [A second `WATCH` at the new owner hides the first](bug-B131-second-watch-hides-the-first.md) |
+| B132 | [A rolling restart forgets a watch and its copy](bug-B132-rolling-restart-forgets-a-watch.md) |
 | B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
@@ -875,6 +878,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E176 | [`drain` says that the last running coordinator's node can be stopped](bug-E176-drain-clears-the-last-running-coordinator.md) |
 | E177 | [Four pipelines of large writes time out on a slow, sound disk](bug-E177-four-bursts-of-large-writes-time-out-with-no-fault.md) |
 | E178 | [`import` brings back a deleted library that the target had already](bug-E178-import-brings-back-a-library-that-it-found-there.md) |
+| E179 | [One slow disk of three holds up small writes](bug-E179-one-slow-disk-holds-up-small-writes.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |
