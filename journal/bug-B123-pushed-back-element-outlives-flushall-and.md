@@ -10,3 +10,6 @@
 
 **Tests.** `crates/store/src/tests/put_back.rs` compares each case with a store that never popped. Its `a_new_owner_heeds_a_removal_that_the_last_one_ran` is expected to fail.
 `B123_a_pushed_back_element_outlives_flushall_and_its_deadline.py` in `tests/bugs/cases` guards the fix.
+
+**Leads.** An independent check saw these once each. The element was dropped after `ZUNIONSTORE K 2 K O`, `ZDIFFSTORE K 2 K O` or `SORT K STORE K`, which would have kept it.
+It came back after it had been given a new score, and then removed by `ZPOPMAX` or `ZREMRANGEBYSCORE`.
