@@ -1,7 +1,7 @@
 # What 0.3.0's fixes cost the main job
 
 Three rounds show no cost in rate or latency, but they vary too much to show a small one.
-They compare `3dcb6e1e` (0.2.0) with `a2d0cf42` (0.3.0). Later fixes, from `6e2106ed` on, were not measured.
+They compare `3dcb6e1e` (0.2.0) with `a2d0cf42` (0.3.0). Later fixes, from `6e2106ed` on, are in [a second measurement](520-what-the-later-fixes-cost.md).
 
 ## Method
 
