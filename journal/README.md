@@ -880,6 +880,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E177 | [Four pipelines of large writes time out on a slow, sound disk](bug-E177-four-bursts-of-large-writes-time-out-with-no-fault.md) |
 | E178 | [`import` brings back a deleted library that the target had already](bug-E178-import-brings-back-a-library-that-it-found-there.md) |
 | E179 | [One slow disk of three holds up small writes](bug-E179-one-slow-disk-holds-up-small-writes.md) |
+| E180 | [A zone that restarts at once still costs two rollbacks](bug-E180-zone-restarts-at-once-costs-two-rollbacks.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |
 | E167 | [`drain` says that the only coordinator's node can be stopped](bug-E167-drain-says-only-coordinators-node.md) |
