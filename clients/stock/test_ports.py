@@ -97,7 +97,9 @@ class Waits(unittest.TestCase):
         worker = cluster.pid("worker", 1)
         pool = self.enterContext(redis.Redis(HOST, cluster.port + FAST))
         shared = connect(self, "ioredis", cluster.port + FAST)
-        shared("PING")
+        # Until a new ioredis connection has paused, its waits may be repeats, and fail together.
+        shared("GET {a}")
+        time.sleep(2)
         self.assertEqual(pool.pipeline(transaction=False).set("{a}", 1).waitaof(1, 0, 0).execute(), [True, [1, 0]])
         self.assertEqual((pool.incr("{a}"), shared("INCR {a}")), (2, [3]))
         os.kill(worker, signal.SIGKILL)
