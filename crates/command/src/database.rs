@@ -19,6 +19,8 @@ impl Database {
 
     /// Where every shard keeps Lua scripts. No command can name it.
     pub const SCRIPTS: Database = Database(Database::COUNT);
+    /// Where a shard records the watches of some cluster clients. No command can name this one either.
+    pub const WATCHES: Database = Database(Database::COUNT + 1);
 
     #[inline]
     pub fn new(number: u8) -> Option<Database> {
@@ -27,7 +29,12 @@ impl Database {
 
     /// One that an effect may name.
     pub fn stored(number: u8) -> Option<Database> {
-        (number <= Database::SCRIPTS.0).then_some(Database(number))
+        (number <= Database::WATCHES.0).then_some(Database(number))
+    }
+
+    /// Whether its keys are the cluster's own, and not the clients'.
+    pub fn is_internal(self) -> bool {
+        self.0 >= Database::COUNT
     }
 
     pub fn all() -> impl Iterator<Item = Database> {

@@ -210,7 +210,7 @@ impl<'s> Db<'s> {
     /// The databases that have keys on this shard.
     pub fn used_databases(&self) -> Vec<Database> {
         let used = self.keyspace.databases().filter(|(_, table, _)| table.len() > 0);
-        used.map(|(database, ..)| database).filter(|&it| it != Database::SCRIPTS).collect()
+        used.map(|(database, ..)| database).filter(|it| !it.is_internal()).collect()
     }
 
     /// The entries of [`Database::SCRIPTS`], if it has been used.
@@ -251,13 +251,13 @@ impl<'s> Db<'s> {
     }
 
     fn are_expiries_published(&self) -> bool {
-        self.database() != Database::SCRIPTS && self.audience().get().wants_notifications()
+        !self.database().is_internal() && self.audience().get().wants_notifications()
     }
 
     fn note_expiry(&mut self, name: &[u8], is_published: bool) {
         if is_published {
             self.publish_expiry(name)
-        } else {
+        } else if !self.database().is_internal() {
             self.changes.note_unpublished_expiry()
         }
     }

@@ -474,7 +474,7 @@ impl Store {
 
     /// The number of keys in all databases, counting any that have expired and are not yet deleted.
     pub fn len(&self) -> usize {
-        let databases = self.keyspace.databases().filter(|it| it.0 != Database::SCRIPTS);
+        let databases = self.keyspace.databases().filter(|it| !it.0.is_internal());
         databases.map(|(_, table, _)| table.len()).sum()
     }
 
@@ -482,7 +482,7 @@ impl Store {
     pub fn key_counts(&self) -> impl Iterator<Item = (Database, usize, usize)> {
         let counts =
             self.keyspace.databases().map(|(id, table, timers)| (id, table.len(), timers.count()));
-        counts.filter(|&(id, keys, _)| id != Database::SCRIPTS && keys > 0)
+        counts.filter(|&(id, keys, _)| !id.is_internal() && keys > 0)
     }
 
     pub fn is_empty(&self) -> bool {

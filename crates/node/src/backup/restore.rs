@@ -7,7 +7,6 @@
 
 use std::path::Path;
 
-use tidemark_command::Database;
 use tidemark_dpr::ShardId;
 use tidemark_proto::RestoreId;
 
@@ -49,7 +48,7 @@ pub fn restore(
         keys += store.len();
         store
             .export()
-            .filter(|key| key.database() != Database::SCRIPTS)
+            .filter(|key| !key.database().is_internal())
             .try_for_each(|key| target.write(key))
             .and_then(|()| target.flush())
             .map_err(BackupError::partial)?;

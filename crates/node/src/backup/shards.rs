@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use tidemark_command::{Database, SLOTS, shard_of};
+use tidemark_command::{SLOTS, shard_of};
 use tidemark_dpr::ShardId;
 use tidemark_proto::{ClusterStatus, RestoreId, RestoreStep, Risk};
 
@@ -126,7 +126,7 @@ pub fn restore_shards(
         let (mut store, _) = manifest.load(dir, file).map_err(BackupError::partial)?;
         code.add_from(&mut store).map_err(BackupError::partial)?;
         for key in store.export() {
-            if key.database() != Database::SCRIPTS && is_wanted(key.slot()) {
+            if !key.database().is_internal() && is_wanted(key.slot()) {
                 keys += 1;
                 target.write(key).map_err(BackupError::partial)?;
             }
