@@ -277,6 +277,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 472 | [Bounding subscriptions](472-bounding-subscriptions.md) |
 | 510 | [Putting the eased checks back](510-eased-checks-put-back.md) |
 | 530 | [The changed tests and promises, judged again](530-changed-tests-judged.md) |
+| 550 | [Job queues and broadcasters wait out an outage](550-patient-connections.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 
 ## Bugs

@@ -1,6 +1,6 @@
 # B90. After a cut of 8 s, BullMQ repeats every job that was in progress
 
-**Open.** The independent check of real applications found it on 3dcb6e1e.
+The independent check of real applications found it on 3dcb6e1e.
 
 **How it shows.** After a fault that lasts over 3 s, BullMQ on the durable port runs jobs a second time.
 
@@ -14,16 +14,8 @@ It needs node with bullmq.
 
 **Tried.** With `op_timeout_ms = 25000`, this case and D123's each passed, in one run. So holding commands through the cut is enough. That cannot be the default, since redis-py sends its writes again after 5 s of silence.
 
-**No fix keeps every promise.** A gateway that is cut off for longer than its timeout can do four things with a write.
+**Fix.** The gateway knows BullMQ's connections by their scripts' keys, and pursues their commands with no deadline. [550](550-patient-connections.md) has what the libraries do, and the other options.
 
-| It can | That breaks |
-| --- | --- |
-| Give an error | P244. By default ioredis repeats a command only when its connection breaks, so the error reaches BullMQ or socket.io |
-| Close the connection | P38. ioredis would also send again a write that may have run |
-| Stay silent | P34, which promises an answer within about `op_timeout_ms` |
-| Report success | The durable port's promise, since nothing is committed |
+**Cost.** Those connections are not answered within `op_timeout_ms` (P34). All others still are.
 
-Silence for eight timeouts was designed, only for Node.js clients in a numbered database. It was not built: it narrows P34, and a longer cut would show the bug again.
-An operator whose clients all wait without a limit can choose that silence, by raising `op_timeout_ms`.
-
-**Test.** `B90_bullmq_repeats_jobs_after_an_outage.py` in `tests/bugs/cases`.
+**Tests.** `B90_bullmq_repeats_jobs_after_an_outage.py` and `B90_busy_queues_and_broadcasts_outlast_stalled_commits.py` in `tests/bugs/cases`, and `crates/gateway/tests/gateway/patience.rs`.

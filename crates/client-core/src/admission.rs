@@ -11,6 +11,8 @@ use super::{Call, Core, Failure, Lent, Mode, OnDeferral, Returned};
 
 /// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
 const DEADLINE_GRAIN_NS: u64 = 1_000_000;
+/// A deadline that never comes, unless [`Core::set_deadline`] replaces it.
+pub const NO_DEADLINE_YET: Time = Time((u64::MAX / 2).next_multiple_of(DEADLINE_GRAIN_NS));
 
 impl<T> Core<T> {
     /// Runs `call` as the session's next operations, once, however often it has to be sent. A
@@ -68,6 +70,17 @@ impl<T> Core<T> {
             Some(request),
             tag,
         );
+    }
+
+    /// Gives a deadline to the chosen ones among the requests that have [`NO_DEADLINE_YET`].
+    #[cold]
+    pub fn set_deadline(&mut self, due: Time, is_chosen: impl Fn(&T) -> bool) {
+        for key in self.deadlines.take_from(NO_DEADLINE_YET, |at| at == NO_DEADLINE_YET) {
+            let pending = &mut self.table[key];
+            let deadline = if is_chosen(pending.tag()) { due } else { NO_DEADLINE_YET };
+            pending.deadline = Some(deadline);
+            self.deadlines.insert(deadline, key);
+        }
     }
 
     #[inline(always)]

@@ -41,6 +41,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+pub use admission::NO_DEADLINE_YET;
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
 use gaps::Attendance;
 use lane::Lane;

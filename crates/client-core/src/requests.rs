@@ -15,7 +15,7 @@ use tidemark_proto::{ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, 
 
 use super::chains::one_chain_claim;
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
-use super::{Answer, Core, Failure, Mode, OnDeferral, Replies, Returned};
+use super::{Answer, Core, Failure, Mode, NO_DEADLINE_YET, OnDeferral, Replies, Returned};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
@@ -206,7 +206,11 @@ impl<T> Core<T> {
             asks_last_change: run.asks_last_change,
             versions_waited: waited as u8,
             is_near_deadline: run.was_deferred
-                && deadline.is_some_and(|due| due - now < self.max_exposure),
+                && deadline.is_some_and(|due| match due {
+                    // Otherwise writes that have deadlines could pass it without end.
+                    NO_DEADLINE_YET => waited == u16::from(Request::MAX_VERSIONS_WAITED),
+                    _ => due - now < self.max_exposure,
+                }),
             reply_limit: run.reply_limit,
             token: match run.kind {
                 Kind::Native => None,

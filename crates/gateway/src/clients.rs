@@ -72,6 +72,9 @@ impl Conversation {
             (b"LIST", filter) => return self.list_clients(turn, filter),
             (b"SETINFO", [field, value]) => {
                 self.note_library(value);
+                if field.eq_ignore_ascii_case(b"LIB-NAME") {
+                    self.patience.note_library(value);
+                }
                 self.listing.times_whole_write |=
                     self.is_go_redis || TIMED_WRITERS.iter().any(|name| value.starts_with(name));
                 if let (Some(client), b"LIB-NAME") =

@@ -237,6 +237,7 @@ impl Connection {
         if self.conversation.stranger_until.is_some_and(|until| until <= turn.now.time) {
             self.expire_stranger(turn);
         }
+        self.review_patience(turn);
         self.begin_turn(turn);
         self.conversation.release_confirmed(turn);
         if !self.conversation.leftovers.is_empty() {
@@ -312,7 +313,9 @@ impl Connection {
         self.conversation.silence.is_forsaken |= self.is_forsaken(turn.gaps, turn.now.time);
         self.conversation.review_resuming(turn);
         let had_replies = self.has_read_backlog || !self.conversation.output.bytes().is_empty();
-        self.conversation.silence.resume(turn, had_replies && !self.conversation.is_go_redis);
+        let had_replies = had_replies && !self.conversation.is_go_redis;
+        let is_patient = self.conversation.is_patient();
+        self.conversation.silence.resume(turn, had_replies, is_patient);
     }
 
     #[inline]

@@ -22,6 +22,7 @@ use super::cluster::ClusterClient;
 use super::data::{SentRun, Transaction};
 use super::limits::Holdings;
 use super::outbox::{Outbox, PlaceId};
+use super::patience::Patience;
 use super::plain::Pipeline;
 use super::refusal::{Halt, Refusal};
 use super::resp::{Limits, Protocol, Writer};
@@ -58,6 +59,7 @@ pub struct Conversation {
     /// That session's replies that wait for their commit. No token's command starts behind them.
     pub withheld: Withheld,
     pub silence: Silence,
+    pub patience: Patience,
     /// That library repeats commands in ways that the others do not.
     pub is_go_redis: bool,
     /// Its library may be repeating what another connection left unanswered, and nothing more.
@@ -135,6 +137,7 @@ impl Conversation {
             may_resend: true,
             withheld: Withheld::default(),
             silence: Silence::default(),
+            patience: Patience::default(),
             is_go_redis: false,
             may_be_resuming: false,
             repeats_until: None,
@@ -225,9 +228,13 @@ impl Conversation {
         if !self.refused_setups.is_empty() {
             self.check_setups(verb, args)?;
         }
+        let is_script = verb.is_none() && is_about_scripts(name);
+        if is_script || matches!(verb, Some(Verb::Publish | Verb::Subscribe(_))) {
+            self.note_application(args);
+        }
         match verb {
             verb if self.transaction.is_some() => self.in_transaction(turn, verb, args),
-            None if is_about_scripts(name) => self.start_script_command(turn, args),
+            None if is_script => self.start_script_command(turn, args),
             None => self.data_command(turn, args),
             Some(Verb::Blocking) => self.start_blocking(turn, args),
             Some(Verb::Publish) => self.publish(turn, args),

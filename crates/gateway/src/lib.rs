@@ -23,6 +23,7 @@
 //! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
 //! A client that has not sent `SESSION BEGIN` may send commands again by itself. So it is not kept
 //! waiting until it does (`deadlines`), nor told that a fault kept its write from running (`refusal`).
+//! But a job queue or broadcaster that cannot survive an error waits out any outage (`patience`).
 
 mod access;
 mod blocking;
@@ -42,6 +43,7 @@ mod limits;
 mod local;
 mod machine;
 mod outbox;
+mod patience;
 mod pause;
 mod plain;
 mod port;

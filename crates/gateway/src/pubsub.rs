@@ -63,6 +63,9 @@ impl Conversation {
         if !self.is_idle() {
             return Ok(Step::Later);
         }
+        if turn.core.view().is_none() {
+            self.apply_patience(turn);
+        }
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
         }

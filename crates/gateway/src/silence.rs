@@ -8,6 +8,7 @@
 //!   are refused.
 //!
 //! go-redis has one timeout for all of a pipeline's replies. So for it, only the last ends the silence.
+//! A [patient](crate::patience) client has no timeout, so no silence is too long for it.
 //!
 //! Nothing marks where a pipeline ends. It is taken to have ended when all that came is answered,
 //! unless so much came, or so much comes next, that those may be two pieces of one.
@@ -61,6 +62,11 @@ impl Silence {
         if self.is_owed { Duration::ZERO } else { turn.now.time - self.since }
     }
 
+    /// Since when the client has been waiting for a byte.
+    pub fn began(&self, turn: &Turn) -> Time {
+        if self.is_owed { self.since } else { turn.now.time }
+    }
+
     pub fn note_hang_up(&mut self) {
         self.has_hung_up = true;
     }
@@ -74,7 +80,7 @@ impl Silence {
 
     /// Accounts for the time since [`pause`](Self::pause). Call it before any reply is written.
     #[inline]
-    pub fn resume(&mut self, turn: &Turn, had_replies: bool) {
+    pub fn resume(&mut self, turn: &Turn, had_replies: bool, is_patient: bool) {
         let now = turn.now.time;
         if had_replies || !self.is_owed {
             // No further piece of a large pipeline would have been so long in coming.
@@ -82,7 +88,7 @@ impl Silence {
             self.has_written &= may_go_on;
             self.had_written &= may_go_on;
             self.since = now;
-        } else if now > self.since + max_silence(turn) {
+        } else if !is_patient && now > self.since + max_silence(turn) {
             self.too_long_until = self.too_long_until.max(Some(now));
         }
     }
@@ -116,7 +122,7 @@ impl Conversation {
     #[inline]
     pub fn resend_limit(&self, turn: &Turn, is_first: bool) -> Option<Time> {
         let Silence { has_written, has_hung_up, .. } = self.silence;
-        (self.may_resend && (has_written || has_hung_up)).then(|| {
+        (self.may_resend && (has_written || has_hung_up) && !self.is_patient()).then(|| {
             if is_first { self.silence_limit(turn) } else { turn.now.time + max_silence(turn) }
         })
     }

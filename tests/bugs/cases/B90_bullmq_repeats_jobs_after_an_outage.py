@@ -1,4 +1,3 @@
-# Expected to fail: open bug B90.
 """After a fault that lasts over 3 s, BullMQ on the durable port runs jobs a second time.
 
 Promise: BullMQ works unmodified, and on the durable port a rollback loses no accepted job and repeats none.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D123.
 """A fault of over 3 s ends the process of a socket.io server that uses the Redis adapter, and so drops all its players.
 
 Promise: socket.io's adapter works unmodified.

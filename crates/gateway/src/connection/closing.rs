@@ -12,6 +12,7 @@ use crate::{Shared, Tag};
 impl Connection {
     pub fn stop(&mut self, now: Time) {
         let conversation = &mut self.conversation;
+        conversation.patience.note_stop();
         if let Some(client) = &mut conversation.cluster_client {
             client.watches.outlast_connection = true;
         }

@@ -7,6 +7,8 @@ use tidemark_dpr::Time;
 use super::Connection;
 use crate::blocking::Presence;
 use crate::gaps::{Gaps, Poll};
+use crate::patience::Patience;
+use crate::stopping::RUN_TIMEOUT;
 use crate::turn::Turn;
 
 /// If a client has gone, its machine answers a reply with a reset within this time.
@@ -69,6 +71,20 @@ impl Connection {
     #[inline]
     pub fn is_forsaken(&self, gaps: &Gaps, now: Time) -> bool {
         self.sightings.has_hung_up && gaps.suspects(self.sightings.opened_at, now)
+    }
+
+    /// A client that has left may have written elsewhere since, so what has waited long ends at once.
+    #[inline]
+    pub(super) fn review_patience(&mut self, turn: &mut Turn) {
+        let timeout = turn.config.op_timeout;
+        let due = match self.conversation.patience {
+            Patience::Patient | Patience::Ending if self.presence() == Presence::Gone => {
+                self.conversation.silence.began(turn) + timeout
+            }
+            Patience::Ending => turn.now.time + timeout.min(RUN_TIMEOUT),
+            Patience::Unknown | Patience::Patient | Patience::Never => return,
+        };
+        self.conversation.end_patience(turn, due);
     }
 
     pub(super) fn presence(&self) -> Presence {

@@ -43,7 +43,8 @@ impl Connection {
             return false;
         }
         let (now, timeout) = (turn.now.time, turn.config.op_timeout);
-        if now < with_grace(due, *self.crowded_since.get_or_insert(now), timeout) {
+        let due = with_grace(due, *self.crowded_since.get_or_insert(now), timeout);
+        if now < due || self.conversation.is_patient() {
             turn.lacks_room = true;
             return true;
         }

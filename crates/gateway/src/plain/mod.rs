@@ -37,6 +37,7 @@ use super::turn::{Step, Turn};
 impl Conversation {
     #[inline]
     pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        self.apply_patience(turn);
         let mut scratch = std::mem::take(turn.scratch);
         scratch.clear();
         let outcome = self.start_plain_in(turn, &mut scratch, args);
@@ -117,6 +118,7 @@ impl Conversation {
 
     /// A transaction is one plain command.
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        self.apply_patience(turn);
         self.has_sent_data = true;
         let has_write = self.transaction.as_ref().is_some_and(|it| it.has_write);
         if let Some(outcome) = self.hold_plain(turn, true, Refusal::NotRun) {

@@ -51,7 +51,8 @@ impl Conversation {
         self.repeats_until.take_if(|until| *until <= turn.now.time);
     }
 
-    pub fn start_wait(&mut self, turn: &Turn, wait: Wait) -> Result<Step, Refusal> {
+    pub fn start_wait(&mut self, turn: &mut Turn, wait: Wait) -> Result<Step, Refusal> {
+        self.apply_patience(turn);
         let is_cluster_client = self.cluster_client.is_some();
         if let Some(outcome) = self.hold_plain(turn, false, Refusal::CannotKnow) {
             return outcome.map_err(|refusal| refusal.of_wait(is_cluster_client));

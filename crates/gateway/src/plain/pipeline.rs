@@ -148,6 +148,15 @@ impl Pipeline {
         }
     }
 
+    /// No command is due any later.
+    #[cold]
+    pub fn set_deadline(&mut self, due: Time) {
+        self.extension.front_due = self.extension.front_due.min(due);
+        for id in self.queue.ids() {
+            self.queue.part_at(id).into_iter().for_each(|part| part.due = part.due.min(due));
+        }
+    }
+
     /// Has the next wait cover all that these shards have run so far.
     pub fn push_probes(
         &mut self,

@@ -11,6 +11,7 @@ mod messages;
 mod order;
 mod overlap;
 mod parted;
+mod patience;
 mod plain;
 mod refusals;
 mod repeat;

@@ -173,6 +173,11 @@ impl Rig {
         }
     }
 
+    /// Whether the oldest asks not to be deferred any longer.
+    pub fn is_request_urgent(&self) -> bool {
+        matches!(Frames(&self.requests[0].1).next(), Some(Ok(Frame::Request(it))) if it.is_near_deadline)
+    }
+
     /// Leaves the oldest request for last.
     pub fn skip_request(&mut self) {
         self.requests.rotate_left(1);
