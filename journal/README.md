@@ -278,6 +278,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 510 | [Putting the eased checks back](510-eased-checks-put-back.md) |
 | 530 | [The changed tests and promises, judged again](530-changed-tests-judged.md) |
 | 550 | [Job queues and broadcasters wait out an outage](550-patient-connections.md) |
+| 590 | [Where the documents contradicted each other](590-contradictions.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 
 ## Bugs
@@ -572,6 +573,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | C25 | [A deleted user reads and writes with commands that it had parked](bug-C25-deleted-user-reads-and-writes-with-commands.md) |
 | C26 | [A slip in the users' file logs a password](bug-C26-slip-in-users-file-logs-password.md) |
 | C27 | [`ACL SETUSER` destroys a neighbouring file, and can leave the passwords readable](bug-C27-editing-user-destroys-operators-file-beside.md) |
+| C28 | [`import` takes passwords only in its arguments](bug-C28-import-takes-passwords-only-in-arguments.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |

@@ -1,10 +1,12 @@
 //! `tidemark import`.
 
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_import::{ConnectionInfo, Options, Pass};
+use tidemark_node::read_secret;
 
 use crate::target::Target;
 
@@ -12,6 +14,9 @@ use crate::target::Target;
 pub struct Args {
     /// A Redis server, or any node of a Redis Cluster: HOST:PORT, or a redis:// or rediss:// URL
     source: String,
+    /// A file with the source's password
+    #[arg(long, value_name = "FILE")]
+    source_password_file: Option<PathBuf>,
     /// Where the source's database 0 goes. Choose 1 for an application that expects one server
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = 0..16)]
     database: i64,
@@ -27,14 +32,20 @@ pub struct Args {
     /// The URL of a gateway's durable port, in place of --dir or --config. TLS needs this
     #[arg(long, value_name = "URL", conflicts_with_all = ["dir", "config"])]
     to: Option<String>,
+    /// A file with the password for --to
+    #[arg(long, value_name = "FILE", requires = "to")]
+    to_password_file: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let options = Options {
-        source: address(&args.source)?,
-        target: args.to.as_deref().map_or_else(|| durable_port(&args.target), address)?,
+        source: server(&args.source, args.source_password_file.as_deref())?,
+        target: match &args.to {
+            Some(url) => server(url, args.to_password_file.as_deref())?,
+            None => durable_port(&args.target)?,
+        },
         database: args.database as u8,
         may_overwrite: args.overwrite,
         unrelated: args.unrelated,
@@ -54,6 +65,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     bar.finish_and_clear();
     report(&last?)
+}
+
+fn server(url: &str, password_file: Option<&Path>) -> anyhow::Result<ConnectionInfo> {
+    let mut server = address(url)?;
+    if let Some(path) = password_file {
+        ensure!(server.redis.password.is_none(), "give a password in a file or a URL, not in both");
+        server.redis.password = Some(read_secret(path)?);
+    }
+    Ok(server)
 }
 
 fn address(text: &str) -> anyhow::Result<ConnectionInfo> {

@@ -315,7 +315,8 @@ fn check_reachable(machines: &BTreeMap<NodeId, Machine>) -> Result<(), NodeError
     )
 }
 
-pub(crate) fn read_secret(path: &Path) -> Result<String, NodeError> {
+/// A file's text, without the end of its line.
+pub fn read_secret(path: &Path) -> Result<String, NodeError> {
     let text =
         std::fs::read_to_string(path).map_err(NodeError::file("read the secret in", path))?;
     let secret = text.trim_end_matches(['\r', '\n']);

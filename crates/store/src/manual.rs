@@ -9,8 +9,8 @@ const PREAMBLE: &str = "\
 
 <!-- Generated from the command table: UPDATE_DOCS=1 cargo test -p tidemark-store manual -->
 
-These are the commands that a shard executes. Each is one operation of its session. Unless a row
-says otherwise, its replies and error texts are those of Redis 7.0. Newer commands and options are as
+These are the commands that a shard executes. Unless a row says otherwise, each is one operation of its
+session, and its replies and error texts are those of Redis 7.0. Newer commands and options are as
 in Valkey 9.1, and so are scores, which have the fewest digits that read back as the same number.
 Tests compare with both on random sequences. The `SESSION` commands are in [the contract](contract.md). Commands about the
 connection, such as `HELLO`, `AUTH` and `MULTI`, are answered by the gateway.
@@ -46,6 +46,7 @@ Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`.
 A command runs to its end while its worker's other requests wait, as in Redis. Here every other
 worker's commits wait too, so a command or transaction may do only a few hundred milliseconds of
 work. Work is counted and not timed, so the bound is the same on any machine and under any load.
+Only [Lua](#lua) is timed too, by the processor time that it uses, since not all of its work can be counted.
 Past it, the command or the whole transaction is undone and gets `ERR too much work…`. That is its
 own error: it takes one number in its session, and `SESSION RETRY` of a write gives it again.
 

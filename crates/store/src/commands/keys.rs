@@ -18,7 +18,8 @@ use crate::snapshot;
 const COPIES: &str = "It refuses a value of more than about a million elements (half that for a sorted set) or 100 MiB.";
 const LOGS: &str =
     "Logs the value again, so it refuses one of more than about two million elements or 100 MiB.";
-const EACH_SHARD: &str = "In database 0 it runs on each shard in turn, so it is not atomic.";
+const EACH_SHARD: &str = "In database 0 it is one operation on each shard, so it is not atomic.";
+const BY_THE_GATEWAY: &str = "Sent by itself, it is no operation: the gateway answers.";
 
 pub const FAMILY: Family = Family {
     title: "Keys",
@@ -62,13 +63,13 @@ pub const FAMILY: Family = Family {
             .keys(Keys::Shard)
             .doc("[ASYNC|SYNC]", "Deletes every key of this database.")
             .differs(EACH_SHARD),
-        read("ping", -1, ping).keys(Keys::None).doc("[message]", "Answers."),
-        read("echo", 2, ping).keys(Keys::None).doc("message", "Returns the message."),
+        read("ping", -1, ping).keys(Keys::None).doc("[message]", "Answers.").differs(BY_THE_GATEWAY),
+        read("echo", 2, ping).keys(Keys::None).doc("message", "Returns the message.").differs(BY_THE_GATEWAY),
         read("time", 1, time)
             .keys(Keys::None)
             .doc("", "Returns the time, in seconds and microseconds.")
             .differs(
-                "It is in whole milliseconds, and stands still during a script or transaction.",
+                "It is in whole milliseconds, and stands still during a script or transaction. Sent by itself, it is no operation.",
             ),
     ],
 };

@@ -22,7 +22,7 @@ pub const FAMILY: Family = Family {
         grow("exec", -1, exec)
             .keys(Keys::Nested)
             .doc("", "Runs the commands queued since `MULTI` as one operation.")
-            .differs("In database 0, all their keys and all watched keys must be in one slot. With no `MULTI`, a library's first gets `INDOUBT`."),
+            .differs("In database 0, all their keys and all watched keys must be in one slot. With no `MULTI`, one that may be a repeat gets `INDOUBT`."),
         write("watch", -2, watch)
             .keys(Keys::Every(2))
             .doc("key…", "Makes the next `EXEC` fail if any of the keys changes first.")
