@@ -37,6 +37,10 @@ impl Conversation {
     /// Call it before the silence is resumed.
     #[inline]
     pub fn review_resuming(&mut self, turn: &Turn) {
+        // More repeats may lie behind a blocking command, however long it waits.
+        if self.blocked.is_some() {
+            return;
+        }
         if self.may_be_resuming && self.has_sent_data {
             self.may_be_resuming = self.silence.idle_for(turn) < PAUSE;
         }
@@ -57,7 +61,6 @@ impl Conversation {
         if let Some(outcome) = self.hold_plain(turn, false, Refusal::CannotKnow) {
             return outcome.map_err(|refusal| refusal.of_wait(is_cluster_client));
         }
-        let may_be_resuming = std::mem::take(&mut self.may_be_resuming);
         if self.may_resend && !self.has_sent_data {
             return Err(Refusal::NothingToAwait);
         }
@@ -70,6 +73,7 @@ impl Conversation {
                 "a write was sent away from this connection, and a wait cannot speak for another's",
             ));
         }
+        let may_be_resuming = std::mem::take(&mut self.may_be_resuming);
         let is_after_rollback =
             turn.gaps.rollback_heard_at.is_some_and(|at| turn.now.time < at + RECONNECT_TIME);
         if may_be_resuming && is_after_rollback {

@@ -2,6 +2,7 @@
 
 use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
+use tidemark_proto::Outcome;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 
@@ -77,6 +78,34 @@ fn the_waits_that_may_have_been_repeated_with_the_first_fail_with_it() {
         rig.pass_ms(100);
     }
     assert_eq!([write_and_wait(rig, id), commit(rig, id)], [":1", ":1"]);
+}
+
+#[test]
+fn a_wait_that_is_refused_for_coming_first_leaves_the_next_in_doubt() {
+    let rig = &mut Rig::new();
+    rig.roll_back();
+    rig.confirm();
+    let id = connect(rig, IOREDIS);
+    rig.send(id, "WAITAOF 1 0 0");
+    assert_eq!(write_and_wait(rig, id), "-ERR :1 -ERR");
+}
+
+#[test]
+fn a_blocking_command_among_the_repeats_is_no_pause() {
+    for (before, codes) in [("", ":1 -ERR"), ("GET a; WAITAOF 1 0 0;", ":1 -ERR :1 -ERR")] {
+        let rig = &mut Rig::new();
+        rig.roll_back();
+        rig.confirm();
+        let id = connect(rig, IOREDIS);
+        rig.send(id, &format!("{before} BLPOP jobs 0; WAITAOF 1 0 0"));
+        if !before.is_empty() {
+            rig.serve();
+        }
+        rig.respond(Outcome::Blocked { was_first: true }, &Reply::Nil);
+        rig.pass_ms(2000);
+        rig.serve();
+        assert_eq!(commit(rig, id), codes);
+    }
 }
 
 #[test]
