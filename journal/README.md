@@ -408,6 +408,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A113 | [`import` without `--overwrite` brings back what a client deleted or popped](bug-A113-import-brings-back-removed-keys.md) |
 | A107 | [A short stall makes redis-py repeat a blocking pop, and lose a job](bug-A107-short-stall-loses-popped-job.md) |
 | A129 | [A resent wait with nothing before it lets the next one confirm a lost write](bug-A129-refused-lone-wait-lets-the-next-confirm.md) |
+| A130 | [For a user who may not run `CLIENT` or `INFO`, a resent wait confirms a lost write](bug-A130-forbidden-greeting-hides-a-resent-wait.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -11,6 +11,7 @@ use tidemark_client_core::CLIENTS_SHARD;
 use tidemark_command::reply::Item;
 use tidemark_proto::{Posting, PostingId};
 
+use super::catalog::Verb;
 use super::cluster::Library;
 use super::conversation::Conversation;
 use super::keyword::{Keyword, integer};
@@ -71,17 +72,7 @@ impl Conversation {
             }
             (b"LIST", filter) => return self.list_clients(turn, filter),
             (b"SETINFO", [field, value]) => {
-                self.note_library(value);
-                if field.eq_ignore_ascii_case(b"LIB-NAME") {
-                    self.patience.note_library(value);
-                }
-                self.listing.times_whole_write |=
-                    self.is_go_redis || TIMED_WRITERS.iter().any(|name| value.starts_with(name));
-                if let (Some(client), b"LIB-NAME") =
-                    (&mut self.cluster_client, Keyword::of(field).bytes())
-                {
-                    client.library = Library::named(value, turn.now.time);
-                }
+                self.note_client_info(turn, field, value);
                 self.reply().ok();
             }
             (b"NO-EVICT" | b"NO-TOUCH", [_]) => _ = self.reply().ok(),
@@ -89,6 +80,37 @@ impl Conversation {
             _ => return Err(Refusal::subcommand("CLIENT", subcommand)),
         }
         Ok(Step::Taken)
+    }
+
+    fn note_client_info(&mut self, turn: &Turn, field: &[u8], value: &[u8]) {
+        self.note_library(value);
+        if field.eq_ignore_ascii_case(b"LIB-NAME") {
+            self.patience.note_library(value);
+        }
+        self.listing.times_whole_write |=
+            self.is_go_redis || TIMED_WRITERS.iter().any(|name| value.starts_with(name));
+        if let (Some(client), b"LIB-NAME") = (&mut self.cluster_client, Keyword::of(field).bytes())
+        {
+            client.library = Library::named(value, turn.now.time);
+        }
+    }
+
+    /// Older releases of ioredis give no name, but open with an `INFO` that has no arguments.
+    pub fn note_bare_info(&mut self) {
+        self.note_library(b"ioredis");
+    }
+
+    /// A library behaves the same if its user may not run the commands by which it is known.
+    #[cold]
+    pub fn note_forbidden(&mut self, turn: &Turn, args: &[&[u8]]) {
+        let Some((name, rest)) = args.split_first() else { return };
+        match (Verb::named(name), rest) {
+            (Some(Verb::Client), [word, field, value]) if word.eq_ignore_ascii_case(b"SETINFO") => {
+                self.note_client_info(turn, field, value)
+            }
+            (Some(Verb::Info), []) => self.note_bare_info(),
+            _ => {}
+        }
     }
 
     fn line(&self) -> String {

@@ -80,9 +80,8 @@ impl Conversation {
                 return self.data_command(turn, &[b"commandstats", b"reset"]);
             }
             (Verb::Info, sections) => {
-                // Older releases of ioredis give no name, but open with this.
                 if sections.is_empty() {
-                    self.note_library(b"ioredis");
+                    self.note_bare_info();
                 }
                 let is_cluster = self.cluster_client.is_some();
                 catalog::info(&mut self.reply(), turn, is_cluster, sections);

@@ -1,7 +1,9 @@
 //! Waits that a client may have parted from their writes.
 
+use std::sync::Arc;
+
 use tidemark_command::Reply;
-use tidemark_gateway::{ConnectionId, Port};
+use tidemark_gateway::{ConnectionId, Port, Shared, UserFile};
 use tidemark_proto::Outcome;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
@@ -105,6 +107,21 @@ fn a_blocking_command_among_the_repeats_is_no_pause() {
         rig.pass_ms(2000);
         rig.serve();
         assert_eq!(commit(rig, id), codes);
+    }
+}
+
+#[test]
+fn a_library_is_known_though_its_user_may_not_name_it() {
+    for greeting in [IOREDIS, "INFO"] {
+        let (mut rig, shared) = (Rig::new(), Arc::new(Shared::default()));
+        let users = UserFile::parse("user game on >sesame ~* +@all -client -info").unwrap();
+        shared.users.load(users, [("game".to_owned(), 1)].into());
+        rig.gateway = rig.gateway.sharing(shared);
+        rig.roll_back();
+        rig.confirm();
+        let id = connect(&mut rig, "AUTH game sesame");
+        assert_eq!(rig.say_codes(id, greeting), "-NOPERM");
+        assert_eq!(write_and_wait(&mut rig, id), ":1 -ERR");
     }
 }
 

@@ -1,0 +1,11 @@
+# A130. For a user who may not run `CLIENT` or `INFO`, a resent wait confirms a lost write
+
+An independent check found it. It is a sibling of [A97](bug-A97-resent-wait-confirms-lost-write.md).
+
+**How it showed.** ioredis logged in as such a user, and repeated a wait after its connection broke. The wait gave 1, though a rollback had taken its write (P39).
+
+**Cause.** The gateway knows a library by its `CLIENT SETINFO` or its bare `INFO`. Both got `NOPERM` before they were looked at, and libraries ignore that error. So every rule that depends on the library was off, also those for redis-py and go-redis.
+
+**Fix.** They are still refused, but the gateway notes what they say. That costs nothing.
+
+**Tests.** `A130_a_narrow_users_resent_wait_confirms_a_lost_write.py` in `tests/bugs/cases`, and `a_library_is_known_though_its_user_may_not_name_it` in `crates/gateway/tests/gateway/parted.rs`.
