@@ -10,7 +10,17 @@ A client of the fast port sends SET with a value of 2 KB, and reads the reply. I
 
 **Tried.** A piece that is just one command was made to count only from 6,000 bytes on, where redis-py cuts a pipeline. That failed `a_large_pipeline_is_still_one_if_its_start_is_answered_before_its_end_comes`, and was undone.
 
-**Why no fix is safe.** That test has this very scene, but there the network has cut one pipeline in two. The gateway sees the same bytes at the same times, and TCP does not say whether a reply has been read.
-If it waited, redis-py would send the pipeline again after 5 s, and its write would run twice (P98). A wait that must be repeated is the lesser harm.
+**Narrowed.** The harm that the limit prevents needs a client that gives up on silence, and then repeats writes that were answered. So the rule now asks who the client is.
 
-**Test.** `E123_a_lone_wait_with_no_limit_gives_up_after_a_large_write.py` in `tests/bugs/cases`.
+- ioredis, iovalkey, node-redis and Lettuce never repeat an answered command. Their pieces are not joined at all, which also frees a lone `KEYS`, `FLUSHALL` or blocking command.
+- For other clients, a wait in a short piece of its own is alone if the piece before had one write, or at most 6,000 bytes. redis-py seldom cuts a pipeline there, so the network would have to, at that very byte.
+- redis-py, valkey-py and go-redis have a timeout by default, and keep the old rule.
+
+**What that risks.** A library that hides its name, repeats whole pipelines, and asks for a wait longer than its own timeout, which the manual forbids. Its write runs twice if its pipeline is cut just there while commits stall.
+
+**Why the rest stays.** If the network cuts one pipeline in two, the gateway sees the same bytes at the same times, and TCP does not say whether a reply has been read. Nor does redis-py say what its timeout is.
+If the gateway waited, redis-py would send the pipeline again after 5 s, and its write would run twice (P98). A wait that must be repeated is the lesser harm.
+Sending the reply a byte at a time would keep redis-py waiting, but its first byte rules out `ROLLBACK`.
+
+**Tests.** `E123_a_lone_wait_with_no_limit_gives_up_after_a_large_write.py` in `tests/bugs/cases` now holds, and `a_wait_after_large_writes_has_no_limit_unless_they_may_be_sent_again` guards each side of the rule.
+`E123_a_lone_wait_of_redis_py_gives_up_after_a_large_write.py` is expected to fail.

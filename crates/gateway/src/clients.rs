@@ -86,6 +86,7 @@ impl Conversation {
         self.note_library(value);
         if field.eq_ignore_ascii_case(b"LIB-NAME") {
             self.patience.note_library(value);
+            self.silence.note_library(value);
         }
         self.listing.times_whole_write |=
             self.is_go_redis || TIMED_WRITERS.iter().any(|name| value.starts_with(name));

@@ -170,6 +170,7 @@ impl Conversation {
             (b"INFO", [] | [_]) => (Question::Info, args.first()),
             (b"WAIT", [limit] | [limit, _]) => {
                 let limit = Duration::from_millis(integer(limit)?);
+                self.note_wait();
                 let (until, due) = (turn.now.time + limit, turn.deadline + limit);
                 (Question::Wait { until, due }, args.get(1))
             }

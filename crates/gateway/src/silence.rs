@@ -12,6 +12,8 @@
 //!
 //! Nothing marks where a pipeline ends. It is taken to have ended when all that came is answered,
 //! unless so much came, or so much comes next, that those may be two pieces of one.
+//! That does not matter to a library that never repeats an answered command. And a wait that comes by
+//! itself is [mostly taken to be alone](Conversation::note_wait).
 
 use std::time::Duration;
 
@@ -22,6 +24,10 @@ use super::turn::Turn;
 
 /// Neither a library nor the network cuts a pipeline between two pieces that are both shorter than this.
 pub const MIN_PIECE_BYTES: usize = 1024;
+/// redis-py sends a pipeline in pieces of over this size, each of which may end with a command.
+const LIBRARY_PIECE_BYTES: usize = 6000;
+/// Whatever becomes of a pipeline, these do not send its answered commands again.
+const KEEPERS_OF_REPLIES: [&[u8]; 4] = [b"ioredis", b"iovalkey", b"node-redis", b"Lettuce"];
 
 #[derive(Default)]
 pub struct Silence {
@@ -40,6 +46,11 @@ pub struct Silence {
     pub is_forsaken: bool,
     /// How much has come since all was last answered.
     piece_bytes: usize,
+    /// How many writes without a token that has started.
+    piece_writes: usize,
+    /// If the piece before this one was part of its pipeline, the network must have cut them apart.
+    follows_whole_send: bool,
+    keeps_replies: bool,
 }
 
 fn max_silence(turn: &Turn) -> Duration {
@@ -50,11 +61,18 @@ impl Silence {
     #[inline]
     pub fn note_input(&mut self, bytes: usize, was_all_answered: bool) {
         if was_all_answered {
+            self.follows_whole_send = std::mem::take(&mut self.piece_writes) == 1
+                || self.piece_bytes <= LIBRARY_PIECE_BYTES;
+            self.has_written &= !self.keeps_replies;
             self.had_written = self.has_written;
             self.has_written &= std::mem::take(&mut self.piece_bytes) >= MIN_PIECE_BYTES;
         }
         self.piece_bytes = self.piece_bytes.saturating_add(bytes);
         self.has_written |= self.had_written && self.piece_bytes >= MIN_PIECE_BYTES;
+    }
+
+    pub fn note_library(&mut self, name: &[u8]) {
+        self.keeps_replies = KEEPERS_OF_REPLIES.iter().any(|it| name.starts_with(it));
     }
 
     /// For how long the client has been owed nothing, at least.
@@ -108,6 +126,16 @@ impl Conversation {
     pub fn note_write_if(&mut self, is_write: bool) {
         self.has_written_without_token |= is_write;
         self.silence.has_written |= is_write;
+        self.silence.piece_writes += usize::from(is_write);
+    }
+
+    /// A client must allow a wait the time that it asks for. Those that are known to have a timeout
+    /// of their own may not, so only theirs are cut short on the chance that the network has parted
+    /// them from a write.
+    pub fn note_wait(&mut self) {
+        let Silence { follows_whole_send, piece_writes, piece_bytes, .. } = self.silence;
+        let is_alone = follows_whole_send && piece_writes == 0 && piece_bytes < MIN_PIECE_BYTES;
+        self.silence.has_written &= !is_alone || self.listing.times_whole_write;
     }
 
     /// When a library must have heard something, if it is not to send its pipeline again.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E123.
 """Promise: docs/clients.md: WAITAOF "waits for the commit", gives [0, 0] only "if its time is up", and "a timeout of 0 is no limit".
 Only a wait in a pipeline that has written is cut short, so the guide says: "Send a long KEYS, FLUSHALL or wait by itself."
 

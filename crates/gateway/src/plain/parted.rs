@@ -89,6 +89,7 @@ impl Conversation {
         if may_be_resuming {
             self.repeats_until = Some(turn.now.time + REPEATS_SPAN);
         }
+        self.note_wait();
         let may_be_repeat = self.repeats_until.is_some();
         self.plain.push_wait(Wait { is_cluster_client, may_be_repeat, ..wait }, self.protocol);
         Ok(Step::Taken)

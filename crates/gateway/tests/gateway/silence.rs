@@ -410,6 +410,50 @@ fn a_wait_that_is_sent_alone_has_no_limit() {
     assert_eq!(heard, (9000, "*2".into()));
 }
 
+/// The first reply to a wait that comes once `writes` are answered, while commits stall for 9 s.
+fn wait_after(library: &str, writes: &str, wait: &str) -> String {
+    let mut rig = Rig::new();
+    let id = rig.connect_stock(Port::Fast);
+    if !library.is_empty() {
+        rig.say(id, &format!("CLIENT SETINFO LIB-NAME {library}"));
+    }
+    let token = rig.new_token(id);
+    let wait = wait.replace("token", &rig.run(id, &token, "INCR {a}"));
+    for piece in [writes, &wait] {
+        rig.send(id, piece);
+        rig.serve_all(|_| Some(&Reply::Int(1)));
+        rig.pass_ms(200);
+        rig.read(id);
+    }
+    let commit_late = |rig: &mut Rig, now_ms| {
+        if now_ms == 9000 {
+            rig.commit();
+            rig.publish();
+        }
+    };
+    first_heard(&mut rig, id, commit_late).1
+}
+
+fn sets(count: usize, bytes: usize) -> String {
+    vec![format!("SET {{a}} {}", "x".repeat(bytes)); count].join(";")
+}
+
+#[test]
+fn a_wait_after_large_writes_has_no_limit_unless_they_may_be_sent_again() {
+    for (library, writes, wait, heard) in [
+        ("", sets(1, 2000), "WAITAOF 1 0 0", "*2"),
+        ("", sets(1, 30_000), "SESSION WAIT 20000", ":1"),
+        ("", sets(5, 500), "SESSION WAIT 20000 token", ":1"),
+        ("ioredis", sets(50, 500), "WAITAOF 1 0 0", "*2"),
+        ("", sets(50, 500), "WAITAOF 1 0 0", "-TRYAGAIN"),
+        ("", sets(1, 2000), "INCR {a}; WAITAOF 1 0 0", "-TRYAGAIN"),
+        ("", sets(1, 2000), "WAITAOF 1 0 0; INCR {a}", "-TRYAGAIN"),
+        ("redis-py", sets(1, 2000), "WAITAOF 1 0 0", "-TRYAGAIN"),
+    ] {
+        assert_eq!(wait_after(library, &writes, wait), heard, "{library}: {wait}");
+    }
+}
+
 #[test]
 fn the_time_that_a_library_takes_to_write_or_to_read_is_no_silence() {
     for port in Port::ALL {
