@@ -7,7 +7,7 @@ While a thread holds 128 MiB of such commands, 64 KiB is enough.
 
 **What the argument shows.** Memory is bounded, so the gateway must drop those commands or stop reading. If it stops, a stock client's write times out and the client sends them again, which was B5b. So they cannot all be kept for their whole timeout.
 
-**What it does not show.** The gateway could drop a command and hold back its error until the timeout, or drop only commands whose time is up. Three such builds were tried, and none was kept. Each passes this bug's test.
+**What it does not show.** The gateway could drop a command and hold back its error until the timeout, or drop only commands whose time is up. Three such builds were tried, and at first none was kept.
 
 The figures are from the gateway's test rig, with a timeout of 3 s, `SET`s of 30 kB and one shard out. A *crowded* thread holds over 128 MiB of other connections' input. There the client writes 12 MB a second, and the outage ends at 6 s.
 
@@ -23,4 +23,7 @@ it refused 9,405 commands, where it had refused 2,796. That build keeps the prom
 
 The last build narrows the bug, but the time to write a pipeline in an outage then grows with its size. A client that has one timeout for the whole write could then give up and send it all again, which is worse than an early `TRYAGAIN`. That was argued, and not run with such a client.
 
-**Test.** `in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout`, in `crates/server/tests/gateway/intake.rs`, is expected to fail.
+**Narrowed.** The gateway knows those clients by name: redis-py, valkey-py and go-redis. So the last build is now in, for all others. Their reading waits until the oldest command is due, so they write 64 MiB in each timeout.
+Those three are still refused early, and so is everyone in a crowded thread. There the choice is between an early refusal, and a write that runs twice or refusals that outlast the outage.
+
+**Tests.** In `crates/gateway/tests/gateway/intake.rs`, `in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout` now passes. `nor_is_one_of_a_library_that_times_its_whole_write` is expected to fail.

@@ -10,6 +10,9 @@
 //! When that room is full too, and the stall is one that may last, its oldest unstarted commands are
 //! *shed* to make room for more. Only their kinds are kept, and each is refused when its turn comes.
 //! So are those of a library that is known to time its whole write, once half of that time has gone.
+//!
+//! In an outage, another client's commands are shed only once their time is up, and its reading waits
+//! for that. It still writes a whole room's worth in each timeout. In a crowded thread that would be too little.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,7 +34,7 @@ use super::setup::{Setup, is_exec};
 use super::turn::Turn;
 
 pub const USUAL_READ_AHEAD_BYTES: usize = 64 << 10;
-const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+pub const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 /// Reading stops at this many runs of shed commands, or a client that only writes would add to them
 /// without end. They then take 16 MiB.
 const MAX_SHED_RUNS: usize = 3 << 20;
@@ -56,6 +59,8 @@ pub struct Intake {
     reads_far_ahead: bool,
     /// Set while commands are shed: how much input is kept.
     kept_bytes: Option<usize>,
+    /// Set while the excess may not be shed yet: when the next command is due.
+    sheds_at: Option<Time>,
     review_at: Option<Time>,
 }
 
@@ -81,7 +86,7 @@ impl Intake {
     pub fn wants_more(&self, unread: usize) -> bool {
         unread < USUAL_READ_AHEAD_BYTES
             || (self.reads_far_ahead && (unread < MAX_READ_AHEAD_BYTES || self.reads_early()))
-            || self.kept_bytes.is_some()
+            || (self.kept_bytes.is_some() && self.sheds_at.is_none())
     }
 
     #[inline]
@@ -120,6 +125,7 @@ impl Intake {
             || (self.reads_early() && turn.holdings.admits_early_input());
 
         let kept_bytes = self.kept_bytes.take();
+        self.sheds_at = None;
         let is_full = !self.wants_more(unread);
         let may_last = why.has_timed_out || (why.is_backlogged && why.is_overdue);
         let is_late = self.may_give_up && self.slowed_at.is_some_and(|at| now >= at + MAX_SLOWED);
@@ -136,9 +142,14 @@ impl Intake {
         self.kept_bytes.filter(|_| is_full)
     }
 
+    /// Nothing more is read until then.
+    pub fn put_off_shedding(&mut self, until: Time) {
+        self.sheds_at = Some(until);
+    }
+
     #[inline]
     pub fn alarm(&self) -> Option<Time> {
-        self.review_at
+        self.review_at.into_iter().chain(self.sheds_at).min()
     }
 }
 

@@ -5,7 +5,7 @@
 
 use super::Connection;
 use crate::deadlines::with_grace;
-use crate::intake::{Hindrance, Shed};
+use crate::intake::{Hindrance, MAX_READ_AHEAD_BYTES, Shed};
 use crate::limits::LARGE_INPUT_BYTES;
 use crate::port::Port;
 use crate::resp::{Limits, ProtocolError};
@@ -27,8 +27,20 @@ impl Connection {
             must_be_read: self.conversation.listing.times_whole_write
                 && self.conversation.port != Port::Fast,
         };
-        if let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) {
-            while self.input.bytes().len() > kept_bytes && self.shed_next(false) {}
+        let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) else {
+            return;
+        };
+        let may_wait = kept_bytes >= MAX_READ_AHEAD_BYTES
+            && !why.is_backlogged
+            && !self.conversation.listing.times_whole_write;
+        while self.input.bytes().len() > kept_bytes {
+            if let Some(due) = self.deadlines.next().filter(|&due| may_wait && turn.now.time < due)
+            {
+                return self.intake.put_off_shedding(due);
+            }
+            if !self.shed_next(false) {
+                return;
+            }
         }
     }
 

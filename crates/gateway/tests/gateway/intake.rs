@@ -149,14 +149,27 @@ fn in_an_outage_every_pipeline_can_be_written_and_is_soon_answered() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E40:")]
 fn in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout() {
+    let waited_ms = shortest_wait_in_an_outage("PING");
+    assert!(waited_ms >= OP_TIMEOUT_MS, "refused after {waited_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "open bug E40:")]
+fn nor_is_one_of_a_library_that_times_its_whole_write() {
+    let waited_ms = shortest_wait_in_an_outage("CLIENT SETINFO LIB-NAME redis-py");
+    assert!(waited_ms >= OP_TIMEOUT_MS, "open bug E40: refused after {waited_ms} ms");
+}
+
+/// Sends 180 MB while no shard serves, and returns the least time that a command took to be refused.
+fn shortest_wait_in_an_outage(greeting: &str) -> u64 {
     const COMMANDS: usize = 6000;
     let mut rig = Rig::new();
     rig.shows_refused = true;
     rig.stop_serving();
     let (id, set) = (rig.connect_to(Port::Fast), encode(&["SET", "{a}", &"x".repeat(30_000)]));
-    let (mut sent_at, mut refused, mut now_ms) = (Vec::new(), 0, 0);
+    rig.say(id, greeting);
+    let (mut sent_at, mut refused, mut now_ms, mut shortest_ms) = (Vec::new(), 0, 0, u64::MAX);
     // It reads its replies as it writes, so nothing but the outage holds it up.
     while refused < COMMANDS {
         assert!(now_ms < 4 * OP_TIMEOUT_MS, "only {refused} were answered");
@@ -167,13 +180,13 @@ fn in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout() {
         }
         for line in rig.read(id) {
             assert_eq!(line, "-REFUSED");
-            let waited_ms = now_ms - sent_at[refused];
-            assert!(waited_ms >= OP_TIMEOUT_MS, "open bug E40: refused after {waited_ms} ms");
+            shortest_ms = shortest_ms.min(now_ms - sent_at[refused]);
             refused += 1;
         }
         rig.pass_ms(50);
         now_ms += 50;
     }
+    shortest_ms
 }
 
 #[test]
