@@ -11,4 +11,10 @@ Writing unread replies to a disk would raise it, and is a new feature. So is a s
 **Narrowed.** The last 32 MiB are now kept for connections that have not written without a token. Those can be dropped, so nobody keeps that room for good, and they get replies of up to 2 MiB whatever the writers do.
 A bystander that has written cannot be told from one that is about to pause, so the argument above still holds for it. Writers now have 224 MiB.
 
-**Tests.** `paused_writers_leave_room_for_a_client_that_only_reads` guards that. `paused_writers_cost_a_bystander_nothing`, in `crates/gateway/tests/gateway/replies.rs`, is expected to fail.
+**Narrowed again.** A bystander can be told from those that have already paused, because it goes on sending. So the last 32 MiB of those 224 are for writers that have sent something a second or more after the rest filled.
+Any number of clients that pause together, as on one frozen machine, now leave other writers replies of up to 2 MiB. The bound on memory is the same. In that first second, writers share 192 MiB.
+
+More clients that pause later can still fill that part. Each further part would only put that off, so the bug stays open.
+
+**Tests.** In `crates/gateway/tests/gateway/replies.rs`, `paused_writers_leave_room_for_a_client_that_only_reads` and `paused_writers_cost_a_bystander_nothing` guard the two parts.
+`nor_do_more_that_pause_while_the_first_are_still_there` is expected to fail.

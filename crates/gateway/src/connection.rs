@@ -23,7 +23,7 @@ use super::buffer::Buffer;
 use super::conversation::Conversation;
 use super::deadlines::Deadlines;
 use super::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
-use super::limits::{Holdings, ROOM_POLL, Room};
+use super::limits::{Claimant, Holdings, LAST_INPUT_DELAY, ROOM_POLL, Room};
 use super::port::Port;
 use super::pubsub::NO_ROOM;
 use super::refusal::Refusal;
@@ -333,6 +333,7 @@ impl Connection {
         self.resume_silence(turn);
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
         self.pieces.begin_turn(now);
+        self.input_at.get_or_insert(now);
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
         self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));
         if std::mem::take(&mut self.has_read_backlog) {
@@ -485,6 +486,17 @@ impl Connection {
 
     pub fn has_written_without_token(&self) -> bool {
         self.conversation.has_written_without_token
+    }
+
+    #[inline]
+    pub fn claimant(&self, now: Time, full_since: Option<Time>) -> Claimant {
+        match full_since {
+            _ if !self.has_written_without_token() => Claimant::Reader,
+            Some(since) if self.input_at.unwrap_or(now) >= since + LAST_INPUT_DELAY => {
+                Claimant::ActiveWriter
+            }
+            _ => Claimant::Writer,
+        }
     }
 
     pub fn is_stranger(&self) -> bool {

@@ -39,6 +39,13 @@ const MAX_REPLY_BYTES: usize = 256 << 20;
 /// A connection that has written without a token is never dropped, however long it leaves its replies
 /// unread. So it may not reserve this last part, which is for those that can be.
 const READERS_REPLY_BYTES: usize = 32 << 20;
+/// The part before that is also for writers that have spoken since the rest filled. So clients that stop
+/// reading together, however many, leave room for those that go on.
+const ACTIVE_WRITERS_REPLY_BYTES: usize = 32 << 20;
+/// The most that a long reply must leave free.
+const MAX_SPARED_REPLY_BYTES: usize = MAX_REPLY_BYTES / 8;
+/// What a client had sent before it stopped arrives within this time.
+pub const LAST_INPUT_DELAY: Duration = Duration::from_secs(1);
 /// Past this much of running commands and replies together, pipelines are kept shallow.
 const SCARCE_FROM_BYTES: usize = 64 << 20;
 /// Free limits are not counted, so a flood of requests can overshoot. Past this much of replies, a
@@ -51,6 +58,25 @@ const SCARCE_UNSENT_MESSAGE_BYTES: usize = 256 << 10;
 const FREE_REPLY_POOL_BYTES: usize = 32 << 20;
 const MIN_FREE_REPLY_BYTES: usize = 4 << 10;
 const MAX_FREE_REPLY_BYTES: usize = 64 << 10;
+
+/// What is known of a connection, which decides how much of the room for replies it may fill.
+#[derive(Clone, Copy)]
+pub enum Claimant {
+    Writer,
+    ActiveWriter,
+    Reader,
+}
+
+impl Claimant {
+    #[inline]
+    fn max_reply_bytes(self) -> usize {
+        match self {
+            Claimant::Writer => MAX_REPLY_BYTES - READERS_REPLY_BYTES - ACTIVE_WRITERS_REPLY_BYTES,
+            Claimant::ActiveWriter => MAX_REPLY_BYTES - READERS_REPLY_BYTES,
+            Claimant::Reader => MAX_REPLY_BYTES,
+        }
+    }
+}
 
 /// What a connection holds, or all of a thread's do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -122,9 +148,14 @@ impl Holdings {
 
     /// A longer reply must leave more room free, so that long ones never keep out shorter ones.
     #[inline]
-    fn can_reserve(&self, bytes: usize, has_written: bool) -> bool {
-        let most = MAX_REPLY_BYTES - if has_written { READERS_REPLY_BYTES } else { 0 };
-        self.replies + bytes + (8 * bytes).min(MAX_REPLY_BYTES / 8) <= most
+    fn can_reserve(&self, bytes: usize, claimant: Claimant) -> bool {
+        self.replies + bytes + (8 * bytes).min(MAX_SPARED_REPLY_BYTES) <= claimant.max_reply_bytes()
+    }
+
+    /// Whether any writer's room is left only for short replies.
+    #[inline]
+    pub fn is_full_of_replies(&self) -> bool {
+        self.replies + MAX_SPARED_REPLY_BYTES > Claimant::Writer.max_reply_bytes()
     }
 }
 
@@ -249,7 +280,7 @@ impl Turn<'_> {
             None => (expected_bytes.min(MAX_SHARED_REPLY_BYTES), usize::MAX),
         };
         let limit = ReplyLimit::at_least(wanted.max(known_bytes));
-        if limit.bytes() <= own_room && self.holdings.can_reserve(limit.bytes(), self.has_written) {
+        if limit.bytes() <= own_room && self.holdings.can_reserve(limit.bytes(), self.claimant) {
             return Some(Grant { limit, reserved_bytes: limit.bytes() });
         }
         let is_first = ahead_of_turn.is_none();

@@ -81,6 +81,8 @@ pub struct Gateway {
     changed: VecDeque<ConnectionId>,
     alarms: BTreeSet<(Time, ConnectionId)>,
     holdings: Holdings,
+    /// Since when those have been [full of replies](Holdings::is_full_of_replies).
+    full_since: Option<Time>,
     neglect_review_at: Time,
     accepted: u64,
     /// The world-line of the last view seen.
@@ -119,6 +121,7 @@ impl Gateway {
             changed: VecDeque::new(),
             alarms: BTreeSet::new(),
             holdings: Holdings::default(),
+            full_since: None,
             neglect_review_at: Time(0),
             accepted: 0,
             worldline: None,
@@ -386,7 +389,7 @@ impl Gateway {
             sources,
             holdings,
             room,
-            has_written: slot.connection.has_written_without_token(),
+            claimant: slot.connection.claimant(now.time, self.full_since),
             lacks_room,
             work: 0,
         };
@@ -413,6 +416,8 @@ impl Gateway {
             self.alarms.extend(alarm.map(|at| (at, id)));
         }
         self.recount(id);
+        self.full_since =
+            self.holdings.is_full_of_replies().then(|| self.full_since.unwrap_or(now.time));
         if lacks_room && self.neglect_review_at <= now.time {
             self.neglect_review_at = now.time + NEGLECT_REVIEW_EVERY;
             self.drop_neglectful(now.time);

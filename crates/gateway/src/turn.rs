@@ -8,7 +8,7 @@ use tidemark_proto::{Postings, View, WaiterId};
 use super::cluster::Home;
 use super::data::Run;
 use super::gaps::Gaps;
-use super::limits::{Holdings, Room};
+use super::limits::{Claimant, Holdings, Room};
 use super::outbox::{PlaceId, SpareBuffers};
 use super::plain::BatchId;
 use super::refusal::Refusal;
@@ -47,8 +47,8 @@ pub struct Turn<'a> {
     /// Those of the whole thread.
     pub holdings: Holdings,
     pub room: Room,
-    /// Whether the connection wrote without a token in an earlier turn.
-    pub has_written: bool,
+    /// The connection, as its earlier turns have shown it.
+    pub claimant: Claimant,
     /// Set if the connection's next step waits for other connections to free memory.
     pub lacks_room: bool,
     /// How many commands it has started, with more for each that may have taken long.

@@ -204,6 +204,11 @@ fn pause_writers(rig: &mut Rig) -> Vec<ConnectionId> {
             rig.serve_all(|_| Some(&popped));
             paused.push(id);
         }
+        // After a gap, such as an earlier call's ten minutes, a write first waits for a hang-up.
+        for _ in 0..20 {
+            rig.pass_ms(10);
+            rig.serve_all(|_| Some(&popped));
+        }
     }
     rig.pass_ms(600_000);
     paused
@@ -221,7 +226,7 @@ fn connect_and_write(rig: &mut Rig) -> ConnectionId {
 #[test]
 fn paused_writers_leave_room_for_a_client_that_only_reads() {
     let (mut rig, large) = (Rig::new(), value(2_000_000));
-    pause_writers(&mut rig);
+    (0..2).for_each(|_| _ = pause_writers(&mut rig));
     let reader = rig.connect_to(Port::Fast);
     rig.send(reader, "GET {b}");
     rig.serve_all(|_| Some(&large));
@@ -229,23 +234,33 @@ fn paused_writers_leave_room_for_a_client_that_only_reads() {
     assert_eq!(rig.read(reader), ["$2000000"]);
 }
 
-#[test]
-#[should_panic(expected = "open bug E41:")]
-fn paused_writers_cost_a_bystander_nothing() {
+/// What a writer gets for a read of 200 kB, after other writers have paused on so many occasions.
+fn read_after_pauses(occasions: usize) -> Vec<String> {
     let (mut rig, modest) = (Rig::new(), value(200_000));
-    pause_writers(&mut rig);
+    (0..occasions).for_each(|_| _ = pause_writers(&mut rig));
     let bystander = connect_and_write(&mut rig);
     rig.send(bystander, "GET {b}");
     rig.serve_all(|_| Some(&modest));
     rig.pass_ms(OP_TIMEOUT_MS);
-    assert_eq!(rig.read(bystander), ["$200000"], "open bug E41: its reply found no room");
+    rig.read(bystander)
+}
+
+#[test]
+fn paused_writers_cost_a_bystander_nothing() {
+    assert_eq!(read_after_pauses(1), ["$200000"]);
+}
+
+#[test]
+#[should_panic(expected = "open bug E41:")]
+fn nor_do_more_that_pause_while_the_first_are_still_there() {
+    assert_eq!(read_after_pauses(2), ["$200000"], "open bug E41: its reply found no room");
 }
 
 /// What must hold in spite of E41. Each of those replies is the only copy of its value.
 #[test]
 fn paused_writers_keep_out_large_replies_until_they_read_and_lose_none_of_their_own() {
     let (mut rig, modest) = (Rig::new(), value(200_000));
-    let paused = pause_writers(&mut rig);
+    let paused = [pause_writers(&mut rig), pause_writers(&mut rig)].concat();
     let (popped, bystander) = (rig.ran, connect_and_write(&mut rig));
     let ask = |rig: &mut Rig, reply: &Reply| {
         rig.send(bystander, "GET {b}");
@@ -258,6 +273,6 @@ fn paused_writers_keep_out_large_replies_until_they_read_and_lose_none_of_their_
 
     let heard: Vec<_> = paused.into_iter().flat_map(|id| rig.read(id)).collect();
     let values = heard.iter().filter(|line| line.starts_with('$')).count();
-    assert_eq!((heard.len(), values), (340, popped));
+    assert_eq!((heard.len(), values), (680, popped));
     assert_eq!(ask(&mut rig, &modest), ["$200000"]);
 }
