@@ -21,6 +21,7 @@ pub(crate) const MARK: [u8; 2] = [0, 0xA0];
 
 /// Stands in place of a hash, and is too short to be one.
 const POP_NOTE: &[u8] = b"pop";
+const DELIVERED_NOTE: &[u8] = b"delivered";
 
 /// The default is that of a command which has none.
 #[derive(Clone, Copy, Default)]
@@ -45,17 +46,36 @@ impl<'a> Annex<'a> {
     /// With an empty note, a blocking pop that takes something gives a second reply. That is the note for a
     /// push that puts it back.
     pub fn attach_pop_note(request: &mut Vec<u8>, note: &[u8]) {
-        Annex::attach_with(request, |writer| {
-            [&[], POP_NOTE, note].into_iter().for_each(|it| writer.push(it))
-        });
+        Annex::attach_note(request, POP_NOTE, note);
+    }
+
+    /// Such a write does not run. It only says that a pop from its key will not be undone.
+    pub fn attach_delivered_note(request: &mut Vec<u8>, note: &[u8]) {
+        Annex::attach_note(request, DELIVERED_NOTE, note);
     }
 
     #[inline]
     pub fn pop_note(self) -> Option<&'a [u8]> {
+        self.note(POP_NOTE)
+    }
+
+    #[inline]
+    pub fn delivered_note(self) -> Option<&'a [u8]> {
+        self.note(DELIVERED_NOTE)
+    }
+
+    fn attach_note(request: &mut Vec<u8>, kind: &[u8], note: &[u8]) {
+        Annex::attach_with(request, |writer| {
+            [&[], kind, note].into_iter().for_each(|it| writer.push(it))
+        });
+    }
+
+    #[inline]
+    fn note(self, kind: &[u8]) -> Option<&'a [u8]> {
         if self.0.is_empty() {
             return None;
         }
-        self.sources().next().filter(|(mark, _)| *mark == POP_NOTE).map(|(_, note)| note)
+        self.sources().next().filter(|(mark, _)| *mark == kind).map(|(_, note)| note)
     }
 
     fn attach_with(request: &mut Vec<u8>, write: impl FnOnce(&mut CommandWriter)) {

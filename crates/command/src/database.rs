@@ -21,6 +21,8 @@ impl Database {
     pub const SCRIPTS: Database = Database(Database::COUNT);
     /// Where a shard records the watches of some cluster clients. No command can name this one either.
     pub const WATCHES: Database = Database(Database::COUNT + 1);
+    /// Where it records what blocking pops have taken, until their clients have it. Nor can any name this.
+    pub const LOANS: Database = Database(Database::COUNT + 2);
 
     #[inline]
     pub fn new(number: u8) -> Option<Database> {
@@ -29,7 +31,7 @@ impl Database {
 
     /// One that an effect may name.
     pub fn stored(number: u8) -> Option<Database> {
-        (number <= Database::WATCHES.0).then_some(Database(number))
+        (number <= Database::LOANS.0).then_some(Database(number))
     }
 
     /// Whether its keys are the cluster's own, and not the clients'.

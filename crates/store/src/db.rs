@@ -2,8 +2,8 @@
 
 mod budget;
 mod field_expiry;
+mod loans;
 mod memory;
-mod popped_keys;
 
 use std::cell::Cell;
 
@@ -29,7 +29,6 @@ use crate::keyspace::{Keyspace, Located};
 use crate::limits::{Execution, Limits, Refusal, cost};
 use crate::messages::Message;
 use crate::observers::{KeyId, Observers};
-use crate::recent_pops::Change;
 use crate::subscriptions::Audience;
 
 /// An expiry is not published if matching it against the patterns would take more than this.
@@ -358,16 +357,16 @@ impl<'s> Db<'s> {
 
     #[inline(always)]
     fn make(&mut self, at: Located, effect: Effect) -> Result<(), Refusal> {
+        if let Effect::Score(member, Some(_)) = effect {
+            self.cancel_lent_member(at.key, member)?;
+        }
         let extra = match (effect, at.place) {
             (Effect::Score(..) | Effect::Cell(..) | Effect::Put(_, Some(_)), _) => cost::REORDER,
             (Effect::Delete, Some(place)) if self.table().item(place).timer().is_some() => {
                 2 * cost::REORDER
             }
             (Effect::Expire(deadline), Some(place)) => {
-                self.note_if_popped(at.key, |db| Change::Deadline {
-                    set_at_ms: db.now_ms,
-                    deadline,
-                });
+                self.change_loans(at.key, effect)?;
                 self.charge(cost::reading(self.table().item(place).bytes_moved_for(deadline)))?;
                 cost::REORDER
             }
@@ -385,12 +384,21 @@ impl<'s> Db<'s> {
     /// Returns whether there was a key to delete. Its size does not matter: the value is moved to
     /// the undo, and freed by another thread.
     pub fn delete(&mut self, key: Key) -> Result<bool, Refusal> {
-        self.note_if_popped(key, |_| Change::Removed);
+        self.change_loans(key, Effect::Delete)?;
         let exists = self.exists(key);
         if exists {
             self.write(key, Effect::Delete)?;
         }
         Ok(exists)
+    }
+
+    /// Empties a key that is to hold a result. If that was made from the key itself, its loans stay.
+    pub fn make_way(&mut self, key: Key, is_source: bool) -> Result<(), Refusal> {
+        if !is_source {
+            return self.delete(key).map(drop);
+        }
+        self.change_loans(key, Effect::Expire(None))?;
+        if self.exists(key) { self.write(key, Effect::Delete) } else { Ok(()) }
     }
 
     /// Gives a collection another name, in place of any key that has it.
@@ -400,7 +408,7 @@ impl<'s> Db<'s> {
         // Logging it passes every slot of a table, and writes no more than the value takes.
         self.charge(cells * cost::VISIT + entry.memory_bytes())?;
         self.delete(to)?;
-        self.note_rename(from, to);
+        self.rename_loans(from, to)?;
         let bytes = self.changes.rename(self.keyspace, from, to);
         self.charge(cost::EFFECT + 2 * cost::REORDER + 2 * bytes + to.name.len())
     }

@@ -130,7 +130,7 @@ impl Keyspace {
             self.unselected.len() - 1
         });
         let (other, entries, timers) = &mut self.unselected[place];
-        let new_bytes = known.map_or(entries.memory_bytes(), |_| 0);
+        let new_bytes = known.map_or(counted_bytes(database, entries, timers), |_| 0);
         swap(other, &mut self.selected);
         swap(entries, &mut self.entries);
         swap(timers, &mut self.timers);
@@ -172,6 +172,17 @@ impl Keyspace {
         scripts.map_or(0, |(_, entries, _)| entries.memory_bytes())
     }
 
+    /// The entries of [`Database::LOANS`], if it has been used and is not selected.
+    #[inline(always)]
+    pub fn loans(&self) -> Option<&Table<Entry>> {
+        self.unselected.iter().find(|it| it.0 == Database::LOANS).map(|it| it.1.table())
+    }
+
+    #[inline(always)]
+    pub fn has_loans(&self) -> bool {
+        self.loans().is_some_and(|table| table.len() > 0)
+    }
+
     /// One for each database that has been used.
     pub fn regions(&self) -> impl Iterator<Item = &Region> {
         let others = self.unselected.iter().map(|(_, entries, _)| entries.region());
@@ -179,7 +190,7 @@ impl Keyspace {
     }
 
     fn selected_bytes(&self) -> usize {
-        self.entries.memory_bytes() + self.timers.memory_bytes()
+        counted_bytes(self.selected, &self.entries, &self.timers)
     }
 
     #[inline(always)]
@@ -463,9 +474,9 @@ impl Keyspace {
     pub fn sort(&mut self) {
         self.entries.sort_zsets();
         self.unselected_bytes = 0;
-        for (_, entries, timers) in &mut self.unselected {
+        for (database, entries, timers) in &mut self.unselected {
             entries.sort_zsets();
-            self.unselected_bytes += entries.memory_bytes() + timers.memory_bytes();
+            self.unselected_bytes += counted_bytes(*database, entries, timers);
         }
     }
 
@@ -599,6 +610,12 @@ impl Keyspace {
         });
         self.weigh(copied_bytes);
     }
+}
+
+/// Loans are left out, so that a pop always frees memory. Gateways hold only so many replies.
+#[inline]
+fn counted_bytes(database: Database, entries: &Entries, timers: &Timers) -> usize {
+    if database == Database::LOANS { 0 } else { entries.memory_bytes() + timers.memory_bytes() }
 }
 
 fn once_uncounted_bytes(entry: &Entry) -> usize {

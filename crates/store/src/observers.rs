@@ -9,7 +9,7 @@ use hashbrown::HashMap;
 use tidemark_command::Database;
 
 use crate::holds::Holds;
-use crate::recent_pops::RecentPops;
+use crate::loan::PopId;
 use crate::watches::Watches;
 
 /// Stands for one key of one database. Two keys with one id only cause a needless wake-up or abort.
@@ -50,7 +50,7 @@ struct Observed {
 #[derive(Default)]
 pub struct Observers {
     pub holds: Holds,
-    pub pops: RecentPops,
+    pub last_pop: PopId,
     pub watches: Watches,
     keys: HashMap<KeyId, Observed>,
     /// The awaited keys that have changed.
@@ -79,14 +79,12 @@ impl Observers {
 
     #[inline(always)]
     pub fn begin_request(&mut self) {
-        self.pops.begin_request();
         self.watches.begin_request();
     }
 
     /// The current request has been taken back.
     #[cold]
     pub fn revert_request(&mut self) {
-        self.pops.revert_request();
         self.watches.revert_request();
     }
 

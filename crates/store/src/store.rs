@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use bumpalo::Bump;
 use tidemark_command::catalog::Catalog;
 use tidemark_command::{Command, Database, Keys};
-use tidemark_dpr::{WallTime, long_turn};
+use tidemark_dpr::{Version, WallTime, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::activity::SLOW_WORK;
@@ -19,7 +19,6 @@ use crate::holds::Holds;
 use crate::keyspace::Keyspace;
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 use crate::observers::{KeyId, Takers};
-use crate::recent_pops::RecentPops;
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
 use crate::suspects;
@@ -240,10 +239,10 @@ impl Store {
         &mut self.keyspace.observers.holds
     }
 
-    /// It must be told of each new version, and of each rollback.
+    /// It must be told of each new version, to keep pops in order across loads.
     #[inline]
-    pub fn recent_pops(&mut self) -> &mut RecentPops {
-        &mut self.keyspace.observers.pops
+    pub fn begin_version(&mut self, version: Version) {
+        self.keyspace.observers.last_pop.begin_version(version);
     }
 
     /// Hashes what a command names. Take hints for a batch of commands, then
@@ -494,7 +493,7 @@ impl Store {
     pub fn digest(&self) -> u64 {
         let of =
             |(database, entry): (Database, _)| digest(entry).rotate_left(database.number().into());
-        self.entries().map(of).fold(0, u64::wrapping_add)
+        self.entries().filter(|it| it.0 != Database::LOANS).map(of).fold(0, u64::wrapping_add)
     }
 }
 

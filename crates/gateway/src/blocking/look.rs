@@ -266,6 +266,9 @@ impl Conversation {
             Some(_) if awaits_commit => look.await_commit(turn, &mut self.leftovers.watches),
             Some(_) => Fate::Committed,
         };
+        if fate == Fate::Committed && put_back::is_pop(&blocked.command) {
+            self.leftovers.note_delivery(turn, self.database, look);
+        }
         let Some(outcome) = look.outcome.take_if(|_| fate != Fate::Open) else {
             if !is_late {
                 return Progress::Waits;

@@ -5,7 +5,8 @@
 //! sent again until it is committed, or the pop is lost.
 //!
 //! It carries a note that came with the pop's reply. By that, the shard drops what others would have
-//! removed meanwhile, and restores the elements' order and their key's deadline.
+//! removed meanwhile, and restores the elements' order and their key's deadline. If the client does get
+//! the reply, the note goes back by itself, so that the shard can forget the pop.
 
 use std::time::Duration;
 
@@ -55,6 +56,15 @@ impl Leftovers {
     ) {
         self.looks.push(Leftover { database, command, look, pop: None, offer_at: None });
         self.tend(turn);
+    }
+
+    /// Tells the shard that this look's reply has gone to the client. Nothing depends on the answer.
+    pub(super) fn note_delivery(&mut self, turn: &mut Turn, database: Database, look: &Look) {
+        let Some(command) = look.reply().and_then(|it| delivery_of(database, it)) else { return };
+        let Some(pop) = look.ran() else { return };
+        let deadline = turn.now.time + turn.config.op_timeout;
+        let look = send_after(turn, pop, look, &command, Some(deadline));
+        self.looks.push(Leftover { database, command, look, pop: None, offer_at: None });
     }
 
     pub(super) fn look_of(&mut self, waiter: WaiterId) -> &mut Look {
@@ -111,23 +121,23 @@ impl Leftover {
             (Some(_), Err(failure)) => return give_up(&failure.to_string()),
         }
         let Some(pop) = self.pop else { return false };
-        let Look { waiter, shard, .. } = self.look;
-        let call = Call {
-            shard,
-            commands: &self.command,
-            operations: 0,
-            mode: Mode::Plain,
-            deadline: None,
-        };
-        turn.core.submit(
-            turn.now,
-            pop.session(turn.now.time),
-            call,
-            turn.tag(Purpose::Look(waiter)),
-        );
-        (self.look, self.offer_at) = (Look::new(waiter, shard, 0), None);
+        (self.look, self.offer_at) = (send_after(turn, pop, &self.look, &self.command, None), None);
         true
     }
+}
+
+/// Sends a command that survives only if the pop does, and returns the look that awaits its reply.
+fn send_after(
+    turn: &mut Turn,
+    pop: Ran,
+    last: &Look,
+    commands: &[u8],
+    deadline: Option<Time>,
+) -> Look {
+    let &Look { waiter, shard, .. } = last;
+    let call = Call { shard, commands, operations: 0, mode: Mode::Plain, deadline };
+    turn.core.submit(turn.now, pop.session(turn.now.time), call, turn.tag(Purpose::Look(waiter)));
+    Look::new(waiter, shard, 0)
 }
 
 fn give_up(why: &str) -> bool {
@@ -164,6 +174,20 @@ fn push_for(database: Database, pop: &[u8], reply: &[u8]) -> Option<Vec<u8>> {
         Annex::attach_pop_note(&mut push, &note);
     }
     Some(push)
+}
+
+/// The command which says that this reply of a pop was delivered. `None` if it has no note.
+fn delivery_of(database: Database, reply: &[u8]) -> Option<Vec<u8>> {
+    let (Reply::Array(parts), note) = Reply::decode(reply).ok()? else { return None };
+    let (Reply::Bulk(key), (Reply::Bulk(note), _)) = (parts.first()?, Reply::decode(note).ok()?)
+    else {
+        return None;
+    };
+    let mut command = Vec::new();
+    database.write_prefix(&mut command);
+    encode_command(&mut command, &[b"lpop", key.as_slice(), b"0"]);
+    Annex::attach_delivered_note(&mut command, &note);
+    Some(command)
 }
 
 fn flatten(reply: Reply, words: &mut Vec<Vec<u8>>) {

@@ -5,7 +5,7 @@ use tidemark_command::reply::Item;
 use tidemark_command::{Args, Keys, Timeout};
 
 use super::lists::{self, ENDS, End};
-use super::put_back::pop_with_note;
+use super::put_back::{Portion, pop_with_note};
 use super::{Fail, Family, Handler, Out, Outcome, grow, write, zsets};
 use crate::db::Db;
 
@@ -46,9 +46,10 @@ fn before_timeout(args: Args) -> Result<Args, Fail> {
 /// Redis checks the timeout last.
 fn pop_many(db: &mut Db, mut args: Args, out: &mut Out, ends: [&[u8]; 2], pop: Handler) -> Outcome {
     let timeout = args.bytes();
-    let names = args.clone().multi_pop(ends)?.keys.into_iter();
+    let wanted = args.clone().multi_pop(ends)?;
     Timeout::of_seconds(timeout)?;
-    pop_with_note(db, names, out, |db, out| pop(db, args, out))
+    let portion = Portion { count: wanted.count, is_last: wanted.far_end };
+    pop_with_note(db, (wanted.keys.into_iter(), portion), out, |db, out| pop(db, args, out))
 }
 
 fn blmove(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
@@ -61,7 +62,8 @@ fn blmove(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
 fn pop_list(db: &mut Db, args: Args, out: &mut Out, end: End) -> Outcome {
     let keys = args.len() - 1;
     let names = before_timeout(args)?.take(keys);
-    pop_with_note(db, names.clone(), out, |db, out| {
+    let portion = Portion { count: 1, is_last: end == End::Right };
+    pop_with_note(db, (names.clone(), portion), out, |db, out| {
         for name in names {
             let key = db.key(name);
             if let Some([element]) = lists::take(db, key, end, 1)?.as_deref() {
@@ -76,7 +78,8 @@ fn pop_list(db: &mut Db, args: Args, out: &mut Out, end: End) -> Outcome {
 fn pop_zset(db: &mut Db, args: Args, out: &mut Out, highest: bool) -> Outcome {
     let keys = args.len() - 1;
     let names = before_timeout(args)?.take(keys);
-    pop_with_note(db, names.clone(), out, |db, out| {
+    let portion = Portion { count: 1, is_last: highest };
+    pop_with_note(db, (names.clone(), portion), out, |db, out| {
         for name in names {
             let key = db.key(name);
             if let Some(item) = zsets::take(db, key, 1, highest)?.first() {

@@ -235,13 +235,13 @@ fn random_live_entry<'d>(db: &'d Db) -> Result<Option<&'d Entry>, Refusal> {
 
 fn flushdb(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     check_flush_mode(args)?;
-    db.note_flush(Some(db.database()));
+    db.flush_loans(Some(db.database()))?;
     clear(db).map(|()| out.ok())
 }
 
 fn flushall(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     check_flush_mode(args)?;
-    db.note_flush(None);
+    db.flush_loans(None)?;
     for database in db.used_databases() {
         db.in_database(database, clear)?;
     }

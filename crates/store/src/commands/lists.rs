@@ -13,7 +13,6 @@ use crate::data::{Key, List, Scalar};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
-use crate::recent_pops::Change;
 
 const SHIFTS: &str = "Logs every element between the change and the nearer end of the list.";
 pub const ENDS: [&[u8]; 2] = [b"left", b"right"];
@@ -62,7 +61,7 @@ pub enum End {
 }
 
 impl End {
-    fn new(right: bool) -> End {
+    pub fn new(right: bool) -> End {
         if right { End::Right } else { End::Left }
     }
 
@@ -221,7 +220,7 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, start, stop) = (db.key(args.bytes()), args.int()?, args.int()?);
     // Only this range is empty whatever the list's length.
     if start > stop && (start < 0) == (stop < 0) {
-        db.note_if_popped(key, |_| Change::Removed);
+        db.change_loans(key, Effect::Delete)?;
     }
     let Some(list) = db.list(key)? else { return Ok(out.ok()) };
     let (all, kept) = (list.span(), span(list, start, stop));
@@ -281,7 +280,7 @@ fn lrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, count, element) = (db.key(args.bytes()), args.int()?, args.bytes());
     let most = if count == 0 { usize::MAX } else { count.unsigned_abs() as usize };
     let Some(list) = db.list(key)? else {
-        db.note_unwanted(key, element, most);
+        db.cancel_lent_elements(key, element, most)?;
         return Ok(out.int(0));
     };
     let mut found: Vec<_> =
@@ -300,7 +299,7 @@ fn lrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     replace(db, key, End::Left, all.start..start, &before)?;
     replace(db, key, End::Right, end..all.end, &after)?;
     db.delete_if_empty(key)?;
-    db.note_unwanted(key, element, most - found.len());
+    db.cancel_lent_elements(key, element, most - found.len())?;
     Ok(out.count(found.len()))
 }
 

@@ -1,44 +1,98 @@
 //! Pushing back what was popped for a client that has left, as if it had never been taken.
 //!
-//! A gateway asks for a [`Note`] in a blocking pop's annex. That follows the pop's reply, and comes back
-//! in the annex of an `LPUSH`, an `RPUSH` or a `ZADD`.
-
-use std::ops::RangeInclusive;
+//! A gateway asks for a [`Note`] in a blocking pop's annex, and the pop then makes a [loan](crate::loan). The
+//! note follows the pop's reply. It comes back in the annex of an `LPUSH`, an `RPUSH` or a `ZADD`, or else with
+//! word that the reply was delivered. Either ends the loan.
 
 use hashbrown::HashMap;
-use tidemark_command::{Args, varint};
-use tidemark_dpr::Version;
+use tidemark_command::Args;
 
 use super::lists::{self, End};
 use super::{Fail, Out, Outcome, SYNTAX, zsets};
-use crate::data::{Deadline, Key};
+use crate::data::{Collection, Deadline, Key, Kind};
 use crate::db::Db;
 use crate::effect::Effect;
-use crate::limits::cost;
-use crate::recent_pops::{Change, Moment};
+use crate::limits::{Refusal, cost};
+use crate::loan::{Lent, Loan, PopId, hash_of, to_bytes, to_words};
 
-/// When a pop ran, and its key's deadline then.
-struct Note(Moment, Option<Deadline>);
+/// Says which fields of a ledger are a pop's.
+struct Note {
+    pop: PopId,
+    /// Their hashes. A pop from a list has none.
+    members: Vec<u64>,
+}
 
 impl Note {
-    fn encode(&self) -> Vec<u8> {
-        let (Note(Moment(version, serial), deadline), mut bytes) = (self, Vec::new());
-        varint::put(&mut bytes, version.0);
-        varint::put(&mut bytes, *serial);
-        deadline.inspect(|&at| varint::put_signed(&mut bytes, at));
-        bytes
+    fn encode(pop: PopId, loans: &[Loan]) -> Vec<u8> {
+        let members = loans.iter().filter_map(|loan| match loan.lent {
+            Lent::Member { hash, .. } => Some(hash),
+            _ => None,
+        });
+        to_bytes(pop.0.into_iter().chain(members))
     }
 
-    fn decode(mut bytes: &[u8]) -> Option<Note> {
-        let pop = Moment(Version(varint::take(&mut bytes)?), varint::take(&mut bytes)?);
-        Some(Note(pop, varint::take_signed(&mut bytes)))
+    fn decode(bytes: &[u8]) -> Result<Note, Fail> {
+        let words = to_words(bytes);
+        let (pop, members) = words.split_first_chunk().ok_or(SYNTAX)?;
+        Ok(Note { pop: PopId(*pop), members: members.to_vec() })
+    }
+
+    /// Returns what was left of the pop's loans, and the deadline that their key would have.
+    fn end_loans(&self, db: &mut Db, key: Key) -> Result<(Vec<Lent>, Option<Deadline>), Refusal> {
+        db.with_ledger(key, |db, ledger| {
+            let (mut left, deadline) = (Vec::new(), db.deadline(ledger));
+            let members = self.members.iter().map(|&hash| to_bytes([hash]));
+            for field in members.chain([to_bytes(self.pop.0)]) {
+                db.charge(cost::LOOKUP)?;
+                if let Some(loan) = db.loan_in(ledger, &field).filter(|it| it.pop == self.pop) {
+                    db.strike(ledger, &loan)?;
+                    left.push(loan.lent);
+                }
+            }
+            Ok((left, deadline))
+        })
     }
 }
 
-/// Runs a pop from the first of these keys that exists.
+/// How many elements a pop asks for, and whether from the tail or the highest scores.
+#[derive(Clone, Copy)]
+pub struct Portion {
+    pub count: usize,
+    pub is_last: bool,
+}
+
+impl Portion {
+    fn of(self, db: &Db, collection: &Collection) -> Result<Vec<Lent>, Fail> {
+        let paid_hash = |bytes: &[u8]| {
+            db.charge(cost::VISIT + cost::reading(bytes.len())).map(|()| hash_of(bytes))
+        };
+        match collection {
+            Collection::List(list) => {
+                let elements = End::new(self.is_last).walk(list).take(self.count);
+                Ok(vec![Lent::Elements(
+                    elements.map(|it| paid_hash(it.1)).collect::<Result<_, _>>()?,
+                )])
+            }
+            Collection::Zset(zset) => {
+                let count = self.count.min(zset.len());
+                let first = if self.is_last { zset.len() - count } else { 0 };
+                let mut members = Vec::new();
+                zset.try_visit(first..first + count, &db.payer(), |item| {
+                    let score = item.score.get();
+                    paid_hash(item.member.as_bytes())
+                        .map(|hash| members.push(Lent::Member { hash, score }))
+                })?;
+                Ok(members)
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+}
+
+/// Runs a pop, which takes this portion from the first of these keys that exists.
 pub fn pop_with_note<'a>(
     db: &mut Db,
-    names: impl Iterator<Item = &'a [u8]>,
+    (names, portion): (impl Iterator<Item = &'a [u8]>, Portion),
     out: &mut Out,
     pop: impl FnOnce(&mut Db, &mut Out) -> Outcome,
 ) -> Outcome {
@@ -46,95 +100,68 @@ pub fn pop_with_note<'a>(
     for name in names.take_while(|_| is_wanted) {
         db.charge(cost::LOOKUP)?;
         let key = db.key(name);
-        if let Some(deadline) = db.entry(key).map(|entry| entry.deadline()) {
-            let done = pop(db, out)?;
-            let (observers, id) = db.observe(name);
-            out.bulk(&Note(observers.pops.note_pop(id), deadline).encode());
-            return Ok(done);
-        }
+        let Some(entry) = db.entry(key) else { continue };
+        let Some(collection) = entry.collection() else { break };
+        let (deadline, lent) = (entry.deadline(), portion.of(db, collection)?);
+        let (done, pop) = (pop(db, out)?, db.next_pop());
+        let loans: Vec<_> = lent.into_iter().map(|lent| Loan { pop, lent }).collect();
+        db.lend(key, deadline, &loans)?;
+        out.bulk(&Note::encode(pop, &loans));
+        return Ok(done);
     }
     pop(db, out)
 }
 
-/// What would have become of a pop's elements.
-#[derive(Default)]
-struct Fate {
-    pop: Moment,
-    name: Vec<u8>,
-    deadline: Option<Deadline>,
-    /// How many of each would have been removed.
-    unwanted: HashMap<u64, usize>,
-    unwanted_scores: Vec<RangeInclusive<f64>>,
-    /// For each earlier pop that has been undone, its outermost element and how many it took.
-    returned: Vec<(u64, usize)>,
+/// The client has what was popped from the key in `args`.
+#[cold]
+pub fn note_delivery(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
+    let note = Note::decode(db.annex.delivered_note().ok_or(SYNTAX)?)?;
+    let name = db.take_name_of(note.pop, args.bytes())?;
+    note.end_loans(db, db.table().key(&name))?;
+    Ok(out.ok())
 }
 
-impl Fate {
-    /// `None` if they would all be gone.
-    fn of(db: &mut Db, name: &[u8], note: &[u8]) -> Result<Option<Fate>, Fail> {
-        let Note(pop, deadline) = Note::decode(note).ok_or(SYNTAX)?;
-        let mut fate = Fate { pop, name: name.to_vec(), deadline, ..Fate::default() };
-        let (mut key, pops) = (db.id_of(name), db.recent_pops());
-        let knows_all = pops.knows_all_since(pop);
-        db.charge(pops.changes_since(pop).len() * cost::VISIT)?;
-        for (changed, change) in pops.changes_since(pop) {
-            match *change {
-                Change::Flushed(only) if only.is_none_or(|it| it == db.database()) => {
-                    return Ok(None);
-                }
-                Change::Flushed(_) => {}
-                _ if changed != key => {}
-                Change::Removed => return Ok(None),
-                Change::RenamedTo(ref name) => (key, fate.name) = (db.id_of(name), db.copy(name)?),
-                Change::Deadline { set_at_ms, .. } if knows_all && fate.expires_by(set_at_ms) => {
-                    return Ok(None);
-                }
-                Change::Deadline { deadline, .. } => fate.deadline = deadline,
-                Change::Without { element, count } => {
-                    let total = fate.unwanted.entry(element).or_default();
-                    *total = total.saturating_add(count);
-                }
-                Change::WithoutScores(ref scores) => fate.unwanted_scores.push(scores.clone()),
-                Change::Dropped { element } => _ = fate.drops(element),
-                Change::Returned { pop: other, outermost, count } => {
-                    fate.returned.extend((other < pop).then_some((outermost, count)));
-                }
-            }
-        }
-        // A key that has outlived the deadline may have been given a later one, in a forgotten change.
-        let key = db.key(&fate.name);
-        let has_expired = fate.expires_by(db.now_ms) && (knows_all || !db.exists(key));
-        Ok((!has_expired).then_some(fate))
+/// How many of each element or member were still on loan.
+struct Owed(HashMap<u64, usize>);
+
+impl Owed {
+    fn new(left: Vec<Lent>) -> Owed {
+        let hashes = left.into_iter().flat_map(|lent| match lent {
+            Lent::Elements(all) => all,
+            Lent::Member { hash, .. } => vec![hash],
+            Lent::Returned { .. } => Vec::new(),
+        });
+        let mut counts = HashMap::new();
+        hashes.for_each(|hash| *counts.entry(hash).or_default() += 1);
+        Owed(counts)
     }
 
-    fn expires_by(&self, time_ms: i64) -> bool {
-        self.deadline.is_some_and(|at| at <= time_ms)
-    }
-
-    fn drops(&mut self, element: u64) -> bool {
-        self.unwanted
-            .get_mut(&element)
-            .filter(|count| **count > 0)
-            .map(|count| *count -= 1)
-            .is_some()
+    fn take(&mut self, element: &[u8]) -> bool {
+        let count = self.0.get_mut(&hash_of(element)).filter(|count| **count > 0);
+        count.map(|count| *count -= 1).is_some()
     }
 }
 
 /// Calls `write` with the key that the elements would now be in. If that makes it again, it gets its deadline.
+/// The reply is nil if that key now has another type.
 fn restore(
     db: &mut Db,
-    (name, note): (&[u8], &[u8]),
+    (name, kind, note): (&[u8], Kind, &[u8]),
     out: &mut Out,
-    write: impl FnOnce(&mut Db, Key, &mut Fate) -> Result<(), Fail>,
+    write: impl FnOnce(&mut Db, Key, PopId, &mut Owed) -> Result<(), Fail>,
 ) -> Outcome {
-    if let Some(mut fate) = Fate::of(db, name, note)? {
-        let name = std::mem::take(&mut fate.name);
-        let key = db.key(&name);
-        let is_new = !db.exists(key);
-        write(db, key, &mut fate)?;
-        if is_new && fate.deadline.is_some() && db.exists(key) {
-            db.write(key, Effect::Expire(fate.deadline))?;
-        }
+    let note = Note::decode(note)?;
+    let name = db.take_name_of(note.pop, name)?;
+    let key = db.key(&name);
+    let (is_new, (left, deadline)) = (!db.exists(key), note.end_loans(db, key)?);
+    if db.entry(key).is_some_and(|entry| entry.kind() != kind) {
+        return Ok(out.string(None));
+    }
+    if !left.is_empty() {
+        write(db, key, note.pop, &mut Owed::new(left))?;
+    }
+    if is_new && deadline.is_some() && db.exists(key) {
+        db.write(key, Effect::Expire(deadline))?;
     }
     Ok(out.ok())
 }
@@ -142,51 +169,72 @@ fn restore(
 /// The elements go behind those of earlier pops that are back at this end.
 #[cold]
 pub fn into_list(db: &mut Db, mut args: Args, out: &mut Out, end: End, note: &[u8]) -> Outcome {
-    restore(db, (args.bytes(), note), out, |db, key, fate| {
-        let mut ahead = 0;
-        if let Some(list) = db.list(key)? {
-            let mut elements = end.walk(list);
-            while let Some((_, element)) = elements.next() {
-                db.charge(cost::reading(element.len()) + fate.returned.len())?;
-                let element = db.id_of(element).hash;
-                let Some(at) = fate.returned.iter().position(|it| it.0 == element) else { break };
-                let (_, count) = fate.returned.swap_remove(at);
-                db.charge(count * cost::VISIT)?;
-                ahead += 1 + elements.by_ref().take(count - 1).count();
-            }
-        }
+    restore(db, (args.bytes(), Kind::List, note), out, |db, key, pop, owed| {
+        let others = db.with_ledger(key, |db, ledger| db.loans_in(ledger))?;
+        let ahead = count_returned(db, key, end, others.iter().filter(|it| it.pop < pop))?;
         let earlier = lists::take(db, key, end, ahead)?.unwrap_or_default();
         let (mut outermost, mut count) = (0, 0);
-        for bytes in args {
-            let element = db.id_of(bytes).hash;
-            if fate.drops(element) {
-                db.note_if_popped(key, |_| Change::Dropped { element });
-            } else {
-                lists::push(db, key, end, bytes)?;
-                (outermost, count) = (element, count + 1);
-            }
+        for element in args.filter(|it| owed.take(it)) {
+            lists::push(db, key, end, element)?;
+            (outermost, count) = (hash_of(element), count + 1);
         }
-        if count > 0 {
-            let (observers, id) = db.observe(key.name);
-            observers.pops.note(id, Change::Returned { pop: fate.pop, outermost, count });
-        }
-        earlier.iter().rev().try_for_each(|element| lists::push(db, key, end, element))
+        earlier.iter().rev().try_for_each(|element| lists::push(db, key, end, element))?;
+        let returned =
+            (count > 0).then_some(Loan { pop, lent: Lent::Returned { outermost, count } });
+        Ok(keep_order(db, key, returned, &others)?)
     })
 }
 
-/// Takes the arguments of `ZADD … NX`. A member that has been added again keeps its newer score.
+/// How many elements at this end of the list are ones that these loans' pops have returned.
+fn count_returned<'a>(
+    db: &Db,
+    key: Key,
+    end: End,
+    loans: impl Iterator<Item = &'a Loan>,
+) -> Result<usize, Fail> {
+    let Some(list) = db.list(key)? else { return Ok(0) };
+    let runs = loans.filter_map(|loan| match loan.lent {
+        Lent::Returned { outermost, count } => Some((outermost, count as usize)),
+        _ => None,
+    });
+    let (mut runs, mut elements, mut total) = (Vec::from_iter(runs), end.walk(list), 0);
+    while let Some((_, element)) = elements.next() {
+        db.charge(cost::reading(element.len()) + runs.len())?;
+        let hash = hash_of(element);
+        let Some(at) = runs.iter().position(|it| it.0 == hash) else { break };
+        let (_, count) = runs.remove(at);
+        db.charge(count * cost::VISIT)?;
+        total += 1 + elements.by_ref().take(count - 1).count();
+    }
+    Ok(total)
+}
+
+/// A return is remembered only while a later pop may still be undone.
+fn keep_order(
+    db: &mut Db,
+    key: Key,
+    returned: Option<Loan>,
+    others: &[Loan],
+) -> Result<(), Refusal> {
+    db.with_ledger(key, |db, ledger| {
+        let last_open = others.iter().rposition(|it| !matches!(it.lent, Lent::Returned { .. }));
+        let (needed, spent) = others.split_at(last_open.map_or(0, |at| at + 1));
+        if let Some(returned) = returned.filter(|it| Some(it.pop) < needed.last().map(|it| it.pop))
+        {
+            db.enter(ledger, &returned)?;
+        }
+        spent.iter().try_for_each(|loan| db.strike(ledger, loan))
+    })
+}
+
+/// Takes the arguments of `ZADD … NX`. A member that has been added again is no longer on loan.
 #[cold]
 pub fn into_zset(db: &mut Db, mut args: Args, out: &mut Out, note: &[u8]) -> Outcome {
-    restore(db, (args.bytes(), note), out, |db, key, fate| {
+    restore(db, (args.bytes(), Kind::Zset, note), out, |db, key, _, owed| {
         args.next();
-        for (score, member) in args.pairs() {
-            db.charge(fate.unwanted_scores.len())?;
+        for (score, member) in args.pairs().filter(|it| owed.take(it.1)) {
             let score = zsets::parse_score(db, score)?;
-            let is_unwanted = fate.drops(db.id_of(member).hash)
-                || fate.unwanted_scores.iter().any(|it| it.contains(&score.get()));
-            if !is_unwanted && db.zset(key)?.is_none_or(|zset| zset.score(member).is_none()) {
-                db.write(key, Effect::Score(member, Some(score)))?;
-            }
+            db.write(key, Effect::Score(member, Some(score)))?;
         }
         Ok(())
     })

@@ -163,7 +163,7 @@ fn sort(db: &mut Db, mut args: Args, out: &mut Out, may_store: bool) -> Outcome 
         return Ok(done);
     };
     db.expect_work(results.len() * cost::WRITE)?;
-    db.delete(destination)?;
+    db.make_way(destination, destination.name == key.name && options.gets.is_empty())?;
     for (result, index) in results.iter().zip(0..) {
         db.write(destination, Effect::Element(index, Some(result.as_deref().unwrap_or_default())))?;
     }

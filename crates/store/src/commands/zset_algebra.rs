@@ -230,9 +230,12 @@ fn show(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outco
 
 fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outcome {
     let key = db.key(args.bytes());
-    let mut items = Plan::new(db, &mut args, op, name)?.with_options(args, true)?.run()?;
+    let sources = args.clone().skip(1);
+    let plan = Plan::new(db, &mut args, op, name)?.with_options(args, true)?;
+    let is_source = sources.take(plan.sources.len()).any(|it| it == key.name);
+    let mut items = plan.run()?;
     zset_packing::pack_whole(&mut items);
-    zsets::store(db, key, &items, out)
+    zsets::store(db, key, is_source, &items, out)
 }
 
 fn zintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {

@@ -11,7 +11,6 @@ use crate::data::{Scored, Zset};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
 use crate::limits::cost;
-use crate::recent_pops::Change;
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets: ranges",
@@ -200,7 +199,7 @@ fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         _ if query.down => packing::pack_while_small(items.iter_mut().rev()),
         _ => packing::pack_while_small(items.iter_mut()),
     }
-    zsets::store(db, to, &items, out)
+    zsets::store(db, to, to.name == from.name, &items, out)
 }
 
 fn count(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
@@ -214,12 +213,12 @@ fn remove(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     let query = Query::new(db, by, false, args.bytes(), args.bytes())?;
     match query.bounds {
         Bounds::Ranks(0, -1) | Bounds::Between(Point::Start, Point::End) => {
-            db.note_if_popped(key, |_| Change::Removed)
+            db.change_loans(key, Effect::Delete)?;
         }
         Bounds::Between(Point::Score(min, lacks_min), Point::Score(max, has_max)) => {
             let min = if lacks_min { min.next_up() } else { min };
             let max = if has_max { max } else { max.next_down() };
-            db.note_if_popped(key, |_| Change::WithoutScores(min..=max));
+            db.cancel_lent_scores(key, min..=max)?;
         }
         _ => {}
     }

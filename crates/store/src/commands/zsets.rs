@@ -96,9 +96,9 @@ pub fn adding(item: &Scored) -> Effect<'_> {
 }
 
 /// Makes `key` a sorted set of exactly these members, and replies with how many.
-pub fn store(db: &mut Db, key: Key, items: &[Scored], out: &mut Out) -> Outcome {
+pub fn store(db: &mut Db, key: Key, is_source: bool, items: &[Scored], out: &mut Out) -> Outcome {
     db.expect_work(items.len() * WRITE_WORK)?;
-    db.delete(key)?;
+    db.make_way(key, is_source)?;
     items.iter().try_for_each(|item| db.write(key, adding(item)))?;
     Ok(out.count(items.len()))
 }
@@ -224,7 +224,6 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let mut removed = 0;
     for member in args {
-        db.note_unwanted(key, member, usize::MAX);
         db.charge(cost::LOOKUP)?;
         if let Some(zset) = db.zset(key)?.filter(|zset| zset.score(member).is_some()) {
             if packing::hides_size(zset, [member].into_iter()) {
@@ -233,6 +232,7 @@ fn zrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
             db.write(key, Effect::Score(member, None))?;
             removed += 1;
         }
+        db.cancel_lent_member(key, member)?;
     }
     db.delete_if_empty(key)?;
     Ok(out.count(removed))

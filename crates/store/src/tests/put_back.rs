@@ -5,16 +5,33 @@ use tidemark_dpr::Version;
 
 use super::*;
 
-/// Runs a pop, and returns the push that undoes it.
-fn pop(shard: &mut Shard, pop: &str, push: &str) -> Vec<u8> {
-    let (mut pop, mut push, mut replies) = (words(pop), words(push), Vec::new());
+fn note_of(shard: &mut Shard, pop: &str) -> Vec<u8> {
+    let (mut pop, mut replies) = (words(pop), Vec::new());
     Annex::attach_pop_note(&mut pop, &[]);
     let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
     shard.store.execute(command, now, &mut shard.changes, &mut replies);
     let (_, rest) = Reply::decode(&replies).unwrap();
     let Ok((Reply::Bulk(note), [])) = Reply::decode(rest) else { panic!("it has no note") };
-    Annex::attach_pop_note(&mut push, &note);
+    note
+}
+
+/// Runs a pop, and returns the push that undoes it.
+fn pop(shard: &mut Shard, pop: &str, push: &str) -> Vec<u8> {
+    let mut push = words(push);
+    Annex::attach_pop_note(&mut push, &note_of(shard, pop));
     push
+}
+
+/// Hands the shard to an owner that has only its snapshot.
+fn fail_over(shard: &mut Shard, version: u64) {
+    let (mut snapshot, mut cursor) = (Vec::new(), crate::SnapshotCursor::default());
+    while !shard.store.snapshot_step(&mut cursor, &mut snapshot, 4096) {}
+    (shard.store, shard.changes) = (load(version + 7, &[&snapshot]), Changes::default());
+    shard.store.begin_version(Version(version));
+}
+
+fn loans(shard: &Shard) -> usize {
+    shard.store.export().filter(|key| key.database().is_internal()).count()
 }
 
 fn play(shard: &mut Shard, lines: &str) {
@@ -52,17 +69,37 @@ fn an_element_that_is_put_back_meets_the_fate_that_it_would_have() {
         ("zadd k 1 a;pexpire k 100", zset, "zrem k b"),
         ("zadd k 1 a 2 b", zset, "zadd k 3 a"),
         ("zadd k 1 a 2 b", zset, "zrem k a"),
+        ("zadd k 1 a 2 b", zset, "zadd k 3 a;zpopmax k"),
+        ("zadd k 1 a 2 b", zset, "zadd k 3 a;zremrangebyscore k 3 3"),
+        ("zadd k 1 a 2 b;zadd j 3 c;pexpire k 100", zset, "zunionstore k 2 k j;150"),
+        ("zadd k 1 a 2 b;zadd j 2 b", zset, "zdiffstore k 2 k j"),
+        ("zadd k 1 a 2 b;zadd j 3 c", zset, "zunionstore k 1 j"),
+        ("zadd k 1 a 2 b", zset, "zrangestore k k 0 -1"),
+        ("zadd k 1 a 2 b", zset, "rename k j;zadd k 5 a"),
+        ("zadd k 1 a 2 b 3 c", ("bzmpop 0 1 k max count 2", "zadd k nx 2 b 3 c"), "zrem k c"),
+        ("rpush k a c b", list, "sort k alpha store k"),
+        ("rpush k a b;rpush {k}j c", list, "sort {k}j alpha store k"),
+        ("rpush k a b", list, "rename k j;del k"),
+        ("rpush k a b", list, "rename k j;del j"),
+        ("rpush k a", list, "set k 1"),
         ("zadd k 1 a 2 b", zset, "zremrangebyscore k 0 1"),
         ("zadd k 1 a 2 b", zset, "zremrangebyscore k (1 2"),
         ("zadd k 1 a 2 b", ("bzmpop 0 1 k min", zset.1), "zremrangebyrank k 0 -1"),
     ] {
-        let (mut popped, mut untouched) = (Shard::new(1), Shard::new(1));
-        play(&mut popped, setup);
-        let push = pop(&mut popped, taking, undoing);
-        play(&mut popped, meanwhile);
-        popped.execute(&push);
+        let mut untouched = Shard::new(1);
         play(&mut untouched, &format!("{setup};{meanwhile}"));
-        assert_eq!(popped.store.digest(), untouched.store.digest(), "{setup}; {meanwhile}");
+        for between in [|_: &mut Shard, _| {}, fail_over] {
+            let mut popped = Shard::new(1);
+            play(&mut popped, setup);
+            let push = pop(&mut popped, taking, undoing);
+            between(&mut popped, 1);
+            play(&mut popped, meanwhile);
+            between(&mut popped, 2);
+            // A second one finds nothing on loan.
+            (0..2).for_each(|_| _ = popped.execute(&push));
+            assert_eq!(popped.store.digest(), untouched.store.digest(), "{setup}; {meanwhile}");
+            assert_eq!(loans(&popped), 0, "{setup}; {meanwhile}");
+        }
     }
 }
 
@@ -79,6 +116,7 @@ fn elements_return_to_their_order_whichever_comes_back_first() {
         ];
         order.into_iter().for_each(|at| _ = shard.execute(&pushes[at]));
         assert_eq!(shard.store.digest(), before, "{order:?}");
+        assert_eq!(loans(&shard), 0, "{order:?}");
     }
 }
 
@@ -91,9 +129,9 @@ fn a_removal_that_came_before_the_pop_or_does_not_stand_drops_nothing() {
     let removal = words("del k");
     let (request, changes) = ((Command::parse(&removal).unwrap().0, []), &mut shard.changes);
     shard.store.execute_if(request, WallTime(1), changes, &mut Vec::new(), Limits::NONE, |_| false);
-    shard.store.recent_pops().begin_version(Version(1));
+    shard.changes = Changes::default();
     shard.say("del k");
-    shard.store.recent_pops().roll_back(Version(0));
+    shard.store.undo(shard.changes.seal().1);
     shard.execute(&push);
     assert_eq!(shard.say("lpop k"), bulk("a"));
 }
@@ -104,8 +142,7 @@ fn a_new_owner_restores_the_deadline_and_heeds_its_own_removals() {
         let mut shard = Shard::new(1);
         play(&mut shard, "rpush k a;pexpire k 100");
         let push = pop(&mut shard, "blpop k 0", "lpush k a");
-        shard.store.forget_observers();
-        shard.store.recent_pops().begin_version(Version(1));
+        fail_over(&mut shard, 1);
         shard.say(meanwhile);
         shard.execute(&push);
         assert_eq!(shard.say("pttl k"), Reply::Int(left_ms));
@@ -113,13 +150,40 @@ fn a_new_owner_restores_the_deadline_and_heeds_its_own_removals() {
 }
 
 #[test]
-#[should_panic(expected = "open bug B123:")]
 fn a_new_owner_heeds_a_removal_that_the_last_one_ran() {
     let mut shard = Shard::new(1);
     shard.say("rpush k a b");
     let push = pop(&mut shard, "blpop k 0", "lpush k a");
     shard.say("del k");
-    shard.store.forget_observers();
+    for other in 0..5000 {
+        shard.say(&format!("rpush {other} a b"));
+        note_of(&mut shard, &format!("blpop {other} 0"));
+        shard.say(&format!("del {other}"));
+    }
+    fail_over(&mut shard, 1);
     shard.execute(&push);
-    assert_eq!(shard.say("exists k"), Reply::Int(0), "open bug B123: the list is back");
+    assert_eq!(shard.say("exists k"), Reply::Int(0));
+}
+
+#[test]
+fn a_loan_ends_with_its_delivery_or_after_a_day() {
+    for (setup, taking) in [("rpush k a b c", "blpop k 0"), ("zadd k 1 a 2 b 3 c", "bzpopmin k 0")]
+    {
+        let mut shard = Shard::new(1);
+        shard.say(setup);
+        let (mut delivery, bytes) = (words("lpop k 0"), shard.store.memory_bytes());
+        Annex::attach_delivered_note(&mut delivery, &note_of(&mut shard, taking));
+        assert!(shard.store.memory_bytes() <= bytes);
+        shard.say("rename k j");
+        assert_eq!((loans(&shard), shard.store.len()), (2, 1));
+        shard.execute(&delivery);
+        assert_eq!(loans(&shard), 0);
+
+        shard.say("rename j k");
+        note_of(&mut shard, taking);
+        play(&mut shard, "86399999");
+        assert_eq!(loans(&shard), 1);
+        play(&mut shard, "1");
+        assert_eq!(loans(&shard), 0);
+    }
 }

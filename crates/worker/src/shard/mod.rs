@@ -151,7 +151,7 @@ impl Shard {
     ) -> Shard {
         // It may have served in an earlier epoch.
         store.forget_observers();
-        store.recent_pops().begin_version(versions.open());
+        store.begin_version(versions.open());
         let (duty, changes) = (Duty::AwaitingCopies, Changes::default());
         let mut shard = Shard {
             id,
@@ -401,7 +401,7 @@ impl Shard {
                 },
             }
         });
-        self.store.recent_pops().begin_version(self.versions.open());
+        self.store.begin_version(self.versions.open());
     }
 
     /// Seals the open version now if it holds anything.
@@ -474,7 +474,6 @@ impl Shard {
         });
         self.throttle = Throttle::default();
         self.restore_holds();
-        self.store.recent_pops().roll_back(version);
         let committed = self.versions.committed_position();
         // If nothing was undone, a snapshot that is under way can go on.
         if self.writer.tip() != committed {
