@@ -280,6 +280,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 550 | [Job queues and broadcasters wait out an outage](550-patient-connections.md) |
 | 590 | [Where the documents contradicted each other](590-contradictions.md) |
 | 591 | [A blocking pop is a logged loan](591-loans.md) |
+| 580 | [Probing past the relays](580-probing-past-relays.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 
 ## Bugs

@@ -16,7 +16,7 @@ pub(super) enum Cause {
     Outdone,
     /// Its node is drained, and no longer in the config of the one that is left.
     Drained,
-    /// Its machine is slow or keeps pausing.
+    /// Its machine is slow, keeps pausing or loses packets.
     Sick,
 }
 
@@ -26,7 +26,7 @@ impl Cause {
             Cause::CutOff | Cause::Slowed => "it hears from too few nodes",
             Cause::Drained => "its node has left the cluster",
             Cause::Outdone => "a standby hears from more nodes",
-            Cause::Sick => "its machine is slow or keeps pausing",
+            Cause::Sick => "its machine is slow or keeps pausing, or loses packets",
         }
     }
 }

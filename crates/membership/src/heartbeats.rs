@@ -11,7 +11,9 @@
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
 //!
 //! A worker's heartbeat also times the echoes, and says so if they are often late. Echoes are small, so
-//! now and then it sends a large [probe](PathProbe) too. While that is lost, every echo counts as late.
+//! now and then it sends a large [probe](PeriodicProbe) too. While that is lost, every echo counts as late.
+//! Relays probe the coordinators in turn. While a probe is lost on either hop, the heartbeat probes the
+//! coordinators itself, so that the leader can tell whose fault it is.
 //!
 //! A supervisor's heartbeat also speaks for any of its workers whose memory the kernel is still freeing,
 //! and says whether that has made progress lately. It keeps saying so, since a new leader must know it too.
@@ -28,18 +30,16 @@ use tidemark_proto::{
 };
 
 use crate::lapses::{Expected, Lapses};
-use crate::path_probe::PathProbe;
+use crate::path_probe::PeriodicProbe;
 use crate::relay::MAX_ECHO_GAP;
 
 /// Less lateness than this share of a lease is not worth a message.
 const NOTABLE_SHARE_OF_LEASE: u32 = 2;
 /// A hearer is slow if it has been this many times as late as the promptest.
 const TIMES_THE_PROMPTEST: u32 = 4;
-const SIGNS_PER_LEASE: u32 = 4;
-// These count only signs that were answered, so a pause at either end loses no probe.
-const SIGNS_PER_PROBE: u32 = 12;
-/// After so many, a probe is sent again on a new link. After twice as many it counts as lost.
-const SIGNS_FOR_A_PROBE: u32 = 4;
+pub(crate) const SIGNS_PER_LEASE: u32 = 4;
+/// For how long after a probe was lost on the way through a relay the direct path is probed.
+const LEASES_OF_DOUBT: u32 = 5;
 /// How long progress in freeing a dead worker is reported for. The leader waits 3 leases more.
 const LEASES_FOR_PROGRESS: u32 = 12;
 const RELAYS: usize = 2;
@@ -59,11 +59,9 @@ struct Hearer {
     lapses: Lapses,
     /// The count that a link last had.
     retransmissions: Option<(Link, u32)>,
-    /// Whether an echo has come since the last sign.
-    has_answered: bool,
-    probe: PathProbe,
-    /// How many signs it has answered since that was first sent.
-    answered_signs: u32,
+    probe: PeriodicProbe,
+    /// Until when this coordinator is probed directly, although there are relays.
+    doubted_until: Option<Time>,
 }
 
 impl Hearer {
@@ -75,9 +73,8 @@ impl Hearer {
             echoes_owed: 0,
             lapses: Lapses::default(),
             retransmissions: None,
-            has_answered: false,
-            probe: PathProbe::default(),
-            answered_signs: 0,
+            probe: PeriodicProbe::default(),
+            doubted_until: None,
         }
     }
 
@@ -98,28 +95,25 @@ impl Hearer {
         self.tell(&NodeToCoordinator::Ping(now), links);
     }
 
-    fn is_probe_lost(&self) -> bool {
-        self.probe.is_owed() && self.answered_signs >= 2 * SIGNS_FOR_A_PROBE
+    /// Call it with each sign. Returns whether the probe is lost.
+    fn review_probe(&mut self, links: &mut Links) -> bool {
+        let is_lost = self.probe.review(self.address, links);
+        if is_lost {
+            self.lapses.note_loss();
+        }
+        is_lost
     }
 
-    /// Call it with each sign.
-    fn review_probe(&mut self, links: &mut Links) {
-        if !std::mem::take(&mut self.has_answered) {
-            return;
+    fn doubt(&mut self, now: Time, lease: Duration, links: &mut Links) {
+        if self.doubted_until.replace(now + lease * LEASES_OF_DOUBT).is_none() {
+            self.probe.reset(links);
         }
-        self.answered_signs += 1;
-        if self.probe.is_owed() {
-            if self.answered_signs >= SIGNS_FOR_A_PROBE && self.answered_signs.is_power_of_two() {
-                self.probe.close(links);
-            }
-            if self.is_probe_lost() {
-                self.lapses.note_loss();
-            }
-            self.probe.send(self.address, links);
-        } else if self.answered_signs >= SIGNS_PER_PROBE {
-            self.answered_signs = 0;
-            self.probe.send(self.address, links);
-        }
+    }
+
+    /// Closes the links to a coordinator that relays speak to instead.
+    fn hang_up(&mut self, links: &mut Links) {
+        self.link.take().into_iter().chain(self.spare.take()).for_each(|link| links.close(link));
+        self.probe.reset(links);
     }
 
     /// Returns whether it has answered.
@@ -142,7 +136,8 @@ impl Hearer {
         let has_answered = matches!(event, Event::Received(..));
         if has_answered {
             other.into_iter().for_each(|other| links.close(other));
-            (self.link, self.echoes_owed, self.has_answered) = (Some(link), 0, true);
+            (self.link, self.echoes_owed) = (Some(link), 0);
+            self.probe.note_echo();
         } else {
             self.link = other;
         }
@@ -265,13 +260,45 @@ impl Heartbeats {
         }
         let Event::Received(_, bytes) = event else { return };
         for frame in Frames(bytes).map_while(Result::ok) {
-            let Some(CoordinatorToNode::Coordinators(_, addresses)) = frame.message() else {
-                continue;
-            };
-            for address in addresses {
-                if self.coordinators.iter().all(|known| known.address != address) {
-                    self.coordinators.push(Hearer::new(&address));
+            match frame.message() {
+                Some(CoordinatorToNode::Coordinators(_, addresses)) => {
+                    for address in addresses {
+                        if self.coordinators.iter().all(|known| known.address != address) {
+                            self.coordinators.push(Hearer::new(&address));
+                        }
+                    }
                 }
+                Some(CoordinatorToNode::ProbeLost(address)) if self.timed_from.is_some() => {
+                    let named = self.coordinators.iter_mut().filter(|it| it.address == address);
+                    named.for_each(|it| it.doubt(now, lease, &mut self.links));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Probes its relays, and the coordinators if it has no relays or a probe is lost on the way through one.
+    fn review_probes(&mut self, now: Time) {
+        let Some(own) = self.timed_from.filter(|_| !planted("time only small packets")) else {
+            return;
+        };
+        let (links, lease) = (&mut self.links, self.interval * SIGNS_PER_LEASE);
+        for relay in self.relays.iter_mut().filter(|it| it.address.ip() != own) {
+            if relay.review_probe(links) {
+                self.coordinators.iter_mut().for_each(|it| it.doubt(now, lease, links));
+            }
+        }
+        for coordinator in &mut self.coordinators {
+            coordinator.doubted_until.take_if(|until| *until <= now);
+            let is_doubted = coordinator.doubted_until.is_some() && !planted("probe only relays");
+            if coordinator.address.ip() == own || !(is_doubted || self.relays.is_empty()) {
+                continue;
+            }
+            if is_doubted {
+                coordinator.ask_for_echo(now, links);
+            }
+            if coordinator.review_probe(links) {
+                coordinator.tell(&NodeToCoordinator::ProbeLost(self.worker), links);
             }
         }
     }
@@ -297,16 +324,8 @@ impl Heartbeats {
         let sign = |hearer: &mut Hearer, links: &mut Links| {
             signs.iter().for_each(|sign| hearer.tell(sign, links));
         };
+        self.review_probes(now);
         let links = &mut self.links;
-        if self.timed_from.is_some() && !planted("time only small packets") {
-            let timed =
-                if self.relays.is_empty() { &mut self.coordinators } else { &mut self.relays };
-            let others = timed.iter_mut().filter(|it| Some(it.address.ip()) != self.timed_from);
-            others.for_each(|it| it.review_probe(links));
-        }
-        for coordinator in self.coordinators.iter_mut().filter(|it| it.is_probe_lost()) {
-            coordinator.tell(&NodeToCoordinator::ProbeLost(self.worker), links);
-        }
         for relay in &mut self.relays {
             sign(relay, links);
             relay.tell(&NodeToCoordinator::Ping(now), links);
@@ -320,8 +339,8 @@ impl Heartbeats {
             self.unrelayed_at = now;
             self.coordinators.iter_mut().for_each(|it| sign(it, links));
         } else if now - self.unrelayed_at > KEEP_UNUSED_FOR {
-            let unused = self.coordinators.iter_mut().filter_map(|it| it.link.take());
-            unused.for_each(|link| links.close(link));
+            let unused = self.coordinators.iter_mut().filter(|it| it.doubted_until.is_none());
+            unused.for_each(|it| it.hang_up(links));
         }
     }
 

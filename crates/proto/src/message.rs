@@ -239,6 +239,8 @@ pub enum CoordinatorToNode {
     StopMirror(StopMirror),
     /// After this long, a worker that hears of a waiter for this version may end it by itself.
     MayEnd(WorldLine, Version, Duration),
+    /// A relay to the heartbeats that use it: this coordinator echoes, but answers no [`Probe`].
+    ProbeLost(SocketAddr),
 }
 
 /// Each gets one [`CoordinatorToOperator`].

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D176.
 """Promise: a machine that loses large packets is named by `status`, and its shards leave within about ten seconds. Progress needs
 only a reachable copy of each shard, the store, and most witnesses.
 

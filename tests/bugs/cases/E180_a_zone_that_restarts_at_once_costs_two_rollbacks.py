@@ -1,4 +1,3 @@
-# Expected to fail: open bug E180.
 """P87: machines that fail within a third of a lease of each other cost one rollback. P88, P89: the other machines lose nothing.
 
 Trigger: six machines in three zones. Both of one zone are killed at one instant, and started again at once. Nothing else fails.

@@ -122,6 +122,7 @@ impl StandIn {
             | CoordinatorToNode::Survey(_)
             | CoordinatorToNode::KeepRoomFor(_)
             | CoordinatorToNode::OthersMayLog(_)
+            | CoordinatorToNode::ProbeLost(_)
             | CoordinatorToNode::MayEnd(..) => {}
             CoordinatorToNode::Grant(renewal) => {
                 let last = self.lease_until.replace(renewal.sent + LEASE);

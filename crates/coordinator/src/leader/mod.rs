@@ -162,8 +162,8 @@ impl Leader {
             && !self.stops.must_lead(&self.cx, &self.publisher.marks, now)
     }
 
-    /// Whether its own machine is sick, and another coordinator's is well. That one's reports may be
-    /// among what a sick machine loses, so its heartbeats will do.
+    /// Whether its own machine is sick or loses most nodes' large packets, and another coordinator's is well.
+    /// That one's reports may be among what a sick machine loses, so its heartbeats will do.
     pub fn is_sick(&self, now: Time) -> bool {
         let (cx, own) = (&self.cx, self.cx.config.node);
         let stays = |node| {
@@ -171,7 +171,7 @@ impl Leader {
                 || (cx.roster.is_node_talking(now, node) && !cx.roster.is_any_stopping(node))
         };
         let is_well = |&node: &NodeId| !cx.sickness.is_out(now, node) && stays(node);
-        cx.sickness.is_sick(now, own)
+        (cx.sickness.is_sick(now, own) || self.cut_offs.is_leader_cut_off())
             && cx.config.site.coordinators.iter().any(is_well)
             && !self.stops.must_lead(cx, &self.publisher.marks, now)
     }

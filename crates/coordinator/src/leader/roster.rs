@@ -367,10 +367,10 @@ impl Roster {
     }
 
     /// Whether every worker of the node has lost its link, or missed a heartbeat. It may not be fading yet.
+    /// One that has only joined counts as missing, since its first report may show that it has restarted.
     pub fn is_missing(&self, now: Time, node: NodeId) -> bool {
-        !self
-            .workers_of(node)
-            .any(|it| it.link.is_some() && now - it.alive.max(it.heard) < self.lease / 3)
+        let mut linked = self.workers_of(node).filter(|it| it.link.is_some() && it.has_answered);
+        !linked.any(|it| now - it.alive.max(it.heard) < self.lease / 3)
     }
 
     pub fn is_node_talking(&self, now: Time, node: NodeId) -> bool {

@@ -278,6 +278,14 @@ fn messages(bytes: &[u8]) -> impl Iterator<Item = CoordinatorToNode> {
 }
 
 #[test]
+fn a_machine_is_missing_until_a_worker_that_has_joined_reports() {
+    let mut rig = Rig::founded();
+    assert!(rig.leader.cx.roster.is_missing(rig.now.time, NodeId(1)));
+    rig.turn();
+    assert!(!rig.leader.cx.roster.is_missing(rig.now.time, NodeId(1)));
+}
+
+#[test]
 fn a_cold_start_sends_at_most_ten_megabytes_in_a_tenth_of_a_second() {
     start_cold();
 }

@@ -11,6 +11,8 @@ use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
 use tidemark_proto::{Bundle, Lateness, Link, Links, NodeToCoordinator, RelayChannel, WorkerId};
 
+use crate::path_probe::PeriodicProbe;
+
 /// The least time between two bundles, and so the most that one delays a report.
 const BUNDLE_GAP: Duration = Duration::from_millis(5);
 /// Heartbeats' signs leave with the echoes, so these must be frequent.
@@ -40,6 +42,7 @@ struct Connection {
 
 pub(super) struct Line {
     pub address: SocketAddr,
+    pub probe: PeriodicProbe,
     connection: Option<Connection>,
     channels: BTreeMap<RelayChannel, Carried>,
     closed: Vec<RelayChannel>,
@@ -59,6 +62,7 @@ impl Line {
         let echo_gap = (lease / ECHOES_PER_LEASE).min(MAX_ECHO_GAP);
         Line {
             address,
+            probe: PeriodicProbe::default(),
             connection: None,
             channels: BTreeMap::new(),
             closed: Vec::new(),
@@ -130,6 +134,7 @@ impl Line {
     pub fn handle_echo(&mut self, sent: Time) {
         self.connection.iter_mut().for_each(|connection| connection.echoed = Some(sent));
         self.unanswered_dials = 0;
+        self.probe.note_echo();
     }
 
     /// The connection, if it is time to give up on it. Only echoes count: it can stall one way.

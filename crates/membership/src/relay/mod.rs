@@ -10,7 +10,7 @@
 
 mod line;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use tidemark_proto::{
 
 use self::line::Line;
 pub(crate) use self::line::MAX_ECHO_GAP;
+use crate::heartbeats::SIGNS_PER_LEASE;
 
 #[derive(Clone, Copy)]
 enum Visitor {
@@ -35,6 +36,9 @@ enum Visitor {
 pub struct Relay {
     links: Links,
     visitors: BTreeMap<Link, Visitor>,
+    /// The visitors that have given a sign of life.
+    heartbeats: BTreeSet<Link>,
+    probe_at: Time,
     /// One to each coordinator.
     lines: Vec<Line>,
     lease: Duration,
@@ -46,6 +50,8 @@ impl Relay {
         Relay {
             links: Links::default(),
             visitors: BTreeMap::new(),
+            heartbeats: BTreeSet::new(),
+            probe_at: Time::default(),
             lines: coordinators.iter().map(|&address| Line::new(address, lease)).collect(),
             lease,
             next_channel: RelayChannel(0),
@@ -60,6 +66,8 @@ impl Relay {
         match event {
             Event::Accepted(link, Trust::Peer) => drop(self.visitors.insert(link, Visitor::Idle)),
             Event::Accepted(link, Trust::Client) | Event::Closed(link) => self.close(link),
+            Event::Received(link, _)
+                if self.lines.iter_mut().any(|it| it.probe.handle_answer(link)) => {}
             Event::Received(link, bytes) => match self.lines.iter().position(|it| it.is_on(link)) {
                 Some(line) => self.hear_coordinator(line, link, &bytes),
                 None => self.hear_worker(now, link, &bytes),
@@ -74,6 +82,20 @@ impl Relay {
                 self.close(link);
             }
             self.lines[line].send(now, !self.visitors.is_empty(), &mut self.links);
+        }
+        if now >= self.probe_at {
+            self.probe_at = now + self.lease / SIGNS_PER_LEASE;
+            self.review_probes();
+        }
+    }
+
+    /// Tells the heartbeats of each coordinator to which its own path loses large packets.
+    fn review_probes(&mut self) {
+        for line in &mut self.lines {
+            if line.probe.review(line.address, &mut self.links) {
+                let heartbeats = self.heartbeats.iter().copied();
+                self.links.broadcast(heartbeats, &CoordinatorToNode::ProbeLost(line.address));
+            }
         }
     }
 
@@ -107,6 +129,7 @@ impl Relay {
                         .for_each(|line| line.note_lateness(worker, lateness.clone()));
                 }
                 Some(NodeToCoordinator::Alive(worker)) => {
+                    self.heartbeats.insert(link);
                     self.lines.iter_mut().for_each(|line| line.note_sign(worker));
                 }
                 Some(NodeToCoordinator::Freeing(worker)) => {
@@ -167,6 +190,7 @@ impl Relay {
 
     fn close(&mut self, link: Link) {
         self.links.close(link);
+        self.heartbeats.remove(&link);
         if let Some(Visitor::Carried(line, channel)) = self.visitors.remove(&link) {
             self.lines[line].close(channel);
         } else if let Some(line) = self.lines.iter_mut().find(|line| line.is_on(link)) {

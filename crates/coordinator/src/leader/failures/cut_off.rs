@@ -5,7 +5,7 @@
 //! where the host is up, and keeps up with another owner's log.
 //!
 //! A heartbeat says if its path to the leader loses large packets. If that goes for most nodes, the
-//! fault is the leader's.
+//! fault is the leader's, and it gives way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,6 +28,7 @@ pub struct CutOffs {
     hosts: BTreeMap<WorkerId, BTreeMap<WorkerId, Time>>,
     /// When each node first and last said that its probes of the leader are lost.
     lost_probes: BTreeMap<NodeId, (Time, Time)>,
+    is_leader_cut_off: bool,
 }
 
 impl CutOffs {
@@ -45,6 +46,11 @@ impl CutOffs {
         }
     }
 
+    /// Whether most nodes' probes of the leader have been lost for some seconds.
+    pub fn is_leader_cut_off(&self) -> bool {
+        self.is_leader_cut_off
+    }
+
     /// Counts the nodes that are cut off as sick.
     pub fn review(&mut self, cx: &mut Context, now: Time) {
         let timeout = MIN_TIMEOUT.max(cx.view.settings.lease * TIMEOUT_LEASES);
@@ -52,8 +58,14 @@ impl CutOffs {
         self.lost_probes.retain(|_, (_, last)| now - *last < cx.view.settings.lease);
         let is_leaders_fault = 2 * self.lost_probes.len() >= cx.view.layout.nodes.len()
             || cx.sickness.is_out(now, cx.config.node);
-        if !is_leaders_fault {
-            for (&node, _) in self.lost_probes.iter().filter(|(_, it)| it.1 - it.0 > timeout) {
+        let lasting = self.lost_probes.iter().filter(|(_, it)| it.1 - it.0 > timeout);
+        self.is_leader_cut_off = !self.lost_probes.is_empty() && {
+            let talking =
+                cx.view.layout.nodes.keys().filter(|&&it| cx.roster.is_node_talking(now, it));
+            2 * lasting.clone().count() > talking.count().max(UNREACHED_NODES)
+        };
+        if !is_leaders_fault && !self.is_leader_cut_off {
+            for (&node, _) in lasting {
                 blame(cx, now, node, "loses large packets on its path to the leader");
             }
         }

@@ -99,6 +99,31 @@ fn lose_zone(world: &mut World, host: Host) {
     world.env.zone_around(host).into_iter().for_each(|host| world.power_off(host));
 }
 
+/// Its own worker times a relay in the same zone, and so finds nothing wrong.
+#[test]
+fn with_relays_a_leader_whose_zone_loses_large_packets_gives_way() {
+    guards_in_some_seed("probe only relays", |seed| {
+        let world = &mut in_zones(2 * seed + 1, 6, THREE_ZONES);
+        let inside = world.env.zone_around(status(world).leader.0.into());
+        for other in (0..6).filter(|it| !inside.contains(it)) {
+            let paths = inside.iter().flat_map(|&host| [(host, other), (other, host)]);
+            world.env.network.narrow_paths.extend(paths);
+        }
+        let is_outside = |node: NodeId| !inside.contains(&node.0.into());
+        within(world, 25_000, "the other zones lead and serve", |world| {
+            let is_served = |it: &ShardStatus| it.serves() && is_outside(it.placement.owner);
+            is_outside(status(world).leader) && status(world).shards.iter().all(is_served)
+        })?;
+        let before = status(world).shards.iter().map(|it| it.committed).max().unwrap();
+        within(world, 3000, "every shard commits", |world| {
+            status(world).shards.iter().all(|it| it.committed > before)
+        })?;
+        world.env.network.narrow_paths.clear();
+        world.env.history.faults[0].ended = world.env.now;
+        finish(world).map(drop)
+    });
+}
+
 #[test]
 fn a_zone_that_is_lost_or_cut_off_costs_one_rollback_and_gets_its_copies_back() {
     for seed in 0..12 {
