@@ -281,6 +281,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 590 | [Where the documents contradicted each other](590-contradictions.md) |
 | 591 | [A blocking pop is a logged loan](591-loans.md) |
 | 580 | [Probing past the relays](580-probing-past-relays.md) |
+| 581 | [Healthy through every gateway](581-healthy-through-every-gateway.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 
 ## Bugs
@@ -887,6 +888,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E177 | [Four pipelines of large writes time out on a slow, sound disk](bug-E177-four-bursts-of-large-writes-time-out-with-no-fault.md) |
 | E178 | [`import` brings back a deleted library that the target had already](bug-E178-import-brings-back-a-library-that-it-found-there.md) |
 | E179 | [One slow disk of three holds up small writes](bug-E179-one-slow-disk-holds-up-small-writes.md) |
+| E181 | [`status` says healthy while a write would fail](bug-E181-healthy-while-a-write-would-fail.md) |
 | E180 | [A zone that restarts at once still costs two rollbacks](bug-E180-zone-restarts-at-once-costs-two-rollbacks.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |

@@ -47,7 +47,9 @@ impl<T> Core<T> {
 
     fn handle_replies(&mut self, now: Time, link: Link, bytes: &[u8]) -> Result<(), String> {
         let Some(peer) = self.peers.at(link) else {
-            self.probes.handle_answer(link, &mut self.links);
+            if !self.path_checks.as_mut().is_some_and(|checks| checks.handle_answer(link)) {
+                self.probes.handle_answer(link, &mut self.links);
+            }
             return Ok(());
         };
         let (mut unread, mut ahead, mut replies) = (Frames(bytes), Frames(bytes), 0);
@@ -146,6 +148,7 @@ impl<T> Core<T> {
         if news.has_layout || news.has_worldline {
             self.reroute(now, news.has_worldline);
             self.listener.note_new_layout();
+            self.path_checks.iter_mut().for_each(|checks| checks.note_new_layout());
         }
         self.probe_refused_lanes(now);
         let cut = &self.subscription.view.as_ref().expect("news is of a view").frontier.cut;

@@ -24,6 +24,7 @@ mod listener;
 mod lists;
 mod meter;
 mod mirrors;
+mod path_checks;
 mod peers;
 mod postings;
 mod probes;
@@ -50,6 +51,7 @@ pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
 use mirrors::Mirrors;
+use path_checks::PathChecks;
 use peers::Peers;
 pub use postings::CLIENTS_SHARD;
 use postings::Posted;
@@ -59,7 +61,9 @@ pub use subscription::Lineage;
 use subscription::Subscription;
 use suspensions::Suspensions;
 use table::{Key, Table, Until};
-use tidemark_dpr::{ClientId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time};
+use tidemark_dpr::{
+    ClientId, NodeId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time,
+};
 use tidemark_proto::{Links, Point, Release, RestoreId, View};
 pub use token_age::TokenAge;
 use waiters::Waiters;
@@ -78,6 +82,7 @@ pub struct Core<T> {
     subscription: Subscription,
     peers: Peers,
     probes: Probes,
+    path_checks: Option<PathChecks>,
     table: Table<T>,
     /// By shard. Empty until there is a view.
     lanes: Vec<Lane>,
@@ -120,6 +125,7 @@ impl<T> Core<T> {
             subscription: Subscription::new(seeds),
             peers: Peers::new(client_id),
             probes: Probes::default(),
+            path_checks: None,
             table: Table::new(),
             lanes: Vec::new(),
             lane_nodes: Nodes::default(),
@@ -166,6 +172,11 @@ impl<T> Core<T> {
     /// that it cannot reach. Any other client's links say nothing about the cluster's network.
     pub fn report_broken_links(&mut self) {
         self.subscription.is_on_a_node = true;
+    }
+
+    /// For one thread of each node's gateway. The cluster is healthy only while that reaches every owner.
+    pub fn check_paths_from(&mut self, node: NodeId) {
+        self.path_checks = Some(PathChecks::new(node));
     }
 
     /// Makes this the client of one restore. It must not have sent a request yet.
@@ -352,6 +363,7 @@ impl<T> Core<T> {
             self.peers.next_deadline(),
             self.probes.next_deadline(),
             self.listener.next_deadline(),
+            self.view().and(self.path_checks.as_ref()).map(PathChecks::next_deadline),
         ];
         [deadline, pause, self.turn_at, self.tidy_at].into_iter().chain(links).flatten().min()
     }
@@ -376,6 +388,11 @@ impl<T> Core<T> {
         }
         if self.tidy_at.take_if(|at| *at <= now).is_some() {
             self.tidy_slots(now);
+        }
+        if let (Some(checks), Some(view)) = (&mut self.path_checks, &self.subscription.view)
+            && let Some(report) = checks.tick(now, &view.layout, &mut self.links)
+        {
+            self.subscription.report_paths(report, &mut self.links);
         }
         if self.subscription.is_due(now) {
             self.subscription.tick(now, &self.peers.hello(), &mut self.links);

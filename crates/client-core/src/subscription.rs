@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, Incarnation, NodeId, Now, ShardId, Stamp, Time, Version, WorldLine};
-use tidemark_proto::{ClientToWorker, Eras, Feed, Link, Links, Point, TokenKey, View};
+use tidemark_proto::{
+    ClientToWorker, Eras, Feed, GatewayReport, Link, Links, Point, TokenKey, TrustedToWorker, View,
+};
 
 use super::gaps::elapsed;
 use super::peers::reconnect_delay;
@@ -251,6 +253,13 @@ impl Subscription {
     pub fn report_unreachable(&self, process: Incarnation, links: &mut Links) {
         if let Some(&nearest) = self.seeds.first().filter(|_| self.is_on_a_node) {
             self.send(&ClientToWorker::Unreachable(process, nearest), links);
+        }
+    }
+
+    /// Says nothing unless the source's view has come and is believed.
+    pub fn report_paths(&self, report: GatewayReport, links: &mut Links) {
+        if let Some(source) = self.source.as_ref().filter(|source| source.has_whole) {
+            links.send(source.link, &TrustedToWorker::GatewayReport(report));
         }
     }
 

@@ -10,7 +10,6 @@ mod routes;
 mod uplink;
 
 pub use heartbeats::{BeingFreed, Heartbeats};
-pub use path_probe::PathProbe;
 pub use relay::Relay;
 pub use routes::{choose_nodes, order_for};
 pub use uplink::{Progress, Uplink, UplinkEvent};

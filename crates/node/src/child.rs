@@ -330,6 +330,7 @@ fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let shares_memory = !knobs.no_shared_memory && usize::from(machine.workers) <= cores;
     let workers = (0..machine.workers).filter(|_| shares_memory).map(Role::Worker);
     Ok(gateway::run(GatewayOptions {
+        node,
         listen: cluster.gateway_ips(node),
         ports: machine.gateway_ports,
         seeds: cluster.seeds(node),

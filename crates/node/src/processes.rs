@@ -110,7 +110,7 @@ impl Process {
     fn checked(mut self) -> Process {
         let same = inspect(self.pid).filter(|(started, _)| *started == self.started);
         self.state = same.map_or(State::Gone, |(_, state)| state);
-        // The coordinator vouches for workers, but nobody hears from a gateway.
+        // The coordinator may still go by the last report of the gateway that this one replaces.
         if (self.role, self.state) == (Role::Gateway, State::Running) && self.refuses_callers() {
             self.state = State::Starting;
         }

@@ -53,7 +53,7 @@ pub use frame::{
     Pieces, Reply, ReplyLimit, Request, RequestFrame, TokenClaim, whole_frames,
 };
 pub use functions::{FunctionsHeld, FunctionsOffer};
-pub use health::{Lateness, Probe};
+pub use health::{GatewayReport, Lateness, PathProbe, Probe};
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};

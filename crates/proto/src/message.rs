@@ -13,10 +13,11 @@ use tidemark_dpr::{
 
 use crate::{
     Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed,
-    FromMirror, FunctionsHeld, FunctionsOffer, Job, Join, KeptOffer, LastReports, Lateness, Listen,
-    LogCheck, LogFault, Lost, Message, NewStream, Outline, PostingId, Probe, ProgressReport,
-    Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults,
-    Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId, Watcher, WorkerId,
+    FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join, KeptOffer, LastReports,
+    Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, PostingId, Probe,
+    ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk,
+    Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId, Watcher,
+    WorkerId,
 };
 
 macro_rules! kinds {
@@ -92,6 +93,8 @@ pub enum TrustedToWorker {
     Post(crate::Post),
     /// From an operator's command, and needs no `Hello`. It is answered by `Identity`.
     Identify,
+    /// To the worker that feeds it.
+    GatewayReport(GatewayReport),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

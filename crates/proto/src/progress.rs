@@ -7,7 +7,7 @@ use tidemark_dpr::{
     Epoch, Incarnation, NodeId, Position, Report, ShardId, Time, Version, WorldLine,
 };
 
-use crate::{ChainCounts, CopyStatus, LostCounts, Readings, Revision, WorkerId};
+use crate::{ChainCounts, CopyStatus, GatewayReport, LostCounts, Readings, Revision, WorkerId};
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +60,10 @@ pub struct ProgressReport {
     pub lacks_lease: bool,
     /// Sent with `states`: the replica hosts to which a link has broken, and that have answered no probe since.
     pub unreached_hosts: Option<Vec<WorkerId>>,
+    /// Sent with `states`: the last report of each gateway that it has lately fed, with its age.
+    pub gateways: Vec<(GatewayReport, Duration)>,
+    /// Sent with `states`: how long a trial write to its disk has hung or failed, with no other progress.
+    pub disk_failing_for: Option<Duration>,
 }
 
 /// The part of a [`ProgressReport`] that commits wait for. It may come late, twice or out of order.

@@ -14,6 +14,8 @@ use crate::{
 pub struct ClusterStatus {
     /// Every shard serves and has its full number of copies.
     pub healthy: bool,
+    /// Why writes would fail at some gateways, even if the shards are healthy. It has the first few.
+    pub gateway_problems: Vec<(NodeId, String)>,
     pub worldline: WorldLine,
     pub settings: Settings,
     /// The node of the coordinator that leads.

@@ -81,6 +81,8 @@ pub(super) struct DiskQueue {
     pub bytes_read: u64,
     /// The count of the disk's progress, and when that last grew.
     pub progress: (u64, Option<Time>),
+    /// Since when a trial write has hung or failed.
+    pub failing_since: Option<Time>,
 }
 
 impl DiskQueue {
@@ -108,7 +110,13 @@ impl Context {
             visitors: Vec::new(),
             askers: Askers::default(),
             uplink: Uplink::new(&config.coordinators, config.relays.clone(), config.disk.cluster),
-            disk: DiskQueue { tasks: VecDeque::new(), files, bytes_read: 0, progress: (0, None) },
+            disk: DiskQueue {
+                tasks: VecDeque::new(),
+                files,
+                bytes_read: 0,
+                progress: (0, None),
+                failing_since: None,
+            },
             garbage: Vec::new(),
             audience: Audience::default(),
             timers,

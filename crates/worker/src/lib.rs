@@ -251,6 +251,11 @@ impl Worker {
         }
     }
 
+    /// Takes the time since which a trial write to its disk has hung or failed.
+    pub fn handle_disk_check(&mut self, failing_since: Option<Time>) {
+        self.cx.disk.failing_since = failing_since;
+    }
+
     pub fn view(&self) -> Option<&tidemark_proto::View> {
         self.cx.view.as_ref()
     }

@@ -179,6 +179,12 @@ impl Worker {
                     self.postings.handle(now, (link, client), post, &mut cx.links);
                 }
             }
+            TrustedToWorker::GatewayReport(report) => {
+                if self.subscribers.note_gateway(now, report) {
+                    cx.uplink.send_states_soon();
+                    cx.tend_by(now);
+                }
+            }
             TrustedToWorker::Identify => {
                 let id = cx.view.as_ref().map(|view| view.cluster);
                 cx.links.send(link, &WorkerToClient::Identity(cx.config.cluster_name.clone(), id));

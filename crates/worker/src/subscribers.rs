@@ -6,13 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, NodeId, Time, long_turn};
-use tidemark_proto::{Feed, Link, Links, Readings, RenewalRequest, Trust, View, WorkerToClient};
+use tidemark_proto::{
+    Feed, GatewayReport, Link, Links, Readings, RenewalRequest, Trust, View, WorkerToClient,
+};
 
 /// A question that has waited this many renewals is dropped. Its client has gone elsewhere by then.
 const MAX_RENEWALS_WAITED: u64 = 100;
 /// The work of passing one in a search.
 const CONFIRM_WORK: usize = 10;
 const KEEPALIVE_EVERY: Duration = Duration::from_millis(50);
+/// A gateway's last report is repeated for this long, so that a new leader has it at once.
+const GATEWAY_REPORT_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Subscribers {
@@ -21,6 +25,8 @@ pub(super) struct Subscribers {
     pub readings: Readings,
     /// The processes that they could not reach, likewise.
     pub unreachable: BTreeSet<(NodeId, Incarnation)>,
+    /// With when each came.
+    gateways: BTreeMap<NodeId, (GatewayReport, Time)>,
     /// The newest `Confirm` of each link, by the renewal whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
     keepalive_at: Time,
@@ -45,6 +51,17 @@ impl Subscribers {
             long_turn::expect(self.confirms.len() * CONFIRM_WORK);
             self.confirms.retain(|&(_, asker), _| asker != link);
         }
+    }
+
+    /// Returns whether the leader should hear of it soon.
+    pub fn note_gateway(&mut self, now: Time, report: GatewayReport) -> bool {
+        self.gateways.insert(report.node, (report, now)).is_none_or(|(last, _)| last != report)
+    }
+
+    pub fn poll_gateways(&mut self, now: Time) -> Vec<(GatewayReport, Duration)> {
+        let reports = self.gateways.values().map(|&(report, at)| (report, now - at)).collect();
+        self.gateways.retain(|_, (_, at)| now - *at < GATEWAY_REPORT_LASTS);
+        reports
     }
 
     pub fn note_waiter(&mut self, link: Link) {

@@ -302,6 +302,9 @@ impl Leader {
         if let Some(hosts) = report.unreached_hosts.take() {
             self.cut_offs.handle_report(now, worker, hosts);
         }
+        for &(gateway, age) in &report.gateways {
+            self.notes.gateways.handle_report(now, gateway, age);
+        }
         report.readings.iter().for_each(|readings| self.notes.readings.add(readings));
         for (ended, counts) in std::mem::take(&mut report.lost) {
             self.publisher.lost.note(member.incarnation, ended, counts, cx.view.frontier.worldline);

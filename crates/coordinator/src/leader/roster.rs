@@ -69,6 +69,7 @@ pub(super) struct Presence {
     pub is_rerouting: bool,
     /// Whether its grants come too late to be of use, through whoever's fault.
     lacks_lease: bool,
+    pub disk_failing_for: Duration,
     /// Its count of the work done on loads, and when that last changed.
     pub work_done: (u64, Time),
     /// The first revision that records that process.
@@ -213,6 +214,7 @@ impl Roster {
         (presence.heard, presence.is_stopping) = (now, report.is_stopping);
         presence.note_link(now, report.is_link_slow);
         (presence.is_rerouting, presence.lacks_lease) = (report.is_rerouting, report.lacks_lease);
+        presence.disk_failing_for = report.disk_failing_for.unwrap_or(presence.disk_failing_for);
         presence.has_waiters = report.awaited.next().next() >= report.highest;
         if let Some(count) = report.work_done.filter(|&count| count != presence.work_done.0) {
             presence.work_done = (count, now);

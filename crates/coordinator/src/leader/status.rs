@@ -11,6 +11,7 @@ use tidemark_proto::{
 };
 
 use super::context::Context;
+use super::failures::Gateways;
 use super::marks::Marks;
 use super::placement::Balance;
 use super::placement::problems::{NOTABLE_STALL, Problems};
@@ -25,6 +26,7 @@ pub(super) const MAX_ROLLBACKS: usize = 16;
 #[derive(Default)]
 pub(super) struct Notes {
     pub readings: Readings,
+    pub gateways: Gateways,
     /// What is wrong with the store, if it leads without that.
     pub store_problem: Option<String>,
 }
@@ -101,6 +103,7 @@ impl Reporter<'_> {
         let draining = layout.nodes.iter().filter(|(_, node)| node.is_draining);
         ClusterStatus {
             healthy: !self.is_rolling_back && shards.iter().all(|shard| shard.problem.is_none()),
+            gateway_problems: self.notes.gateways.problems(self.cx, now),
             worldline: self.cx.announced.frontier.worldline,
             settings: self.cx.announced.settings.clone(),
             leader: self.cx.config.node,

@@ -70,7 +70,10 @@ impl Report {
         let mut problems: Vec<String> =
             processes.iter().filter_map(|p| process_problem(p, status.as_ref().ok())).collect();
         match &status {
-            Ok(status) => problems.extend(shard_problems(status)),
+            Ok(status) => {
+                problems.extend(shard_problems(status));
+                problems.extend(gateway_problems(status, &processes));
+            }
             Err(why) => problems.push(why.clone()),
         }
         if problems.is_empty() && !status.as_ref().is_ok_and(|status| status.healthy) {
@@ -232,6 +235,16 @@ fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<
     let known = status?.workers.iter().find(|known| known.worker == id);
     let has_joined = known.is_some_and(|k| k.is_up && k.member.incarnation == process.incarnation);
     (!has_joined).then(|| format!("{name} is not in touch with the coordinator"))
+}
+
+/// Leaves out the gateways that are already named as not running.
+fn gateway_problems(status: &ClusterStatus, processes: &[Process]) -> Vec<String> {
+    let is_named = |node| {
+        let mut gateways = processes.iter().filter(|it| it.role == Role::Gateway);
+        gateways.any(|it| it.node == Some(node) && it.state != State::Running)
+    };
+    let others = status.gateway_problems.iter().filter(|(node, _)| !is_named(*node));
+    others.map(|(_, problem)| problem.clone()).collect()
 }
 
 /// One line for each problem, however many shards have it.

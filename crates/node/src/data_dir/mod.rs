@@ -149,6 +149,11 @@ impl DataDir {
         Ok(accepted.clone())
     }
 
+    /// The directory that was last accepted. It looks at no disk.
+    pub fn accepted(&self) -> Option<Arc<Root>> {
+        self.0.accepted.lock().expect("no thread panics while it holds this").clone()
+    }
+
     /// Where the disk comes from, and the shards that have a directory on it.
     pub fn survey(&self) -> Result<(DiskOrigin, Vec<ShardId>), DataDirError> {
         let Some(root) = self.root()? else { return Ok(Default::default()) };

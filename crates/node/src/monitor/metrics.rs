@@ -38,8 +38,12 @@ pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
 }
 
 fn cluster(registry: &mut Registry, status: &ClusterStatus) {
-    let healthy = ConstGauge::new(i64::from(status.healthy));
-    registry.register("healthy", "Whether every shard serves with all its copies", healthy);
+    let healthy = ConstGauge::new(i64::from(status.healthy && status.gateway_problems.is_empty()));
+    registry.register(
+        "healthy",
+        "Whether every shard serves with all its copies, through every gateway",
+        healthy,
+    );
     let rollbacks = ConstCounter::new(u64::from(status.worldline.0.saturating_sub(1)));
     registry.register("rollbacks", "Rollbacks since the cluster was founded", rollbacks);
     let lost = ConstCounter::new(status.lost_operations);

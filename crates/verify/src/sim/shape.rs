@@ -58,6 +58,9 @@ pub struct Shape {
     // `max_memory` is. Set it in a story about room for moves.
     /// The memory limit of a node, as the coordinator is told it.
     pub room_for_moves: Option<u64>,
+    // This shows broken paths in the status (journal/581-healthy-through-every-gateway.md). It is off
+    // because it decides nothing else, and its probes cost time. Set it in a story about that status.
+    pub has_path_checks: bool,
     // This is off, at zero, as `min_checkpoint_ms` is (journal/107-commit-on-demand.md). One seed
     // in four raises it, and so should a story that needs uncommitted work. The gain was not
     // measured.
@@ -138,6 +141,7 @@ impl Shape {
             may_fall_back: true,
             store_bytes_per_swap: tidemark_coordinator::ETCD_BYTES_PER_SWAP,
             room_for_moves: None,
+            has_path_checks: false,
             min_checkpoint: Duration::ZERO,
             length: dice.millis(1000..8000),
             max_fault_gap_ms: dice.pick(&[100, 400, 1600, 1600]),

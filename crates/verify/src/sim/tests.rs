@@ -47,6 +47,7 @@ mod disputes;
 mod dying_workers;
 mod former_witnesses;
 mod full_shard;
+mod idle_gateways;
 mod lagging_store;
 mod long_jobs;
 mod lost_shards;

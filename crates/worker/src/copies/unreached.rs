@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::Time;
-use tidemark_membership::PathProbe;
-use tidemark_proto::{Link, WorkerId};
+use tidemark_proto::{Link, PathProbe, WorkerId};
 
 use crate::context::Context;
 

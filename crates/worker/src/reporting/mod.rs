@@ -167,6 +167,10 @@ impl Reporter {
         message.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
         message.readings = subscribers.readings.take();
         message.unreachable.extend(std::mem::take(&mut subscribers.unreachable));
+        message.gateways = subscribers.poll_gateways(now);
+        let excused_until = cx.disk.progress.1.unwrap_or_default().max(cx.uplink.resumed_at());
+        message.disk_failing_for =
+            Some(now - cx.disk.failing_since.unwrap_or(now).max(excused_until));
         message.unreached_hosts = Some(unreached.all());
         let unpersisted_bytes = cx.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
         let longest = message.states.iter().map(|state| state.stalled_for).max();

@@ -8,6 +8,7 @@
 
 mod cut_off;
 mod evidence;
+mod gateways;
 mod sickness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use tidemark_proto::{CopyState, CopyStatus, Placement, ShardState, Stage, Worker
 
 pub(super) use self::cut_off::CutOffs;
 pub(super) use self::evidence::{Evidence, Excuse};
+pub(super) use self::gateways::{Gateways, check_timeout};
 pub(super) use self::sickness::Sickness;
 use super::context::Context;
 

@@ -11,6 +11,7 @@ use super::may_enter_service;
 use super::moves::Moves;
 use super::reach::Complaints;
 use crate::leader::context::Context;
+use crate::leader::failures::check_timeout;
 
 /// A disk slower than this is worth an operator's attention.
 pub const NOTABLE_STALL: Duration = Duration::from_secs(1);
@@ -103,10 +104,23 @@ impl Problems<'_> {
         });
         let all = [
             lease,
-            self.durability_problem(now, shard, state),
+            self.durability_problem(now, shard, state).or_else(|| self.disk_problem(now, shard)),
             self.complaints.problem(self.cx, worker),
         ];
         all.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+    }
+
+    /// Says so if the shard is idle, and too few of its disks would take its next write.
+    fn disk_problem(&self, now: Time, shard: ShardId) -> Option<String> {
+        let (copies, timeout) = (&self.cx.placement(shard).copies, check_timeout(self.cx));
+        let is_failing = |node| {
+            self.cx.roster.workers_of(node).next().is_some_and(|it| it.disk_failing_for > timeout)
+        };
+        let node = copies.iter().find(|&&node| is_failing(node))?;
+        let sound = copies.iter().copied().filter(|&node| !is_failing(node));
+        let is_idle = now - self.cx.heard[shard.index()].persisted.1 > timeout;
+        (is_idle && !self.cx.copy_quorum(shard).is_met_by(sound))
+            .then(|| format!("the disk of node {node} takes no writes"))
     }
 
     /// What is wrong with the copies of a shard that serves.

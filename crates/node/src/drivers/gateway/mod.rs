@@ -19,6 +19,7 @@ use mio::Waker;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_client::{Options, Reactor, Switchboard};
+use tidemark_dpr::NodeId;
 use tidemark_gateway::{Gateway, GatewayConfig, Port, Ports};
 use tidemark_proto::Trust;
 use tidemark_runtime::{Security, Tls};
@@ -45,6 +46,7 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
+    pub node: NodeId,
     /// Each of these addresses has all three ports, and the two seeds for cluster clients.
     pub listen: Vec<IpAddr>,
     pub ports: Ports,
@@ -179,6 +181,9 @@ fn serve(
         None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
     };
     let mut reactor = reactor.map_err(io::Error::other)?;
+    if index == 0 {
+        reactor.core().check_paths_from(options.node);
+    }
     for &(address, listens_on) in &options.local_workers {
         reactor.hub().dial_locally(address, listens_on);
     }

@@ -1,6 +1,7 @@
 //! The worker as a process: one thread for the event loop, a few for its disk, one that frees large
 //! things, the heartbeat, and two that answer coordinators while its node is a witness.
 
+mod disk_check;
 mod disk_threads;
 mod log_checker;
 mod script_clock;
@@ -24,6 +25,7 @@ use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
 use tidemark_worker::{Disks, Exit, MarkFile, Question, Tuning, Worker, WorkerConfig};
 
+use self::disk_check::DiskCheck;
 use self::disk_threads::DiskThreads;
 use self::log_checker::LogChecker;
 use self::spare_memory::SpareMemory;
@@ -111,6 +113,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let disks = Disks::new(volume, &config);
     let (meter, progress) = (disks.meter(), disks.progress());
     let disks = DiskThreads::start(disks, hub.waker())?;
+    let mut disk_check = (worker.index == 0).then(|| DiskCheck::start(dir)).transpose()?;
     let (answer, verdicts) = channel();
     let start = |name| answer_coordinators(name, marks.clone(), answer.clone(), hub.waker());
     let (reader, writer) = (start("witness-read")?, start("witness")?);
@@ -146,6 +149,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
         }
         worker.handle_bytes_read(meter.bytes());
         worker.handle_disk_progress(now, progress.count());
+        worker.handle_disk_check(disk_check.as_mut().and_then(|check| check.tick(now.time)));
         if stop.take() {
             gateway.stop(now.time)?;
         }

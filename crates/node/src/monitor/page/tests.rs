@@ -41,6 +41,7 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
     let (shards, copies) = (SHARDS, 2);
     ClusterStatus {
         healthy: !(0..NODES).map(NodeId).any(&is_down),
+        gateway_problems: Vec::new(),
         worldline: WorldLine(1),
         settings: Settings { shards, copies, max_loss: second, session_ttl: second, lease: second },
         leader: NodeId(0),

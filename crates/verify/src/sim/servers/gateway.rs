@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_client::Core;
-use tidemark_dpr::{ClientId, Now, Time};
+use tidemark_dpr::{ClientId, NodeId, Now, Time};
 use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Home, Port, Ports, Tag};
 use tidemark_node::drivers::gateway::hosted::as_host;
 use tidemark_node::drivers::gateway::ports_of;
@@ -64,7 +64,11 @@ impl GatewayProcess {
         let mut seeds = env.seeds();
         seeds.sort_by_key(|seed| seed.ip() != address(me.host, 0).ip());
         let ports = ports_of(Ports::above(GATEWAY_PORT)).collect();
-        GatewayProcess::listening(env, me, seeds, ports)
+        let mut process = GatewayProcess::listening(env, me, seeds, ports);
+        if env.shape.has_path_checks {
+            process.core.check_paths_from(NodeId(me.host as u16));
+        }
+        process
     }
 
     /// One for a worker's process, which gives it its turns.
