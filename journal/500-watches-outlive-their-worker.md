@@ -37,3 +37,5 @@ A watch that was never ended, at a worker that has gone, costs one transaction a
 - The commands that a library scatters before its first `MOVED` keep no order. Their order is lost before any worker sees them.
 - A watch is forgotten if its worker and the one with its copy both go before the `EXEC`, or if the copy never arrived. A cluster of one worker has no copy.
 - A neighbour's unwatched transaction can use up the refusal, unless the two clients have different names.
+
+[540](540-watches-are-logged.md) has since replaced the postings, and [541](541-nothing-overtakes-an-unasked-moved.md) the rule for `MOVED`.

@@ -282,6 +282,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 591 | [A blocking pop is a logged loan](591-loans.md) |
 | 580 | [Probing past the relays](580-probing-past-relays.md) |
 | 581 | [Healthy through every gateway](581-healthy-through-every-gateway.md) |
+| 540 | [A cluster client's watch is logged, and the shard judges its transaction](540-watches-are-logged.md) |
+| 541 | [The unasked `MOVED` stays, and nothing overtakes it](541-nothing-overtakes-an-unasked-moved.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 
 ## Bugs

@@ -1,6 +1,6 @@
 # B130. The unasked `MOVED` swaps two writes on one connection
 
-**Open.** An independent check found it. The fix of B125 brought it in: the release before passes the case.
+An independent check found it. The fix of B125 brought it in: the release before passes the case.
 
 **The promise.** The contract (Cluster clients): "a move parts nothing that was sent on one connection". It mentions the unasked `MOVED`, but only a connection that has sent
 `TIDEMARK REDIRECT` accepts another order. [500](500-watches-outlive-their-worker.md) says that the exception is "kept to where the client has no order to lose".
@@ -16,8 +16,7 @@ then holds `old`. Without the restart none does.
 - A command that was read alone may have another just behind it. ioredis writes each call as it is made. The first gets `MOVED`, and is sent again on a new connection.
   The second is forwarded, since `told` allows only one `MOVED`, and so runs first.
 
-**A proposed fix.** Give no `MOVED` for a shard that this worker has ever held, whenever the connection opened. A client that picks at random still gets it from another worker,
-unless all have held the shard. Where one is given, forwarding the same shard's next commands is what guarantees the swap: for a short while they should get `MOVED` too, as in Valkey.
-Neither was tried.
+**Fix.** A worker that has had the shard gives no such `MOVED`. Where one is given, no later command of that slot overtakes it on that connection.
+[541](541-nothing-overtakes-an-unasked-moved.md) says why it could not go altogether, what that costs, and what is left.
 
-**Test.** `B130_the_unasked_moved_swaps_two_writes.py` in `tests/bugs/cases`.
+**Tests.** `B130_the_unasked_moved_swaps_two_writes.py` in `tests/bugs/cases`, and `nothing_overtakes_a_command_that_was_redirected_unasked`.

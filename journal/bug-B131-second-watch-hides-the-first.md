@@ -1,6 +1,6 @@
 # B131. A second `WATCH` at the new owner hides the first
 
-**Open.** An independent check found it. It is a sibling of B128, and the release before that fix has it too.
+An independent check found it. It is a sibling of B128, and the release before that fix has it too.
 
 **The promise.** P78: "`EXEC` runs only if what was read under `WATCH` still holds, through rollbacks, restarts and moves", which P85 extends to the cluster ports.
 
@@ -11,8 +11,7 @@ Without the second `WATCH` it gets `EXECABORT`.
 **The cause.** `await_stray_watches` (`crates/gateway/src/cluster/stray_watches.rs:124`) does not look for strays if the connection has any posted watch of its own.
 The first watch is posted and could be found. It stays posted, too, so by the code it costs a later transaction an `EXECABORT`.
 
-**A proposed fix.** Check a watched transaction as well, but only against watches that cannot be a live neighbour's at the owner: those from before the shard's epoch
-(`!has_owner_all_watches`), and those posted by another gateway than the owner's. At the owner that costs nothing while no shard has moved. Two neighbours at different workers
-could then wait for each other, so a watch whose own `EXEC` has arrived must not count. It was not tried.
+**Fix.** The shard now checks every transaction of such a library against the watches that its client may have left elsewhere, whether or not it has one of its own. A watched one then gets nil.
+[540](540-watches-are-logged.md) has the rule and its costs.
 
-**Test.** `B131_a_second_watch_hides_the_first.py` in `tests/bugs/cases`.
+**Tests.** `B131_a_second_watch_hides_the_first.py` in `tests/bugs/cases`, and `a_watch_of_its_own_hides_no_stray`.

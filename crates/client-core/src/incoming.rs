@@ -72,10 +72,6 @@ impl<T> Core<T> {
                     WorkerToClient::Clients(number, lines) if number > self.posted.list.0 => {
                         self.posted.list = (number, lines);
                     }
-                    WorkerToClient::Watches(shard, number, found) => {
-                        self.handle_watches(link, shard, number, found);
-                    }
-                    WorkerToClient::WatchEnded(id) => self.retract_watch(id),
                     other => check_not_refused(other)?,
                 }
             }

@@ -35,7 +35,6 @@ mod suspensions;
 mod table;
 mod token_age;
 mod waiters;
-mod watches;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -67,7 +66,6 @@ use tidemark_dpr::{
 use tidemark_proto::{Links, Point, Release, RestoreId, View};
 pub use token_age::TokenAge;
 use waiters::Waiters;
-use watches::Watches;
 
 /// How many replies or completions ahead their entries are prefetched.
 const LOOKAHEAD: usize = 8;
@@ -110,7 +108,6 @@ pub struct Core<T> {
     waiters: Waiters,
     listener: Listener,
     posted: Posted,
-    watches: Watches,
 }
 
 impl<T> Core<T> {
@@ -147,7 +144,6 @@ impl<T> Core<T> {
             waiters: Waiters::default(),
             listener: Listener::default(),
             posted: Posted::default(),
-            watches: Watches::default(),
         }
     }
 

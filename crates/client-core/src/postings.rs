@@ -27,34 +27,21 @@ impl<T> Core<T> {
     }
 
     pub fn post(&mut self, shard: ShardId, posting: Posting) -> PostingId {
-        let id = self.new_posting_id();
-        self.put(shard, id, posting);
-        id
-    }
-
-    pub(super) fn new_posting_id(&mut self) -> PostingId {
-        PostingId(self.new_session().id().0 as u64)
-    }
-
-    pub(super) fn put(&mut self, shard: ShardId, id: PostingId, posting: Posting) {
+        let id = PostingId(self.new_session().id().0 as u64);
         let (link, postings) = self.posted.by_shard.entry(shard).or_default();
         if let Some(link) = *link {
             self.links.send(link, &TrustedToWorker::Post(Post::Put(id, posting.clone())));
         }
         postings.insert(id, posting);
+        id
     }
 
     pub fn retract(&mut self, shard: ShardId, id: PostingId) {
-        if let Some(link) = self.abandon_posting(shard, id) {
+        let Some((link, postings)) = self.posted.by_shard.get_mut(&shard) else { return };
+        postings.remove(&id);
+        if let Some(link) = *link {
             self.links.send(link, &TrustedToWorker::Post(Post::Retract(id)));
         }
-    }
-
-    /// Leaves it where it is, and gives the link that it went on.
-    pub(super) fn abandon_posting(&mut self, shard: ShardId, id: PostingId) -> Option<Link> {
-        let (link, postings) = self.posted.by_shard.get_mut(&shard)?;
-        postings.remove(&id);
-        *link
     }
 
     /// Sends each owner what it lacks. Call it at the end of every turn.

@@ -23,6 +23,7 @@ mod slot;
 mod specs;
 mod topic;
 pub mod varint;
+mod watcher;
 mod word;
 
 pub use blocking::{MAX_WAIT_BYTES, Timeout};
@@ -34,3 +35,4 @@ pub use sha::Sha;
 pub use slot::{SLOTS, shard_of, slot_of};
 pub use specs::SPECS;
 pub use topic::{SubscriptionId, Topic, TopicKind};
+pub use watcher::Watcher;

@@ -65,7 +65,7 @@ impl Conversation {
     #[inline(never)]
     pub fn dispatch_named(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         let rights = &mut self.login.as_mut().expect("the caller checked").rights;
-        rights.check_whole(args).inspect_err(|_| self.note_forbidden(turn, args))?;
+        rights.check_whole(args).inspect_err(|_| self.note_forbidden(args))?;
         let verb = args.first().and_then(|name| Verb::named(name));
         // What waits in the pipeline must stay subject to the user who sent it.
         if matches!(verb, Some(Verb::Auth | Verb::Hello | Verb::Reset))

@@ -72,7 +72,7 @@ impl Conversation {
             }
             (b"LIST", filter) => return self.list_clients(turn, filter),
             (b"SETINFO", [field, value]) => {
-                self.note_client_info(turn, field, value);
+                self.note_client_info(field, value);
                 self.reply().ok();
             }
             (b"NO-EVICT" | b"NO-TOUCH", [_]) => _ = self.reply().ok(),
@@ -82,7 +82,7 @@ impl Conversation {
         Ok(Step::Taken)
     }
 
-    fn note_client_info(&mut self, turn: &Turn, field: &[u8], value: &[u8]) {
+    fn note_client_info(&mut self, field: &[u8], value: &[u8]) {
         self.note_library(value);
         if field.eq_ignore_ascii_case(b"LIB-NAME") {
             self.patience.note_library(value);
@@ -92,7 +92,7 @@ impl Conversation {
             self.is_go_redis || TIMED_WRITERS.iter().any(|name| value.starts_with(name));
         if let (Some(client), b"LIB-NAME") = (&mut self.cluster_client, Keyword::of(field).bytes())
         {
-            client.library = Library::named(value, turn.now.time);
+            client.library = Library::named(value);
         }
     }
 
@@ -103,11 +103,11 @@ impl Conversation {
 
     /// A library behaves the same if its user may not run the commands by which it is known.
     #[cold]
-    pub fn note_forbidden(&mut self, turn: &Turn, args: &[&[u8]]) {
+    pub fn note_forbidden(&mut self, args: &[&[u8]]) {
         let Some((name, rest)) = args.split_first() else { return };
         match (Verb::named(name), rest) {
             (Some(Verb::Client), [word, field, value]) if word.eq_ignore_ascii_case(b"SETINFO") => {
-                self.note_client_info(turn, field, value)
+                self.note_client_info(field, value)
             }
             (Some(Verb::Info), []) => self.note_bare_info(),
             _ => {}

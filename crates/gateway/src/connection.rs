@@ -116,7 +116,7 @@ impl Connection {
             self.conversation.silence.note_input(bytes.len(), was_all_answered);
             if let Some(client) = &mut self.conversation.cluster_client {
                 client.is_turned_away &= !was_all_answered;
-                client.sole_piece_bytes = had_all_started.then_some(bytes.len());
+                client.random_picks.sole_piece_bytes = had_all_started.then_some(bytes.len());
             }
             self.has_spoken = true;
             self.sightings.note_input(bytes.len());
@@ -278,9 +278,9 @@ impl Connection {
         if !self.conversation.listing.is_current {
             self.conversation.update_listing(turn);
         }
-        self.conversation.review_posted_watches(turn, self.is_abandoned());
+        let has_removals = self.conversation.review_records(turn, self.is_abandoned());
         self.end_turn(turn);
-        has_more
+        has_more || has_removals
     }
 
     /// After `RESET`, it may still be owed the replies to commands that it was entitled to.

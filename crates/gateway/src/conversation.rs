@@ -268,9 +268,7 @@ impl Conversation {
 
     #[cold]
     fn refuse_command(&mut self, args: &[&[u8]], refusal: Refusal) -> Step {
-        // A `WATCH` is redirected only if it came alone, so nothing here rests on it.
-        let setup = Setup::of(args).filter(|_| !matches!(refusal, Refusal::Moved { .. }));
-        self.refuse_as(setup, is_exec(args), refusal)
+        self.refuse_as(Setup::of(args), is_exec(args), refusal)
     }
 
     /// What a refusal does to the connection depends on the command alone, and never on the reason.
@@ -279,6 +277,7 @@ impl Conversation {
         setup.into_iter().for_each(|setup| self.note_refused(setup));
         if is_exec {
             self.transaction = None;
+            self.plain.failed_reads += u64::from(refusal.to_string().starts_with("TRYAGAIN"));
             self.refused_setups.withdraw(Setup::Multi);
         }
         self.refuse(refusal)

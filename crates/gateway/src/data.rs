@@ -2,7 +2,7 @@
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_command::chain::{self, Chain, Rules};
-use tidemark_command::{Command, Database, Route, encode_command, shard_of, slot_of};
+use tidemark_command::{Command, Database, Route, Watcher, encode_command, shard_of, slot_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Session, ShardId, Standing, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, View};
@@ -16,7 +16,7 @@ use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::scripts::{is_about_scripts, runs_scripts};
 use super::turn::{Step, Turn};
-use super::watch::Watched;
+use super::watch::{Watched, condition};
 
 const MAX_RUN_OPERATIONS: u32 = 64;
 /// Bounds a run's commands. The size of its replies is not known beforehand, so runs start short, and
@@ -116,6 +116,8 @@ pub struct Transaction {
     ends: Vec<usize>,
     is_spoiled: bool,
     pub watched: Option<Box<Watched>>,
+    /// Set if its client may have left a watch on another connection.
+    pub watcher: Option<Watcher>,
     /// A `WATCH` was to guard it, and was refused.
     is_unguarded: bool,
     /// Its commands were given up for want of room, so all the rest of it is refused too.
@@ -204,15 +206,15 @@ impl Transaction {
         database: Database,
     ) -> Result<Command<'a>, Refusal> {
         self.check()?;
-        let condition = self.watched.as_ref().map(|it| it.condition(database)).transpose()?;
+        let condition = condition(self.watched.as_deref(), self.watcher, database)?;
         let head = [&b"exec"[..]].into_iter().chain(condition.as_deref());
         encode(out, database, &head.chain(self.commands()).collect::<Vec<_>>())
     }
 
-    /// That of its first key.
-    pub fn first_slot(&self) -> Option<u16> {
+    /// That of each command that has a key.
+    pub fn slots(&self) -> impl Iterator<Item = u16> {
         self.commands()
-            .find_map(|command| Command::parse(command).ok()?.0.keys().next().map(slot_of))
+            .filter_map(|command| Command::parse(command).ok()?.0.keys().next().map(slot_of))
     }
 
     fn commands(&self) -> impl Iterator<Item = &[u8]> {

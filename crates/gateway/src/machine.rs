@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time, WorldLine};
-use tidemark_proto::{Loopback, Postings};
+use tidemark_proto::Loopback;
 
 use self::endings::Service;
 use super::cluster::Home;
@@ -106,8 +106,7 @@ pub struct Gateway {
     /// Since the last poll.
     has_hang_ups: bool,
     pub(super) home: Option<Home>,
-    /// Its worker's, while that lends them.
-    pub(super) postings: Postings,
+    watch_group: Option<u64>,
     pub(super) loopback: Option<Loopback>,
     direct: Option<Box<direct::Direct>>,
 }
@@ -140,7 +139,7 @@ impl Gateway {
             gaps: Gaps::default(),
             has_hang_ups: false,
             home: None,
-            postings: Postings::default(),
+            watch_group: None,
             loopback: None,
             direct: None,
         }
@@ -217,11 +216,6 @@ impl Gateway {
         while let Some(id) = core.poll_woken().map(ConnectionId) {
             self.slot(id).connection.wake_blocked();
             self.wake(id);
-        }
-        while let Some(index) = core.poll_watches_found() {
-            if self.slots.get(index).is_some_and(Option::is_some) {
-                self.wake(ConnectionId(index));
-            }
         }
         self.take_messages(core);
         let mut work_left = if self.home.is_some() { MAX_HOSTED_WORK } else { usize::MAX };
@@ -382,7 +376,7 @@ impl Gateway {
             home: home.as_ref(),
             is_drained: self.service == Service::Drained,
             gaps: &self.gaps,
-            postings: &mut self.postings,
+            watch_group: &mut self.watch_group,
             topics,
             scratch,
             spare,

@@ -130,11 +130,6 @@ pub enum Refusal {
     #[error("EXECABORT Transaction discarded because its WATCH was refused.")]
     Unguarded,
     #[error(
-        "EXECABORT Transaction discarded because its slot has moved, and your client may have left a \
-         WATCH at another worker. Begin again."
-    )]
-    WatchedElsewhere,
-    #[error(
         "EXECABORT Transaction discarded because WATCH belongs to this connection, and a token's \
          retry could not count on it. Use a script, or end it with a plain EXEC."
     )]

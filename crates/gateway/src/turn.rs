@@ -3,7 +3,7 @@
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time};
-use tidemark_proto::{Postings, View, WaiterId};
+use tidemark_proto::{View, WaiterId};
 
 use super::cluster::Home;
 use super::data::Run;
@@ -36,8 +36,8 @@ pub struct Turn<'a> {
     pub home: Option<&'a Home>,
     /// That worker has been drained, so its connections are to end.
     pub is_drained: bool,
-    /// What has been posted at that worker.
-    pub postings: &'a mut Postings,
+    /// The [group](tidemark_command::Watcher::group) of the connections that are open now, once it is drawn.
+    pub watch_group: &'a mut Option<u64>,
     pub gaps: &'a Gaps,
     pub topics: &'a mut Topics,
     /// Where the next request's commands are encoded.

@@ -1,6 +1,6 @@
 //! `WATCH`. The shard keeps the watches, and the connection only what it must name in its `EXEC`.
 
-use tidemark_command::{Database, WATCH_ID_MARK, encode_command};
+use tidemark_command::{Database, WATCH_ID_MARK, Watcher, encode_command, slot_of};
 
 use super::conversation::Conversation;
 use super::refusal::Refusal;
@@ -21,18 +21,27 @@ pub struct Watched {
     is_unanswered: bool,
 }
 
-impl Watched {
-    /// The command that makes a transaction depend on them.
-    pub fn condition(&self, database: Database) -> Result<Vec<u8>, Refusal> {
-        if self.database != Some(database) {
+/// The command that makes a transaction depend on its connection's watches, and on its watcher's others.
+pub fn condition(
+    watched: Option<&Watched>,
+    watcher: Option<Watcher>,
+    database: Database,
+) -> Result<Option<Vec<u8>>, Refusal> {
+    match watched {
+        None if watcher.is_none() => return Ok(None),
+        Some(watched) if watched.database != Some(database) => {
             return Err(Refusal::other("a transaction cannot watch keys of another database"));
         }
-        let words = [&b"unwatch"[..]].into_iter().chain(self.words.iter().map(Vec::as_slice));
-        let mut command = Vec::new();
-        encode_command(&mut command, &words.collect::<Vec<_>>());
-        Ok(command)
+        _ => {}
     }
+    let (last, mut command) = (watcher.map(Watcher::to_pair), Vec::new());
+    let args = watched.iter().flat_map(|it| &it.words).chain(last.iter().flatten());
+    let words = [&b"unwatch"[..]].into_iter().chain(args.map(Vec::as_slice));
+    encode_command(&mut command, &words.collect::<Vec<_>>());
+    Ok(Some(command))
+}
 
+impl Watched {
     /// Fails the transaction as a change would, by naming a watch that no shard has.
     pub fn invalidate(&mut self) {
         self.words[1].clear();
@@ -58,11 +67,17 @@ impl Conversation {
         if bytes + self.watched.as_ref().map_or(0, |it| it.bytes) > MAX_WATCHED_BYTES {
             return Err(Refusal::other("too many keys are watched; split the transaction"));
         }
-        let args: Vec<_> = [&b"watch"[..]].into_iter().chain(pairs.clone()).collect();
+        if self.watched.is_none() {
+            self.end_watch_round();
+        }
+        let watcher = self.as_watcher(turn, slot_of(keys[0]));
+        let last = watcher.map(Watcher::to_pair);
+        let mut args: Vec<_> = [&b"watch"[..]].into_iter().chain(pairs.clone()).collect();
+        args.extend(last.iter().flatten().map(Vec::as_slice));
         let start = self.plain.end();
         let step = self.data_command(turn, &args)?;
         if let Step::Taken | Step::Run(_) = step {
-            self.post_watches(turn, keys);
+            watcher.into_iter().for_each(|it| self.note_record(turn.now.time, it));
             let (database, doubts) = (Some(self.database), self.plain.doubts);
             let none =
                 Watched { words: Vec::new(), bytes: 0, database, doubts, is_unanswered: true };
@@ -70,7 +85,7 @@ impl Conversation {
             watched.words.extend(pairs.map(<[u8]>::to_vec));
             watched.database.take_if(|first| *first != self.database);
             (watched.bytes, watched.is_unanswered) = (watched.bytes + bytes, true);
-            self.plain.note_watch(start);
+            self.plain.note_watch(start, watcher.is_some());
         }
         Ok(step)
     }

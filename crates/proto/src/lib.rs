@@ -68,7 +68,7 @@ pub use message::{
 pub use mirror::{
     FromMirror, Keep, KeptOffer, Mirrored, NewStream, Notice, Parts, StopMirror, ToMirror,
 };
-pub use postings::{Post, Posting, PostingId, Postings, Watcher};
+pub use postings::{Post, Posting, PostingId, Postings};
 pub use progress::{
     Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
 };

@@ -14,10 +14,9 @@ use tidemark_dpr::{
 use crate::{
     Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed,
     FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join, KeptOffer, LastReports,
-    Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, PostingId, Probe,
-    ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk,
-    Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId, Watcher,
-    WorkerId,
+    Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, Probe, ProgressReport,
+    Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults,
+    Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -116,10 +115,6 @@ pub enum WorkerToClient {
     Clients(u64, String),
     /// The `name` in the worker's config, and its cluster's id once it has a view.
     Identity(String, Option<ClusterId>),
-    /// A shard's watches that are posted at this worker.
-    Watches(ShardId, u64, Vec<(Watcher, PostingId)>),
-    /// The transaction of a watch that this client posted has been refused at another gateway.
-    WatchEnded(PostingId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

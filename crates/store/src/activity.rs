@@ -64,7 +64,9 @@ impl Activity {
     /// Misra and Gries's count: a key that finds no place takes one sample from each candidate.
     #[cold]
     pub fn sample(&mut self, command: Command, database: Database, now_ms: i64) {
-        let Some(key) = command.keys().next().map(|key| start(key, MAX_KEY_BYTES)) else { return };
+        // The key of a `WATCH` may be the gateway's own.
+        let key = command.keys().next().filter(|_| command.spec().name != "watch");
+        let Some(key) = key.map(|key| start(key, MAX_KEY_BYTES)) else { return };
         self.age(now_ms);
         let is_it = |it: &&mut Candidate| *it.key == *key && it.database == database;
         if let Some(candidate) = self.candidates.iter_mut().find(is_it) {

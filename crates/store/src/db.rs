@@ -217,6 +217,16 @@ impl<'s> Db<'s> {
         self.keyspace.databases().find(|it| it.0 == Database::SCRIPTS).map(|(_, table, _)| table)
     }
 
+    /// Whether a database has this key, expired or not. Unlike a visit, this sets up no unused database.
+    pub fn has_entry_in(&self, database: Database, name: &[u8]) -> bool {
+        let found = self.keyspace.databases().find(|it| it.0 == database);
+        found.is_some_and(|(_, table, _)| table.get(table.key(name)).is_some())
+    }
+
+    pub fn observers(&mut self) -> &mut Observers {
+        &mut self.keyspace.observers
+    }
+
     /// A numbered database that has an alarm due.
     pub fn due_database(&self) -> Option<Database> {
         let is_due = |timers: &Timers| timers.first().is_some_and(|(at, _)| at <= self.now_ms);

@@ -8,6 +8,7 @@ use std::mem::replace;
 use hashbrown::HashMap;
 use tidemark_command::Database;
 
+use crate::commands::stray_watches::Strays;
 use crate::holds::Holds;
 use crate::loan::PopId;
 use crate::watches::Watches;
@@ -52,6 +53,7 @@ pub struct Observers {
     pub holds: Holds,
     pub last_pop: PopId,
     pub watches: Watches,
+    pub strays: Strays,
     keys: HashMap<KeyId, Observed>,
     /// The awaited keys that have changed.
     changed: Vec<KeyId>,

@@ -11,7 +11,7 @@ use tidemark_dpr::long_turn;
 use crate::observers::KeyId;
 
 const MAX_WATCHES: usize = if cfg!(test) { 8 } else { 1 << 16 };
-const MAX_WATCH_MS: i64 = 600_000;
+pub const MAX_WATCH_MS: i64 = 600_000;
 /// What one takes in the three maps together. Removing it is about twice as much work.
 const WATCH_BYTES: usize = 192;
 /// Is added to the place of a watch that no transaction has used yet.

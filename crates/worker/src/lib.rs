@@ -122,7 +122,7 @@ pub struct Worker {
     subscribers: Subscribers,
     publisher: Publisher,
     /// Its hosted gateway reads these too.
-    pub postings: tidemark_proto::Postings,
+    postings: tidemark_proto::Postings,
     witness: Witness,
     backups: Backups,
     shutdown: Shutdown,

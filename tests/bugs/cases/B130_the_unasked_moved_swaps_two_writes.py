@@ -1,4 +1,3 @@
-# Expected to fail: open bug B130.
 """The unasked MOVED swaps two writes that ioredis sent in order on one connection, so the older value replaces the confirmed newer one.
 
 Promise: the contract (Cluster clients), "a move parts nothing that was sent on one connection". Only a connection that has sent

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B131.
 """A second WATCH at a shard's new owner hides the first, so the transaction runs although a watched key has changed.
 
 Promise: P78, "EXEC runs only if what was read under WATCH still holds, through rollbacks, restarts and moves", which P85 extends to

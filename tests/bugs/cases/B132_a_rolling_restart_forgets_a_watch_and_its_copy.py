@@ -1,4 +1,3 @@
-# Expected to fail: open bug B132.
 """A rolling restart forgets a watch and then its copy, so GLIDE's transaction runs unguarded.
 
 Promise: P78, "EXEC runs only if what was read under WATCH still holds, through rollbacks, restarts and moves", which P85 extends to

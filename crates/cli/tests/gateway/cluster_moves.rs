@@ -134,8 +134,9 @@ fn a_transaction_is_refused_whichever_other_worker_has_its_watch() {
         let mut watcher = glide_at(watched_at);
         assert_eq!(watcher.call(&format!("SET {key} 1; WATCH {key}")), "+OK; +OK");
         assert_eq!(watcher.call(&format!("GET {key}")), "1");
+        assert_eq!(Raw::at(sent_to).call(&format!("DECR {key}")), ":0");
         // Two connections to one worker are two clients.
-        let expected = if watched_at == sent_to { "[:0]" } else { "-EXECABORT" };
+        let expected = if watched_at == sent_to { "[:-1]" } else { "-EXECABORT" };
         let replies = glide_at(sent_to).call(&buy);
         assert!(replies.contains(expected), "{watched_at} and {sent_to}: {replies}");
         assert_eq!(watcher.call("UNWATCH"), "+OK");
@@ -143,41 +144,84 @@ fn a_transaction_is_refused_whichever_other_worker_has_its_watch() {
     }
 }
 
-#[test]
-fn a_library_that_picks_workers_at_random_is_told_the_new_owner_once() {
-    let cluster = Cluster::up(THREE_NODES);
-    let (first, key) = (owners(&cluster)[0], key_on(0, 6));
-    let mut other = glide_at(owners(&cluster)[5]);
-    assert_eq!(other.call(&format!("SET {key} 1")), "+OK");
-    assert_eq!(glide_at(owners(&cluster)[3]).call(&format!("GET {key}")), "1");
-    run(&cluster, "drain 0");
-    eventually("the seed to know", || !owners(&cluster).contains(&first));
-    let owners = owners(&cluster);
+/// Drains the first node, and gives a key that it had, and a worker that has never had that.
+fn after_a_drain(cluster: &Cluster) -> (String, SocketAddr) {
+    let (first, key) = (owners(cluster)[0], key_on(0, 6));
+    assert_eq!(glide_at(owners(cluster)[5]).call(&format!("SET {key} 1")), "+OK");
+    assert_eq!(glide_at(owners(cluster)[3]).call(&format!("GET {key}")), "1");
+    run(cluster, "drain 0");
+    eventually("the seed to know", || !owners(cluster).contains(&first));
+    let owners = owners(cluster);
     let third = *owners.iter().find(|&&it| it != owners[0]).unwrap();
     let get = format!("GET {key}");
     eventually("a redirection", || glide_at(third).call(&get).starts_with("-MOVED"));
-    other = glide_at(third);
-    assert_eq!(other.call(&format!("{get}; {get}")), "1; 1");
-    assert!(other.call(&format!("WATCH {key}")).starts_with("-MOVED"));
-    assert_eq!(other.call(&get), "1");
-    assert_eq!(other.call(&format!("MULTI; {get}; EXEC")), "+OK; +QUEUED; [1]");
-    assert_eq!(Raw::at(third).call(&get), "1");
+    (key, third)
+}
+
+#[test]
+fn a_library_that_picks_workers_at_random_is_told_the_new_owner_and_is_served_if_it_stays() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (key, third) = after_a_drain(&cluster);
+    let (mut client, get) = (glide_at(third), format!("GET {key}"));
+    assert_eq!(client.call(&format!("{get}; {get}")), "1; 1");
+    assert!(client.call(&get).starts_with("-MOVED"));
+    eventually("it to be served", || client.call(&get) == "1");
+    assert_eq!(client.call(&get), "1");
+    assert_eq!(client.call(&format!("MULTI; {get}; EXEC")), "+OK; +QUEUED; [1]");
+    for library in ["redis-py", "Lettuce"] {
+        let mut other = Raw::at(third);
+        assert_eq!(other.call(&get), "1");
+        other.call(&format!("CLIENT SETINFO LIB-NAME {library}"));
+        assert_eq!(other.call(&get), "1");
+    }
+}
+
+#[test]
+fn nothing_overtakes_a_command_that_was_redirected_unasked() {
+    let cluster = Cluster::up(&format!("{THREE_NODES} --op-timeout-ms 60000"));
+    let (key, third) = after_a_drain(&cluster);
+    let mut client = glide_at(third);
+    assert!(client.call(&format!("SET {key} 2")).starts_with("-MOVED"));
+    for (behind, last_reply) in [
+        ("SET KEY 3", "-MOVED"),
+        ("INCR KEY; GET KEY", "-MOVED"),
+        ("MULTI; INCR KEY; EXEC", "-ERR not executed"),
+        ("MULTI CHAIN; INCR other; INCR KEY; EXEC", "-ERR not executed"),
+        ("BLPOP {KEY}:jobs 1", "-ERR not executed"),
+        ("WATCH KEY", "-ERR not executed"),
+    ] {
+        let replies = client.call(&behind.replace("KEY", &key));
+        assert!(replies.rsplit("; ").next().unwrap().starts_with(last_reply), "{replies}");
+    }
+    assert_eq!(Raw::at(third).call(&format!("GET {key}")), "1");
 }
 
 #[test]
 fn a_transaction_is_refused_if_its_client_has_left_a_watch_at_the_former_owner() {
     let cluster = Cluster::up(THREE_NODES);
-    let (key, former, new, mut watcher) = across_a_move(&cluster, "WATCH KEY");
+    let (key, former, new, watcher) = across_a_move(&cluster, "WATCH KEY");
     await_loss(former, &key);
-    // This follows the word of the watch to the new owner.
-    assert_eq!(watcher.call(&format!("GET {key}")), "1");
-    let buy = |library| {
-        let replies = Raw::at(new)
-            .call(&format!("CLIENT SETINFO LIB-NAME {library}; MULTI; DECR {key}; EXEC"));
-        replies.strip_prefix("+OK; +OK; +QUEUED; ").unwrap().to_owned()
-    };
-    assert_eq!(buy("ioredis"), "[:0]");
+    let buy = format!("MULTI; DECR {key}; EXEC");
+    let replies = Raw::at(new).call(&format!("CLIENT SETINFO LIB-NAME ioredis; {buy}"));
+    assert!(replies.ends_with("[:0]"), "{replies}");
     drop(watcher);
-    assert!(buy("GlidePy").starts_with("-EXECABORT"));
-    assert_eq!(buy("GlidePy"), "[:-1]");
+    // Either may be the watcher's, so neither uses the refusal up.
+    for stock in ["[:-1]", "[:-2]"] {
+        let mut client = glide_at(new);
+        assert!(client.call(&buy).contains("-EXECABORT"));
+        assert!(client.call(&buy).ends_with(stock));
+    }
+}
+
+#[test]
+fn a_watch_that_is_over_fails_no_transaction_at_another_worker() {
+    let cluster = Cluster::up(THREE_NODES);
+    let (key, owners) = (key_on(0, 6), owners(&cluster));
+    let other = *owners.iter().find(|&&it| it != owners[0]).unwrap();
+    let buy = format!("MULTI; DECR {key}; EXEC");
+    for end in [&buy, "UNWATCH", "MULTI; DISCARD", "RESET"] {
+        let mut watcher = glide_at(owners[0]);
+        watcher.call(&format!("WATCH {key}; INCR {key}; {end}"));
+        eventually("its record to go", || !glide_at(other).call(&buy).contains("-EXECABORT"));
+    }
 }

@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use tidemark_client_core::{Answer, Call, Failure, Mode};
-use tidemark_command::Command;
 use tidemark_command::annex::Annex;
 use tidemark_command::reply::{Item, Reader};
+use tidemark_command::{Command, Route};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{RanAt, Seq, Session, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{Intent, Pinned, WaiterId};
@@ -184,6 +184,11 @@ impl Conversation {
         let worldline = view.frontier.worldline;
         if let Some(outcome) =
             self.admit(turn, Applicant { slot: None, is_write, has_token: false })
+        {
+            return outcome;
+        }
+        if let Route::Slot(slot) = route
+            && let Some(outcome) = self.hold_behind_redirection(turn, [slot])
         {
             return outcome;
         }

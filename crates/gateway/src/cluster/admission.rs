@@ -1,17 +1,16 @@
 //! Whether a cluster client's command starts here, or is sent away.
 //!
 //! A client sends such a command again by itself, alone and on another connection. So that happens only
-//! if it has asked for `MOVED`, or is picking workers at random, or if this gateway is
+//! if it has asked for `MOVED`, or is [picking workers at random](super::random_picks), or if this gateway is
 //! [out of touch](crate::gaps). It never happens under a watch, which the other connection would lack.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use tidemark_command::{Command, Database, Keys, Route, shard_of, slot_of};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Epoch, ShardId};
 
-use super::stray_watches::StrayWatches;
+use super::random_picks::RandomPicks;
+use super::recorded_watches::RecordedWatches;
 use super::{Address, Library};
 use crate::conversation::Conversation;
 use crate::gaps::Touch;
@@ -29,11 +28,8 @@ pub struct ClusterClient {
     /// Since its last wait. That write may have run on another connection, for which no wait here speaks.
     pub has_write_elsewhere: bool,
     pub library: Library,
-    /// The size of the latest piece of input, if nothing was waiting before it.
-    pub sole_piece_bytes: Option<usize>,
-    /// The shards whose owners it has been told without asking, and in which epoch.
-    told: BTreeMap<ShardId, Epoch>,
-    pub watches: StrayWatches,
+    pub random_picks: RandomPicks,
+    pub watches: RecordedWatches,
     /// The address that it connected to.
     pub called: Option<SocketAddr>,
 }
@@ -56,14 +52,6 @@ pub fn slot_for_clients(command: Command, database: Database, route: Route) -> O
         Route::Slot(slot) if database.is_sharded() && !stays => Some(slot),
         _ => None,
     }
-}
-
-/// The size of a command as its library sent it. A `WATCH` has since had an id put behind each key.
-fn wire_bytes(command: Command, args: &[&[u8]]) -> usize {
-    let step = if command.spec().name == "watch" { 2 } else { 1 };
-    let sent = args[..1].iter().chain(args[1..].iter().step_by(step));
-    let head = |count: usize| count.max(1).ilog10() as usize + "*0\r\n".len();
-    head(sent.clone().count()) + sent.map(|arg| head(arg.len()) + arg.len() + 2).sum::<usize>()
 }
 
 impl Conversation {
@@ -91,31 +79,6 @@ impl Conversation {
         Some(Err(Refusal::Moved { slot, to, is_write: applicant.is_write }))
     }
 
-    /// Some libraries pick a worker at random for each command whose listed owner they cannot reach,
-    /// which keeps no order, and go on so until they get `MOVED`. So a connection gets that once for a shard
-    /// that its client cannot have seen listed here. It is given to a command that came alone.
-    #[inline]
-    pub fn correct_route(
-        &mut self,
-        turn: &Turn,
-        command: Command,
-        route: Route,
-        args: &[&[u8]],
-    ) -> Option<Refusal> {
-        let client = self.cluster_client.as_mut().filter(|it| it.library.unsteady.is_some())?;
-        let (Route::Slot(slot), home) = (route, turn.home?) else { return None };
-        let shard = shard_of(slot, turn.view().settings.shards);
-        let owner = turn.core.server_of(shard).filter(|&server| server != home.address)?;
-        let epoch = turn.view().layout.shards[shard.index()].epoch;
-        let is_due = home.has_moved_between_others(shard, client.library.named_at)
-            && self.watched.is_none()
-            && command.spec().name != "publish"
-            && client.sole_piece_bytes == Some(wire_bytes(command, args))
-            && client.told.insert(shard, epoch) != Some(epoch);
-        let to = Address(self.port.at_worker(owner));
-        is_due.then(|| Refusal::Moved { slot, to, is_write: command.is_write() })
-    }
-
     /// Whether its sharded subscriptions stay when their shard leaves this worker.
     pub fn keeps_sharded_subscriptions(&self) -> bool {
         self.cluster_client.as_ref().is_none_or(|client| client.library.unsubscribes_itself)
@@ -131,10 +94,11 @@ impl Conversation {
     }
 
     /// [`admit`](Self::admit) for `EXEC`, which is never redirected. One that is bound to be refused is told why.
-    pub fn admit_transaction(&mut self, turn: &mut Turn) -> Option<Result<Step, Refusal>> {
-        let is_write = self.transaction.as_ref().filter(|it| it.check().is_ok())?.has_write;
-        let outcome = self.admit(turn, Applicant { slot: None, is_write, has_token: false });
-        outcome.or_else(|| self.await_stray_watches(turn))
+    pub fn admit_transaction(&self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+        let transaction = self.transaction.as_ref().filter(|it| it.check().is_ok())?;
+        let applicant = Applicant { slot: None, is_write: transaction.has_write, has_token: false };
+        self.admit(turn, applicant)
+            .or_else(|| self.hold_behind_redirection(turn, transaction.slots()))
     }
 
     #[inline]

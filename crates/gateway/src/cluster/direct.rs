@@ -112,6 +112,7 @@ impl Conversation {
             && self.subscriber.is_none()
             && self.stopping.is_none()
             && self.editing.is_none()
+            && !self.cluster_client.iter().any(|it| it.random_picks.is_redirecting(turn))
             && self.outbox.forecast.bytes().max(self.plain.forecast().bytes()) <= MAX_REPLY_BYTES
     }
 

@@ -1,14 +1,14 @@
 //! A gateway on a worker's own thread. Its client reaches that worker through a [`Loopback`], so a
 //! command is read, run and answered in one turn of the event loop.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_client_core::Core;
 use tidemark_command::{shard_of, slot_of};
 use tidemark_dpr::{ClientId, Epoch, Now, ShardId, Time, long_turn};
-use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, Postings, Revision, View, WorkerId};
+use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, Revision, View, WorkerId};
 
 use super::senior::Handovers;
 use crate::{Gateway, Tag};
@@ -27,7 +27,6 @@ pub trait Host {
     fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>);
     fn view(&self) -> Option<&View>;
     fn shards(&self) -> impl Iterator<Item = ShardId>;
-    fn postings(&mut self) -> &mut Postings;
 }
 
 #[derive(Default)]
@@ -44,10 +43,9 @@ pub struct Home {
     /// The one for native clients, as the view has it.
     pub(crate) address: SocketAddr,
     pub(super) handovers: Handovers,
-    /// When each was last seen here.
-    held: BTreeMap<ShardId, Time>,
-    /// Of every shard, when it was last seen in service.
-    owners: Vec<Option<Ownership>>,
+    held: BTreeSet<ShardId>,
+    /// Of every shard, the epoch in which it was first seen in service.
+    first_epochs: Vec<Option<Epoch>>,
     reviewed_at: Option<Time>,
     /// That of the gateway's own view, by which the next two were judged.
     revision: Revision,
@@ -55,18 +53,21 @@ pub struct Home {
     pub(crate) is_senior: bool,
 }
 
-#[derive(Clone, Copy)]
-struct Ownership {
-    epoch: Epoch,
-    worker: WorkerId,
-    /// Who had the shard in the epoch that was seen before.
-    former: Option<WorkerId>,
-}
-
 impl Home {
     pub fn new(worker: WorkerId, address: SocketAddr) -> Home {
-        let (handovers, held, owners, reviewed_at, revision, lost, is_senior) = Default::default();
-        Home { worker, address, handovers, held, owners, reviewed_at, revision, lost, is_senior }
+        let (handovers, held, first_epochs, reviewed_at, revision, lost, is_senior) =
+            Default::default();
+        Home {
+            worker,
+            address,
+            handovers,
+            held,
+            first_epochs,
+            reviewed_at,
+            revision,
+            lost,
+            is_senior,
+        }
     }
 
     #[inline]
@@ -83,15 +84,12 @@ impl Home {
         self.reviewed_at = Some(now);
         let Some(view) = host.view() else { return };
         self.handovers.review(now, view, self.worker);
-        for shard in host.shards().filter(|&shard| view.layout.route(shard).is_some()) {
-            self.held.insert(shard, now);
-        }
-        self.owners.resize(view.settings.shards, None);
-        for (shard, known) in ShardId::all(view.settings.shards).zip(&mut self.owners) {
-            let epoch = view.layout.shards[shard.index()].epoch;
-            if known.is_none_or(|it| it.epoch != epoch) && view.layout.route(shard).is_some() {
-                let (worker, former) = (view.layout.owner(shard), known.map(|it| it.worker));
-                *known = Some(Ownership { epoch, worker, former });
+        let is_served = |shard: &ShardId| view.layout.route(*shard).is_some();
+        self.held.extend(host.shards().filter(is_served));
+        self.first_epochs.resize(view.settings.shards, None);
+        for (shard, first) in ShardId::all(view.settings.shards).zip(&mut self.first_epochs) {
+            if first.is_none() && is_served(&shard) {
+                *first = Some(view.layout.shards[shard.index()].epoch);
             }
         }
     }
@@ -102,7 +100,7 @@ impl Home {
             return News::default();
         }
         let lost =
-            self.held.keys().copied().filter(|&shard| view.layout.owner(shard) != self.worker);
+            self.held.iter().copied().filter(|&shard| view.layout.owner(shard) != self.worker);
         let lost_before = std::mem::replace(&mut self.lost, lost.collect());
         let was_senior =
             std::mem::replace(&mut self.is_senior, view.senior_master() == self.worker);
@@ -122,11 +120,10 @@ impl Home {
         self.has_lost(shard_of(slot_of(key), view.settings.shards))
     }
 
-    /// Whether a shard last moved from another worker, or restarted there, and has not been here since a time.
-    pub(super) fn has_moved_between_others(&self, shard: ShardId, since: Time) -> bool {
-        let former = self.owners.get(shard.index()).and_then(|it| it.as_ref()?.former);
-        former.is_some_and(|it| it != self.worker)
-            && self.held.get(&shard).is_none_or(|&seen_at| seen_at + REVIEW_EVERY < since)
+    /// Whether a shard that is in this epoch has moved or restarted, and has never been here.
+    pub(super) fn has_moved_between_others(&self, shard: ShardId, epoch: Epoch) -> bool {
+        let first = self.first_epochs.get(shard.index()).copied().flatten();
+        first.is_some_and(|first| first < epoch) && !self.held.contains(&shard)
     }
 }
 
@@ -188,9 +185,7 @@ impl Gateway {
                 self.review_gaps(now, core);
                 self.run_direct(now, core, host);
             }
-            std::mem::swap(&mut self.postings, host.postings());
             self.give_turns(now, core);
-            std::mem::swap(&mut self.postings, host.postings());
             rounds += 1;
             if rounds == MAX_ROUNDS || !loopback.has_news(core.links(), host.links()) {
                 break;

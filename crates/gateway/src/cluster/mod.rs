@@ -9,8 +9,9 @@ mod admission;
 mod direct;
 mod hosting;
 mod library;
+mod random_picks;
+mod recorded_watches;
 mod senior;
-mod stray_watches;
 mod topology;
 
 use std::net::SocketAddr;

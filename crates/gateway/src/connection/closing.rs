@@ -77,10 +77,9 @@ impl Connection {
 
     /// Takes back what others have been told of it.
     pub fn unlist(&self, core: &mut Core<Tag>, shared: &Shared) {
-        let Conversation { client_id, listing, cluster_client, .. } = &self.conversation;
+        let Conversation { client_id, listing, .. } = &self.conversation;
         shared.clients.get().remove(client_id);
         listing.posting.into_iter().for_each(|id| core.retract(CLIENTS_SHARD, id));
-        cluster_client.iter().for_each(|client| client.watches.close(core));
     }
 
     /// One that has not is about to, and a drained worker lets it. Some clients never retry a handshake.

@@ -73,8 +73,8 @@ impl Conversation {
             {
                 return outcome;
             }
-            if let Some(refusal) = self.correct_route(turn, command, route?, args) {
-                return Err(refusal);
+            if let Some(outcome) = self.correct_random_pick(turn, command, route?, args) {
+                return outcome;
             }
             if let Some(outcome) = self.await_senior(turn, command) {
                 return outcome;
@@ -131,7 +131,9 @@ impl Conversation {
             return Ok(Step::Later);
         }
         turn.scratch.clear();
-        let transaction = self.transaction.take().expect("the caller checked");
+        let mut transaction = self.transaction.take().expect("the caller checked");
+        let slot = self.cluster_client.as_ref().and_then(|_| transaction.slots().next());
+        transaction.watcher = slot.and_then(|slot| self.as_watcher(turn, slot));
         let mut command = transaction.encode(turn.scratch, self.database)?;
         if runs_scripts(command) {
             command = self.annex(turn.sources, turn.scratch)?;
@@ -140,6 +142,7 @@ impl Conversation {
         let shard = shard_for(command.route()?, view).expect("checked as each was queued");
         self.note_write_if(command.is_write());
         self.plain.push_command(shard, command, turn.deadline, self.protocol);
+        self.end_watch_round();
         Ok(Step::Taken)
     }
 

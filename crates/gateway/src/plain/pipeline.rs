@@ -33,6 +33,8 @@ pub struct Pipeline {
     /// How many writes have been answered while an attempt at them may still run, and how many
     /// `WATCH`es have failed.
     pub doubts: u64,
+    /// How many reads have had an error from the gateway.
+    pub failed_reads: u64,
     /// The shard that was last [probed](Self::probe_senior), and whether it answered.
     pub senior_probe: Option<(ShardId, bool)>,
     /// No `WATCH` stands here or later.
@@ -66,6 +68,7 @@ impl Pipeline {
             timeouts: Timeouts::default(),
             is_for_go_redis: false,
             doubts: 0,
+            failed_reads: 0,
             senior_probe: None,
             watches_end: 0,
             cutoff: Time(u64::MAX),
@@ -189,6 +192,12 @@ impl Pipeline {
         }
     }
 
+    pub fn push_removal(&mut self, shard: ShardId, command: &[u8], due: Time) {
+        self.note_arrival(due);
+        self.push_part(shard, command, true, due, Protocol::default());
+        self.queue.part(self.end() - 1).role = Role::Removal;
+    }
+
     /// Has the next wait fail, since another connection's write may have been lost.
     pub fn doubt_others(&mut self) {
         self.writes.others = Others::MayBeLost;
@@ -204,9 +213,10 @@ impl Pipeline {
     }
 
     /// The command that stands there is a `WATCH`.
-    pub fn note_watch(&mut self, start: EntryId) {
+    pub fn note_watch(&mut self, start: EntryId, is_recorded: bool) {
+        let role = if is_recorded { Role::RecordedWatch } else { Role::Watch };
         for id in start..self.end() {
-            self.queue.part_at(id).into_iter().for_each(|part| part.role = Role::Watch);
+            self.queue.part_at(id).into_iter().for_each(|part| part.role = role);
         }
         self.watches_end = self.end();
     }
@@ -374,6 +384,7 @@ impl Pipeline {
             Kind::Part(part) if matches!(part.role, Role::Probe | Role::SeniorProbe) => {
                 self.retire(turn, part, true)
             }
+            Kind::Part(part) if part.role == Role::Removal => self.retire(turn, part, false),
             Kind::Part(part) => self.answer_part(turn, part, &mut reply)?,
             Kind::Join(join) => self.answer_join(turn, *join, &mut reply)?,
         }
@@ -397,6 +408,7 @@ impl Pipeline {
     fn settle(&mut self, turn: &mut Turn, id: EntryId) -> bool {
         let (now, part) = (turn.now.time, self.queue.part(id));
         let (shard, due) = (part.shard, part.due.min(self.cutoff));
+        let needs_commit = self.is_durable || part.role == Role::RecordedWatch;
         match part.state {
             State::Failed(_) => true,
             State::Sent => false,
@@ -418,7 +430,7 @@ impl Pipeline {
                 self.lanes.expire(&mut self.queue, shard, why);
                 true
             }
-            State::Replied(..) if !self.is_durable || planted("answer before the commit") => true,
+            State::Replied(..) if !needs_commit || planted("answer before the commit") => true,
             State::Replied(batch, _) => {
                 let cut = &turn.view().frontier.cut;
                 match self.lanes.needs(batch).filter(|at| !at.is_in(cut)) {
@@ -500,11 +512,12 @@ impl Pipeline {
         let State::Replied(batch, _) = part.state else {
             match part.role {
                 Role::Command => {
-                    self.doubts += u64::from(self.outcome(&part) == Err(&Refusal::InDoubt))
+                    self.doubts += u64::from(self.outcome(&part) == Err(&Refusal::InDoubt));
+                    self.failed_reads += u64::from(!part.is_write);
                 }
-                Role::Watch => self.doubts += 1,
+                Role::Watch | Role::RecordedWatch => self.doubts += 1,
                 Role::Probe => self.doubt_others(),
-                Role::SeniorProbe => {}
+                Role::SeniorProbe | Role::Removal => {}
             }
             if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
                 self.timeouts.note(turn, Some(part.shard));

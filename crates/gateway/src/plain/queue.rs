@@ -55,6 +55,10 @@ pub enum Role {
     Command,
     /// If it fails, so must the transaction that it guards.
     Watch,
+    /// The same, and on either port it is answered only once its record is committed.
+    RecordedWatch,
+    /// It removes such a record, and has no reply.
+    Removal,
     /// It has no reply, and only finds a version for a [parted](super::parted) wait to await.
     Probe,
     /// It only shows that the senior master is there, and has no reply.

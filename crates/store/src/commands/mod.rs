@@ -27,6 +27,7 @@ mod scan;
 mod scripts;
 mod sets;
 mod sort;
+pub mod stray_watches;
 mod streams;
 mod strings;
 mod subcommand;

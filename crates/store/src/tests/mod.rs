@@ -19,6 +19,7 @@ mod scripts;
 mod shrinking;
 mod snapshots;
 mod stories;
+mod stray_watches;
 mod streams;
 mod subscriptions;
 mod weights;

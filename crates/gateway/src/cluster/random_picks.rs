@@ -1,0 +1,119 @@
+//! The one `MOVED` that a connection gets without asking.
+//!
+//! Once its connection to a slot's listed owner has ended, ioredis or GLIDE sends each of that slot's commands
+//! to a worker that it picks at random, which keeps no order. It goes on so until one of them fails. `MOVED`
+//! is the only failure after which it sends commands again in order, and to one worker.
+//!
+//! So a worker that has never had a shard redirects one command for it. That must not be overtaken. From then
+//! on nothing of its slot runs on that connection, until the client has had ample time to read the reply.
+//! Plain commands follow it to the same worker. Those that cannot be redirected are refused.
+//! But if that worker has lost the shard, the client may have good reason to be back, and they only wait.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_command::{Command, Route, shard_of};
+use tidemark_dpr::{Epoch, ShardId, Time};
+
+use super::{Address, slot_for_clients};
+use crate::conversation::Conversation;
+use crate::refusal::Refusal;
+use crate::turn::{Step, Turn};
+
+/// That wait ends this long after the last `MOVED`, or after a third of the timeout.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+
+/// One connection's part.
+#[derive(Default)]
+pub struct RandomPicks {
+    /// The size of the latest piece of input, if nothing was waiting before it.
+    pub sole_piece_bytes: Option<usize>,
+    /// The shards whose owners it has been told, and in which epoch.
+    told: BTreeMap<ShardId, Epoch>,
+    redirection: Option<Redirection>,
+}
+
+struct Redirection {
+    slot: u16,
+    epoch: Epoch,
+    /// When the first `MOVED` was given, and the last.
+    first_at: Time,
+    last_at: Time,
+}
+
+impl RandomPicks {
+    /// Whether the client may still be sending commands without having read the last `MOVED`.
+    #[inline]
+    pub fn is_redirecting(&self, turn: &Turn) -> bool {
+        let is_recent = |it: &Redirection| turn.now.time < it.last_at + turn.config.op_timeout;
+        self.redirection.as_ref().is_some_and(is_recent)
+    }
+}
+
+/// The size of a command as its library sent it.
+fn wire_bytes(args: &[&[u8]]) -> usize {
+    let head = |count: usize| count.max(1).ilog10() as usize + "*0\r\n".len();
+    head(args.len()) + args.iter().map(|arg| head(arg.len()) + arg.len() + 2).sum::<usize>()
+}
+
+impl Conversation {
+    /// What becomes of a plain command that is not to run here and now.
+    #[inline]
+    pub fn correct_random_pick(
+        &mut self,
+        turn: &Turn,
+        command: Command,
+        route: Route,
+        args: &[&[u8]],
+    ) -> Option<Result<Step, Refusal>> {
+        let client = self.cluster_client.as_mut().filter(|it| it.library.picks_at_random)?;
+        let (Route::Slot(slot), home) = (route, turn.home?) else { return None };
+        let (picks, now) = (&mut client.random_picks, turn.now.time);
+        let shard = shard_of(slot, turn.view().settings.shards);
+        let may_be_redirected =
+            self.watched.is_none() && slot_for_clients(command, self.database, route).is_some();
+        let owner =
+            turn.core.server_of(shard).filter(|&it| may_be_redirected && it != home.address);
+        let Some(owner) = owner else { return self.hold_behind_redirection(turn, [slot]) };
+        let epoch = turn.view().layout.shards[shard.index()].epoch;
+        // Replies keep their order, so it overtakes nothing. One that came alone parts no pipeline.
+        if home.has_moved_between_others(shard, epoch)
+            && !picks.is_redirecting(turn)
+            && picks.sole_piece_bytes == Some(wire_bytes(args))
+            && picks.told.insert(shard, epoch) != Some(epoch)
+        {
+            picks.redirection = Some(Redirection { slot, epoch, first_at: now, last_at: now });
+        }
+        match picks.redirection.as_mut().filter(|it| (it.slot, it.epoch) == (slot, epoch)) {
+            // A client that keeps coming for longer cannot or will not go there, and is served in the end.
+            Some(redirection) if now < redirection.first_at + turn.config.op_timeout => {
+                redirection.last_at = now;
+                let to = Address(self.port.at_worker(owner));
+                Some(Err(Refusal::Moved { slot, to, is_write: command.is_write() }))
+            }
+            _ => self.hold_behind_redirection(turn, [slot]),
+        }
+    }
+
+    /// What becomes of a command on these slots that could overtake a redirected one, and cannot follow it.
+    #[inline]
+    pub fn hold_behind_redirection(
+        &self,
+        turn: &Turn,
+        slots: impl IntoIterator<Item = u16>,
+    ) -> Option<Result<Step, Refusal>> {
+        let picks = &self.cluster_client.as_ref()?.random_picks;
+        let &Redirection { slot, epoch, last_at, .. } = picks.redirection.as_ref()?;
+        if !picks.is_redirecting(turn) || slots.into_iter().all(|it| it != slot) {
+            return None;
+        }
+        let shard = shard_of(slot, turn.view().settings.shards);
+        if turn.view().layout.shards[shard.index()].epoch == epoch {
+            // No library sends a command again after this error.
+            let why = "not executed, because it could overtake a command that got MOVED";
+            return Some(Err(Refusal::other(why)));
+        }
+        (turn.now.time < last_at + MAX_WAIT.min(turn.config.op_timeout / 3))
+            .then_some(Ok(Step::Soon))
+    }
+}
