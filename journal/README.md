@@ -414,6 +414,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A107 | [A short stall makes redis-py repeat a blocking pop, and lose a job](bug-A107-short-stall-loses-popped-job.md) |
 | A129 | [A resent wait with nothing before it lets the next one confirm a lost write](bug-A129-refused-lone-wait-lets-the-next-confirm.md) |
 | A130 | [For a user who may not run `CLIENT` or `INFO`, a resent wait confirms a lost write](bug-A130-forbidden-greeting-hides-a-resent-wait.md) |
+| A131 | [A token's blocking pop gets `NOPERM` although it has taken a job](bug-A131-tokens-pop-gets-noperm-after-taking-a-job.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -412,7 +412,8 @@ impl Conversation {
                     (false, Some(_)) => Refusal::of_token_write,
                     (false, None) => Refusal::of_token,
                 };
-                self.reply().error(refusal(failure));
+                let refusal = self.of_last_look(refusal(failure));
+                self.reply().error(refusal);
             }
         }
     }

@@ -158,7 +158,7 @@ impl Conversation {
                 blocked.state = State::Starting { offer_at };
             }
             Err(refusal) => {
-                self.refuse(refusal);
+                self.refuse(self.of_last_look(refusal));
                 return Progress::Done;
             }
         }
@@ -339,6 +339,19 @@ impl Conversation {
         }
     }
 
+    /// What a command is told if its latest look, if any, was refused. Most refusals speak only for that one.
+    #[cold]
+    pub fn of_last_look(&self, refusal: Refusal) -> Refusal {
+        match refusal {
+            _ if !self.blocked.as_ref().is_some_and(|it| it.may_have_written) => refusal,
+            // No attempt survives these.
+            Refusal::Rollback(_) | Refusal::OutOfMemory => refusal,
+            // The client repeats the call elsewhere, with the same token.
+            Refusal::Moved { .. } | Refusal::OutOfTouch { .. } => refusal,
+            _ => Refusal::InDoubt,
+        }
+    }
+
     /// Whether a token call was a look that has come to nothing, so that the command goes on.
     #[cold]
     pub fn outlasts_token_look(
@@ -353,7 +366,10 @@ impl Conversation {
         match result {
             Err(Failure::Blocked(body)) => blocked.wait(now, asked, body),
             Err(Failure::NotRun) => blocked.look_again(now),
-            Err(Failure::InDoubt) if has_timed_out => blocked.look_again(now),
+            Err(Failure::InDoubt) if has_timed_out => {
+                blocked.may_have_written |= blocked.is_write;
+                blocked.look_again(now);
+            }
             Ok(_) if blocked.has_lost_pin(turn) => blocked.look_again(now),
             _ => return false,
         }

@@ -59,6 +59,8 @@ pub struct Blocked {
     follows_write: bool,
     /// Its first look has come to nothing.
     has_waited: bool,
+    /// A look with a token has gone unanswered, so it may have taken something, or may yet.
+    may_have_written: bool,
     /// Since the latest look began.
     is_woken: bool,
     /// The last change to its streams when each `$` was given an id, until that is committed.
@@ -201,6 +203,7 @@ impl Conversation {
             stops_at: None,
             follows_write: self.resend_limit(turn, true).is_some(),
             has_waited: false,
+            may_have_written: false,
             is_woken: false,
             pinned_at: None,
             reply_bytes: 0,

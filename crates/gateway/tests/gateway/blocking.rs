@@ -238,6 +238,24 @@ fn a_token_does_not_expire_while_its_command_waits() {
 }
 
 #[test]
+fn a_tokens_pop_that_may_have_run_is_in_doubt_once_it_is_forbidden() {
+    for (is_answered, code) in [(true, "-NOPERM"), (false, "-INDOUBT")] {
+        on_each_port(|rig, id| {
+            rig.set_user("game", "~* +@all");
+            assert_eq!(rig.say(id, "AUTH game sesame"), "+OK");
+            let token = rig.new_token(id);
+            rig.send(id, &format!("SESSION DO {token} BLPOP q 0"));
+            if is_answered {
+                find_nothing(rig);
+            }
+            rig.set_user("game", "~player:* +@all");
+            pass_in_touch(rig, OP_TIMEOUT_MS);
+            assert_eq!(rig.hear_codes(id), code);
+        });
+    }
+}
+
+#[test]
 fn a_close_is_seen_behind_a_long_pipeline() {
     on_each_port(|rig, id| {
         rig.send(id, &format!("BLPOP q 0{}", "; INCR n".repeat(100_000)));

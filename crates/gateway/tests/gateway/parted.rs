@@ -1,9 +1,7 @@
 //! Waits that a client may have parted from their writes.
 
-use std::sync::Arc;
-
 use tidemark_command::Reply;
-use tidemark_gateway::{ConnectionId, Port, Shared, UserFile};
+use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::Outcome;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
@@ -113,10 +111,8 @@ fn a_blocking_command_among_the_repeats_is_no_pause() {
 #[test]
 fn a_library_is_known_though_its_user_may_not_name_it() {
     for greeting in [IOREDIS, "INFO"] {
-        let (mut rig, shared) = (Rig::new(), Arc::new(Shared::default()));
-        let users = UserFile::parse("user game on >sesame ~* +@all -client -info").unwrap();
-        shared.users.load(users, [("game".to_owned(), 1)].into());
-        rig.gateway = rig.gateway.sharing(shared);
+        let mut rig = Rig::new();
+        rig.set_user("game", "~* +@all -client -info");
         rig.roll_back();
         rig.confirm();
         let id = connect(&mut rig, "AUTH game sesame");

@@ -11,7 +11,7 @@ use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Part, Recovery, Seq, ShardId, Time,
     WallTime,
 };
-use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Tag};
+use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Shared, Tag, UserFile};
 use tidemark_proto::{
     BlockingHead, ClientToWorker, Delivery, Event, Feed, Frame, Frames, Layout, Link, Member,
     Message, Node, Outcome, Parts, Phase, Placement, Published, Release, Revision, Settings,
@@ -25,6 +25,7 @@ const SHARDS: usize = 2;
 pub struct Rig {
     pub gateway: Gateway,
     core: Core<Tag>,
+    shared: Arc<Shared>,
     now: Now,
     connections: usize,
     /// The link on which it last asked about messages.
@@ -62,13 +63,16 @@ impl Rig {
     pub fn without_view(password: Option<&str>) -> Rig {
         let (op_timeout, password) =
             (Duration::from_millis(OP_TIMEOUT_MS), password.map(str::to_owned));
+        let shared = Arc::new(Shared::default());
         let mut rig = Rig {
             gateway: Gateway::new(GatewayConfig {
                 op_timeout,
                 password,
                 ports: Ports::above(7000),
                 first_client_id: 1,
-            }),
+            })
+            .sharing(shared.clone()),
+            shared,
             core: Core::new(ClientId(7), vec![address()]),
             now: Now { time: Time(1_000_000_000), wall: WallTime(1_800_000_000_000) },
             connections: 0,
@@ -85,6 +89,12 @@ impl Rig {
         rig.view.uptime.begin(rig.now.wall, &rig.view.settings);
         rig.settle();
         rig
+    }
+
+    /// Makes or changes the only named user, whose password is `sesame`.
+    pub fn set_user(&mut self, name: &str, rules: &str) {
+        let file = UserFile::parse(&format!("user {name} on >sesame {rules}")).unwrap();
+        self.shared.users.load(file, [(name.to_owned(), 1)].into());
     }
 
     pub fn connect(&mut self) -> ConnectionId {
