@@ -58,7 +58,7 @@ impl Db<'_> {
         }
     }
 
-    /// Fails if a script's time is worth more than the request was given. No credit raises that.
+    /// Fails if a script's time is worth more than the request was given.
     pub fn check_timed_work(&self, total: usize) -> Result<(), Refusal> {
         if total > self.given_work { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
     }

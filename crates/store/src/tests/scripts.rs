@@ -439,3 +439,30 @@ fn a_script_that_deletes_keys_may_do_up_to_twice_the_work() {
     let endless = eval("while true do redis.call('incr', KEYS[1]) redis.call('del', KEYS[1]) end");
     assert_eq!(shard.execute_within(&endless, limits).0.refusal, Some(Refusal::Work));
 }
+
+#[test]
+fn a_script_that_leaves_fewer_keys_may_take_up_to_twice_the_time() {
+    thread_local!(static CLOCK: Cell<(Duration, Duration)> = Cell::default());
+    let limits = Limits { work: MAX_WORK, ..Limits::NONE };
+    // Gives its refusal and its time, if the clock gains `step` at each reading.
+    let run = |script: &str, step: Duration| {
+        let mut shard = Shard::new(0);
+        (1..=70_000).for_each(|n| drop(shard.say(&format!("set {{t}}{n} job"))));
+        CLOCK.set((Duration::ZERO, step));
+        crate::time_scripts_by(|| {
+            let (now, step) = CLOCK.get();
+            CLOCK.replace((now + step, step)).0
+        });
+        let refusal = shard.execute_within(&eval(script), limits).0.refusal;
+        crate::time_scripts_by(Duration::default);
+        (refusal, CLOCK.get().0)
+    };
+    let trim = "for n = 1, 7e4 do redis.call('del', '{t}' .. n) end";
+    let churn = "for n = 1, 7e4 do redis.call('incr', KEYS[1]) redis.call('del', KEYS[1]) end";
+    for (script, ms, fits) in [(trim, 1000, true), (trim, 1300, false), (churn, 1000, false)] {
+        let (refusal, readings) = run(script, Duration::from_nanos(1));
+        assert_eq!(refusal, None);
+        let step = Duration::from_millis(ms) / readings.as_nanos() as u32;
+        assert_eq!(run(script, step).0.is_none(), fits, "{script} in {ms} ms");
+    }
+}

@@ -12,7 +12,7 @@ use super::Arguments;
 use super::rights::Rights;
 use crate::commands::{self, Fail};
 use crate::db::Db;
-use crate::limits::{Refusal, cost, processor_time};
+use crate::limits::{CLEAN_UP_WORK, Refusal, cost, processor_time};
 
 /// A script's time counts as work, at this fraction. That matters only if its instructions are far
 /// slower than their price, as when they compare very long strings. The clock moves in steps of some
@@ -103,6 +103,8 @@ pub struct Caller<'d, 's> {
     rights: Option<Rights<'s>>,
     /// The thread's processor time and the request's work when it began.
     began: (Duration, usize),
+    /// How many keys there then were.
+    keys_before: usize,
 }
 
 impl<'d, 's> Caller<'d, 's> {
@@ -115,6 +117,7 @@ impl<'d, 's> Caller<'d, 's> {
     pub fn idle(db: &'d mut Db<'s>) -> Self {
         let began = (processor_time(), db.work());
         Caller {
+            keys_before: db.table().len(),
             rights: db.annex.permit().map(Rights::new),
             db,
             slot: None,
@@ -193,7 +196,9 @@ impl Host for Caller<'_, '_> {
     fn charge_for_time(&mut self) -> Result<(), Refused> {
         let due = processor_time().saturating_sub(self.began.0) / TIME_DIVISOR;
         let due = due.as_nanos() as usize;
-        self.db.check_timed_work(self.began.1 + due).map_err(|_| Refused)?;
+        // Or a clean-up that fits its counted work would fail on a slower machine.
+        let earned = self.keys_before.saturating_sub(self.db.table().len()) * CLEAN_UP_WORK;
+        self.db.check_timed_work(self.began.1 + due.saturating_sub(earned)).map_err(|_| Refused)?;
         self.charge(due.saturating_sub(self.db.work() - self.began.1))
     }
 
