@@ -415,6 +415,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A129 | [A resent wait with nothing before it lets the next one confirm a lost write](bug-A129-refused-lone-wait-lets-the-next-confirm.md) |
 | A130 | [For a user who may not run `CLIENT` or `INFO`, a resent wait confirms a lost write](bug-A130-forbidden-greeting-hides-a-resent-wait.md) |
 | A131 | [A token's blocking pop gets `NOPERM` although it has taken a job](bug-A131-tokens-pop-gets-noperm-after-taking-a-job.md) |
+| A132 | [A chain that is delayed for under three seconds pays for a key that has expired](bug-A132-briefly-delayed-chain-pays-for-expired-key.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

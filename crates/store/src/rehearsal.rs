@@ -3,16 +3,12 @@
 use std::cell::Cell;
 
 use tidemark_command::Command;
-use tidemark_command::chain::{MAX_STEP_REPLY_BYTES, is_condition};
+use tidemark_command::chain::MAX_STEP_REPLY_BYTES;
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::WallTime;
 
 use crate::holds::{Hold, is_counter};
 use crate::{Changes, Limits, Refusal, Store};
-
-/// No hold keeps a key from expiring, so the steps must also succeed this much later.
-const EXPIRY_MARGIN_MS: u64 = 1000;
-const EXPIRES_TOO_SOON: &str = "ERR a key that the chain needs will expire within a second";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum StepFailure {
@@ -40,26 +36,19 @@ impl Rehearsal {
         limits: Limits,
     ) -> Rehearsal {
         let mut rehearsal = Rehearsal::default();
-        let near_overflow = rehearsal.run(steps, (store, changes), now, limits, |_| false);
+        let near_overflow = rehearsal.run(steps, (store, changes), now, limits);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
             let steps =
                 steps.iter().enumerate().map(|(at, &it)| (it, near_overflow >> at & 1 == 1));
             let all = debits.iter().map(|&debit| (debit, false)).chain(steps);
-            rehearsal.hold = Hold::new(store.seed(), all);
+            rehearsal.hold = Hold::new(store.seed(), now, all);
             rehearsal.work += rehearsal.hold.cost();
         }
-        let later = WallTime(now.0.saturating_add(EXPIRY_MARGIN_MS));
-        if let Some((place, StepFailure::Error(_))) = rehearsal.failure {
-            // The error may show that a key has expired, so that must not be taken back.
-            store.expire_keys_of(steps[place], now, changes);
-        } else if rehearsal.hold.needs_keys_unchanged()
-            && store.next_expiry().is_some_and(|at| at <= later)
+        // The error may show that a key has expired, so that must not be taken back.
+        if let Some((place, failure @ StepFailure::Error(_))) = &mut rehearsal.failure
+            && let Err(refusal) = store.expire_keys_of(steps[*place], now, changes)
         {
-            // A condition that fails later does no harm, since all before it is paid back.
-            rehearsal.run(steps, (store, changes), later, limits, is_condition);
-            if let Some((_, StepFailure::Error(error))) = &mut rehearsal.failure {
-                *error = EXPIRES_TOO_SOON.into();
-            }
+            *failure = StepFailure::Limit(refusal);
         }
         rehearsal
     }
@@ -71,7 +60,6 @@ impl Rehearsal {
         (store, changes): (&mut Store, &mut Changes),
         now: WallTime,
         limits: Limits,
-        may_fail: fn(Command) -> bool,
     ) -> u64 {
         let Some((&first, others)) = steps.split_first() else { return 0 };
         let (mut replies, last_begun) = (Vec::new(), Cell::new(0));
@@ -84,7 +72,6 @@ impl Rehearsal {
         let (mut unread, mut near_overflow) = (Reader::new(&replies), 0);
         for (place, reply) in std::iter::from_fn(|| unread.skip_value().ok()).enumerate() {
             let failure = match Reader::new(reply).next() {
-                Ok(Item::Error(_)) if may_fail(steps[place]) => continue,
                 Ok(Item::Error(error)) => StepFailure::Error(error.into()),
                 Ok(Item::Int(number)) if !is_counter(number) => {
                     near_overflow |= 1 << place;

@@ -212,19 +212,26 @@ impl Store {
         (execution, grown_bytes)
     }
 
-    /// Deletes those of a command's keys that have expired.
+    /// Deletes those of a command's keys that have expired, unless a chain holds one.
     pub(crate) fn expire_keys_of(
         &mut self,
         command: Command,
         now: WallTime,
         changes: &mut Changes,
-    ) {
-        if self.next_expiry().is_some_and(|at| at <= now) {
-            let Store { keyspace, dice, interpreter, .. } = self;
-            let mut db =
-                Db::new(keyspace, changes, dice, interpreter, &Hint::NONE, now, Limits::NONE);
-            db.in_database(command.database(), |db| command.keys().for_each(|it| _ = db.key(it)));
-        }
+    ) -> Result<(), Refusal> {
+        let Store { keyspace, dice, interpreter, .. } = self;
+        let limits = Limits { keeps_holds: true, ..Limits::NONE };
+        let mut db = Db::new(keyspace, changes, dice, interpreter, &Hint::NONE, now, limits);
+        db.in_database(command.database(), |db| command.keys().for_each(|it| _ = db.key(it)));
+        db.charge(0)
+    }
+
+    /// The time as of which these steps of a chain run: that of their check, if it stopped a key's clock.
+    pub fn time_of_steps(&self, steps: &[Command], now: WallTime) -> WallTime {
+        let holds = &self.keyspace.observers.holds;
+        let steps = steps.iter().filter(|_| holds.stops_clocks());
+        let keys = steps.flat_map(|step| step.keys().chain(step.destination()));
+        keys.filter_map(|key| holds.stopped_at(key, self.seed())).fold(now, Ord::min)
     }
 
     pub fn functions(&self) -> Catalog<'_> {
@@ -380,20 +387,21 @@ impl Store {
             let batch = left.min(BATCH);
             match db.due_database() {
                 Some(database) => db.in_database(database, |db| db.ring_alarms(batch)),
-                None if db.alarm_is_due() => db.ring_alarms(batch),
+                None if db.has_alarm_to_ring() => db.ring_alarms(batch),
                 None => return false,
             }
             left -= batch;
         }
-        db.alarm_is_due() || db.due_database().is_some()
+        db.has_alarm_to_ring() || db.due_database().is_some()
     }
 
     /// When [`expire`](Self::expire) next has work. No key expires earlier; but if a deadline was
     /// extended, the work may be only to notice that.
     #[inline]
     pub fn next_expiry(&self) -> Option<WallTime> {
-        let alarms = self.keyspace.databases().filter_map(|(.., timers)| timers.first());
-        alarms.min().map(|(alarm, _)| WallTime(alarm.max(0) as u64))
+        let alarms =
+            self.keyspace.databases().filter_map(|it| self.keyspace.first_free_alarm(it.1, it.2));
+        alarms.min().map(|alarm| WallTime(alarm.max(0) as u64))
     }
 
     /// Names a key for [`set_awaited`](Self::set_awaited).

@@ -169,12 +169,15 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let flags = three_patient_nodes();
     let (mut cluster, note) = (Cluster::up(&flags), "x".repeat(40_000));
     let commands = format!(
-        "DEBIT {{b}}gold 30; SET {{b}}inv x PX 5000; INCR {{c}}n; INCR {{a}}n; RENAME {{b}}inv {{b}}{note}"
+        "DEBIT {{b}}gold 30; SET {{b}}inv x; INCR {{c}}n; INCR {{a}}n; RENAME {{a}}inv {{a}}{note}"
     );
     let mut raw = stop_midway(&cluster, &commands);
-    let mut other = Raw::on(&cluster, 0, Durable);
-    eventually("the key to expire", || other.call("EXISTS {b}inv") == ":0");
-    signal(pid(&cluster, "worker", 2), Signal::CONT);
+    std::fs::remove_dir_all(cluster.dir().join("node-2/shard-2")).unwrap();
+    signal(pid(&cluster, "worker", 2), Signal::KILL);
+    eventually("the shard to be given up", || {
+        cluster.command("accept disk 2 --yes").output().unwrap();
+        cluster.command("accept lost-shards --yes").output().unwrap().status.success()
+    });
     let reply = raw.read();
     assert!(reply.starts_with("[:70 +OK :") && reply.contains(" -ERR no such key"), "{reply}");
     eventually("the log to have the chain", || {
@@ -185,7 +188,7 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let account: String = output.lines().filter_map(part).map(|(text, _)| text).collect();
     assert!(account.starts_with(r#"DEBIT "{b}gold" "30" ran (70)"#));
     assert!(
-        account.contains(&format!(r#"RENAME "{{b}}inv" "{{b}}{note}" FAILED (ERR no such key"#))
+        account.contains(&format!(r#"RENAME "{{a}}inv" "{{a}}{note}" FAILED (ERR no such key"#))
     );
 
     cluster.crash();

@@ -105,9 +105,9 @@ impl Timers {
         timer
     }
 
-    /// The hash whose field expires first.
-    pub fn first_hash(&self) -> Option<(i64, u64)> {
-        self.hashes.keys().next().copied()
+    /// For each hash, the earliest alarm among its fields, in order.
+    pub fn hashes(&self) -> impl Iterator<Item = (i64, u64)> {
+        self.hashes.keys().copied()
     }
 
     /// Notes that the earliest alarm among a hash's fields has changed.
@@ -132,7 +132,8 @@ impl Timers {
     }
 
     fn find_first(&mut self) {
-        self.first = self.alarms.first().copied().into_iter().chain(self.first_hash()).min();
+        let of_fields = self.hashes().next();
+        self.first = self.alarms.first().copied().into_iter().chain(of_fields).min();
     }
 
     pub fn memory_bytes(&self) -> usize {

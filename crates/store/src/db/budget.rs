@@ -107,6 +107,20 @@ impl Db<'_> {
         }
     }
 
+    /// Whether what is due in a key may go. If a chain has stopped its clock, the request must wait instead.
+    pub(super) fn may_expire(&self, key: Key) -> bool {
+        let holds = &self.keyspace.observers.holds;
+        let must_wait = self.limits.keeps_holds
+            && holds.stops_clocks()
+            && holds
+                .stopped_at(key.name, self.table().seed())
+                .is_some_and(|at| at.0 < self.now_ms as u64);
+        if must_wait {
+            self.refuse(Refusal::Held);
+        }
+        !must_wait
+    }
+
     /// Pays for zeros that a string is about to be padded with. They take no room in the log, and
     /// must be written again whenever it is replayed.
     pub fn charge_padding(&mut self, bytes: usize) -> Result<(), Refusal> {

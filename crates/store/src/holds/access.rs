@@ -42,6 +42,10 @@ impl Access {
     }
 }
 
+pub fn id_of(key: &[u8], seed: u64) -> u64 {
+    xxh3_64_with_seed(key, seed)
+}
+
 pub fn is_counter(number: i64) -> bool {
     number.unsigned_abs() < COUNTER_RANGE
 }
@@ -57,8 +61,8 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
         return;
     }
     let (name, mut args) = (command.spec().name, command.args());
-    let keys = command.keys().chain(command.destination()).map(|it| xxh3_64_with_seed(it, seed));
-    let key = xxh3_64_with_seed(args.next().unwrap_or_default(), seed);
+    let keys = command.keys().chain(command.destination()).map(|it| id_of(it, seed));
+    let key = id_of(args.next().unwrap_or_default(), seed);
     let field = |name: &[u8]| xxh3_64_with_seed(name, key);
 
     let within = |id, kind: Properties| Access { id, needs: kind, breaks: ALL & !kind, amount: 0 };

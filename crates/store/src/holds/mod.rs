@@ -6,6 +6,9 @@
 //! Overlapping holds could make it wait for ever. So whoever is turned away is noted as *next* at that
 //! key, and younger chains then keep out of its way. A write is next at all its keys, until it has run.
 //!
+//! Expiry waits too. The clock of a key that must stay unchanged is *stopped* at the check, and the steps
+//! on that key run as of then. Once it is due, any other command that meets it waits for the chain.
+//!
 //! The worker logs each hold, but not who is next. While nothing is held, a command pays two comparisons.
 
 mod access;
@@ -31,7 +34,10 @@ pub type Seniority = (WallTime, ShardId, ChainNumber);
 
 /// What one chain's steps on one shard need of its keys, and may do to them.
 #[derive(Debug, Default)]
-pub struct Hold(SmallVec<[Access; 2]>);
+pub struct Hold {
+    accesses: SmallVec<[Access; 2]>,
+    checked_at: WallTime,
+}
 
 impl Hold {
     /// With each command comes whether its keys must stay just as they are, whatever it is.
@@ -40,10 +46,11 @@ impl Hold {
     /// anything, as `SET NX` depends on whether the key exists.
     pub(crate) fn new<'a>(
         seed: u64,
+        checked_at: WallTime,
         commands: impl Iterator<Item = (Command<'a>, bool)> + Clone,
     ) -> Hold {
-        let hold = Hold::merged(seed, commands.clone());
-        let at_risk = hold.0.iter().filter(|it| it.needs & it.breaks & !UNCHANGED != 0);
+        let hold = Hold { accesses: Hold::merged(seed, commands.clone()), checked_at };
+        let at_risk = hold.accesses.iter().filter(|it| it.needs & it.breaks & !UNCHANGED != 0);
         let at_risk: Vec<u64> = at_risk.map(|it| it.id).collect();
         if at_risk.is_empty() {
             return hold;
@@ -54,11 +61,14 @@ impl Hold {
             });
             (command, is_delicate)
         });
-        Hold::merged(seed, commands)
+        Hold { accesses: Hold::merged(seed, commands), checked_at }
     }
 
     /// It has one access for each id, in order.
-    fn merged<'a>(seed: u64, commands: impl Iterator<Item = (Command<'a>, bool)>) -> Hold {
+    fn merged<'a>(
+        seed: u64,
+        commands: impl Iterator<Item = (Command<'a>, bool)>,
+    ) -> SmallVec<[Access; 2]> {
         let mut all = SmallVec::<[Access; 2]>::new();
         for (command, is_delicate) in commands {
             let needs = if is_delicate { UNCHANGED } else { 0 };
@@ -78,21 +88,18 @@ impl Hold {
             next.id == kept.id
         });
         all.shrink_to_fit();
-        Hold(all)
-    }
-
-    /// Whether even the removal of a key could fail one of its steps.
-    pub(crate) fn needs_keys_unchanged(&self) -> bool {
-        self.0.first().is_some_and(|it| it.id == EVERY_KEY)
+        all
     }
 
     /// Appends its form in a log. Its ids mean the same to any store with the same seed.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        for access in &self.0 {
+        for access in &self.accesses {
             out.extend(access.id.to_le_bytes());
             out.extend([access.needs, access.breaks]);
             varint::put(out, access.amount);
         }
+        // It is shorter than an access.
+        varint::put(out, self.checked_at.0);
     }
 
     pub fn decode(mut bytes: &[u8]) -> Hold {
@@ -103,7 +110,8 @@ impl Hold {
             let amount = varint::take(&mut bytes)?;
             Some(Access { id: u64::from_le_bytes(id), needs, breaks, amount })
         };
-        Hold(std::iter::from_fn(next).collect())
+        let accesses = std::iter::from_fn(next).collect();
+        Hold { accesses, checked_at: WallTime(varint::take(&mut bytes).unwrap_or(u64::MAX)) }
     }
 
     /// The part that a pay-back needs: that its counter, and the hash with that, keep their types.
@@ -114,12 +122,13 @@ impl Hold {
             amount: 0,
             ..*it
         };
-        Hold(self.0.iter().map(needs).filter(|it| it.needs != 0).collect())
+        let accesses = self.accesses.iter().map(needs).filter(|it| it.needs != 0).collect();
+        Hold { accesses, ..*self }
     }
 
     /// About the memory that it takes, and the work.
     pub fn cost(&self) -> usize {
-        KEY_COST * self.0.len()
+        KEY_COST * self.accesses.len()
     }
 }
 
@@ -131,6 +140,8 @@ struct HeldKey {
     breaks: [i32; PROPERTIES],
     /// The most that its counter has moved, or may yet be moved by a hold, since it was first held.
     drift: u64,
+    /// When the latest hold that needs it unchanged was checked.
+    stopped_at: WallTime,
 }
 
 impl HeldKey {
@@ -185,6 +196,21 @@ impl Holds {
         self.keys.is_empty() && self.next.is_empty()
     }
 
+    #[inline(always)]
+    pub(crate) fn stops_clocks(&self) -> bool {
+        !self.keys.is_empty() && self.stopped(EVERY_KEY).is_some()
+    }
+
+    /// When the key's clock was stopped, if it is.
+    pub(crate) fn stopped_at(&self, name: &[u8], seed: u64) -> Option<WallTime> {
+        self.stopped(access::id_of(name, seed))
+    }
+
+    fn stopped(&self, id: u64) -> Option<WallTime> {
+        let key = self.keys.get(&id).filter(|it| it.needs[UNCHANGED.ilog2() as usize] > 0)?;
+        Some(key.stopped_at)
+    }
+
     /// Adds a hold, or else gives the id of the key that it must wait for. A chain that has begun
     /// waits for no other, since it will not give up what it holds elsewhere.
     pub fn add(
@@ -194,7 +220,7 @@ impl Holds {
         now: WallTime,
     ) -> Result<(), u64> {
         self.sweep(now);
-        for &access in &hold.0 {
+        for &access in &hold.accesses {
             let is_ahead = |next: &Next| {
                 next.chain.is_none_or(|other| other < chain && !has_begun)
                     && access.conflicts_with(next.access.needs, next.access.breaks)
@@ -211,16 +237,19 @@ impl Holds {
 
     /// Adds a hold that was granted earlier, whoever else holds its keys or waits for them.
     pub fn restore(&mut self, hold: &Hold) {
-        for &access in &hold.0 {
+        for &access in &hold.accesses {
             let key = self.keys.entry(access.id).or_default();
             key.count(access, 1);
+            if access.needs & UNCHANGED != 0 {
+                key.stopped_at = hold.checked_at;
+            }
             key.drift = key.drift.saturating_add(access.amount);
         }
     }
 
     /// Ends a hold that was added.
     pub fn remove(&mut self, hold: Hold) {
-        for access in hold.0 {
+        for access in hold.accesses {
             let key = self.keys.get_mut(&access.id).expect("it is held");
             key.count(access, -1);
             if key.holds == 0 {

@@ -3,23 +3,11 @@
 //! All that have not are asked at once, in a *round*. If any of them cannot answer, a chain that has not
 //! begun gives up what it holds, and waits. So no two chains ever wait for each other.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 use tidemark_command::chain::{Course, is_condition};
 use tidemark_command::shard_of;
-use tidemark_dpr::{Epoch, ShardId, Time};
+use tidemark_dpr::{Epoch, ShardId};
 use tidemark_proto::{HoldRelease, View};
-
-/// No hold keeps a key from expiring, so a check is relied on only for this long.
-const CHECK_LIFE: Duration = Duration::from_secs(3);
-
-/// How a check was answered.
-#[derive(Clone, Copy)]
-pub(super) struct Answered {
-    pub epoch: Epoch,
-    pub at: Time,
-}
 
 struct Check {
     shard: ShardId,
@@ -29,7 +17,8 @@ struct Check {
     at_closing: HoldRelease,
     /// Whether the shard may have something to release.
     was_asked: bool,
-    answered: Option<Answered>,
+    /// The shard's epoch when it answered.
+    answered: Option<Epoch>,
 }
 
 /// In the order of their first commands.
@@ -65,12 +54,8 @@ impl Checks {
 
     /// The shards whose checks are missing or out of date, and that have one of the
     /// commands before index `end`.
-    pub fn due(&self, view: &View, now: Time, end: u32) -> Shards {
-        let stands = |check: &Check| {
-            check.answered.is_some_and(|Answered { epoch, at }| {
-                view.layout.shards[check.shard.index()].epoch == epoch && now < at + CHECK_LIFE
-            })
-        };
+    pub fn due(&self, view: &View, end: u32) -> Shards {
+        let stands = |it: &Check| it.answered == Some(view.layout.shards[it.shard.index()].epoch);
         let due = self.0.iter().filter(|it| it.indices.trailing_zeros() < end && !stands(it));
         due.map(|check| check.shard).collect()
     }
@@ -80,7 +65,7 @@ impl Checks {
     }
 
     /// Call it with `None` when the shard is asked.
-    pub fn note(&mut self, shard: ShardId, answered: Option<Answered>) {
+    pub fn note(&mut self, shard: ShardId, answered: Option<Epoch>) {
         let check = self.0.iter_mut().find(|it| it.shard == shard).expect("it has a command");
         (check.was_asked, check.answered) = (true, answered);
     }

@@ -5,8 +5,7 @@ use tidemark_command::chain::{Course, Role, Step};
 use tidemark_command::shard_of;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
-    ChainNumber, ChainRecord, Edge, Epoch, RanAt, ShardId, StepId, Time, Version, WallTime,
-    WorldLine,
+    ChainNumber, ChainRecord, Edge, Epoch, RanAt, ShardId, StepId, Version, WallTime, WorldLine,
 };
 use tidemark_proto::{
     ChainRequest, CheckRequest, CheckRound, Link, ReplyLimit, Request, StepRequest, View, put_step,
@@ -73,14 +72,14 @@ impl Driver {
     }
 
     /// The shards that must check the chain before it goes on.
-    pub fn due_checks(&self, view: &View, now: Time) -> Shards {
+    pub fn due_checks(&self, view: &View) -> Shards {
         let end = match self.course.foreseen_failure() {
             _ if self.course.index() > 0 && !self.course.is_undecided() => 0,
             // It has no receipts to find, and only an earlier failure could change its reply.
             Some(index) if !self.has_begun => index.into(),
             _ => u32::MAX,
         };
-        let due = self.checks.due(view, now, end);
+        let due = self.checks.due(view, end);
         // Nothing is held elsewhere for a check that is likely to be refused again.
         match self.waited_for.map(Wait::shard).filter(|shard| due.contains(shard)) {
             Some(shard) => Shards::from_slice(&[shard]),

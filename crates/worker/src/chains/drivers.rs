@@ -14,7 +14,7 @@ use tidemark_proto::{
     take_step,
 };
 
-use super::checks::{Answered, Shards};
+use super::checks::Shards;
 use super::driver::Driver;
 use super::peers::{Asked, ChainId, Peers};
 use super::queues::{Queues, Wait};
@@ -151,7 +151,7 @@ impl Drivers {
             let result = take_step(&mut results).unwrap_or(StepResult::Later);
             if driver.unanswered > 0 {
                 driver.unanswered -= 1;
-                self.places.note_check(view_of(cx), now, driver, shard, result);
+                self.places.note_check(view_of(cx), driver, shard, result);
                 self.places.ready.extend((driver.unanswered == 0).then_some(chain));
             } else if let StepResult::Ran(version, result) = result
                 && driver.course.advance(result).is_ok()
@@ -176,18 +176,11 @@ impl Places {
         self.queues.push(cx, now, wait, (driver.opened_at, driver.id));
     }
 
-    fn note_check(
-        &mut self,
-        view: &View,
-        now: Time,
-        driver: &mut Driver,
-        shard: ShardId,
-        result: StepResult,
-    ) {
+    fn note_check(&mut self, view: &View, driver: &mut Driver, shard: ShardId, result: StepResult) {
         let obstacle = match result {
             StepResult::Checked(version, findings) => {
                 let epoch = view.layout.shards[shard.index()].epoch;
-                driver.checks.note(shard, Some(Answered { epoch, at: now }));
+                driver.checks.note(shard, Some(epoch));
                 driver.checked.retain(|earlier| earlier.shard != shard);
                 driver.checked.push(Edge { shard, version });
                 driver.course.learn(findings);
@@ -233,7 +226,7 @@ impl Drive<'_, '_> {
     /// Runs the chain's operations for as long as their shards are here.
     fn run(&mut self) -> Halt {
         loop {
-            let due = self.driver.due_checks(view_of(self.cx), self.with.now.time);
+            let due = self.driver.due_checks(view_of(self.cx));
             let flow = if let Some(wait) = self.driver.obstacle.take()
                 && !due.is_empty()
             {
@@ -279,8 +272,8 @@ impl Drive<'_, '_> {
                 self.driver.unmirrored.retain(|earlier| earlier.shard != shard);
                 self.driver.unmirrored.extend(operation.unmirrored(self.cx));
             }
-            let (view, now) = (view_of(self.cx), self.with.now.time);
-            self.places.note_check(view, now, self.driver, shard, result);
+            let view = view_of(self.cx);
+            self.places.note_check(view, self.driver, shard, result);
         } else if let Some(shard) = due.iter().copied().find(is_down) {
             self.driver.obstacle = Some(Wait::Check(shard));
         } else {

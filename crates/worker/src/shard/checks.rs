@@ -97,9 +97,10 @@ impl Shard {
         let limits = budget.limits(is_final, || self.store.memory_bytes() + own_bytes);
         let memory_bytes = if has_begun { usize::MAX } else { limits.memory_bytes };
         let limits = Limits { memory_bytes, keeps_holds: false, ..limits };
+        let time = self.store.time_of_steps(if keeps_hold { &steps } else { &[] }, now.wall);
         let on = (&mut self.store, &mut self.changes);
         let Rehearsal { mut failure, hold, memory_bytes, work } =
-            Rehearsal::of((&debits, &steps), on, now.wall, limits);
+            Rehearsal::of((&debits, &steps), on, time, limits);
         // The memory is spent as work, so that the worker is weighed again.
         budget.spend(work.max(memory_bytes));
         if needs_room && budget.is_out_of_memory() {
@@ -110,6 +111,7 @@ impl Shard {
             Some((_, StepFailure::Limit(Refusal::Work | Refusal::Reply))) if !is_final => {
                 return StepResult::TooLong;
             }
+            Some((_, StepFailure::Limit(Refusal::Held))) => return StepResult::Later,
             Some((place, StepFailure::Limit(limit))) => Some((indices[place], limit.to_string())),
             Some((place, StepFailure::Error(error))) => Some((indices[place], error)),
             None => None,
@@ -136,7 +138,7 @@ impl Shard {
     }
 
     /// Replaces every reservation with the holds that are logged.
-    pub(super) fn restore_holds(&mut self) {
+    pub(crate) fn restore_holds(&mut self) {
         let holds = self.store.holds();
         (*holds, self.reservations) = Default::default();
         for (chain, mut logged) in self.receipts.chains().holds() {

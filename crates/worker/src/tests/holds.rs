@@ -1,7 +1,8 @@
 //! What a chain's check refuses, and what it keeps for the steps.
 
-use tidemark_command::{shard_of, slot_of};
+use tidemark_command::{Command, shard_of, slot_of};
 use tidemark_dpr::{Deps, Seq, WallTime, probe};
+use tidemark_store::{Limits, Refusal};
 
 use super::*;
 
@@ -106,7 +107,6 @@ fn a_chain_is_refused_whole_if_any_step_would_fail() {
         ("set a 10.5", TRADE, "not an integer"),
         ("del a", "debit b 30;incr c;set a word;incr a", "in command 4"),
         ("del a", "debit b 30;incr c;rename {a}1 {a}2", "no such key"),
-        ("set {a}1 x px 500", "debit b 30;incr c;rename {a}1 {a}2", "will expire"),
         ("setrange a 2000000 x", "debit b 30;incr c;getdel a", "the reply is too long"),
     ] {
         let mut bank = Bank::new();
@@ -268,17 +268,40 @@ fn a_chain_that_was_paid_back_keeps_its_holds_until_the_closing_is_committed() {
 }
 
 #[test]
-fn a_chain_whose_key_has_expired_is_checked_again_and_paid_back_before_any_credit() {
-    let mut bank = Bank::new();
-    bank.call("set {a}1 sword px 2000");
-    bank.stall("debit b 30;incr {a}first;rename {a}1 {a}2");
-    bank.shard(LAST).store.expire(WallTime(5000), &mut Default::default(), 10);
-    bank.pass_ms(5000);
-    assert_error(bank.closed.pop(), "no such key, in command 3");
-    assert_eq!(
-        [bank.gold(), bank.call("exists {a}first")],
-        [100, 0].map(|it| Some(Reply::Int(it)))
-    );
+fn a_key_that_a_chain_needs_expires_only_once_the_chain_is_over() {
+    for (setup, read) in [
+        ("set {a}1 sword px 5", "get {a}1"),
+        ("hsetex {a}1 px 5 fields 1 sword 1", "hget {a}1 sword"),
+    ] {
+        let mut bank = Bank::new();
+        bank.call(setup);
+        bank.call("set {a}other x px 6");
+        bank.stall("debit b 30;incr c;copy {a}1 {a}2;rename {a}2 {a}3");
+        bank.shard(LAST).restore_holds();
+        let (store, later) = (&mut bank.shard(LAST).store, WallTime(5000));
+        let changes = &mut Default::default();
+        assert!(!store.expire(later, changes, 10));
+        assert_eq!((store.len(), store.next_expiry()), (2, None), "only the other key has gone");
+
+        let [read, rival] = [read, "lpop {a}1"].map(|line| {
+            let mut bytes = Vec::new();
+            encode_command(&mut bytes, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+            bytes
+        });
+        let [read, rival] = [&read, &rival].map(|it| Command::parse(it).unwrap().0);
+        for command in [read, rival] {
+            let (limits, out) = (Limits { keeps_holds: true, ..Limits::NONE }, &mut Vec::new());
+            let ran = store.execute_if((command, []), later, changes, out, limits, |_| true);
+            assert_eq!(ran.refusal, Some(Refusal::Held));
+        }
+        assert_eq!(store.time_of_steps(&[rival], later), WallTime(0));
+
+        bank.pass_ms(5000);
+        assert_whole(bank.closed.pop());
+        assert_eq!(bank.call("exists {a}1 {a}3"), Some(Reply::Int(2)));
+        bank.shard(LAST).store.expire(later, changes, 10);
+        assert_eq!(bank.call("exists {a}1 {a}3"), Some(Reply::Int(0)));
+    }
 }
 
 #[test]
@@ -324,7 +347,7 @@ fn a_debits_short_deadline_does_not_refuse_its_chain() {
     bank.call("set {a}quota 5 px 500");
     bank.call("rpush {a}loot sword");
     assert_whole(bank.chain("debit {a}quota 1;lpop {a}loot"));
-    assert_error(bank.chain("debit {a}quota 1;rename {a}quota {a}old"), "second, in command 2");
+    assert_whole(bank.chain("debit {a}quota 1;rename {a}quota {a}old"));
 }
 
 #[test]
