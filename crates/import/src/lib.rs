@@ -5,6 +5,7 @@
 //! nothing to do has verified the copy. Tidemark is reached by its durable port, so all that a pass
 //! read there is committed.
 
+mod connection;
 mod contents;
 mod libraries;
 mod own_keys;
@@ -145,13 +146,18 @@ struct Sources {
     masters: Vec<Server>,
     /// The last slot of each range, and the master that has it.
     slots: BTreeMap<u16, usize>,
+    is_cluster: bool,
 }
 
 impl Sources {
     fn connect(address: &ConnectionInfo) -> anyhow::Result<Sources> {
         let mut first = Server::connect_to_read(address)?;
         let Some(ranges) = first.cluster_slots()? else {
-            return Ok(Sources { masters: vec![first], slots: BTreeMap::from([(u16::MAX, 0)]) });
+            return Ok(Sources {
+                masters: vec![first],
+                slots: BTreeMap::from([(u16::MAX, 0)]),
+                is_cluster: false,
+            });
         };
         let (mut places, mut masters, mut slots) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (last_slot, place) in ranges {
@@ -161,13 +167,16 @@ impl Sources {
             }
             slots.extend(places.iter().position(|it| *it == place).map(|at| (last_slot, at)));
         }
-        Ok(Sources { masters, slots })
+        Ok(Sources { masters, slots, is_cluster: true })
     }
 
     /// The databases that have keys, and how many.
     fn key_counts(&mut self) -> anyhow::Result<BTreeMap<u32, u64>> {
         let mut counts = BTreeMap::new();
         for master in &mut self.masters {
+            if self.is_cluster {
+                master.require_settled_slots()?;
+            }
             for (database, keys) in master.key_counts()? {
                 *counts.entry(database).or_default() += keys;
             }

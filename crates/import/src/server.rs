@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, ConnectionInfo, FromRedisValue, Value, from_owned_redis_value};
 
+use crate::connection::Connection;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many keys or elements are asked for, or written, with one command.
 pub const PAGE: usize = 1000;
 /// Replies are read after this much has been sent. More might fill both ends' buffers.
@@ -26,7 +27,7 @@ macro_rules! words {
 pub(crate) use words;
 
 pub struct Server {
-    connection: redis::Connection,
+    connection: Connection,
     address: ConnectionInfo,
     database: u32,
     /// Names the server's process, if the connection may be made again.
@@ -43,9 +44,8 @@ impl Server {
         let connection = redis::Client::open(address.clone())?
             .get_connection_with_timeout(CONNECT_TIMEOUT)
             .with_context(|| format!("cannot connect to {}", address.addr))?;
-        connection.set_read_timeout(Some(REPLY_TIMEOUT))?;
         let mut server = Server {
-            connection,
+            connection: Connection::new(connection),
             address,
             database: 0,
             run_id: None,
@@ -112,20 +112,15 @@ impl Server {
                 bytes.extend(redis::Cmd::new().arg(words).get_packed_command());
                 count += 1;
             }
-            let mut outcome = self.exchange(&bytes, count);
+            let mut outcome = self.connection.exchange(&bytes, count);
             if outcome.is_err() && self.run_id.is_some() {
                 self.reconnect()?;
-                outcome = self.exchange(&bytes, count);
+                outcome = self.connection.exchange(&bytes, count);
             }
             let lost = || format!("lost the connection to {}", self.address.addr);
             replies.extend(outcome.with_context(lost)?);
         }
         Ok(replies)
-    }
-
-    fn exchange(&mut self, commands: &[u8], count: usize) -> redis::RedisResult<Vec<Value>> {
-        self.connection.send_packed_command(commands)?;
-        (0..count).map(|_| self.connection.recv_response()).collect()
     }
 
     pub fn call<T: FromRedisValue>(&mut self, command: Words) -> anyhow::Result<T> {
@@ -166,6 +161,19 @@ impl Server {
         };
         let ranges: Vec<Value> = self.call(words![b"CLUSTER", b"SLOTS"])?;
         ranges.into_iter().map(|it| range(parse(it)?)).collect::<Result<_, _>>().map(Some)
+    }
+
+    /// Fails if this master of a cluster is taking or giving up a slot. Some of its keys may then be on a
+    /// node that owns no slot, which is not listed.
+    pub fn require_settled_slots(&mut self) -> anyhow::Result<()> {
+        let nodes: String = self.call(words![b"CLUSTER", b"NODES"])?;
+        let own = nodes.lines().filter(|line| line.contains("myself,"));
+        let open = own.flat_map(|line| line.split(' ').skip(8)).find(|it| it.starts_with('['));
+        let Some(slot) = open.and_then(|it| it[1..].split('-').next()) else { return Ok(()) };
+        bail!(
+            "{} has a move of slot {slot} under way. Finish it, as with `redis-cli --cluster fix`, and run this again",
+            self.address.addr
+        )
     }
 
     /// From lines such as `db0:keys=3,expires=1`.

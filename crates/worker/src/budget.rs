@@ -85,6 +85,8 @@ pub(super) struct Budget {
     pub is_pressed_for_disk: bool,
     /// Whether a request has been undone for want of room since then.
     pub has_lacked_disk: bool,
+    /// No chain can end during a restore, so the restore's own requests must not wait for one.
+    pub is_restoring: bool,
     pub removals: Removals,
     pub disks: Backpressure,
 }
@@ -219,7 +221,7 @@ impl Budget {
             script_bytes: self.script_bytes.unwrap_or(usize::MAX),
             // A reply is paid for only once it is written.
             reply_bytes: if may_be_long { MAX_REPLY_BYTES } else { SHORT_WORK },
-            keeps_holds: true,
+            keeps_holds: !self.is_restoring,
             ..Limits::NONE
         }
     }

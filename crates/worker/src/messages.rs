@@ -329,6 +329,7 @@ impl Worker {
             (None, Feed::Step(_)) => return,
         }
         let cx = &mut self.cx;
+        self.requests.budget.is_restoring = cx.view.as_ref().is_some_and(|it| it.restore.is_some());
         if let Some(worldline) = earlier {
             self.reporter.count_undone(cx, worldline);
         }

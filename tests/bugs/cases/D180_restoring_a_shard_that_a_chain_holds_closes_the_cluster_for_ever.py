@@ -1,0 +1,43 @@
+"""`restore --shards` closes the whole cluster for ever, if a chain that pops, moves or renames is under way on one of those shards.
+
+Promise: the restore "closes the whole cluster until it has committed", and the other shards keep all that they have (docs/recovery.md).
+
+Trigger: no fault. Players buy from a stock on shard 2 with chains that end in LMOVE, and an operator restores shard 2.
+The restore's own timeout takes a minute.
+
+With --control the chains end in RPUSH.
+"""
+
+import time
+from functools import partial
+
+from rig.case import CONTROL, TMP, finish, in_background, need, say
+from rig.client import call, durable, is_refused
+from rig.cluster import start_fleet
+from rig.slots import tags
+
+fleet = start_fleet(3, 4, copies=2)
+buyers, seller, market, ledger = tags(4)
+stocks = [f"{market}stock{number}" for number in range(50)]
+durable(0).many([("SET", buyers + "gold", 10**9), *(("RPUSH", stock, *range(1000)) for stock in stocks)])
+need(fleet.run("backup", f"{TMP}/monday")[0] == 0, "the backup failed")
+
+
+def buy(stock: str) -> None:
+    client = durable(0)
+    last = ("RPUSH", stock + "sold", 1) if CONTROL else ("LMOVE", stock, stock + "sold", "LEFT", "RIGHT")
+    while True:
+        client.chain(("DEBIT", buyers + "gold", 1), ("INCRBY", seller + "gold", 1), ("INCR", ledger + "sales"), last)
+
+
+for stock in stocks:
+    in_background(partial(buy, stock))
+for _ in range(8):
+    time.sleep(0.5)
+    code, output = fleet.run("restore", f"{TMP}/monday", "--shards", 2, "--yes")
+    say("restore says:", output.splitlines()[-1])
+    if code != 0:
+        break
+say("backup says:", fleet.run("backup", f"{TMP}/rest", "--without", 2, timeout=10)[1])
+reply = call(0, "GET", buyers + "gold")
+finish(code != 0 and is_refused(reply), f"the restore exits with {code}, and a read on another shard gets {reply}")
