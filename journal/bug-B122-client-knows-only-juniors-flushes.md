@@ -1,6 +1,6 @@
 # B122. A cluster client that knows only juniors sees no keys, and its FLUSHALL removes nothing
 
-**Open** for reads. Flushes are fixed. The independent check of the fixes to the ports found it.
+**Open** for some reads. Flushes are fixed, and so is the case of redis-py that first showed it. The independent check of the fixes to the ports found it.
 
 **How it shows.** Default redis-py lists three nodes. A fourth joins, and the first three restart in turn while the client is idle. Its pool reconnects without listing the slots.
 `GET` finds all 100 keys, but `DBSIZE` and `KEYS` find none (P115). `FLUSHALL` gave `OK`, and left them all (P42). By reading, `PUBSUB` and expiry events go the same way, and so does `SCAN` after ten minutes.
@@ -10,7 +10,7 @@
 **Fixed.** Every master now flushes the whole cluster. A client that sends it to n masters so costs n flushes of each shard.
 
 **No choice of who answers fixes the reads.** After masters A, B and C have restarted in turn, clients may know AB, BC or AC. For each to count a key once, a + b = b + c = a + c = 1, which no whole numbers solve.
-So a junior must learn what its client knows, or make it list the slots. These ways were argued, and none was built.
+So a junior must learn what its client knows, or make it list the slots. These ways were argued first.
 
 | Way | Trouble |
 | --- | --- |
@@ -19,4 +19,14 @@ So a junior must learn what its client knows, or make it list the slots. These w
 | Refuse unless that host has listed the slots since | Every gateway must share that, and a second process on the host hides the stale one |
 | Redirect to the senior | The client may ask the senior anyway, and count twice |
 
-**Tests.** `crates/cli/tests/gateway/cluster.rs` flushes at a junior. `B122_a_client_that_knows_only_juniors_flushes_nothing.py` in `tests/bugs/cases` is expected to fail.
+**Built, for redis-py and valkey-py.** The second and third ways together: [542](542-a-list-that-may-lack-the-senior.md). The three reads now find all 100 keys.
+
+**Still open.**
+
+- GLIDE, until its next periodic check, which comes every minute. It repeats a failed call only at the master that refused it, and `CLUSTERDOWN` does not make it list the slots.
+  So a refusal would fail every sound GLIDE client for up to a minute after each rolling restart. Other libraries were not tried.
+- A redis-py client whose neighbour, with the same host, user and name, listed the slots in the 5 s before its first such call.
+- Subscriptions to expiries, and any client whose calls straddle the senior's death.
+
+**Tests.** `crates/cli/tests/gateway/cluster.rs` flushes at a junior, and `a_junior_that_predates_the_senior_has_redis_py_list_the_slots` has the refusal. Of the two cases in `tests/bugs/cases`,
+`B122_a_client_that_knows_only_juniors_counts_no_keys.py` is expected to fail.

@@ -69,6 +69,7 @@ impl<T> Core<T> {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
                     WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
+                    WorkerToClient::ListingAge(number, age) => self.posted.note_age(number, age),
                     WorkerToClient::Clients(number, lines) if number > self.posted.list.0 => {
                         self.posted.list = (number, lines);
                     }

@@ -1,6 +1,7 @@
 //! Keeps a gateway's [postings](Posting) at their shards' owners, and asks for the other gateways'.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidemark_dpr::{ClientId, ShardId};
 use tidemark_proto::{Link, Post, Posting, PostingId, TrustedToWorker};
@@ -9,6 +10,8 @@ use super::Core;
 
 /// Where named connections are posted.
 pub const CLIENTS_SHARD: ShardId = ShardId(0);
+/// An older one is asked again, if anyone still waits for it.
+const MAX_QUESTIONS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Posted {
@@ -18,6 +21,15 @@ pub(super) struct Posted {
     /// The newest that has been asked for, and where.
     list_asked: Option<(u64, Link)>,
     pub list: (u64, String),
+    /// Those about listings of the slots, each with where it was asked, and its answer.
+    questions: BTreeMap<u64, (Link, Option<Duration>)>,
+    last_question: u64,
+}
+
+impl Posted {
+    pub fn note_age(&mut self, number: u64, age: Duration) {
+        self.questions.entry(number).and_modify(|(_, answer)| *answer = Some(age));
+    }
 }
 
 impl<T> Core<T> {
@@ -79,6 +91,38 @@ impl<T> Core<T> {
     pub(super) fn link_to(&mut self, shard: ShardId) -> Option<Link> {
         let lane = self.lanes.get(shard.index()).filter(|lane| lane.paused_until.is_none())?;
         Some(self.peers.link(self.latest, lane.route?.peer, &mut self.links))
+    }
+
+    /// A cluster client is listing the slots. This word of it may be lost.
+    pub fn tell_of_listing(&mut self, client: u64) {
+        if let Some(link) = self.link_to(CLIENTS_SHARD) {
+            self.links.send(link, &TrustedToWorker::Post(Post::Listing(client)));
+        }
+    }
+
+    /// How long ago any gateway told of that. Call it with the same `question` until it gives the age.
+    pub fn poll_listing_age(
+        &mut self,
+        client: u64,
+        question: &mut Option<u64>,
+    ) -> Option<Duration> {
+        let link = self.link_to(CLIENTS_SHARD)?;
+        let Posted { questions, last_question, .. } = &mut self.posted;
+        match question.and_then(|number| questions.remove_entry(&number)) {
+            Some((_, (_, Some(age)))) => return Some(age),
+            Some((number, asked)) if asked.0 == link => _ = questions.insert(number, asked),
+            _ => {
+                if questions.len() == MAX_QUESTIONS {
+                    questions.pop_first();
+                }
+                *last_question += 1;
+                let number = *question.insert(*last_question);
+                questions.insert(number, (link, None));
+                let post = Post::AskListingAge { client, number };
+                self.links.send(link, &TrustedToWorker::Post(post));
+            }
+        }
+        None
     }
 
     /// Gives the number of a list that has yet to be asked for.

@@ -117,6 +117,10 @@ pub enum Refusal {
         "CLUSTERDOWN this node is out of touch with its cluster, and did not start this attempt; ask another"
     )]
     OutOfTouch { is_write: bool },
+    #[error(
+        "CLUSTERDOWN your list of the masters may be too old; list the slots, and ask them all again"
+    )]
+    OldList,
     #[error("NOAUTH Authentication required.")]
     NoAuth,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]

@@ -115,6 +115,8 @@ pub enum WorkerToClient {
     Clients(u64, String),
     /// The `name` in the worker's config, and its cluster's id once it has a view.
     Identity(String, Option<ClusterId>),
+    /// How long ago a cluster client listed the slots.
+    ListingAge(u64, Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -176,7 +176,7 @@ impl Worker {
             }
             TrustedToWorker::Post(post) => {
                 if let Some(client) = visitor.client {
-                    self.postings.handle((link, client), post, &mut cx.links);
+                    self.postings.handle(now, (link, client), post, &mut cx.links);
                 }
             }
             TrustedToWorker::GatewayReport(report) => {

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B122.
 """A cluster client that knows only junior masters sees an empty cluster, and its FLUSHALL is confirmed and removes nothing.
 
 Promise: a move hides no key (P115), and a confirmed FLUSHALL has removed every earlier key (P42).

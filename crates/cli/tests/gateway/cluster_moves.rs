@@ -52,6 +52,33 @@ fn a_client_that_has_not_heard_of_a_master_still_reaches_counts_and_flushes_its_
 }
 
 #[test]
+fn a_junior_that_predates_the_senior_has_redis_py_list_the_slots() {
+    let cluster = Cluster::up(THREE_NODES);
+    let workers = Vec::from_iter(BTreeSet::from_iter(owners(&cluster)));
+    for (node, worker) in workers.iter().enumerate() {
+        run(&cluster, &format!("drain {node}"));
+        eventually("the seed to know", || !owners(&cluster).contains(worker));
+        run(&cluster, &format!("drain {node} --undo"));
+        eventually("a move", || owners(&cluster).contains(worker));
+        eventually("its port to open", || TcpStream::connect(worker).is_ok());
+    }
+    let connect = |worker| {
+        let mut client = Raw::at(worker);
+        client.call("CLIENT SETINFO LIB-NAME redis-py");
+        client
+    };
+    let (senior, junior) = (workers[0], workers[2]);
+    eventually("the handover to end", || Raw::at(junior).call("DBSIZE") == ":0");
+    let mut client = connect(junior);
+    assert!(client.call("DBSIZE").starts_with("-CLUSTERDOWN"));
+    assert_eq!(client.call("DBSIZE"), ":0");
+    eventually("a client with a new list to be spared", || {
+        connect(senior).call("CLUSTER SLOTS");
+        connect(junior).call("DBSIZE") == ":0"
+    });
+}
+
+#[test]
 fn a_drain_closes_the_workers_ports_once_its_watches_have_ended() {
     let cluster = Cluster::up(THREE_NODES);
     let (first, key) = (owners(&cluster)[0], key_on(0, 6));

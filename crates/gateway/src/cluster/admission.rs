@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use tidemark_command::{Command, Database, Keys, Route, shard_of, slot_of};
 use tidemark_dpr::probe::planted;
 
+use super::old_lists::ListCheck;
 use super::random_picks::RandomPicks;
 use super::recorded_watches::RecordedWatches;
 use super::{Address, Library};
@@ -28,6 +29,7 @@ pub struct ClusterClient {
     /// Since its last wait. That write may have run on another connection, for which no wait here speaks.
     pub has_write_elsewhere: bool,
     pub library: Library,
+    pub list_check: ListCheck,
     pub random_picks: RandomPicks,
     pub watches: RecordedWatches,
     /// The address that it connected to.

@@ -9,6 +9,7 @@ mod admission;
 mod direct;
 mod hosting;
 mod library;
+mod old_lists;
 mod random_picks;
 mod recorded_watches;
 mod senior;

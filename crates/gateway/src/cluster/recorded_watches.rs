@@ -44,10 +44,7 @@ impl Conversation {
     /// `None` if the connection's watches need no records.
     pub fn as_watcher(&mut self, turn: &mut Turn, slot: u16) -> Option<Watcher> {
         let library = turn.home.and(self.cluster_client.as_ref())?.library.unsteady?;
-        let name = self.client_name.as_deref().unwrap_or_default();
-        let names = format!("{} {} {name}", self.peer.ip().to_canonical(), self.user_name());
-        let digest = blake3::keyed_hash(library.as_bytes(), names.as_bytes());
-        let client = u64::from_le_bytes(*digest.as_bytes().first_chunk()?);
+        let client = self.client_digest(library.as_bytes());
         let watches = &mut self.cluster_client.as_mut()?.watches;
         let mut draw = || turn.core.new_session().id().0 as u64;
         let group = *turn.watch_group.get_or_insert_with(&mut draw);

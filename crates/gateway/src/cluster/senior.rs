@@ -93,7 +93,11 @@ impl Handovers {
 impl Conversation {
     /// What becomes of a command that a junior may not yet answer as if it were empty.
     #[inline]
-    pub fn await_senior(&mut self, turn: &Turn, command: Command) -> Option<Result<Step, Refusal>> {
+    pub fn await_senior(
+        &mut self,
+        turn: &mut Turn,
+        command: Command,
+    ) -> Option<Result<Step, Refusal>> {
         match command.spec().name {
             "dbsize" | "keys" | "pubsub" => self.probe_senior(turn),
             "scan" if command.args().next() == Some(b"0") => self.probe_senior(turn),
@@ -102,7 +106,13 @@ impl Conversation {
     }
 
     #[cold]
-    fn probe_senior(&mut self, turn: &Turn) -> Option<Result<Step, Refusal>> {
+    fn probe_senior(&mut self, turn: &mut Turn) -> Option<Result<Step, Refusal>> {
+        if matches!(turn.rank(), Rank::Successor | Rank::Junior)
+            && let Some(outcome) = self.check_list(turn)
+        {
+            self.plain.senior_probe = None;
+            return Some(outcome);
+        }
         let (view, senior) = (turn.view(), turn.view().senior_master());
         let is_seniors = |shard: &ShardId| view.layout.owner(*shard) == senior;
         match self.plain.senior_probe.take() {

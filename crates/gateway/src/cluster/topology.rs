@@ -56,9 +56,12 @@ fn masters(view: &View, port: Port) -> BTreeMap<WorkerId, Master> {
 }
 
 impl Conversation {
-    pub fn cluster_command(&mut self, turn: &Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+    pub fn cluster_command(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         if let Some(outcome) = turn.without_view(Refusal::CannotKnow) {
             return outcome;
+        }
+        if turn.gaps.touch != Touch::Out && args[0].eq_ignore_ascii_case(b"SLOTS") {
+            self.note_listing(turn);
         }
         let (view, me) = (turn.view(), turn.home.map(|home| home.worker));
         let (is_lost, is_cluster) = (turn.gaps.touch == Touch::Out, self.cluster_client.is_some());

@@ -59,7 +59,7 @@ impl Conversation {
                 self.of_attempt(refusal, command.is_ok_and(Command::is_write))
             });
         }
-        let (view, due) = (turn.core.view().expect("it was not held"), turn.deadline);
+        let due = turn.deadline;
         let (overdue_at, must_write_wait) = (turn.overdue_at(), self.must_first_write_wait(turn));
         let mut command = encode(scratch, self.database, args)?;
         if runs_scripts(command) {
@@ -93,6 +93,7 @@ impl Conversation {
             return Ok(Step::Later);
         }
         self.note_write_if(is_write);
+        let view = turn.core.view().expect("it was not held");
         let split = match route.map(|route| shard_for(route, view)) {
             Ok(Some(shard)) if self.plain.timeouts.rules_out(shard, overdue_at) => {
                 return Err(self.of_attempt(Refusal::NotRun, is_write));

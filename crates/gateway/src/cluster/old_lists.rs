@@ -1,0 +1,56 @@
+//! Has a client list the slots again, if its list may lack the [senior](super::senior).
+//!
+//! That is so only at a junior that was already a master before the senior last became one. redis-py may keep
+//! such a list for ever, since it reconnects to a restarted worker without listing the slots. It does list them
+//! after `CLUSTERDOWN`, and then asks again by itself. So a connection gets that before its first empty answer.
+//!
+//! One such error from each junior would be more than the client retries. So every gateway tells one worker
+//! who has listed the slots, and a client that has just done so is spared.
+
+use std::time::Duration;
+
+use tidemark_proto::WorkerId;
+
+use crate::conversation::Conversation;
+use crate::refusal::Refusal;
+use crate::turn::{Step, Turn};
+
+/// How long a client may take from listing the slots to asking its last master.
+const RECENT: Duration = super::HANDOVER_SPAN;
+
+/// One connection's part.
+#[derive(Default)]
+pub struct ListCheck {
+    /// The one that its client is taken to know.
+    senior: Option<WorkerId>,
+    question: Option<u64>,
+}
+
+impl Conversation {
+    fn as_lister(&self) -> Option<u64> {
+        let library = &self.cluster_client.as_ref()?.library;
+        library.keeps_old_lists.then(|| self.client_digest(&[0; _]))
+    }
+
+    /// Its client is being given the slots.
+    pub(super) fn note_listing(&self, turn: &mut Turn) {
+        if let Some(client) = self.as_lister().filter(|_| turn.view().masters.has_had_breaks()) {
+            turn.core.tell_of_listing(client);
+        }
+    }
+
+    /// What becomes of a command that this junior may not answer as if it were empty.
+    pub(super) fn check_list(&mut self, turn: &mut Turn) -> Option<Result<Step, Refusal>> {
+        let (client, senior) = (self.as_lister()?, turn.view().senior_master());
+        let check = &mut self.cluster_client.as_mut()?.list_check;
+        if check.senior == Some(senior) || !turn.view().masters.predates_senior(turn.home?.worker) {
+            return None;
+        }
+        let age = turn.core.poll_listing_age(client, &mut check.question);
+        if age.is_none() && !turn.is_overdue {
+            return Some(Ok(Step::Soon));
+        }
+        *check = ListCheck { senior: Some(senior), question: None };
+        age.is_none_or(|age| age > RECENT).then_some(Err(Refusal::OldList))
+    }
+}
