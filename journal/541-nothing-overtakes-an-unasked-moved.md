@@ -17,15 +17,15 @@ No reply can be shown to part nothing, since the next command may be on its way 
 
 - Only ioredis, iovalkey and GLIDE get it, and never for a `WATCH`. Unknown libraries used to.
 - Only a worker that has not had the shard since it started gives it. Unless that worker has restarted, the client cannot have seen it listed, and so has no order left to lose.
-- Nothing of that slot then runs on that connection until one timeout (3 s) after the last `MOVED`. Plain commands get the same `MOVED`, as in Valkey, so they are resent in order.
+- Nothing of that slot then runs on that connection for one timeout (3 s). Plain commands get the same `MOVED`, as in Valkey, so they are resent in order.
   A transaction, chain, watch or blocking command gets `ERR`, which no library resends.
 
 **What failed.** At first all were also refused if the shard moved again within those 3 s. But a client then comes back with good reason: under 50 s of restarts, ioredis got 39 such errors. They now wait
-until a second after the last `MOVED`, and the next run gave it none.
+until a second after the last `MOVED`, and the next run gave it none. So does a client that is still coming after the 3 s.
 
 **What is left.**
 
-- A client that reads no reply for 3 s, and meanwhile sends another command for that slot, can still have the two swapped. So can one that takes 1 s, if the shard moves again. A token's command is never held back.
+- A client that reads no reply for 3 s, and meanwhile sends another command for that slot, can still have the two swapped. So can one that takes 1 s, in those two cases. A token's command is never held back.
 - Commands that a library scatters before its first `MOVED` keep no order, as with Valkey. If every worker that is left has had the shard, that `MOVED` must come for another shard.
 
-**Cost.** Such a client that cannot reach the owner has errors on that one slot for up to 6 s, where it had one. It is then served.
+**Cost.** Such a client that cannot reach the owner gets `MOVED` for that one slot for 3 s, where it got one. It is then served.

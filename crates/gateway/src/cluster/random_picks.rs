@@ -7,7 +7,7 @@
 //! So a worker that has never had a shard redirects one command for it. That must not be overtaken. From then
 //! on nothing of its slot runs on that connection, until the client has had ample time to read the reply.
 //! Plain commands follow it to the same worker. Those that cannot be redirected are refused.
-//! But if that worker has lost the shard, the client may have good reason to be back, and they only wait.
+//! But if that worker has lost the shard, or the client keeps coming, it may have good reason. They then only wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use tidemark_command::{Command, Route, shard_of};
 use tidemark_dpr::{Epoch, ShardId, Time};
 
-use super::{Address, slot_for_clients};
+use super::Address;
 use crate::conversation::Conversation;
 use crate::refusal::Refusal;
 use crate::turn::{Step, Turn};
@@ -39,6 +39,16 @@ struct Redirection {
     /// When the first `MOVED` was given, and the last.
     first_at: Time,
     last_at: Time,
+}
+
+impl Redirection {
+    /// Whether more commands are sent after it. A client that keeps coming for longer cannot or will not go.
+    fn stands(&self, turn: &Turn) -> bool {
+        let shard = shard_of(self.slot, turn.view().settings.shards);
+        turn.now.time < self.first_at + turn.config.op_timeout
+            && turn.view().layout.shards[shard.index()].epoch == self.epoch
+            && turn.core.server_of(shard).is_some()
+    }
 }
 
 impl RandomPicks {
@@ -70,8 +80,7 @@ impl Conversation {
         let (Route::Slot(slot), home) = (route, turn.home?) else { return None };
         let (picks, now) = (&mut client.random_picks, turn.now.time);
         let shard = shard_of(slot, turn.view().settings.shards);
-        let may_be_redirected =
-            self.watched.is_none() && slot_for_clients(command, self.database, route).is_some();
+        let may_be_redirected = self.watched.is_none() && command.spec().name != "watch";
         let owner =
             turn.core.server_of(shard).filter(|&it| may_be_redirected && it != home.address);
         let Some(owner) = owner else { return self.hold_behind_redirection(turn, [slot]) };
@@ -84,9 +93,8 @@ impl Conversation {
         {
             picks.redirection = Some(Redirection { slot, epoch, first_at: now, last_at: now });
         }
-        match picks.redirection.as_mut().filter(|it| (it.slot, it.epoch) == (slot, epoch)) {
-            // A client that keeps coming for longer cannot or will not go there, and is served in the end.
-            Some(redirection) if now < redirection.first_at + turn.config.op_timeout => {
+        match &mut picks.redirection {
+            Some(redirection) if redirection.slot == slot && redirection.stands(turn) => {
                 redirection.last_at = now;
                 let to = Address(self.port.at_worker(owner));
                 Some(Err(Refusal::Moved { slot, to, is_write: command.is_write() }))
@@ -103,17 +111,14 @@ impl Conversation {
         slots: impl IntoIterator<Item = u16>,
     ) -> Option<Result<Step, Refusal>> {
         let picks = &self.cluster_client.as_ref()?.random_picks;
-        let &Redirection { slot, epoch, last_at, .. } = picks.redirection.as_ref()?;
-        if !picks.is_redirecting(turn) || slots.into_iter().all(|it| it != slot) {
-            return None;
-        }
-        let shard = shard_of(slot, turn.view().settings.shards);
-        if turn.view().layout.shards[shard.index()].epoch == epoch {
+        let redirection = picks.redirection.as_ref().filter(|_| picks.is_redirecting(turn))?;
+        slots.into_iter().find(|&slot| slot == redirection.slot)?;
+        if redirection.stands(turn) {
             // No library sends a command again after this error.
             let why = "not executed, because it could overtake a command that got MOVED";
             return Some(Err(Refusal::other(why)));
         }
-        (turn.now.time < last_at + MAX_WAIT.min(turn.config.op_timeout / 3))
+        (turn.now.time < redirection.last_at + MAX_WAIT.min(turn.config.op_timeout / 3))
             .then_some(Ok(Step::Soon))
     }
 }
