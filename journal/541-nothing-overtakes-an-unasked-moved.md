@@ -29,3 +29,6 @@ until a second after the last `MOVED`, and the next run gave it none. So does a 
 - Commands that a library scatters before its first `MOVED` keep no order, as with Valkey. If every worker that is left has had the shard, that `MOVED` must come for another shard.
 
 **Cost.** Such a client that cannot reach the owner gets `MOVED` for that one slot for 3 s, where it got one. It is then served.
+
+**A second mistake.** A plain command also got that `ERR` if the owner went out of service before the shard had a new epoch. The fault runner found it, with a worker that was paused
+soon after a restart. Such a command now waits too, so an unwatched plain command is never refused.
