@@ -1,14 +1,18 @@
 # D138. One damaged shard stops a whole node that is no witness
 
-**Open.** The independent check of the leader and its witnesses found it on 3dcb6e1e.
+The independent check of the leader and its witnesses found it on 3dcb6e1e.
 
-**How it shows.** With one copy, one damaged shard takes all of a node's sound shards out of service, if that node is not a witness.
+**How it showed.** Ten machines with one copy, so that one is not among the nine witnesses. It was stopped cleanly, one shard's directory was lost, and it was started on its own disk.
+None of its shards served, and `status` called the disk "empty or old". recovery.md promises that "the disk's sound shards go on serving".
 
-Promise: recovery.md, "A damaged shard, with one copy": "The disk's sound shards go on serving."
+**Cause.** `Disk::doubt_from` tells a damaged disk from an old one by the highest version that the disk saw committed. Only an accepted record raised that, and the other nodes [take turns](340-former-witnesses.md) to get one.
 
-Trigger: ten machines, so that one is not among the nine witnesses. It is stopped cleanly, one shard's directory is lost, and it is started on its own, newest disk.
+**Fix.** With one copy, each worker notes its own shards' last commit in the file `stamp`, unless a record already shows it. It does so every 100 ms at most, and once more before it stops.
+A disk whose start has not been counted notes nothing, so an old one goes on looking old.
+The leader could have sent each node the record, or a short order. Its work would then grow with the cluster, and the worker already has the cut.
 
-**Cause.** `Disk::doubt_from` (leader/disks.rs) tells a damaged disk from an old one by `reached`, the highest version that the disk saw committed. Only an accepted record raises that (worker/witness/stamps.rs). The nodes that are no witnesses [take turns](340-former-witnesses.md) to accept one, a node each second, so the bug needs a commit since the node's last turn. `status` then calls the newest disk "empty or old", and tells the operator to look for another.
+**Cost.** Up to ten syncs of one sector a second, for each busy worker with one copy.
 
-**Test.** `D138_one_damaged_shard_stops_a_whole_node_that_is_no_witness.py` in `tests/bugs/cases`. A run misses the bug if the node's turn falls between the last write and the stop.
-The case once looked for the node with no record. When every node got one, it took a witness instead, and so seemed to hold.
+**What no note can show.** If a node crashes within about 100 ms of a commit, and that shard is then damaged, the disk is just like a snapshot from before the commit. It waits for `accept disk`, and `status` says so. A witness has the same gap, for the length of one commit.
+
+**Tests.** The case in `tests/bugs/cases`, and `with_one_copy_a_damaged_disk_serves_its_sound_shards_though_its_node_is_no_witness`.

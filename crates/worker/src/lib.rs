@@ -218,7 +218,7 @@ impl Worker {
         self.witness.awaits_verdict()
     }
 
-    pub fn handle_verdict(&mut self, link: Link, verdict: Verdict) {
+    pub fn handle_verdict(&mut self, link: Option<Link>, verdict: Verdict) {
         self.witness.handle_verdict(&mut self.cx, link, verdict);
     }
 
@@ -557,7 +557,10 @@ impl Worker {
         self.compactor.plan(cx, now.time, &mut self.space);
         self.scrubber.scrub(cx, now.time);
         self.ownership.tail.iter_mut().for_each(|tail| tail.trim(now.time));
-        if self.shutdown.review(cx, now.time, &self.ownership, &mut self.host) {
+        if !planted("only a record shows a commit") {
+            self.witness.note_commits(cx, now.time);
+        }
+        if self.shutdown.review(cx, now.time, &self.ownership, &self.witness, &mut self.host) {
             self.exit.get_or_insert(Exit::Stopped);
         }
         let is_quiet = !cx.is_stopping

@@ -15,6 +15,7 @@ use super::copies::ReplicaHost;
 use super::ownership::Ownership;
 use super::reporting::send_last_reports;
 use super::shard::Shard;
+use super::witness::Witness;
 
 /// How long a stopping worker waits for its shards to be released and for the leader to let it go,
 /// once nothing more is being persisted.
@@ -65,6 +66,7 @@ impl Shutdown {
         cx: &mut Context,
         now: Time,
         ownership: &Ownership,
+        witness: &Witness,
         host: &mut ReplicaHost,
     ) -> bool {
         let is_wanted = (self.is_stop_put_off || cx.is_stopping) && !host.is_closing();
@@ -87,8 +89,9 @@ impl Shutdown {
             let deadlines = cx.shards.iter().map(|shard| shard.reported.1 + STOP_TIMEOUT);
             *stop_at = deadlines.fold(*stop_at, Time::max);
         }
+        let linger = if witness.is_noting() { STOP_TIMEOUT } else { STOP_LINGER };
         let is_due = host.is_closing()
-            || now >= self.unneeded_since.map_or(*stop_at, |since| since + STOP_LINGER);
+            || now >= self.unneeded_since.map_or(*stop_at, |since| since + linger);
         if is_needed && is_wanted && (is_due || now >= self.last_reports_at) {
             self.last_reports_at = now + LAST_REPORTS_EVERY;
             send_last_reports(cx, now);

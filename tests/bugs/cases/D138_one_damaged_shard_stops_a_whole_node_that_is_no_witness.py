@@ -1,4 +1,3 @@
-# Expected to fail: open bug D138.
 """With one copy, one damaged shard takes all of a node's sound shards out of service, if that node is not a witness.
 
 Promise: recovery.md, "A damaged shard, with one copy": "The disk's sound shards go on serving."

@@ -102,7 +102,7 @@ impl MarkFile {
         self.newest().into_iter().chain(recorded).map(|edition| edition.mark).collect()
     }
 
-    pub fn answer(&self, question: Question) -> (Link, Verdict) {
+    pub fn answer(&self, question: Question) -> (Option<Link>, Verdict) {
         let (writes, Question { link, cluster, term, round, job }) = (question.writes(), question);
         let run = self.memory().run;
         let mut accepted = None;
@@ -116,6 +116,10 @@ impl MarkFile {
                 Job::Report { known } => self.report(&slots, known),
                 Job::Promise => self.promise(&slots, term),
                 Job::Accept { record, cleared } => self.accept(&slots, &stamps, record, cleared),
+                Job::NoteCommit(version) => {
+                    self.note_commit(&stamps, run, accepted, version)?;
+                    Ok((slots.of_node().promised, Answer::Confirmed))
+                }
                 Job::Stamp { from, to, highest } => {
                     let promised = slots.of_node().promised;
                     let is_expected = [from, Some(to)].contains(&self.memory().entry.stamp);
@@ -168,6 +172,23 @@ impl MarkFile {
         stamps.write(&*self.volume, self.index, entry)?;
         self.update(run, |memory| (memory.entry, memory.needs_count) = (entry, false));
         Ok(Answer::Stamped(to))
+    }
+
+    /// A disk whose start has not been counted may be an old one, and must go on looking so.
+    fn note_commit(
+        &self,
+        stamps: &Stamps,
+        run: Run,
+        accepted: Option<Edition>,
+        reached: Version,
+    ) -> io::Result<()> {
+        let Memory { entry, needs_count, .. } = *self.memory();
+        if !needs_count && !entry.has_restarted && entry.reached_with(accepted) < reached {
+            let entry = Entry { reached, ..entry };
+            stamps.write(&*self.volume, self.index, entry)?;
+            self.update(run, |memory| memory.entry = entry);
+        }
+        Ok(())
     }
 
     /// Before a record replaces the `accepted` one, notes how far that had got, if this start has not

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ClusterId, Time, Version};
+use tidemark_dpr::{ClusterId, ShardId, Time, Version};
 use tidemark_proto::{
     Answer, Ask, Edition, Kept, Link, NodeToCoordinator, Run, Show, Stamp, Term, Verdict,
 };
@@ -34,9 +34,13 @@ pub use self::stamps::FILE as STAMP_FILE;
 use self::stopwatch::Stopwatch;
 use super::context::Context;
 
+/// Each note of a commit costs a sync.
+const NOTE_COMMITS_EVERY: Duration = Duration::from_millis(100);
+
 /// A [`Show`] that is ready for [`MarkFile::answer`].
 pub struct Question {
-    link: Link,
+    /// `None` if the worker itself asks.
+    link: Option<Link>,
     cluster: Option<ClusterId>,
     term: Term,
     round: u64,
@@ -49,12 +53,13 @@ enum Job {
     Promise,
     Accept { record: Kept, cleared: Option<Run> },
     Stamp { from: Option<Stamp>, to: Stamp, highest: Version },
+    NoteCommit(Version),
 }
 
 impl Question {
     /// Whether it may have to wait for a sync. At most one of each sort is out at a time.
     pub fn writes(&self) -> bool {
-        matches!(self.job, Job::Promise | Job::Accept { .. } | Job::Stamp { .. })
+        !matches!(self.job, Job::Confirm | Job::Report { .. })
     }
 }
 
@@ -70,6 +75,10 @@ pub(super) struct Witness {
     entries: BTreeMap<Link, Vec<(String, Bytes)>>,
     /// Since the last question whose answer could grant a lease.
     unasked: Stopwatch,
+    /// The last commit that the disk was asked to note, and when it may be asked again.
+    noted: Version,
+    note_at: Time,
+    is_noting: bool,
 }
 
 impl Witness {
@@ -77,8 +86,33 @@ impl Witness {
         self.unasked.tick(now);
     }
 
+    /// Has the disk note the last commit of this worker's shards, unless a record shows it. With one
+    /// copy, that is what tells a damaged disk from an old one, and most nodes seldom get a record.
+    pub fn note_commits(&mut self, cx: &Context, now: Time) {
+        let Some(view) = cx.view.as_ref().filter(|it| it.settings.copies == 1) else { return };
+        let disk = cx.config.disk.state;
+        if self.is_noting || disk.needs_count || (now < self.note_at && !cx.is_stopping) {
+            return;
+        }
+        self.note_at = now + NOTE_COMMITS_EVERY;
+        let shards = ShardId::all(view.layout.shards.len());
+        let own = shards.filter(|&shard| view.layout.owner(shard) == cx.config.worker);
+        let committed = own.map(|shard| view.frontier.cut[shard]).max().unwrap_or_default();
+        // A disk that fails must not hold up a stop.
+        if committed > disk.reached && !(cx.is_stopping && committed == self.noted) {
+            (self.noted, self.is_noting) = (committed, true);
+            let (cluster, job) = (Some(view.cluster), Job::NoteCommit(committed));
+            let term = Term::default();
+            self.waiting.push_back(Question { link: None, cluster, term, round: 0, job });
+        }
+    }
+
+    pub fn is_noting(&self) -> bool {
+        self.is_noting
+    }
+
     pub fn forget(&mut self, link: Link) {
-        self.waiting.retain(|question| question.link != link);
+        self.waiting.retain(|question| question.link != Some(link));
         self.entries.remove(&link);
     }
 
@@ -119,7 +153,7 @@ impl Witness {
                 Job::Accept { record, cleared }
             }
         };
-        let question = Question { link, cluster, term, round, job };
+        let question = Question { link: Some(link), cluster, term, round, job };
         if cx.config.disk.cluster.zip(cluster).is_some_and(|(own, theirs)| own != theirs) {
             let run = Run { incarnation: cx.config.member.incarnation, losses: 0 };
             let answer = Answer::Failed(answers::FOREIGN_DISK.to_owned());
@@ -138,7 +172,7 @@ impl Witness {
             cx.links.send(link, &NodeToCoordinator::Verdict(verdict));
             return true;
         }
-        let kind = (link, discriminant(&question.job));
+        let kind = (question.link, discriminant(&question.job));
         match self.waiting.iter_mut().find(|it| (it.link, discriminant(&it.job)) == kind) {
             Some(earlier) => *earlier = question,
             None => self.waiting.push_back(question),
@@ -163,9 +197,10 @@ impl Witness {
         self.is_out != [false; 2]
     }
 
-    pub fn handle_verdict(&mut self, cx: &mut Context, link: Link, verdict: Verdict) {
+    pub fn handle_verdict(&mut self, cx: &mut Context, link: Option<Link>, verdict: Verdict) {
         self.is_out[usize::from(verdict.writes)] = false;
         cx.config.disk.state = verdict.disk;
+        let Some(link) = link else { return self.is_noting = false };
         if let Answer::Accepted(_) = verdict.answer {
             cx.config.mark = self.offered;
         }

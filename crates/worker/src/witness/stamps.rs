@@ -22,7 +22,8 @@ pub(super) struct Entry {
     /// The disk has accepted a record since a start that was not counted, so its record no longer
     /// shows how old its logs are.
     pub has_restarted: bool,
-    /// The highest version that was committed when it was stamped, or before that start.
+    /// The highest version that was committed when it was stamped, that a worker has noted since, or
+    /// that its record showed before that start.
     pub reached: Version,
 }
 

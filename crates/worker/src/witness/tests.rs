@@ -33,7 +33,7 @@ impl Witness {
 
     fn ask(&self, term: Term, job: Job) -> Verdict {
         let link = Links::default().accept();
-        self.0.answer(Question { link, cluster: Some(CLUSTER), term, round: 0, job }).1
+        self.0.answer(Question { link: Some(link), cluster: Some(CLUSTER), term, round: 0, job }).1
     }
 
     fn offer(&self, edition: Edition, cleared: Option<Run>) -> Answer {
@@ -64,7 +64,8 @@ fn every_worker_of_a_node_gives_the_newest_record_that_any_of_them_accepted() {
     assert_eq!(Witness::start(disk, 3).report(), [Some(edition(2, 5)); 2]);
 
     let (link, cluster) = (Links::default().accept(), Some(ClusterId(1)));
-    let foreign = Question { link, cluster, term: term(9), round: 0, job: Job::Promise };
+    let foreign =
+        Question { link: Some(link), cluster, term: term(9), round: 0, job: Job::Promise };
     assert!(matches!(Witness::start(disk, 0).0.answer(foreign).1.answer, Answer::Failed(_)));
 }
 

@@ -255,7 +255,7 @@ fn keep_core_dumps_small() {
 fn answer_coordinators(
     name: &str,
     marks: MarkFile,
-    answer: Sender<(Link, Verdict)>,
+    answer: Sender<(Option<Link>, Verdict)>,
     waker: Arc<Waker>,
 ) -> io::Result<Sender<Question>> {
     let (ask, questions) = channel();

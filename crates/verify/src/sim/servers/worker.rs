@@ -57,7 +57,7 @@ enum DiskThread {
     Writing(Finished, Time),
     Returning(Finished),
     Judging(Question),
-    Judged(Link, Box<Verdict>),
+    Judged(Option<Link>, Box<Verdict>),
 }
 
 impl WorkerProcess {

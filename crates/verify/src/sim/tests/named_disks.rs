@@ -147,6 +147,35 @@ fn with_one_copy_a_disk_from_the_same_start_that_lacks_a_commit_serves_nothing()
     needs_the_rule("a record makes an old disk seem new", serves_from_an_old_disk);
 }
 
+/// Node 8 of ten is no witness. It is stopped, and one of its three shards is damaged.
+fn damage_a_shard_of_a_node_that_is_no_witness(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 10, 1, 1, |shape| {
+        (shape.settings.shards, shape.roaming) = (30, 30);
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 1000, 1000);
+        shape.retune = |mut tuning| {
+            tuning.shared_log.direct_bytes = 0;
+            tuning
+        };
+    });
+    allow_rollbacks(world);
+    (0..4).for_each(|_| add_players(world));
+    play(world, 2500);
+    super::stops::stop_nodes(world, &[(8, 0)])?;
+    let disk = &world.env.machines[8].disk;
+    (0..20).for_each(|bits| assert!(disk.break_sectors(bits, 8, |it, _| it == "shard-24")));
+    world.boot(8);
+    play(world, 3000);
+    let serve: Vec<_> = status(world).shards[24..27].iter().map(ShardStatus::serves).collect();
+    (serve == [false, true, true]).then_some(()).ok_or(format!("its shards serve: {serve:?}"))
+}
+
+#[test]
+fn with_one_copy_a_damaged_disk_serves_its_sound_shards_though_its_node_is_no_witness() {
+    let story = damage_a_shard_of_a_node_that_is_no_witness;
+    (0..3).for_each(|seed| story(seed).unwrap());
+    super::zones::guards_in_some_seed("only a record shows a commit", story);
+}
+
 /// What it announced on the old disk is then on neither its own disk nor its store.
 #[test]
 #[should_panic(expected = "open bug D173:")]
