@@ -12,7 +12,7 @@ An independent reading of the history between 496776a and 3dcb6e1e listed the ch
 | A pipeline too long to read ahead | Back, in the gateway's `intake.rs` |
 | P85, order through a move | Back. Neither the promise nor the contract excepts a pause |
 | P28, a write that got `OOM` was never seen | Back, and the product is fixed. See below |
-| A lone node with neither disk nor store | **Still not drawn.** Nothing then shows that there was a cluster. With an old store it is [D173](bug-D173-calls-wait-after-a-lone-node-goes-back.md) |
+| A lone node with neither disk nor store | Back, since [D173](bug-D173-calls-wait-after-a-lone-node-goes-back.md) was fixed. So is an old store |
 | A drain that writes outrun, quicker disks for a refill, short versions with chains, and `settle` in `repairs.rs` | Back, and [the product is fixed](441-copies-that-are-outrun.md) |
 | The smallest bound on uncommitted bytes, with chains | **Still raised** for timeouts of 0.5 to 1 s. Without that, 1 of 840 seeds failed for it: in 185, with `recover`, chains passed a timeout of 0.5 s with no fault. We infer the queue that `tune_for_chains` describes, at a bound of 1,000 bytes. Runs with other timeouts do draw that bound |
 | The default timeout for a key of 63 MiB | Replaced. The old check needed a quiet machine. Each command now gets the default 3 s in the processor time of the whole cluster, and took 0.2 to 1.0 s at a load of 150. A wait that uses no processor is still held only to 30 s |

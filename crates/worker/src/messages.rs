@@ -5,8 +5,9 @@
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Caller, ClientId, ClusterId, Now, RanAt, SessionId, Time};
 use tidemark_proto::{
-    ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, Notice, ONE_CHAIN_CLAIM,
-    Pieces, Probe, ToMirror, Trust, TrustedToWorker, View, WorkerToClient, WorkerToWorker,
+    Ask, ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, Notice,
+    ONE_CHAIN_CLAIM, Pieces, Probe, ToMirror, Trust, TrustedToWorker, View, WorkerToClient,
+    WorkerToWorker,
 };
 
 use super::context::{Context, Timer, Visitor};
@@ -262,6 +263,9 @@ impl Worker {
         let cx = &mut self.cx;
         match cx.uplink.handle_message(now, link, message, cx.view.as_ref(), &mut cx.links) {
             Some(CoordinatorToNode::Show(show)) => {
+                if let Ask::Stamp { .. } = show.ask {
+                    self.subscribers.open(cx.view.as_ref(), &mut cx.links);
+                }
                 if !self.witness.handle_show(cx, link, show) {
                     self.close(now, link);
                 }
@@ -315,6 +319,13 @@ impl Worker {
             self.subscribers.unreachable.clear();
         }
         self.subscribers.relay(feed, &mut cx.links);
+        if let Some(view) = cx.view.as_ref().filter(|_| !self.subscribers.is_open())
+            && (view.layout.nodes.len() > 1
+                || cx.shards.iter().any(|shard| shard.is_in_service())
+                || planted("a lone node shows clients a view from any disk"))
+        {
+            self.subscribers.open(Some(view), &mut cx.links);
+        }
     }
 
     fn follow(&mut self, now: Time, feed: &Feed) {

@@ -1,6 +1,10 @@
 //! Passing the coordinator's feed on to clients, and confirming that it is up to date.
 //!
 //! The key that gateways sign tokens with is in the view, and goes no further than peers.
+//!
+//! A client refuses any history that lacks a view which it has had. A lone node may be running on a wrong
+//! disk, and what it announces there goes with that disk. So its feed *opens* only once the leader has
+//! accepted the disk. Nothing is served before that in any case.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +25,7 @@ const GATEWAY_REPORT_LASTS: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Subscribers {
     links: BTreeMap<Link, Trust>,
+    is_open: bool,
     /// What they have measured, until the coordinator is next told.
     pub readings: Readings,
     /// The processes that they could not reach, likewise.
@@ -35,10 +40,21 @@ pub(super) struct Subscribers {
 }
 
 impl Subscribers {
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn open(&mut self, view: Option<&View>, links: &mut Links) {
+        if !std::mem::replace(&mut self.is_open, true) {
+            view.into_iter().for_each(|view| self.send_whole(view, links));
+        }
+    }
+
     /// Without a view yet, the subscriber's feed starts when the worker's own does.
     pub fn add(&mut self, link: Link, trust: Trust, view: Option<&View>, links: &mut Links) {
         // A few bytes must not be able to ask for a whole view again and again.
         if self.links.insert(link, trust).is_none()
+            && self.is_open
             && let Some(view) = view
         {
             links.send(link, &whole(view, trust));
@@ -71,14 +87,21 @@ impl Subscribers {
     }
 
     pub fn relay(&self, feed: Feed, links: &mut Links) {
+        if !self.is_open {
+            return;
+        }
         let Feed::Whole(view) = feed else {
             let others = self.links.keys().copied().filter(|&link| Some(link) != self.waiter);
             return links
                 .broadcast(self.waiter.into_iter().chain(others), &WorkerToClient::Feed(feed));
         };
+        self.send_whole(&view, links);
+    }
+
+    fn send_whole(&self, view: &View, links: &mut Links) {
         for trust in [Trust::Peer, Trust::Client] {
             let trusted = self.links.iter().filter(|(_, theirs)| **theirs == trust);
-            links.broadcast(trusted.map(|(&link, _)| link), &whole(&view, trust));
+            links.broadcast(trusted.map(|(&link, _)| link), &whole(view, trust));
         }
     }
 
@@ -95,6 +118,9 @@ impl Subscribers {
     }
 
     pub fn handle_grant(&mut self, now: Time, renewal: RenewalRequest, links: &mut Links) {
+        if !self.is_open {
+            return;
+        }
         while let Some(oldest) = self.confirms.first_entry()
             && oldest.key().0 <= renewal.number
         {

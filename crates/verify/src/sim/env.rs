@@ -158,6 +158,8 @@ pub struct Env {
     pub is_storming: bool,
     /// The faults are over, and players do only what it takes to learn their operations' fate.
     pub is_settling: bool,
+    /// The only founder runs on an empty disk. Like `tidemark node`, it then founds no cluster unasked.
+    pub has_blank_lone_node: bool,
     /// Where each process that has a cluster library reaches it, for the fast port and the durable one.
     pub libraries: BTreeMap<Pid, [SocketAddr; 2]>,
     /// The operator's latest answer, and when it was asked for.
@@ -214,6 +216,7 @@ impl Env {
             history,
             is_storming: false,
             is_settling: false,
+            has_blank_lone_node: false,
             libraries: BTreeMap::new(),
             status: None,
             draining: None,

@@ -182,6 +182,7 @@ pub(super) fn apply(world: &mut World, cure: Cure, own_disk: &mut Option<DiskIma
         Cure::Pause(host, until) => pause_node(world, host, until),
         Cure::HealDisk(host) => env.machines[host].disk.heal(),
         Cure::ReturnDisk(host) => {
+            world.env.has_blank_lone_node = false;
             let cure = power_off(world, host..host + 1);
             world.env.machines[host].disk.restore(own_disk.take().expect("it was set aside"));
             apply(world, cure, own_disk);

@@ -24,9 +24,9 @@ impl Nemesis {
     pub(super) fn put_old_store(&mut self, world: &mut World) -> Option<Cure> {
         let env = &mut world.env;
         let changes = env.dice.pick(&[Some(2), Some(2), Some(3), Some(8), None]);
-        // With neither a store nor a disk, nothing shows that there was a cluster, and another is founded.
-        // With an old store instead, native clients wait for ever. That is D173, which has its own story.
-        if self.own_disk.is_some() && env.shape.founders.len() == 1 {
+        // With no store, a lone node's old disk is a snapshot of the whole cluster, which is served.
+        let is_lone = self.own_disk.is_some() && env.shape.founders.len() == 1;
+        if changes.is_none() && is_lone && !env.has_blank_lone_node {
             return None;
         }
         env.store.go_back(env.now, changes)?;
@@ -56,6 +56,7 @@ impl Nemesis {
         self.backups.get(&host).inspect(|(old, _)| disk.restore(old.clone()));
         if stamp() == own || stamp().is_none() {
             disk.wipe();
+            world.env.has_blank_lone_node = world.env.shape.founders.len() == 1;
         }
         world.boot(host);
         Some(Cure::ReturnDisk(host))

@@ -44,7 +44,7 @@ impl CoordinatorProcess {
                 .collect(),
             settings: env.shape.settings.clone(),
             founders: env.shape.founders.clone(),
-            founds_unasked: true,
+            founds_unasked: !env.has_blank_lone_node,
             sets_copies: true,
             nodes: (0..env.nodes).map(|it| NodeId(it as u16)).collect(),
             is_store_shared: env.shape.coordinators > 1,

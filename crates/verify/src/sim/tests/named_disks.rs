@@ -177,21 +177,26 @@ fn with_one_copy_a_damaged_disk_serves_its_sound_shards_though_its_node_is_no_wi
 }
 
 /// What it announced on the old disk is then on neither its own disk nor its store.
+fn change_back_a_lone_nodes_disk_and_store(seed: u64) -> Result<(), String> {
+    let world = &mut cluster(seed, 1, 1, 1);
+    allow_rollbacks(world);
+    let old = world.env.machines[0].disk.image();
+    restart(world, 0);
+    play(world, 1500);
+    let store = world.env.store.copy();
+    let own = change_disk(world, 0, old);
+    play(world, 1500);
+    world.env.store.put(world.env.now, store);
+    change_disk(world, 0, own);
+    await_health(world).unwrap();
+    settle(world)?;
+    end(world);
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "open bug D173:")]
 fn sessions_settle_after_a_lone_nodes_disk_and_store_have_both_been_changed_back() {
-    for seed in 0..8 {
-        let world = &mut cluster(seed, 1, 1, 1);
-        allow_rollbacks(world);
-        let old = world.env.machines[0].disk.image();
-        restart(world, 0);
-        play(world, 1500);
-        let store = world.env.store.copy();
-        let own = change_disk(world, 0, old);
-        play(world, 1500);
-        world.env.store.put(world.env.now, store);
-        change_disk(world, 0, own);
-        await_health(world).unwrap();
-        assert!(settle(world).is_ok(), "open bug D173: a call with no deadline never ends");
-    }
+    let story = change_back_a_lone_nodes_disk_and_store;
+    (0..8).for_each(|seed| story(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}")));
+    super::zones::guards_in_some_seed("a lone node shows clients a view from any disk", story);
 }
