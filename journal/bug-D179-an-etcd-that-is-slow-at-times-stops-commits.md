@@ -1,11 +1,19 @@
 # D179. An etcd that is slow only at times stops commits for half of the time
 
-**Open.** An independent check of the fixes found it on b2099de7. It is a sibling of D146, and b27e8722 has it too.
+An independent check of the fixes found it on b2099de7. It is a sibling of D146.
 
-- **Promise:** the contract's "Progress", and recovery.md: with two copies the cluster does without an etcd that is down, or whose writes keep being slow.
-- **Trigger:** three machines with two copies. 60% of etcd's answers take 2.5 s, as when it is overloaded, and none fails. For as long as that lasts, writes are confirmed in only half of the seconds, and the lead is claimed every 7 to 20 s. If *every* answer takes 2.5 s, they are confirmed in all. No data was lost.
-- **Cause:** one quick write resets the count of slow ones (crates/coordinator/src/store_timing.rs, `note_reply`), so the leader seldom leaves the store. Meanwhile each slow write lets a standby claim. Once it has left, a single quick write makes it step down to go back (store_access.rs, `fail_if_slow`), once after 26 ms.
-- **Proposed fix:** judge the store by the share of recent time that was spent in slow writes. Go back only after several quick writes in a row, and wait longer after each relapse.
-- **Repeated:** 4 of 4 (14 to 18 seconds of 35). The control had 35 of 35, twice. The delays are random, so list the case under `by_chance`.
+**How it showed.** Three machines with two copies. 60% of etcd's answers took 2.5 s, and none failed. Writes were confirmed in 14 to 18 seconds of 35, and the lead was claimed every 7 to 20 s. No data was lost.
 
-**Test.** `D179_an_etcd_that_is_slow_at_times_stops_commits.py` in `tests/bugs/cases`.
+**Cause.** One quick write reset the count of slow ones, so the leader seldom left the store, and each slow write let a standby claim. Once it had left, a single quick write made it go back.
+
+**Fix.** A store is too slow once three slow requests or more have taken 4 s of the last 20. Standbys judge it by their reads, so they wait longer for the leader, and one that comes to lead leaves the store at once.
+It must then be quick for 3 s. That doubles with each relapse, up to 24 s. Writes were now confirmed in 35 seconds of 35.
+
+**What failed.** At first the leader judged the store only by its attempts to go back, one a second. With 30% of answers slow, it went back twice in 22 s of the simulator. It now also reads the revision every 50 ms.
+
+**Cost.** After a slow spell, the cluster is `healthy` 3 to 24 s later than it was.
+
+**Not changed.** A request that fails does not count as slow, so the cluster goes back at once after an outage. An etcd that keeps *failing* at times still deposes the leader each time.
+
+**Tests.** The case in `tests/bugs/cases`, `it_does_the_same_if_the_store_is_slow_only_at_times`, and those in `store_timing.rs`.
+One of those had required that a quick write among six of a second each clears the store, which was the bug. It now requires that one slow write in ten seconds does not condemn it.

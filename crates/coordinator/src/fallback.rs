@@ -9,7 +9,7 @@
 //! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
 //!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
 //! - A leader whose store is [too slow](crate::store_timing) copies that into its memory, and leads on.
-//! - While it leads so, it keeps trying to write its record to the real store. Once that is quick, it steps
+//! - While it leads so, it keeps trying to write its record to the real store. Once that stays quick, it steps
 //!   down, and the next claim is an ordinary one. So it does, with nothing written, if that store
 //!   [shows commits](crate::disputes) that its record lacks.
 //! - Workers that are stopping are asked to stay until it leads, so that all they answered commits.

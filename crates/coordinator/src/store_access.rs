@@ -25,7 +25,7 @@ impl Coordinator {
 
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
-        self.store_timing.note_reply(now.time);
+        self.store_timing.note_reply(now.time, &reply);
         self.write_failure.handle_reply(now.time, &reply);
         if !self.fallback.is_active() {
             self.fallback.note_reply(now.time, &reply);
@@ -33,23 +33,23 @@ impl Coordinator {
         } else if self.awaits_etcd() && matches!(reply, StoreReply::Contents(_)) {
             self.fallback.leave(now.time);
             self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
-        } else {
-            let reply = self.fail_if_slow(reply);
+        } else if !matches!(reply, StoreReply::Revision(_)) {
+            let reply = self.fail_if_slow(now.time, reply);
             if self.fallback.handle_probe(now.time, reply) {
                 self.step_down(now.time, "its store works again, so it claims that");
             }
         }
     }
 
-    /// A write that succeeds slowly is no reason to go back to the store.
-    fn fail_if_slow(&self, reply: StoreReply) -> StoreReply {
-        let slowness = self.store_timing.slowness().filter(|_| reply == StoreReply::Swapped);
+    /// A write that succeeds slowly, or among slow ones, is no reason to go back to the store.
+    fn fail_if_slow(&self, now: Time, reply: StoreReply) -> StoreReply {
+        let slowness = self.store_timing.slowness(now).filter(|_| reply == StoreReply::Swapped);
         slowness.map_or(reply, StoreReply::Failed)
     }
 
     /// A leader then reads the store once more, and goes on with those contents in memory.
-    fn should_leave_store(&self) -> bool {
-        self.store_timing.is_too_slow()
+    fn should_leave_store(&self, now: Time) -> bool {
+        self.store_timing.is_too_slow(now)
             && self.may_fall_back()
             && self.fallback.is_open_to_leader()
             && !planted("keep to a slow store")
@@ -62,7 +62,7 @@ impl Coordinator {
             (Role::Leader(leader), StoreReply::Swapped) => {
                 leader.handle_swapped(now.time, &mut self.links);
                 self.send_heartbeat(now.time);
-                if self.should_leave_store() {
+                if self.should_leave_store(now.time) {
                     self.ask_store(now.time, StoreRequest::Read);
                 }
             }
@@ -70,7 +70,10 @@ impl Coordinator {
                 if leader.has_written(&contents) =>
             {
                 reached("coordinator: leaves a slow store");
-                let slowness = self.store_timing.slowness().unwrap_or_default();
+                let slowness = self
+                    .store_timing
+                    .slowness(now.time)
+                    .unwrap_or_else(|| "its writes were late".into());
                 tracing::warn!(
                     "the coordinator's store is too slow, since {slowness}; going on with the \
                      witnesses alone"
@@ -89,7 +92,7 @@ impl Coordinator {
             }
             (Role::Standby(standby), reply) => {
                 standby.store_delay =
-                    self.store_timing.delay().filter(|_| !self.fallback.is_active());
+                    self.store_timing.delay(now.time).filter(|_| !self.fallback.is_active());
                 let outcome = standby.handle_store(now, &self.config, self.setbacks, reply);
                 self.refusal = self.refusal.take().or(outcome.err());
                 if is_unchecked {
@@ -187,7 +190,10 @@ impl Coordinator {
         }
         match self.role {
             _ if self.is_store_busy || !self.may_fall_back() => None,
-            Role::Leader(_) => self.fallback.poll_probe(now.time),
+            Role::Leader(_) => self
+                .fallback
+                .poll_probe(now.time)
+                .or_else(|| self.store_timing.poll_sample(now.time)),
             Role::Standby(_) => self.fallback.poll_read(now.time).filter(|_| self.awaits_etcd()),
         }
     }

@@ -3,14 +3,16 @@
 //! | The store | What follows |
 //! | --- | --- |
 //! | Was slow over its last request | A standby gives the leader longer to write |
-//! | Has been slow over every write for some seconds | The leader [does without it](crate::fallback), if it may |
+//! | Has spent a fifth of the recent time in slow requests | It is *too slow*. Standbys stay that patient, and the leader [does without it](crate::fallback), if it may |
+//! | Has then been quick for its *probation*, which doubles with each relapse | It is used again |
 //! | Has had one request for seconds | Operators are told that it is not working |
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::Time;
 
-use crate::StoreRequest;
+use crate::{StoreReply, StoreRequest};
 
 /// A request is slow if it takes over this share of a lease. A lease that is set short makes no store slower.
 const SLOW_SHARE_OF_LEASE: u32 = 2;
@@ -18,13 +20,19 @@ const MIN_SLOW: Duration = Duration::from_millis(300);
 /// A large write gets longer.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 /// It takes both, so that an election of etcd's, or a pause of this process, does not count.
-const SLOW_WRITES: u32 = 3;
+const SLOW_REQUESTS: usize = 3;
 const SLOW_FOR: Duration = Duration::from_secs(4);
+const RECENT: Duration = Duration::from_secs(20);
+const MIN_PROBATION: Duration = Duration::from_secs(3);
+const MAX_PROBATION: Duration = Duration::from_secs(24);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
+const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 struct Request {
     sent: Time,
-    is_write: bool,
+    /// Nobody knows how large the answer to a whole read should be.
+    has_known_size: bool,
     slow_after: Duration,
     is_logged: bool,
 }
@@ -34,8 +42,11 @@ pub(super) struct StoreTiming {
     request: Option<Request>,
     /// How long the last request took, if it was slow.
     delay: Option<Duration>,
-    /// How many writes in a row have been slow, and how long they took in all.
-    slow_writes: (u32, Duration),
+    /// When each recent slow request ended, and how long it took.
+    slow: VecDeque<(Time, Duration)>,
+    /// The end and the length of the latest.
+    probation: Option<(Time, Duration)>,
+    sample_at: Time,
 }
 
 impl StoreTiming {
@@ -46,32 +57,55 @@ impl StoreTiming {
         };
         let slow_after =
             (lease / SLOW_SHARE_OF_LEASE).max(MIN_SLOW) + TIME_PER_BYTE * bytes.unwrap_or(0);
-        self.request =
-            Some(Request { sent: now, is_write: bytes.is_some(), slow_after, is_logged: false });
+        let has_known_size = !matches!(request, StoreRequest::Read);
+        self.request = Some(Request { sent: now, has_known_size, slow_after, is_logged: false });
     }
 
-    pub fn note_reply(&mut self, now: Time) {
-        let Some(Request { sent, is_write, slow_after, .. }) = self.request.take() else { return };
+    pub fn note_reply(&mut self, now: Time, reply: &StoreReply) {
+        let Some(Request { sent, has_known_size, slow_after, .. }) = self.request.take() else {
+            return;
+        };
         self.delay = Some(now - sent).filter(|&took| took > slow_after);
-        if is_write {
-            let (count, total) = self.slow_writes;
-            self.slow_writes = self.delay.map(|took| (count + 1, total + took)).unwrap_or_default();
+        // An outage says nothing of how quick the store is once it is back.
+        let Some(took) = self.delay.filter(|_| !matches!(reply, StoreReply::Failed(_))) else {
+            return;
+        };
+        if has_known_size {
+            self.slow.retain(|&(ended, _)| now - ended < RECENT);
+            self.slow.push_back((now, took));
         }
+        let total: Duration = self.slow.iter().map(|it| it.1).sum();
+        let length = match self.probation {
+            Some((end, length)) if sent < end => length,
+            _ if !has_known_size || self.slow.len() < SLOW_REQUESTS || total < SLOW_FOR => return,
+            Some((end, length)) if sent - end < RELAPSE_WITHIN => MAX_PROBATION.min(2 * length),
+            _ => MIN_PROBATION,
+        };
+        self.probation = Some((now + length, length));
     }
 
-    /// How long the last request took, if it was slow.
-    pub fn delay(&self) -> Option<Duration> {
-        self.delay
+    /// How long a request may take, if the last was slow or the store is too slow.
+    pub fn delay(&self, now: Time) -> Option<Duration> {
+        let total: Duration = self.slow.iter().map(|it| it.1).sum();
+        let usual = total.checked_div(self.slow.len() as u32);
+        self.delay.or(usual.filter(|_| self.is_too_slow(now)))
     }
 
-    pub fn is_too_slow(&self) -> bool {
-        self.slow_writes.0 >= SLOW_WRITES && self.slow_writes.1 >= SLOW_FOR
+    pub fn is_too_slow(&self, now: Time) -> bool {
+        self.probation.is_some_and(|(end, _)| now < end)
     }
 
-    /// In words for an operator, if the last write was slow.
-    pub fn slowness(&self) -> Option<String> {
-        let (count, total) = self.slow_writes;
-        Some(format!("each write takes about {} ms", total.checked_div(count)?.as_millis()))
+    /// For a leader that has left the store. Its few attempts to go back could all be quick by chance.
+    pub fn poll_sample(&mut self, now: Time) -> Option<StoreRequest> {
+        (self.is_too_slow(now) && now >= self.sample_at).then(|| {
+            self.sample_at = now + SAMPLE_EVERY;
+            StoreRequest::ReadRevision
+        })
+    }
+
+    /// That delay, in words for an operator.
+    pub fn slowness(&self, now: Time) -> Option<String> {
+        Some(format!("each write takes up to about {} ms", self.delay(now)?.as_millis()))
     }
 
     /// In words for an operator, if a request has been out for too long.
@@ -98,22 +132,35 @@ mod tests {
     use super::*;
     use crate::Contents;
 
+    /// After writes that take so long, one straight after another.
     fn is_too_slow(writes_ms: &[u64]) -> bool {
         let (mut timing, mut now) = (StoreTiming::default(), Time(0));
         let write = StoreRequest::Swap(Contents::default().swap_to(&Contents::default()));
         for &ms in writes_ms {
             timing.note_request(now, &write, Duration::from_millis(600));
             now = now + Duration::from_millis(ms);
-            timing.note_reply(now);
+            timing.note_reply(now, &StoreReply::Swapped);
         }
-        timing.is_too_slow()
+        timing.is_too_slow(now)
     }
 
     #[test]
-    fn a_store_is_too_slow_only_if_every_write_is_slow_for_seconds() {
+    fn a_store_is_too_slow_only_if_slow_writes_take_much_of_its_time() {
         assert!(is_too_slow(&[500; 8]));
+        assert!(is_too_slow(&[2500, 10, 2500, 10, 10, 2500, 10]));
         assert!(!is_too_slow(&[250; 100]));
         assert!(!is_too_slow(&[60_000, 400]));
-        assert!(!is_too_slow(&[1000, 1000, 1000, 10, 1000, 1000, 1000]));
+        let seldom = [&[1000][..], &[100; 90]].concat();
+        assert!(!is_too_slow(&[&seldom.repeat(10)[..], &[1000]].concat()));
+    }
+
+    #[test]
+    fn a_slow_store_must_be_quick_for_longer_after_a_relapse() {
+        let spell = [&[2500; 3][..], &[100; 31]].concat();
+        assert!(is_too_slow(&spell[..30]));
+        assert!(!is_too_slow(&spell));
+        assert!(is_too_slow(&spell.repeat(2)));
+        assert!(!is_too_slow(&[&spell.repeat(2)[..], &[100; 30]].concat()));
+        assert!(!is_too_slow(&[&spell[..], &[100; 700], &spell].concat()));
     }
 }

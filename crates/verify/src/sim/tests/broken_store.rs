@@ -217,6 +217,34 @@ fn the_leader_does_without_a_store_that_is_slow_until_it_is_quick_again() {
     });
 }
 
+/// As when etcd is overloaded. Whether a request would be slow is drawn anew every few milliseconds.
+#[test]
+fn it_does_the_same_if_the_store_is_slow_only_at_times() {
+    guards_against("keep to a slow store", |seed| {
+        let world = &mut three_nodes(seed);
+        let play_overloaded = |world: &mut World, millis| {
+            add_players(world);
+            for _ in 0..millis / 2 {
+                let is_slow = world.env.dice.chance([0.3, 0.6, 0.8][seed as usize]);
+                world.env.store.delay = Duration::from_millis(if is_slow { 1250 } else { 0 });
+                play(world, 2);
+            }
+        };
+        play_overloaded(world, 25_000);
+        let leads = probe::times_reached(LEADS);
+        for _ in 0..10 {
+            let before = probe::times_reached("coordinator: announces a change");
+            play_overloaded(world, 1000);
+            if probe::times_reached("coordinator: announces a change") == before {
+                return Err("commits wait for the slow store".into());
+            }
+        }
+        assert_eq!(probe::times_reached(LEADS), leads);
+        world.env.store.delay = Duration::ZERO;
+        end(world)
+    });
+}
+
 #[test]
 fn leases_do_not_wait_for_a_store_that_hangs() {
     guards_against("leases wait for the store", |seed| {
