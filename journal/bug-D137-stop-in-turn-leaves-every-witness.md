@@ -1,13 +1,11 @@
 # D137. A stop in turn leaves every witness in one zone
 
-**Open.** The independent check of the leader and its witnesses found it on 3dcb6e1e.
+The independent check of the leader and its witnesses found it on 3dcb6e1e.
 
-**How it shows.** After a cluster has been stopped one node at a time, all its witnesses are in one zone, and it cannot start without that zone.
+**How it showed.** Six machines in three zones were stopped cleanly in the order of their ids, a second apart. Zones 0 and 1 were then started, and nothing served without zone 2. That breaks P87 and P52.
 
-Promises: "No zone has half the witnesses", P87 (with three zones and two copies, every shard serves again after any one zone is lost), and P52 (nodes may be stopped "in any order and at any interval").
+**Cause.** Each witness is dropped as it stops, so that the rest go on serving. The last two were in one zone.
 
-Trigger: six machines in three zones are stopped cleanly in the order of their ids, a second apart. Zones 0 and 1 are then started, and zone 2 does not come back.
+**Fix.** The last stop [hands over](560-handing-over-at-the-last-stop.md) to witnesses in every zone. That entry has the costs.
 
-**Cause.** `Marks::review` (leader/marks.rs) drops each witness as it stops, down to the last two, even when those are in one zone and no shard is in service any more. They all stay witnesses only if they all stop together.
-
-**Test.** `D137_a_stop_in_turn_leaves_every_witness_in_one_zone.py` in `tests/bugs/cases`.
+**Tests.** The case in `tests/bugs/cases`, `after_a_stop_in_turn_the_cluster_starts_without_any_one_zone` and `a_stop_hands_nothing_over_to_nodes_that_have_failed`.

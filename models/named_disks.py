@@ -15,7 +15,8 @@ The rules that it checks:
 6. A change is announced once a majority of disks on record have accepted it, or else every witness has.
 7. A leader gives any other disk a fresh id once that has accepted its record. One change calls the disk new,
    and the next puts it on record.
-8. A change of witnesses, and a check of that record, need both the old group and the new.
+8. A change of witnesses, and a check of that record, need both the old group and the new. But a *handover*, which changes
+   nothing else, may be followed by a record that names only the new group once the old group alone has accepted it.
 9. A node that is no witness accepts the record after each start, which `healthy` waits for, and after each change of
    witnesses, which a removal waits for.
 10. A record names the last change that its writer knew to be announced. Any record that outranks it must have that
@@ -50,6 +51,7 @@ T = TypeVar("T")
 # back N     it starts with the oldest of its disks on the shelf
 # with G of N  at first the witnesses are G, and the record has the nodes N. Otherwise both are all of them
 # witnesses G  the leader changes them to G
+# handover G   it hands over to G
 # add N        the leader adds those nodes
 # remove N     it drains and removes that node, and an empty machine answers for it from then on
 REPLACED = "twin 2, healthy, commit, blank 0"
@@ -66,8 +68,15 @@ FORMER_REPLACED = "with 01 of 01, copy 0, add 2, witnesses 02, level, blank 1, h
 ID_USED_AGAIN = "with 01 of 012, copy 0, witnesses 02, remove 1, commit, back 0"
 REMOVED_EARLY = "with 012 of 012, copy 0, add 3, witnesses 03, remove 2, back 0"
 ONE_OF_A_PAIR = "copy 0, commit, back 0"
+HANDED_OVER = "with 01 of 0123, claim, handover 23, commit"
 
 SCENARIOS = [
+    (4, HANDED_OVER),
+    (3, "with 01 of 012, copy 0, claim, handover 012, commit, back 0"),
+    (3, "with 01 of 012, copy 1, commit, handover 012, back 1, claim"),
+    (3, "with 012 of 012, copy 0, witnesses 01, commit, handover 012, restart 1, restart 2, back 0"),
+    (4, "with 01 of 0123, copy 0, handover 123, commit, back 0"),
+    (4, "with 01 of 0123, commit, handover 0123, blank 1, restart 2, commit"),
     (3, REPLACED),
     (3, REPLACED_AND_RESTARTED),
     (3, BACK_TOGETHER),
@@ -105,6 +114,7 @@ FLAWS = [
     ("healthy waits only for the witnesses", 3, FORMER_REPLACED),
     ("a check hears only the witnesses", 3, ID_USED_AGAIN),
     ("half may accept", 2, ONE_OF_A_PAIR),
+    ("a handover needs only the new group", 4, HANDED_OVER + ", commit"),
     # These are safe, but stop.
     ("any record is evidence", 3, "claim, commit"),
     ("record a start before its stamp", 3, TWO_STARTS),
@@ -156,6 +166,7 @@ class Leader(NamedTuple):
     cleared: frozenset[int]
     accepted: frozenset[int]
     is_announced: bool
+    is_handing_over: bool = False
 
 
 class State(NamedTuple):
@@ -291,7 +302,7 @@ class Model:
         leader, last = state.leaders[term], state.leaders[term].record
         names = (changed.get(node, Name(old.stamp, False)) for node, old in enumerate(leader.record.names))
         record = Record(term, last.history + letter, tuple(names), groups or last.groups[-1:], nodes or last.nodes, last.history)
-        return state._replace(leaders=put(state.leaders, term, Leader(record, leader.cleared, frozenset(), False)))
+        return state._replace(leaders=put(state.leaders, term, Leader(record, leader.cleared, frozenset(), False, letter == "h")))
 
     def accept(self, state: State, term: int, at: int) -> State:
         leader = state.leaders[term]
@@ -299,7 +310,10 @@ class Model:
         if leader.is_announced:
             return state._replace(disks=disks)
         leader, announced = leader._replace(accepted=leader.accepted | {at}), state.announced
-        if self.is_quorum([disks[it] for it in leader.accepted], leader.record):
+        needed = leader.record
+        if leader.is_handing_over:
+            needed = needed._replace(groups=(needed.groups[self.flaw == "a handover needs only the new group"],))
+        if self.is_quorum([disks[it] for it in leader.accepted], needed):
             shorter, announced = sorted([announced, leader.record.history], key=len)
             if not announced.startswith(shorter):
                 raise Breach("two leaders announce different changes")
@@ -390,8 +404,8 @@ class Model:
         record = state.leaders[term].record
         if verb == "add":
             yield self.write(state, term, "a", {}, nodes=record.nodes | named)
-        elif verb == "witnesses":
-            yield self.write(state, term, "w", {}, groups=(record.groups[-1], named))
+        elif verb in ("witnesses", "handover"):
+            yield self.write(state, term, verb[0], {}, groups=(record.groups[-1], named))
         elif len(record.groups) == 1 and not named & record.groups[0]:
             staying = record.nodes - named
             if all(knows_witnesses(state.disks[latest(state, node)], record) for node in staying):
@@ -406,7 +420,7 @@ class Model:
             for term, leader in enumerate(state.leaders):
                 if leader.is_announced:
                     yield self.write(state, term, "c", {})
-        elif verb in ("add", "witnesses", "remove"):
+        elif verb in ("add", "witnesses", "handover", "remove"):
             for term, leader in enumerate(state.leaders):
                 if leader.is_announced:
                     yield from self.change_nodes(state, term, verb, nodes_in(node))

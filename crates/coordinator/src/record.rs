@@ -56,8 +56,9 @@ const DISKS: &str = "disks";
 const REWOUND: &str = "rewound";
 /// Nor has it this until it has been claimed, beside a node that had a record.
 const GIVEN_UP: &str = "given-up";
-/// A store of format 6 or earlier lacks these two.
+/// A store of format 6 or earlier lacks these three.
 const WITNESSES_SINCE: &str = "witnesses-since";
+const STOPPED: &str = "stopped-nodes";
 const DISPUTES: &str = "disputes";
 /// Only a store that was upgraded from before there were terms has this.
 const UPGRADED_AT: &str = "upgraded-at";
@@ -303,6 +304,7 @@ impl Record {
             marking.disks = read(contents, DISKS)?;
         }
         marking.since = read_if_any(contents, WITNESSES_SINCE)?.unwrap_or(marking.edition());
+        marking.stopped = read_if_any(contents, STOPPED)?.unwrap_or_default();
         marking.announced = read_if_any(contents, Announced::ENTRY)?;
         let is_sealed = contents.entries.contains_key(TOKEN_KEY);
         if !is_sealed && view.token_key == NO_KEY {
@@ -437,6 +439,7 @@ impl Record {
             entry(DISPUTES, disputes),
         ]);
         entries.extend((!view.streams.is_empty()).then(|| entry(STREAMS, &view.streams)));
+        entries.extend((!marking.stopped.is_empty()).then(|| entry(STOPPED, &marking.stopped)));
         entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
         entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
         entries.extend(marking.announced.iter().map(|it| entry(Announced::ENTRY, it)));
@@ -575,7 +578,8 @@ pub(super) fn write_watched(swap: &mut Swap, watched: Watched) {
 
 /// Adds those parts of `marking` that have entries of their own, if they differ from the `last`.
 pub(super) fn write_marking(swap: &mut Swap, marking: &Marking, last: &Marking) {
-    let Marking { disks, since, announced, .. } = marking;
+    let Marking { disks, since, announced, stopped, .. } = marking;
+    swap.puts.extend((*stopped != last.stopped).then(|| entry(STOPPED, stopped)));
     swap.puts.extend((*disks != last.disks).then(|| entry(DISKS, disks)));
     swap.puts.extend((*since != last.since).then(|| entry(WITNESSES_SINCE, since)));
     let announced = announced.filter(|_| *announced != last.announced);

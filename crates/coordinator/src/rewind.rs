@@ -228,8 +228,17 @@ impl Rewind {
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());
         let (disks, since, announced) = (Default::default(), Edition { term, mark }, None);
-        record.marking =
-            Marking { term, mark, witnesses, former, unmarked, disks, since, announced };
+        record.marking = Marking {
+            term,
+            mark,
+            witnesses,
+            former,
+            unmarked,
+            disks,
+            since,
+            announced,
+            stopped: Nodes::new(),
+        };
         record.disputes = Default::default();
         record.lineage.rewinds.push(id);
         let mut swap = record.replace(&found);

@@ -15,8 +15,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::bystanders::Bystanders;
 use super::context::Context;
+use super::handover::Handover;
 use super::publisher::Requests;
-use super::stops::may_count_on;
+use super::stops::{is_all_released, may_count_on};
 use crate::Swap;
 use crate::members::{Alone, has_two_members, is_drained, nodes_to_hear};
 use crate::witnesses::{DiskNames, ENOUGH_WITNESSES, Marking, Nodes, Stamps, Witnesses, in_turn};
@@ -43,6 +44,7 @@ pub(super) struct Marks {
     /// Other nodes that are shown the record, so that each has it before it becomes a witness.
     candidates: Nodes,
     bystanders: Bystanders,
+    handover: Handover,
     /// Whether the config of a node that has joined may lack the leader's. Its coordinator soon says.
     pub may_have_left: bool,
     /// The id of the record's lineage.
@@ -64,6 +66,7 @@ impl Marks {
         Marks {
             wanted_stamps: stored.disks.stamps.clone(),
             announced_disks: stored.disks.clone(),
+            handover: Handover::new(&stored),
             stored,
             requests,
             unconfirmed_since,
@@ -124,6 +127,7 @@ impl Marks {
         let Marking { witnesses, former, unmarked, disks, .. } = &self.stored;
         self.wanted != *witnesses
             || !former.is_empty()
+            || self.handover.is_ready(&self.stored)
             || disks.next(&self.wanted_stamps) != *disks
             || unmarked.iter().any(|&node| self.witnesses.has_a_record(node))
     }
@@ -143,8 +147,8 @@ impl Marks {
         (is_late && self.witnessed().is_none()) || self.round_wait(now) > NOTABLE_ROUND
     }
 
-    /// For the next change. The last one must have been announced.
-    pub fn next(&mut self, cx: &Context, now: Time) -> Marking {
+    /// For the next change, which `is_bare` if it leaves the view as it is. The last one must have been announced.
+    pub fn next(&mut self, cx: &Context, now: Time, is_bare: bool) -> Marking {
         self.unnamed_since = None;
         let highest = cx.view.frontier.cut.highest();
         let Marking { term, mark, witnesses, .. } = &self.stored;
@@ -160,7 +164,18 @@ impl Marks {
         let is_same_group = former.is_empty() && self.stored.former.is_empty();
         let since = if is_same_group { self.stored.since } else { Edition { term: *term, mark } };
         let (witnesses, announced) = (self.wanted.clone(), Some(self.last_commit(cx)));
-        Marking { term: *term, mark, witnesses, former, unmarked, disks, since, announced }
+        let (term, stopped) = (*term, self.handover.stopped.clone());
+        let next =
+            Marking { term, mark, witnesses, former, unmarked, disks, since, announced, stopped };
+        let changes_nothing = is_bare && next.former.is_empty() && next.disks == self.stored.disks;
+        let next =
+            if changes_nothing && is_all_released(cx) { self.handover.begin(next) } else { next };
+        self.wanted.clone_from(&next.witnesses);
+        next
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_under_way
     }
 
     fn last_commit(&self, cx: &Context) -> Announced {
@@ -205,7 +220,9 @@ impl Marks {
 
     /// The newest change, if enough witnesses have it.
     pub fn witnessed(&self) -> Option<Edition> {
-        self.witnesses.have_synced(&self.stored).then(|| self.stored.edition())
+        let Marks { stored, witnesses, handover, .. } = self;
+        let is_handed_over = handover.begins_with(stored) && witnesses.have_handed_over(stored);
+        (is_handed_over || witnesses.have_synced(stored)).then(|| stored.edition())
     }
 
     /// The held change, if the witnesses allow it to be announced.
@@ -327,7 +344,7 @@ impl Marks {
     ///
     /// Failing that, the witnesses become fewer, so that the cluster can outlast one failure after
     /// another. But they [stay two](crate::members), so that the record outlives any one disk.
-    pub fn review(&mut self, cx: &mut Context, now: Now) {
+    pub fn review(&mut self, cx: &mut Context, now: Now, is_final_stop: bool) {
         self.wall = now.wall;
         self.review_proven_disks(cx, now.time);
         let (layout, marks, now) = (&cx.view.layout, &*self, now.time);
@@ -402,7 +419,9 @@ impl Marks {
             _ => nodes_to_hear(&cx.config, layout, &self.stored),
         };
         self.candidates = candidates;
-        self.wanted = wanted;
+        self.handover.review(cx, now, is_final_stop, &self.stored, &self.witnesses);
+        self.wanted =
+            if self.handover.keeps_witnesses() { self.stored.witnesses.clone() } else { wanted };
         if self.needs_change() && !cx.is_holding() {
             cx.write_within(now, Duration::ZERO);
         }

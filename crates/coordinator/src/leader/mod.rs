@@ -24,6 +24,7 @@ mod deletion;
 mod disks;
 mod failures;
 mod feeds;
+mod handover;
 mod histories;
 mod large_cluster;
 mod marks;
@@ -472,7 +473,8 @@ impl Leader {
         self.space.review(cx, now, links);
         publisher.review(cx, now, stops.is_resigning());
         publisher.overtake_late_swap(cx, now);
-        publisher.marks.review(cx, both_clocks);
+        let is_final_stop = stops.is_final(cx, &publisher.marks, now);
+        publisher.marks.review(cx, both_clocks, is_final_stop);
         stops.review(cx, &publisher.marks, now, links);
         self.surveys.review(cx, &publisher.marks, now, signs, links);
         self.answer_confirmed(now, links);

@@ -316,7 +316,7 @@ impl Publisher {
         }
         let uptime = self.retention.poll_uptime(&cx.view).map(Change::Uptime);
         changes.extend(uptime.inspect(|change| cx.view.apply(change)));
-        let marking = self.marks.next(cx, now);
+        let marking = self.marks.next(cx, now, changes.is_empty());
         let (state, leader) = ((&cx.view, cx.finder.positions()), cx.config.process_id());
         record::write(&mut swap, &mut self.deltas, state, leader, &marking, &changes);
         self.save(now, is_resigning, &mut swap);

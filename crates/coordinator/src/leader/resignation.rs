@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time, WorldLine};
-use tidemark_proto::{CoordinatorToNode, Links, Phase, WorkerId};
+use tidemark_proto::{CoordinatorToNode, Links, WorkerId};
 
 use super::context::Context;
 use super::marks::Marks;
-use super::stops::has_successor;
+use super::stops::{has_successor, is_all_released};
 
 /// A disk or a worker that makes no progress for this long has failed, which the next leader will deal with.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -84,14 +84,14 @@ impl Resignation {
             flushed.contains(&cx.view.layout.owner(shard))
                 && cx.announced.frontier.cut[shard] >= cx.finder.persisted(shard)
         });
-        let mut announced = cx.announced.layout.shards.iter();
-        let is_all_released = cx.in_service().next().is_none()
-            && announced.all(|placement| matches!(placement.phase, Phase::Loading(_)));
+        let is_all_released = is_all_released(cx);
         // With no shard in service, it need not wait for witnesses that have stopped.
         let is_idle =
             !is_writing && (cx.changes.is_empty() || (is_all_released && cx.is_holding()));
         let is_followed = has_successor(cx, marks, now, |node| successors.contains(&node));
         let is_done = is_all_released || (is_committed && is_followed);
-        (is_done && is_idle) || now >= *give_up_at
+        // Only a review finds out whether a handover is due.
+        let may_hand_over = self.asked_in.is_none() || marks.is_handing_over();
+        (is_done && is_idle && !may_hand_over) || now >= *give_up_at
     }
 }

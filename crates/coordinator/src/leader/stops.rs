@@ -7,7 +7,8 @@
 //! 1. A shard that could not commit with only the processes that stay is released. It commits all
 //!    that it ran while the others are still there, and leaves service with no rollback.
 //! 2. A shard enters service only if it can commit with the processes that stay.
-//! 3. A stopping worker may exit once no shard in service needs it, nor a change that drops a lost witness.
+//! 3. A stopping worker may exit once no shard in service needs it, nor a change that drops a lost witness,
+//!    nor a [handover](super::handover).
 //! 4. That is never taken back. So while a shard is in service, the witnesses are changed only to a
 //!    group of which enough stay.
 //!
@@ -36,7 +37,7 @@ use crate::witnesses::Nodes;
 /// A shard that has persisted nothing for this long has a failed disk, and nobody stays for it.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 /// A worker that exits may take a relay with it. Those that used it have found another way by then.
-const REROUTED_WITHIN: Duration = Duration::from_secs(3);
+pub(super) const REROUTED_WITHIN: Duration = Duration::from_secs(3);
 
 pub(super) fn is_in_service(placement: &Placement) -> bool {
     !matches!(placement.phase, Phase::Loading(_))
@@ -61,6 +62,19 @@ impl Stops {
     /// Whether the witnesses and a leader stay, so that shards may enter service.
     pub fn allow_service(&self, cx: &Context, marks: &Marks, now: Time) -> bool {
         do_witnesses_stay(cx, marks, now) && !self.is_last_leader(cx, marks, now)
+    }
+
+    /// Whether a stop is under way after which nothing could serve, whoever the witnesses were.
+    pub fn is_final(&self, cx: &Context, marks: &Marks, now: Time) -> bool {
+        let remains = |&&node: &&NodeId| {
+            // A witness that has no link may only be looking for another relay.
+            let has_stopped =
+                marks.stored().stopped.contains(&node) && cx.roster.links_to(node).is_empty();
+            marks.is_present(cx, node) && !cx.roster.is_stopping(node) && !has_stopped
+        };
+        let leaves_one = || cx.view.layout.nodes.keys().filter(remains).nth(1).is_none();
+        self.is_last_leader(cx, marks, now)
+            || (cx.roster.stopping().next().is_some() && leaves_one())
     }
 
     pub fn review(&mut self, cx: &Context, marks: &Marks, now: Time, links: &mut Links) {
@@ -107,8 +121,9 @@ impl Stops {
             }
         }
         let is_worth_staying = are_disks_at_work(cx) || cx.roster.is_any_being_freed(now);
-        let are_all_needed =
-            lacks_witnesses && (is_any_in_service || is_dropping_a_lost_witness(cx, marks, now));
+        let are_all_needed = marks.is_handing_over()
+            || (lacks_witnesses
+                && (is_any_in_service || is_dropping_a_lost_witness(cx, marks, now)));
         for (worker, link) in stopping {
             if !(needed.contains(&worker) || are_all_needed) {
                 links.send(link, &CoordinatorToNode::MayExit);
@@ -258,11 +273,15 @@ fn outlasts_stops(cx: &Context, marks: &Marks, now: Time, witnesses: &Nodes) -> 
         || do_enough_stay(cx, marks, now, witnesses)
 }
 
+pub fn is_all_released(cx: &Context) -> bool {
+    let layouts = [&cx.view.layout, &cx.announced.layout];
+    !layouts.iter().flat_map(|layout| &layout.shards).any(is_in_service)
+}
+
 /// Whether the witnesses may be changed to these. One that is stopping may have been let go already.
 pub fn may_count_on(cx: &Context, marks: &Marks, now: Time, witnesses: &Nodes) -> bool {
-    let layouts = [&cx.view.layout, &cx.announced.layout];
     outlasts_stops(cx, marks, now, witnesses)
-        || !layouts.iter().flat_map(|layout| &layout.shards).any(is_in_service)
+        || is_all_released(cx)
         || planted("count on witnesses that are stopping")
 }
 

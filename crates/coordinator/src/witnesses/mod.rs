@@ -13,7 +13,8 @@
 //! 5. A check *clears* the suspects that had promised before it. They then accept the record.
 //! 6. A change is announced once a majority have accepted it. A lease is granted once a majority have
 //!    confirmed the term, in a round that began after it was asked for.
-//! 7. A change of witnesses, and a check of that record, need both the old group and the new.
+//! 7. A change of witnesses, and a check of that record, need both the old group and the new. Only a
+//!    *handover*, which changes nothing else, may be followed once the old group alone has accepted it.
 //! 8. The record [names](names) each node's disk. Any other disk, or an older copy, is empty in a check.
 //!    Its vote counts only if every witness agrees.
 //! 9. No node confirms a change [alone](crate::members), and the leader gives the record to every node, so
@@ -43,6 +44,7 @@ use tidemark_proto::{
 
 pub(super) use self::lull::Lull;
 pub(super) use self::names::{DiskNames, Stamps};
+pub(super) use self::quorum::are_enough_to_start;
 use self::quorum::{Standing, Support};
 use super::Swap;
 use super::members::Alone;
@@ -91,6 +93,9 @@ pub(super) struct Marking {
     pub since: Edition,
     #[serde(skip)]
     pub announced: Option<Announced>,
+    /// The nodes that have stopped cleanly, to which a handover may go.
+    #[serde(skip)]
+    pub stopped: Nodes,
 }
 
 impl Marking {
@@ -110,6 +115,7 @@ impl Marking {
             disks: DiskNames::default(),
             since: Edition { term, mark },
             announced: None,
+            stopped: Nodes::new(),
         }
     }
 
@@ -515,6 +521,11 @@ impl Witnesses {
             || planted("half may accept");
         marking.groups().all(|group| self.is_quorum(group, has_accepted))
             && (has_second || self.alone != Alone::Nobody)
+    }
+
+    /// Whether a handover may be followed by the next change.
+    pub fn have_handed_over(&self, marking: &Marking) -> bool {
+        self.is_quorum(&marking.former, |it| it.accepted == Some(marking.mark.count))
     }
 
     /// Whether the leases of this round may be granted.

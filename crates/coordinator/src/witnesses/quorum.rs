@@ -32,6 +32,11 @@ pub(super) fn needed(size: usize) -> usize {
     if planted("half may accept") { size.div_ceil(2) } else { size / 2 + 1 }
 }
 
+/// Whether so many of a group pass a check by themselves, when they have all restarted.
+pub(crate) fn are_enough_to_start(started: usize, size: usize) -> bool {
+    support(size, std::iter::repeat_n(Standing::Suspect, started)) == Support::Enough
+}
+
 pub(super) fn support(size: usize, reports: impl Iterator<Item = Standing>) -> Support {
     let (mut answers, mut empty, mut suspect) = (0, 0, 0);
     for standing in reports {

@@ -7,11 +7,12 @@ use tidemark_dpr::{NodeId, WorldLine, probe};
 use tidemark_proto::{Phase, ShardStatus};
 
 use super::long_jobs::guards_against;
+use super::stops::stop_nodes;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::FIRST_WORKER_PORT;
 use crate::sim::nemesis::cut_off_zone;
 use crate::sim::network::Host;
-use crate::sim::run::{add_players, await_health, finish};
+use crate::sim::run::{add_players, await_health, finish, settle};
 use crate::sim::world::{Role, World};
 
 type Outcome = Result<(), String>;
@@ -400,4 +401,46 @@ fn a_shard_whose_only_copy_left_is_behind_waits_for_another_and_the_rest_serve()
         mend_and_finish(world)
     };
     (0..3).try_for_each(story).unwrap();
+}
+
+/// The nodes stop a second apart, zone by zone or across the zones. The last one's zone stays away.
+fn start_without_a_zone_after_a_stop_in_turn(seed: u64, nodes: usize, by_zone: bool) -> Outcome {
+    let world = &mut in_zones(seed, nodes, THREE_ZONES);
+    settle(world)?;
+    let mut order: Vec<Host> = (0..nodes).collect();
+    order.sort_by_key(|host| if by_zone { (host + seed as usize) % 3 } else { 0 });
+    let plan: Vec<_> = order.iter().copied().zip((0..).step_by(1000)).collect();
+    stop_nodes(world, &plan)?;
+    let (away, started) = (world.env.zone_around(order[nodes - 1]), world.env.now);
+    (0..nodes).filter(|host| !away.contains(host)).for_each(|host| world.boot(host));
+    within(world, 20_000, "every shard serves", |world| {
+        let (asked, status) = world.env.status.as_ref().unwrap();
+        *asked > started && status.shards.iter().all(ShardStatus::serves)
+    })?;
+    assert_eq!(status(world).worldline, WorldLine(1));
+    mend_and_finish(world)
+}
+
+#[test]
+fn after_a_stop_in_turn_the_cluster_starts_without_any_one_zone() {
+    for (nodes, by_zone) in [(6, true), (6, false), (7, true), (12, true)] {
+        guards_against("the last to stop stay the witnesses", |seed| {
+            start_without_a_zone_after_a_stop_in_turn(seed, nodes, by_zone)
+                .map_err(|why| format!("seed {seed}, {nodes} nodes, {by_zone}: {why}"))
+        });
+    }
+}
+
+/// The zone that failed may be gone for good, so the next start must not need it.
+#[test]
+fn a_stop_hands_nothing_over_to_nodes_that_have_failed() {
+    let world = &mut in_zones(0, 6, THREE_ZONES);
+    lose_zone(world, 0);
+    outlast_one_rollback(world).unwrap();
+    stop_nodes(world, &[(4, 0), (5, 4000), (1, 8000), (2, 9000)]).unwrap();
+    let started = world.env.now;
+    [1, 2].into_iter().for_each(|host| world.boot(host));
+    let is_led = |world: &World| world.env.status.as_ref().is_some_and(|it| it.0 > started);
+    within(world, 10_000, "the last two start", is_led).unwrap();
+    mend_and_finish(world).unwrap();
 }
