@@ -1,19 +1,18 @@
 # E57. Changing the peer secret as a coordinator's machine comes back empty ends every token
 
-**Open.** It is what the fix of [E56](bug-E56-new-secret-and-a-moved-coordinator.md) left. A tester of the operator's tools found it by reading, and the test below shows it on real processes.
+It is what the fix of [E56](bug-E56-new-secret-and-a-moved-coordinator.md) left. A tester of the operator's tools found it by reading, and a test showed it on real processes.
 
-**How it shows.** The secret is changed, and the first coordinator to lead afterwards runs on a machine that never had the old one, or has lost its disk. It draws a new key, and every older token gets `BADTOKEN`. That breaks P32.
-Nothing that was committed is lost, and the log says why.
+**How it showed.** The secret was changed, and the first coordinator to lead afterwards ran on a machine that never had the old one, or had lost its disk. It drew a new key, and every older token got `BADTOKEN`. That breaks P32.
 
-**Cause.** The former keys are on the other machines, and nothing sends them to a coordinator.
+**Cause.** The former keys were on the other machines, and nothing sent them to a coordinator.
 
-**Why it is open.** Deleting those files is also how an operator replaces a key that has leaked, so a coordinator cannot refuse to lead without them.
-The witnesses could send their former keys along with their records. That puts secrets on links that need not be encrypted, and a file that was overlooked on one node would then keep a leaked key in use.
+**An earlier attempt** took any node's key, and was not kept. Deleting those files is also how an operator replaces a key that has leaked, and one overlooked file then kept the leaked key in use.
 
-A stand-in for that was built, in which each node also reads the other nodes' files. With three nodes on real processes, the token then outlived the loss of the coordinator's file.
-But when the files were deleted to replace a leaked key, and the one on a node with no coordinator was overlooked, the old token was still accepted. Today it gets `BADTOKEN`. That weakens security, so it was not kept.
-The two cases can leave the same files, so a fix needs the operator to say which is meant.
+**Fix.** Each join carries its node's former keys, encrypted with the present secret. A claim that cannot open the key for tokens counts the nodes that have joined.
+It borrows their key only if at most one node with data lacks it, and more nodes than that have it. A fault takes one file, while an operator deletes all or nearly all.
 
-**What to do.** Before the start, copy another machine's `run/node-N.keys` to the coordinator's, under its own number. The token then stayed good.
+**Cost.** An operator who deletes only the coordinator's file, of three or more, used to get a new key, and now does not. The manual has always said to delete every machine's.
 
-**Test.** `tokens_outlive_a_new_peer_secret_though_the_coordinators_machine_has_lost_its_keys` in `crates/cli/tests/procedures.rs` is expected to fail.
+**What the files cannot show.** If one of two nodes keeps its data and loses only that file, it looks like a deletion that missed the other. The key is replaced then, as before.
+
+**Tests.** The three about lost, empty and overlooked keys in `crates/cli/tests/procedures.rs`, and `a_former_key_is_borrowed_after_a_fault_and_not_after_a_deletion_that_missed_a_node`.

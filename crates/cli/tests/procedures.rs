@@ -101,10 +101,27 @@ fn tokens_outlive_a_new_peer_secret_in_the_stop_that_moves_the_coordinator() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E57:")]
 fn tokens_outlive_a_new_peer_secret_though_the_coordinators_machine_has_lost_its_keys() {
     let lose = |fleet: &Fleet| fs::remove_file(fleet.0.dir().join("run/node-0.keys")).unwrap();
-    assert!(token_outlives_a_new_secret_and(lose), "open bug E57: the token is refused");
+    assert!(token_outlives_a_new_secret_and(lose));
+}
+
+#[test]
+fn tokens_outlive_a_new_peer_secret_though_the_coordinators_machine_is_empty() {
+    assert!(token_outlives_a_new_secret_and(|fleet| {
+        let dir = fleet.0.dir();
+        fs::remove_file(dir.join("run/node-0.keys")).unwrap();
+        ["node-0", "coordinator"].iter().for_each(|it| fs::remove_dir_all(dir.join(it)).unwrap());
+    }));
+}
+
+#[test]
+fn a_leaked_key_for_tokens_is_replaced_though_one_machines_file_is_overlooked() {
+    assert!(!token_outlives_a_new_secret_and(|fleet| {
+        for node in 0..2 {
+            fs::remove_file(fleet.0.dir().join(format!("run/node-{node}.keys"))).unwrap();
+        }
+    }));
 }
 
 #[test]

@@ -22,7 +22,7 @@ use super::disputes::{self, Disputes};
 use super::domains::Domains;
 use super::lost::LostOperations;
 use super::rewind::{GivenUp, Rewound};
-use super::sealing::SealedKey;
+use super::sealing::{Lenders, SealedKey};
 use super::witnesses::{Marking, Nodes};
 use super::{Contents, CoordinatorConfig, Swap};
 
@@ -364,19 +364,17 @@ impl Record {
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret
     /// opens it, there is a new key, so that changing the secret never keeps a cluster from starting.
-    pub fn open_token_key(&mut self, config: &CoordinatorConfig) {
+    /// Gives `false` if it has drawn a new one.
+    pub fn open_token_key(&mut self, config: &CoordinatorConfig, lenders: &Lenders) -> bool {
         let mut keys = [&config.sealing_key].into_iter().chain(&config.former_sealing_keys);
         let opened = match &self.sealed_key {
-            Some(sealed) => keys.find_map(|key| key.open(sealed, self.view.cluster)),
+            Some(sealed) => (keys.find_map(|key| key.open(sealed, self.view.cluster)))
+                .or_else(|| lenders.open(config, sealed, self.view.cluster)),
             None => Some(self.view.token_key.clone()),
         };
-        if opened.is_none() {
-            tracing::warn!(
-                "neither the peer secret nor a former one opens the key for tokens, so there is a \
-                 new key, and older tokens will get BADTOKEN"
-            );
-        }
+        let is_kept = opened.is_some();
         self.set_token_key(config, opened.unwrap_or_else(|| config.token_key()));
+        is_kept
     }
 
     pub fn set_token_key(&mut self, config: &CoordinatorConfig, key: TokenKey) {

@@ -2,13 +2,21 @@
 //!
 //! Clients may be able to read etcd. So the record holds the key under ChaCha20-Poly1305, with a key
 //! that is derived from the peer secret.
+//!
+//! After a change of that secret, a former sealing key opens it. Every node remembers a few, and an
+//! operator deletes them all if one has leaked. A coordinator that lacks the right one [borrows](Lenders) it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::ClusterId;
-use tidemark_proto::TokenKey;
+use tidemark_dpr::{ClusterId, NodeId};
+use tidemark_proto::{Join, TokenKey};
+
+use crate::CoordinatorConfig;
+
+const NO_CLUSTER: ClusterId = ClusterId(0);
 
 /// The default is that of a cluster with no peer secret.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +64,61 @@ impl SealingKey {
         Some(TokenKey(key[..].try_into().ok()?))
     }
 
+    /// Encrypts former keys for a link, which may not be encrypted itself.
+    pub fn wrap(&self, keys: &[SealingKey]) -> Vec<Vec<u8>> {
+        let entropy = blake3::derive_key("tidemark nonces for former keys", &self.0);
+        let sealed = keys.iter().map(|key| self.seal(&TokenKey(key.0), NO_CLUSTER, &entropy));
+        sealed.map(|it| postcard::to_stdvec(&it).expect("a vector takes any write")).collect()
+    }
+
+    fn unwrap(&self, wrapped: &[u8]) -> Option<SealingKey> {
+        Some(SealingKey(self.open(&postcard::from_bytes(wrapped).ok()?, NO_CLUSTER)?.0))
+    }
+
     fn cipher(&self) -> LessSafeKey {
         LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &self.0).expect("it has 32 bytes"))
+    }
+}
+
+/// What each node that has joined remembers of former secrets.
+#[derive(Default)]
+pub(super) struct Lenders(BTreeMap<NodeId, Lender>);
+
+#[derive(Clone, PartialEq, Eq)]
+struct Lender {
+    is_blank: bool,
+    wrapped_keys: Vec<Vec<u8>>,
+}
+
+impl Lenders {
+    /// Says whether that is news.
+    pub fn note(&mut self, join: &Join) -> bool {
+        let lender =
+            Lender { is_blank: join.is_blank, wrapped_keys: join.disk.former_keys.clone() };
+        self.0.insert(join.worker.node, lender.clone()) != Some(lender)
+    }
+
+    /// Opens the key with another node's help, unless an operator seems to have deleted the former keys.
+    ///
+    /// A fault takes one node's at most, and an empty machine never had any. So a second node that has
+    /// data and no key shows a deletion. So may the first, if just one node has the key, since that one may
+    /// have been overlooked.
+    pub fn open(
+        &self,
+        config: &CoordinatorConfig,
+        sealed: &SealedKey,
+        cluster: ClusterId,
+    ) -> Option<TokenKey> {
+        let (mut opened, mut lacking) = (Vec::new(), 0);
+        for Lender { is_blank, wrapped_keys } in self.0.values() {
+            let mut keys = wrapped_keys.iter().filter_map(|it| config.sealing_key.unwrap(it));
+            match keys.find_map(|key| key.open(sealed, cluster)) {
+                Some(key) => opened.push(key),
+                None => lacking += usize::from(!is_blank),
+            }
+        }
+        lacking += usize::from(!self.0.contains_key(&config.node));
+        (lacking <= 1 && opened.len() > lacking).then(|| opened.swap_remove(0))
     }
 }
 
@@ -95,12 +156,35 @@ mod tests {
         let key = write(Record::found(&with_secrets("old", &[])), &mut store);
         let mut claim = |secret, former| {
             let mut record = Record::decode(&store).unwrap();
-            record.open_token_key(&with_secrets(secret, former));
+            record.open_token_key(&with_secrets(secret, former), &Lenders::default());
             write(record, &mut store)
         };
         assert_eq!(claim("old", &[]), key);
         assert_eq!(claim("new", &["old"]), key);
         assert_eq!(claim("new", &[]), key);
         assert_ne!(claim("old", &[]), key);
+    }
+
+    /// From the coordinator's on, each node has the `k`ey, has had it `d`eleted, or is `e`mpty.
+    fn borrows(nodes: &str) -> bool {
+        let record = Record::found(&with_secrets("old", &[]));
+        let config = CoordinatorConfig { node: NodeId(0), ..with_secrets("new", &[]) };
+        let lender = |state| {
+            let keys = Vec::from_iter((state == 'k').then(|| SealingKey::of("old")));
+            Lender { is_blank: state == 'e', wrapped_keys: config.sealing_key.wrap(&keys) }
+        };
+        let lenders = Lenders((0..).map(NodeId).zip(nodes.chars().map(lender)).collect());
+        let opened = lenders.open(&config, &record.sealed_key.unwrap(), record.view.cluster);
+        opened == Some(record.view.token_key)
+    }
+
+    #[test]
+    fn a_former_key_is_borrowed_after_a_fault_and_not_after_a_deletion_that_missed_a_node() {
+        for nodes in ["ek", "ekk", "dkk", "eek", "edkk"] {
+            assert!(borrows(nodes), "{nodes}");
+        }
+        for nodes in ["d", "dk", "ddd", "ddk", "edk", "ddkkk"] {
+            assert!(!borrows(nodes), "{nodes}");
+        }
     }
 }

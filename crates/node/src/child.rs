@@ -181,6 +181,7 @@ fn serve_shards(
         incarnation: orders.incarnation,
         dead: orders.dead,
         was_turned_away: orders.was_turned_away,
+        former_keys: cluster.sealing_key().wrap(&machine.former_sealing_keys),
         listen: machine.listen(orders.role),
         advertise: machine.address(orders.role),
         source_ip: machine.source_ip(),

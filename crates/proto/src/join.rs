@@ -42,4 +42,6 @@ pub struct DiskOrigin {
     pub unlabelled: Vec<ShardId>,
     /// The last process to join with it was told that another machine has its node's id.
     pub was_turned_away: bool,
+    /// The sealing keys of the peer secrets that its node ran with before, encrypted with the present one.
+    pub former_keys: Vec<Vec<u8>>,
 }

@@ -133,7 +133,7 @@ impl Standby {
             it.refutes(&record.marking.edition()) && !planted("a claim ignores the store's note")
         });
         record.begin_era(config, now);
-        record.open_token_key(config);
+        let has_new_key = !record.open_token_key(config, &self.lenders);
         if self.is_elsewhere {
             record.view.layout.nodes.values_mut().for_each(|node| node.workers.fill(None));
             if config.site.is_copy {
@@ -142,7 +142,7 @@ impl Standby {
                 record.lineage.copied_by = Some(config.process_id());
             }
         }
-        Ok(Plan::Claim(Box::new(Draft { record, source, objection, lacks })))
+        Ok(Plan::Claim(Box::new(Draft { record, source, objection, lacks, has_new_key })))
     }
 
     /// An operator may have given up some of the records that it has heard of, so it asks for them anew.
@@ -277,7 +277,8 @@ impl Standby {
         match absent {
             None if is_wanted => {
                 let (record, source) = (Record::found(config), Contents::default());
-                let draft = Draft { record, source, objection: None, lacks: None };
+                let draft =
+                    Draft { record, source, objection: None, lacks: None, has_new_key: false };
                 return Ok(Plan::Claim(Box::new(draft)));
             }
             None => self.explain_search(now, all_blank()),

@@ -30,6 +30,8 @@ pub(super) struct Draft {
     pub objection: Option<String>,
     /// A change that the store knows the witnesses to have accepted, if this record lacks it.
     pub lacks: Option<Edition>,
+    /// Nothing has opened its key for tokens, so it has another.
+    pub has_new_key: bool,
 }
 
 impl Draft {

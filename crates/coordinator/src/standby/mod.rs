@@ -35,6 +35,7 @@ use self::upgrade::Origins;
 use super::leader::Vigil;
 use super::record::Record;
 use super::rewind::GivenUp;
+use super::sealing::Lenders;
 use super::witnesses::Witnesses;
 use super::{CoordinatorConfig, StoreReply, StoreRequest, wrong_disk};
 
@@ -131,6 +132,7 @@ pub(super) struct Standby {
     reported: BTreeMap<NodeId, Edition>,
     evidence: Evidence,
     judge: Judge,
+    lenders: Lenders,
     excuse: String,
     /// The last that was logged for a claim that waits.
     logged: String,
@@ -171,6 +173,7 @@ impl Standby {
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
             judge: Judge::default(),
+            lenders: Lenders::default(),
             excuse,
             logged: String::new(),
         }
@@ -268,6 +271,12 @@ impl Standby {
     pub fn handle_join(&mut self, now: Time, join: &Join, link: Link) {
         let node = join.worker.node;
         self.claim.iter_mut().for_each(|claim| claim.witnesses.handle_join(node, link));
+        if self.lenders.note(join)
+            && matches!(self.step, Step::Check(_))
+            && let Some(Claim { draft: Some(draft), is_stale, .. }) = &mut self.claim
+        {
+            *is_stale |= draft.has_new_key;
+        }
         if !join.disk.is_copy {
             self.judge.forget_beyond(node, join.node_workers);
             self.note_disk(now, join.worker, join.disk.state);
@@ -454,6 +463,7 @@ impl Standby {
             return None;
         }
         for join in joins {
+            self.lenders.note(join);
             // A copied disk may have gone on in another cluster. If it does speak for its node, it
             // will object as a witness, or to the leader that admits it.
             match join.disk.is_copy {
@@ -492,6 +502,12 @@ impl Standby {
                     tracing::warn!("this is a copy of a cluster, whose tokens it will not accept");
                 } else if self.is_elsewhere {
                     tracing::info!("the cluster has new addresses, and has forgotten the old ones");
+                }
+                if claim.draft.as_ref().is_some_and(|it| it.has_new_key) {
+                    tracing::warn!(
+                        "neither the peer secret nor a former one opens the key for tokens, so there is a \
+                         new key, and older tokens will get BADTOKEN"
+                    );
                 }
                 claim.handle_swapped();
                 self.shown = Some((claim.found.revision, now));

@@ -100,7 +100,7 @@ fn no_cluster_is_founded_while_a_node_in_the_config_is_away_however_long_that_is
 pub(crate) fn gone_on(config: &CoordinatorConfig, mut store: Contents, at: u64) -> Contents {
     let mut record = Record::decode(&store).unwrap_or_else(|_| Record::found(config));
     record.begin_era(config, Time(store.revision.0));
-    record.open_token_key(config);
+    record.open_token_key(config, &Lenders::default());
     record.view.revision.0 += 1;
     record.view.frontier.cut[ShardId(0)] = Version(at);
     let Edition { term, mark } = record.marking.edition();
@@ -293,7 +293,7 @@ fn rewound_upgrade() -> Contents {
     let upgraded = gone_on(&config(), of_earlier_release(&config(), 5, 10), 15);
     let mut store = rewound(upgraded, 16);
     let mut record = Record::decode(&store).unwrap();
-    record.open_token_key(&config());
+    record.open_token_key(&config(), &Lenders::default());
     (record.marking.term.number, record.view.revision.0) =
         (record.marking.term.number + 1, record.view.revision.0 + 1);
     record.marking.mark.at = WallTime(20);
@@ -484,7 +484,13 @@ fn the_claim_that_upgrades_a_store_takes_no_witness_to_have_had_a_record() {
     store.call(StoreRequest::Swap(record.replace(&store)));
     let mut claim = Claim::new(Time::default(), store.clone(), 1);
     claim.witnesses = Witnesses::new(Term { number: 1, id: 1 }, 1);
-    claim.draft = Some(Draft { record, source: store.clone(), objection: None, lacks: None });
+    claim.draft = Some(Draft {
+        record,
+        source: store.clone(),
+        objection: None,
+        lacks: None,
+        has_new_key: false,
+    });
     store.call(StoreRequest::Swap(claim.seal()));
     assert_eq!(Record::decode(&store).unwrap().marking.unmarked, [NodeId(0)].into());
 }

@@ -45,6 +45,8 @@ pub struct WorkerOptions {
     pub dead: Vec<Incarnation>,
     /// Whether its predecessor was told that another machine has its node's id.
     pub was_turned_away: bool,
+    /// As its join gives them.
+    pub former_keys: Vec<Vec<u8>>,
     pub listen: SocketAddr,
     pub advertise: SocketAddr,
     pub source_ip: Option<IpAddr>,
@@ -88,6 +90,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let (mut disk, on_disk) = dir.survey()?;
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
     (disk.state, disk.was_turned_away) = (marks.disk(), options.was_turned_away);
+    disk.former_keys = options.former_keys;
     let heartbeats = Heartbeats::new(worker, &coordinators, &relays, options.lease)
         .timing_from(options.advertise.ip());
     spawn_heartbeats(heartbeats, options.source_ip, &options.security)?;
