@@ -47,7 +47,9 @@ impl<T> Core<T> {
 
     fn handle_replies(&mut self, now: Time, link: Link, bytes: &[u8]) -> Result<(), String> {
         let Some(peer) = self.peers.at(link) else {
-            if !self.path_checks.as_mut().is_some_and(|checks| checks.handle_answer(link)) {
+            if !self.path_checks.as_mut().is_some_and(|checks| checks.handle_answer(link))
+                && !self.peers.tunnels.handle_answer(link)
+            {
                 self.probes.handle_answer(link, &mut self.links);
             }
             return Ok(());

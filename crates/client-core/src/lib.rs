@@ -63,7 +63,7 @@ use table::{Key, Table, Until};
 use tidemark_dpr::{
     ClientId, NodeId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time,
 };
-use tidemark_proto::{Links, Point, Release, RestoreId, View};
+use tidemark_proto::{Links, Point, Release, RestoreId, TrustedToWorker, View};
 pub use token_age::TokenAge;
 use waiters::Waiters;
 
@@ -358,6 +358,7 @@ impl<T> Core<T> {
             self.subscription.next_deadline(),
             self.peers.next_deadline(),
             self.probes.next_deadline(),
+            self.peers.tunnels.next_deadline(),
             self.listener.next_deadline(),
             self.view().and(self.path_checks.as_ref()).map(PathChecks::next_deadline),
         ];
@@ -388,12 +389,15 @@ impl<T> Core<T> {
         if let (Some(checks), Some(view)) = (&mut self.path_checks, &self.subscription.view)
             && let Some(report) = checks.tick(now, &view.layout, &mut self.links)
         {
-            self.subscription.report_paths(report, &mut self.links);
+            self.subscription.report(&TrustedToWorker::GatewayReport(report), &mut self.links);
         }
         if self.subscription.is_due(now) {
             self.subscription.tick(now, &self.peers.hello(), &mut self.links);
         }
         self.peers.tick(now, &mut self.links);
+        if self.peers.tunnels.next_deadline().is_some_and(|due| due <= now) {
+            self.review_tunnels(now);
+        }
         self.tick_listener(now);
         if self.probes.next_deadline().is_some_and(|due| due <= now) {
             self.probes.call_again(now, &self.peers.hello(), &self.subscription, &mut self.links);

@@ -14,13 +14,13 @@ use tidemark_command::{SubscriptionId, Topic};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Incarnation, Position, ShardId, Time};
 use tidemark_proto::{
-    ClientToWorker, Delivery, Frame, Frames, Link, Links, Listen, Phase, Point, Published,
-    TrustedToWorker, View, WorkerToClient,
+    Delivery, Frame, Frames, Link, Links, Listen, Member, Phase, Point, Published, TrustedToWorker,
+    View, WorkerToClient,
 };
 
 use super::Core;
 use super::incoming::{check_not_refused, decode};
-use super::peers::reconnect_delay;
+use super::peers::{Peers, reconnect_delay};
 use super::subscription::Subscription;
 
 const PING_EVERY: Duration = Duration::from_millis(500);
@@ -28,6 +28,8 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 const PING_AFTER_BYTES: usize = 4 << 20;
 /// A link that is silent for this long is made again.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
+/// After so many links to a worker in a row, a gateway looks for a tunnel to it.
+const FAILURES_UNTIL_SUSPECT: u32 = 2;
 /// How long it may lack a link to a worker that serves a shard, or news of the view.
 const MAX_ABSENCE: Duration = Duration::from_secs(3);
 /// How long the last messages from a shard's old owner may arrive after the first from its new one.
@@ -164,7 +166,7 @@ impl Listener {
         &mut self,
         now: Time,
         feed: &Subscription,
-        hello: &ClientToWorker,
+        peers: &mut Peers,
         links: &mut Links,
     ) {
         let view = feed.view.as_ref().expect("a subscription waits for a view");
@@ -183,7 +185,7 @@ impl Listener {
             self.heard_through.clear();
         }
         self.follow(now, began, view, links);
-        self.tend_links(now, hello, links);
+        self.tend_links(now, feed.is_on_a_node, peers, links);
         self.send_changes(links);
         self.release_held(now);
         self.give_up_on_laggards(now, links);
@@ -237,7 +239,7 @@ impl Listener {
         }
     }
 
-    fn tend_links(&mut self, now: Time, hello: &ClientToWorker, links: &mut Links) {
+    fn tend_links(&mut self, now: Time, may_tunnel: bool, peers: &mut Peers, links: &mut Links) {
         let silent = self.sources.values().filter(|it| it.due <= now).filter_map(|it| it.link);
         silent.collect::<Vec<_>>().into_iter().for_each(|link| self.lose(now, link, links));
         if self.ping_at <= now {
@@ -245,8 +247,13 @@ impl Listener {
             links.broadcast(self.by_link.keys().copied(), &TrustedToWorker::Ping);
         }
         for (&name, source) in self.sources.iter_mut().filter(|(_, it)| it.due <= now) {
-            let link = links.connect(name.0);
-            links.send(link, hello);
+            let (address, incarnation) = name;
+            if may_tunnel && source.has_shards && source.failures >= FAILURES_UNTIL_SUSPECT {
+                peers.tunnels.suspect(now, Member { address, incarnation });
+            }
+            let link =
+                peers.tunnels.connect(incarnation, links).unwrap_or_else(|| links.connect(address));
+            links.send(link, &peers.hello());
             links.send(link, &TrustedToWorker::Ping);
             (source.link, source.due) = (Some(link), now + MAX_SILENCE);
             self.by_link.insert(link, name);
@@ -419,7 +426,7 @@ impl<T> Core<T> {
     #[inline]
     pub fn tick_listener(&mut self, now: Time) {
         if self.listener.due.is_some_and(|due| due <= now) {
-            self.listener.tick(now, &self.subscription, &self.peers.hello(), &mut self.links);
+            self.listener.tick(now, &self.subscription, &mut self.peers, &mut self.links);
         }
     }
 

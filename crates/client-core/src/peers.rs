@@ -10,7 +10,9 @@ use std::time::Duration;
 use slab::Slab;
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
 use tidemark_proto::trunk::entry;
-use tidemark_proto::{ClientToWorker, Link, Links, Member, Release, RestoreId, TrustedToWorker};
+use tidemark_proto::{
+    ClientToWorker, Link, Links, Member, Release, RestoreId, TrustedToWorker, Tunnels,
+};
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
 const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
@@ -68,6 +70,7 @@ pub struct Peers {
     client: ClientId,
     cluster: Option<ClusterId>,
     pub restore: Option<RestoreId>,
+    pub tunnels: Tunnels,
     peers: Slab<Peer>,
     by_member: BTreeMap<(SocketAddr, Incarnation), PeerId>,
     by_link: Vec<Option<PeerId>>,
@@ -80,6 +83,7 @@ impl Peers {
             client,
             cluster: None,
             restore: None,
+            tunnels: Tunnels::default(),
             peers: Slab::new(),
             by_member: BTreeMap::new(),
             by_link: Vec::new(),
@@ -118,7 +122,7 @@ impl Peers {
         self.by_member.contains_key(&(address, incarnation))
     }
 
-    /// Forgets every other peer, and closes its links. Returns those of them that were unreachable.
+    /// Forgets every other peer, and closes its links. Returns those of them that no direct link reached.
     pub fn keep_only(&mut self, wanted: &BTreeSet<PeerId>, links: &mut Links) -> Vec<Member> {
         let mut unreachable = Vec::new();
         self.by_member.retain(|&(address, incarnation), id| {
@@ -126,8 +130,9 @@ impl Peers {
             if !is_wanted {
                 let mut peer = self.peers.remove(id.0);
                 peer.hang_up(links);
-                unreachable
-                    .extend(peer.is_unreachable().then_some(Member { address, incarnation }));
+                let member = Member { address, incarnation };
+                let is_cut = peer.is_unreachable() || self.tunnels.in_use().any(|it| it == member);
+                unreachable.extend(is_cut.then_some(member));
             }
             is_wanted
         });
@@ -180,9 +185,11 @@ impl Peers {
     #[cold]
     fn connect_and_release(&mut self, id: PeerId, links: &mut Links) -> Link {
         let link = self.peer(id).link.unwrap_or_else(|| {
-            let link = links.connect_for_requests(self.peer(id).address);
+            let Peer { address, incarnation, .. } = *self.peer(id);
+            let tunnel = self.tunnels.connect(incarnation, links);
+            let link = tunnel.unwrap_or_else(|| links.connect_for_requests(address));
             links.send(link, &self.hello());
-            links.send(link, &ClientToWorker::RequestsFor(self.peer(id).incarnation));
+            links.send(link, &ClientToWorker::RequestsFor(incarnation));
             if let Some(id) = self.restore {
                 links.send(link, &TrustedToWorker::Restoring(id));
             }
@@ -210,12 +217,13 @@ impl Peers {
     }
 
     /// Call it before each [`disconnect`](Self::disconnect). Returns the process if it is unreachable.
-    pub fn note_failure(&mut self, now: Time, id: PeerId) -> Option<Incarnation> {
+    pub fn note_failure(&mut self, now: Time, id: PeerId) -> Option<Member> {
         let peer = self.peer(id);
         let (first, last) = peer.failed;
         let is_run = peer.failures > 0 && now - last < UNREACHABLE_AFTER;
         peer.failed = (if is_run { first } else { now }, now);
-        (now - peer.failed.0 >= UNREACHABLE_AFTER).then_some(peer.incarnation)
+        (now - peer.failed.0 >= UNREACHABLE_AFTER)
+            .then_some(Member { address: peer.address, incarnation: peer.incarnation })
     }
 
     /// Gives up the peer's links. Returns how long to wait before making another.

@@ -4,7 +4,7 @@
 //! flight. After a lost link or a refusal it pauses.
 
 use tidemark_dpr::{ShardId, Time};
-use tidemark_proto::Link;
+use tidemark_proto::{Link, TrustedToWorker};
 
 use super::Core;
 use super::lane::{Lane, Route};
@@ -52,8 +52,11 @@ impl<T> Core<T> {
             return self.listener.lose(now, link, &mut self.links);
         }
         let Some(peer) = self.peers.at(link) else { return };
-        if let Some(process) = self.peers.note_failure(now, peer) {
-            self.subscription.report_unreachable(process, &mut self.links);
+        if let Some(member) = self.peers.note_failure(now, peer)
+            && self.subscription.is_on_a_node
+        {
+            self.subscription.report_unreachable(member.incarnation, &mut self.links);
+            self.peers.tunnels.suspect(now, member);
         }
         let until = now + self.peers.disconnect(peer, &mut self.links);
         for shard in ShardId::all(self.lanes.len()) {
@@ -61,6 +64,19 @@ impl<T> Core<T> {
                 self.recall(now, shard);
                 self.pause(shard, until);
             }
+        }
+    }
+
+    /// The leader goes on hearing of a broken path that requests take, since moving the shards mends it better.
+    #[cold]
+    pub(super) fn review_tunnels(&mut self, now: Time) {
+        let view = self.subscription.view.as_ref().expect("its links came from a view");
+        let own = self.subscription.own_node();
+        let given_up = self.peers.tunnels.review(now, &view.layout, own, &mut self.links);
+        given_up.into_iter().for_each(|link| self.lose(now, link));
+        for member in self.peers.tunnels.in_use().filter(|&it| self.peers.knows(it)) {
+            let report = own.map(|node| TrustedToWorker::Tunnelled(node, member.incarnation));
+            report.iter().for_each(|it| self.subscription.report(it, &mut self.links));
         }
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, Incarnation, NodeId, Now, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_proto::{
-    ClientToWorker, Eras, Feed, GatewayReport, Link, Links, Point, TokenKey, TrustedToWorker, View,
+    ClientToWorker, Eras, Feed, Link, Links, Point, TokenKey, TrustedToWorker, View,
 };
 
 use super::gaps::elapsed;
@@ -192,8 +192,12 @@ impl Subscription {
     }
 
     fn latest_node(&self) -> Option<NodeId> {
+        self.node_at(self.latest?)
+    }
+
+    fn node_at(&self, address: SocketAddr) -> Option<NodeId> {
         let mut members = self.view.as_ref()?.layout.members();
-        Some(members.find(|(_, member)| Some(member.address) == self.latest)?.0.node)
+        Some(members.find(|(_, member)| member.address == address)?.0.node)
     }
 
     /// Seeds first, then members. Silence is often a whole machine's or zone's, so after it another
@@ -256,10 +260,15 @@ impl Subscription {
         }
     }
 
+    /// For one that [is on a node](Self::is_on_a_node).
+    pub fn own_node(&self) -> Option<NodeId> {
+        self.node_at(*self.seeds.first()?)
+    }
+
     /// Says nothing unless the source's view has come and is believed.
-    pub fn report_paths(&self, report: GatewayReport, links: &mut Links) {
+    pub fn report(&self, report: &TrustedToWorker, links: &mut Links) {
         if let Some(source) = self.source.as_ref().filter(|source| source.has_whole) {
-            links.send(source.link, &TrustedToWorker::GatewayReport(report));
+            links.send(source.link, report);
         }
     }
 

@@ -34,6 +34,7 @@ mod status;
 mod ticket;
 mod token;
 pub mod trunk;
+mod tunnels;
 mod uptime;
 mod view;
 mod zones;
@@ -79,6 +80,7 @@ pub use stamp::{DiskState, Stamp};
 pub use status::{ClusterStatus, RollbackStatus, ShardStatus, WorkerStatus};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
+pub use tunnels::Tunnels;
 pub use uptime::{Date, Made, Uptime};
 pub use view::{
     Change, Copies, Feed, Layout, Member, MigrationTarget, Node, Outline, Phase, Placement,

@@ -94,6 +94,10 @@ pub enum TrustedToWorker {
     Identify,
     /// To the worker that feeds it.
     GatewayReport(GatewayReport),
+    /// First on a link, from a worker too: pass the rest on to this process, and its answers back.
+    Tunnel(Incarnation),
+    /// A gateway of this node, to the worker that feeds it: only a tunnel reaches this process.
+    Tunnelled(NodeId, Incarnation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,6 +54,8 @@ pub struct ProgressReport {
     /// The processes that the gateways which it feeds have failed to reach since it last said, each
     /// with that gateway's node.
     pub unreachable: Vec<(NodeId, Incarnation)>,
+    /// The same, for those that they reach only through a third node.
+    pub tunnelled: Vec<(NodeId, Incarnation)>,
     /// Its link is slow, but that may be a relay's fault, and it has others left to try.
     pub is_rerouting: bool,
     /// Every grant has lately come after the lease that it gave was over.

@@ -18,6 +18,7 @@
 //! | [`Compactor`], [`Space`], [`Scrubber`] | Keep the files short and the disks from filling, and have the files read back |
 //! | [`Reporter`] | Tell the leader what is persisted, and how the shards are doing |
 //! | [`Subscribers`] | Pass the view on to clients |
+//! | [`TunnelHost`] | Passes frames between two nodes that cannot reach each other |
 //! | [`Publisher`] | Hands committed messages to the gateways that have subscribers |
 //! | [`Witness`], [`Backups`], [`Shutdown`] | Keep the leader's record, feed backups, and stop cleanly |
 
@@ -52,6 +53,7 @@ mod subscribers;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod tunnel_host;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -85,6 +87,7 @@ use self::requests::{Batch, Requests};
 use self::shard::Shard;
 use self::shutdown::Shutdown;
 use self::subscribers::Subscribers;
+use self::tunnel_host::TunnelHost;
 use self::witness::Witness;
 pub use self::witness::{MarkFile, Question, RECORD_PREFIX, STAMP_FILE, record_in};
 
@@ -120,6 +123,7 @@ pub struct Worker {
     scrubber: Scrubber,
     reporter: Reporter,
     subscribers: Subscribers,
+    tunnel_host: TunnelHost,
     publisher: Publisher,
     /// Its hosted gateway reads these too.
     postings: tidemark_proto::Postings,
@@ -151,6 +155,7 @@ impl Worker {
             scrubber: Scrubber::new(now.time + config.tuning.scrub_every),
             reporter: Reporter::default(),
             subscribers: Subscribers::default(),
+            tunnel_host: TunnelHost::default(),
             publisher: Publisher::default(),
             postings: Default::default(),
             witness: Witness::default(),
@@ -377,6 +382,9 @@ impl Worker {
         long_turn::expect_bytes(bytes.len());
         let mut frames = Frames(bytes);
         while self.cx.links.is_open(link) {
+            if let Some(other) = self.tunnel_host.other_half(link) {
+                return self.cx.links.out(other).extend_from_slice(frames.0);
+            }
             frames.0 = self.requests.read(&mut self.cx, now, link, frames.0, batch);
             if let Some((chain, rest)) = RequestFrame::split(frames.0) {
                 self.chains.handle_request(&mut self.cx, now, &mut self.requests, link, chain);

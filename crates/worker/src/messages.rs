@@ -19,6 +19,7 @@ impl Worker {
         self.cx.close(now, link);
         self.cx.uplink.handle_closed(now, link);
         self.subscribers.remove(link);
+        self.tunnel_host.handle_closed(link, &mut self.cx.links);
         self.early_hellos.remove(&link);
         self.witness.forget(link);
         self.functions.forget(link);
@@ -78,7 +79,9 @@ impl Worker {
         } else if let Some(notices) = Notice::all_in(message) {
             mirrors::handle_returned(&mut self.cx, notices);
         } else if message.decode::<Probe>().is_some() {
-            self.replication.unreached.handle_answer(&mut self.cx, link);
+            if !self.chains.handle_probe_answer(link) {
+                self.replication.unreached.handle_answer(&mut self.cx, link);
+            }
         } else {
             self.close(now, link);
         }
@@ -185,6 +188,14 @@ impl Worker {
                     cx.uplink.send_states_soon();
                     cx.tend_by(now);
                 }
+            }
+            TrustedToWorker::Tunnel(to) => {
+                if !self.tunnel_host.open(cx, link, to) {
+                    self.close(now, link);
+                }
+            }
+            TrustedToWorker::Tunnelled(node, process) => {
+                self.subscribers.tunnelled.insert((node, process));
             }
             TrustedToWorker::Identify => {
                 let id = cx.view.as_ref().map(|view| view.cluster);
@@ -317,6 +328,7 @@ impl Worker {
             cx.shards.iter_mut().for_each(|shard| shard.is_paused = false);
             // What gateways said while there was no leader may be long out of date.
             self.subscribers.unreachable.clear();
+            self.subscribers.tunnelled.clear();
         }
         self.subscribers.relay(feed, &mut cx.links);
         if let Some(view) = cx.view.as_ref().filter(|_| !self.subscribers.is_open())

@@ -30,6 +30,7 @@ pub(super) struct Subscribers {
     pub readings: Readings,
     /// The processes that they could not reach, likewise.
     pub unreachable: BTreeSet<(NodeId, Incarnation)>,
+    pub tunnelled: BTreeSet<(NodeId, Incarnation)>,
     /// With when each came.
     gateways: BTreeMap<NodeId, (GatewayReport, Time)>,
     /// The newest `Confirm` of each link, by the renewal whose grant will answer it.

@@ -300,6 +300,9 @@ impl Leader {
         for &(from, process) in &report.unreachable {
             self.placer.complaints.handle_unreachable(cx, now, from, process);
         }
+        for &(from, process) in &report.tunnelled {
+            self.placer.complaints.handle_broken_path(cx, now, from, process);
+        }
         if let Some(hosts) = report.unreached_hosts.take() {
             self.cut_offs.handle_report(now, worker, hosts);
         }

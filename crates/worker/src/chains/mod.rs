@@ -85,11 +85,16 @@ impl Chains {
     }
 
     pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {
-        let waiting = self.peers.hang_up(cx, link);
+        let waiting = self.peers.hang_up(cx, now, link);
         self.drivers.handle_results(cx, now, waiting, &[]);
         if self.has_work() {
             cx.timers.set_by(Timer::Chains, now);
         }
+    }
+
+    /// Returns whether the probe was its own.
+    pub fn handle_probe_answer(&mut self, link: Link) -> bool {
+        self.peers.tunnels.handle_answer(link)
     }
 
     /// Whether [`drive`](Self::drive) would do anything.
@@ -108,6 +113,9 @@ impl Chains {
     /// For [`Timer::Chains`]: tries again what was refused, or has gone unanswered.
     pub fn tick(&mut self, cx: &mut Context, now: Now, requests: &mut Requests) {
         while let Some(link) = self.peers.silent_link(cx, now.time) {
+            self.handle_closed(cx, now.time, link);
+        }
+        for link in self.peers.review_tunnels(cx, now.time) {
             self.handle_closed(cx, now.time, link);
         }
         self.drivers.probe(cx, now.time);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ChainNumber, Incarnation, ShardId, Time, WorldLine};
-use tidemark_proto::{HoldId, HoldRelease, Link, Member, Steps, WorkerToWorker};
+use tidemark_proto::{HoldId, HoldRelease, Link, Member, Steps, Tunnels, View, WorkerToWorker};
 
 use crate::context::{Context, Timer};
 
@@ -67,6 +67,9 @@ pub(super) struct Peers {
     by_link: BTreeMap<Link, PeerId>,
     /// Those that may have something to send.
     dirty: Vec<PeerId>,
+    /// When a link to each first failed, with no answer since.
+    failing_since: BTreeMap<PeerId, Time>,
+    pub tunnels: Tunnels,
 }
 
 impl Peers {
@@ -82,6 +85,7 @@ impl Peers {
             return;
         }
         let members: BTreeSet<_> = view.layout.members().map(|(_, it)| id_of(it)).collect();
+        self.failing_since.retain(|id, _| members.contains(id));
         self.peers.retain(|id, peer| {
             peer.unsent.clear();
             peer.in_flight.iter_mut().for_each(|(asked, _)| asked.clear());
@@ -136,7 +140,8 @@ impl Peers {
             let Some(peer) = self.peers.get_mut(&id) else { continue };
             while peer.has_unsent() && peer.in_flight.len() < MAX_BATCHES_IN_FLIGHT {
                 let link = *peer.link.get_or_insert_with(|| {
-                    let link = cx.links.connect(address);
+                    let tunnel = self.tunnels.connect(process, &mut cx.links);
+                    let link = tunnel.unwrap_or_else(|| cx.links.connect(address));
                     cx.links.send(link, &WorkerToWorker::JobsFor(cluster, process));
                     self.by_link.insert(link, id);
                     link
@@ -170,18 +175,36 @@ impl Peers {
         let id = *self.by_link.get(&link)?;
         let peer = self.peers.get_mut(&id).expect("a link has a peer");
         peer.waits_since = now;
+        self.failing_since.remove(&id);
         self.dirty.push(id);
         Some(peer.in_flight.pop_front()?.0)
     }
 
     /// Closes a link, if it is a peer's, and returns the chains that were waiting for that peer.
-    pub fn hang_up(&mut self, cx: &mut Context, link: Link) -> Vec<Asked> {
-        let Some(peer) = self.by_link.remove(&link).and_then(|id| self.peers.remove(&id)) else {
-            return Vec::new();
-        };
+    pub fn hang_up(&mut self, cx: &mut Context, now: Time, link: Link) -> Vec<Asked> {
+        let removed = self.by_link.remove(&link).and_then(|id| self.peers.remove_entry(&id));
+        let Some((id @ (address, incarnation), peer)) = removed else { return Vec::new() };
+        if now - *self.failing_since.entry(id).or_insert(now) >= SILENCE {
+            self.tunnels.suspect(now, Member { address, incarnation });
+            self.tunnels
+                .next_deadline()
+                .into_iter()
+                .for_each(|at| cx.timers.set_by(Timer::Chains, at));
+        }
         cx.links.close(link);
         let in_flight = peer.in_flight.into_iter().flat_map(|(asked, _)| asked);
         in_flight.chain(peer.unsent).collect()
+    }
+
+    /// Returns the tunnels that must be given up, and sets the timer for the next review.
+    pub fn review_tunnels(&mut self, cx: &mut Context, now: Time) -> Vec<Link> {
+        let is_due = self.tunnels.next_deadline().is_some_and(|at| at <= now);
+        let review = |view: &View| {
+            self.tunnels.review(now, &view.layout, Some(cx.config.worker.node), &mut cx.links)
+        };
+        let given_up = cx.view.as_ref().filter(|_| is_due).map(review).unwrap_or_default();
+        self.tunnels.next_deadline().into_iter().for_each(|at| cx.timers.set_by(Timer::Chains, at));
+        given_up
     }
 
     /// A link that has owed an answer for too long. If there is none, it sets the timer for the next.

@@ -167,6 +167,7 @@ impl Reporter {
         message.lost.extend(self.lost.iter().map(|(&ended, &counts)| (ended, counts)));
         message.readings = subscribers.readings.take();
         message.unreachable.extend(std::mem::take(&mut subscribers.unreachable));
+        message.tunnelled.extend(std::mem::take(&mut subscribers.tunnelled));
         message.gateways = subscribers.poll_gateways(now);
         let excused_until = cx.disk.progress.1.unwrap_or_default().max(cx.uplink.resumed_at());
         message.disk_failing_for =

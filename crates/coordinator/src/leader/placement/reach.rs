@@ -6,6 +6,8 @@
 //! status. If it goes on naming just one, the fault lies between the two, and the one named is *avoided*:
 //! its shards are moved away too. Such a cut has two ends, so two nodes may be avoided, and never more.
 //! The word of a node that is sick itself avoids nobody.
+//!
+//! Meanwhile, or if the rest lack the room, the gateway uses [tunnels](tidemark_proto::Tunnels).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -58,6 +60,8 @@ impl Margin {
 pub struct Complaints {
     /// By process, when each node's gateway first and last said that it could not reach it.
     runs: BTreeMap<Incarnation, BTreeMap<NodeId, (Time, Time)>>,
+    /// When each of those last had no tunnel to it either.
+    failed_at: BTreeMap<(Incarnation, NodeId), Time>,
     /// With when each was last complained of.
     avoided: BTreeMap<NodeId, Time>,
 }
@@ -66,6 +70,7 @@ impl Complaints {
     pub fn review(&mut self, cx: &Context, ailments: &Ailments, moves: &Moves, now: Time) {
         self.avoided.retain(|_, at| now - *at < AVOID_FOR);
         self.review_room(cx, ailments, moves, now);
+        self.failed_at.retain(|_, at| now - *at < COMPLAINT_LASTS);
         self.runs.retain(|_, nodes| {
             nodes.retain(|_, (_, last)| now - *last < COMPLAINT_LASTS);
             !nodes.is_empty()
@@ -169,8 +174,19 @@ impl Complaints {
         self.avoided.contains_key(&node)
     }
 
-    /// That a worker which is down cannot be reached is no news, and would outlast its return.
     pub fn handle_unreachable(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        from: NodeId,
+        process: Incarnation,
+    ) {
+        self.failed_at.insert((process, from), now);
+        self.handle_broken_path(cx, now, from, process);
+    }
+
+    /// That a worker which is down cannot be reached is no news, and would outlast its return.
+    pub fn handle_broken_path(
         &mut self,
         cx: &Context,
         now: Time,
@@ -197,7 +213,9 @@ impl Complaints {
     }
 
     pub fn problem(&self, cx: &Context, worker: WorkerId) -> Option<String> {
-        let node = self.complainers(cx, worker).next()?;
+        let process = cx.view.layout.member(worker)?.incarnation;
+        let node =
+            self.complainers(cx, worker).find(|&it| self.failed_at.contains_key(&(process, it)))?;
         Some(format!("a gateway cannot reach {worker}, as node {node} reports; check the network"))
     }
 }

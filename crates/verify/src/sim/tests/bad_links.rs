@@ -341,7 +341,6 @@ fn a_cut_between_two_gateways_machines_is_mended_though_a_third_node_feeds_both(
 }
 
 #[test]
-#[should_panic(expected = "open bug D12e:")]
 fn two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room() {
     let world = &mut cluster_with(0, 3, 2, 1, |shape| {
         (shape.settings.shards, shape.roaming, shape.op_timeout) = (3, 3, Duration::from_secs(1));
@@ -353,7 +352,8 @@ fn two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room(
     play(world, 30_000);
     assert_eq!(owners(world), before);
     let is_reported = problems(world).1.iter().any(|it| it.contains("a gateway cannot reach"));
-    assert!(!is_reported, "open bug D12e: a gateway cannot use a shard");
+    assert!(!is_reported, "a gateway cannot use a shard");
+    heal_and_finish(world);
 }
 
 fn with_relays(seed: u64, nodes: usize) -> World {
