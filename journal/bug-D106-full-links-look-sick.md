@@ -32,4 +32,7 @@ In the last three leases it now goes ahead without the preload. The shard is the
 The story then passed on 3 seeds of 15. A heartbeat remembers lapses for ten seconds, so once the load had passed through two coordinators' machines, the third found all its hearers late and was blamed.
 It would also have excused a sick machine whose fault began just as another's ended. It took 150 lines, and was not kept.
 
-**Test.** `machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links` is expected to fail. It shows the alarms in the simulator, with a delay that follows one shard. It does not show the rollbacks.
+**A hot shard is no longer taken for a fault.** A late machine is excused if it [finishes far more work](583-overload-by-work-finished.md) than it did while prompt, and than most machines do.
+The case `D106_a_hot_shard_gets_machines_called_sick_in_turn.py` guards that. What is left is a load that creeps up, one that is nearly even, and a link that a gateway, copies or a coordinator fill. The runs on many machines above may be of those kinds.
+
+**Test.** `machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links` is expected to fail. It shows the alarms in the simulator, with a delay that follows one shard and no rise in its work. It does not show the rollbacks.

@@ -132,6 +132,8 @@ pub struct ShardState {
     pub is_persisting: bool,
     pub chains: ChainCounts,
     pub mirroring: Mirroring,
+    /// Of the requests that have lately run, and their replies.
+    pub bytes_per_s: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

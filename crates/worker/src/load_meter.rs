@@ -14,9 +14,12 @@ const LOAD_SPAN: Duration = Duration::from_secs(1);
 pub(super) struct LoadMeter {
     /// Since `since`. A unit is about a cache miss.
     units: u64,
+    /// Likewise, of the requests that ran.
+    bytes: u64,
     since: Option<Time>,
     observed: Duration,
     per_s: f64,
+    bytes_per_s: f64,
 }
 
 impl LoadMeter {
@@ -25,7 +28,8 @@ impl LoadMeter {
 
     /// Counts a request that waited for `prefetches` and moved `bytes`.
     #[inline]
-    pub fn add(&mut self, prefetches: u8, bytes: usize) {
+    pub fn add(&mut self, prefetches: u8, bytes: usize, has_run: bool) {
+        self.bytes += bytes as u64 * u64::from(has_run);
         // The later stages are of sorted sets, which also have more to do once they run.
         let waits = u64::from(prefetches) * 3 / 2;
         self.units += Self::OF_A_REQUEST + waits + (bytes / Self::BYTES_A_UNIT) as u64;
@@ -47,10 +51,17 @@ impl LoadMeter {
     pub fn review(&mut self, now: Time, is_serving: bool) {
         let since = std::mem::replace(&mut self.since, is_serving.then_some(now));
         let units = std::mem::take(&mut self.units) as f64;
+        let bytes = std::mem::take(&mut self.bytes) as f64;
         if let Some(span) = since.map(|since| now - since).filter(|span| !span.is_zero()) {
             self.observed = (self.observed + span).min(LOAD_SPAN).max(span);
-            self.per_s += (units - self.per_s * span.as_secs_f64()) / self.observed.as_secs_f64();
+            for (rate, sum) in [(&mut self.per_s, units), (&mut self.bytes_per_s, bytes)] {
+                *rate += (sum - *rate * span.as_secs_f64()) / self.observed.as_secs_f64();
+            }
         }
+    }
+
+    pub fn bytes_per_s(&self) -> u64 {
+        self.bytes_per_s as u64
     }
 
     pub fn per_s(&self) -> Option<u64> {

@@ -448,7 +448,7 @@ impl Leader {
         let Leader { cx, commits, rollbacks, placer, stops, publisher, .. } = self;
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + REVIEW_EVERY);
-        cx.sickness.review(now, &cx.view);
+        cx.sickness.review(now, &cx.view, &cx.heard);
         self.cut_offs.review(cx, now);
         placer.review_complaints(cx, now);
         commits.count_connections(cx, links);

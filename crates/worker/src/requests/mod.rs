@@ -236,7 +236,12 @@ impl Requests {
                 if let Outcome::Streamed(version) = outcome {
                     shard.append_parts(version, *link, &mut cx.askers, out);
                 }
-                shard.load_meter.add(hint.stages(), frame.commands.len() + out.len() - start);
+                let has_run = matches!(outcome, Outcome::Ran(_) | Outcome::Streamed(_));
+                shard.load_meter.add(
+                    hint.stages(),
+                    frame.commands.len() + out.len() - start,
+                    has_run,
+                );
                 if shard.versions.open() > cx.highest {
                     cx.highest = shard.versions.open();
                     cx.timers.set_by(Timer::Tend, now.time);

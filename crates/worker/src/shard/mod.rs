@@ -557,6 +557,7 @@ impl Shard {
             operations: self.counts.operations,
             undone_operations: self.counts.undone_operations,
             load_per_s: self.load_meter.per_s(),
+            bytes_per_s: self.load_meter.bytes_per_s(),
             is_worker_saturated: false,
             chains: self.chain_counts(),
             mirroring: Mirroring::Off,

@@ -9,6 +9,7 @@
 mod cut_off;
 mod evidence;
 mod gateways;
+mod overload;
 mod sickness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -234,4 +235,11 @@ fn awaits_dead_replica_host(cx: &Context, now: Time, shard: ShardId) -> bool {
     let is_new = now - cx.since < cx.view.settings.lease;
     let is_freed = |node| cx.roster.is_being_freed(now, cx.view.layout.worker_on(node, shard));
     others.any(|&node| is_new || is_freed(node))
+}
+
+/// The higher, if two are in the middle.
+fn median<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or_default()
 }

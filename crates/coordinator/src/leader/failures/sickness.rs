@@ -4,7 +4,8 @@
 //! machine is sick once that *lateness* is over two leases, and four times the median machine's. So a
 //! cluster that is slow everywhere blames nobody. It is also sick once it has twice cost a rollback by
 //! its silence and come back, or once by a link too slow for a lease, and while it is
-//! [cut off](super::cut_off) from its copies.
+//! [cut off](super::cut_off) from its copies. Neither lateness nor lost probes count against a machine that
+//! is [overloaded](super::overload).
 //!
 //! A worker that has only one hearer cannot tell whose fault its lateness is. So that does not count if a
 //! worker that has several finds the same hearer slow.
@@ -16,7 +17,7 @@
 //! With the default lease, the limit is 1.2 s of lateness in ten seconds, a lost packet counts as 150 ms,
 //! and the two silences must fall within ten minutes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ use tidemark_dpr::{Incarnation, NodeId, Time};
 use tidemark_proto::{Lateness, View, WorkerId};
 
 use super::evidence::{Excuse, Lapse};
+use super::median;
+use super::overload::Overloads;
+use crate::leader::context::Heard;
 
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// One lapse counts for a lease at most, so this takes three.
@@ -64,12 +68,26 @@ pub struct Sickness {
     stays: BTreeMap<NodeId, Stay>,
     /// When each node last cost a rollback by its silence, and the run of its supervisor.
     silences: BTreeMap<NodeId, (Time, Incarnation)>,
+    overloads: Overloads,
+    sample_at: Time,
 }
 
 impl Sickness {
     pub fn new(lease: Duration, since: Time) -> Sickness {
-        let (lateness, slow_hearers, sick, stays, silences) = Default::default();
-        Sickness { lease, since, lateness, slow_hearers, sick, stays, silences }
+        let (lateness, slow_hearers, sick, stays, silences, overloads) = Default::default();
+        // Every worker has reported by then.
+        let sample_at = since + lease;
+        Sickness {
+            lease,
+            since,
+            lateness,
+            slow_hearers,
+            sick,
+            stays,
+            silences,
+            overloads,
+            sample_at,
+        }
     }
 
     pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Lateness) {
@@ -82,12 +100,27 @@ impl Sickness {
         }
     }
 
-    pub fn review(&mut self, now: Time, view: &View) {
+    fn sample_work(&mut self, view: &View, heard: &[Heard]) {
+        let staying = view.layout.nodes.iter().filter(|(_, it)| !it.is_draining);
+        let mut work: BTreeMap<_, _> = staying.map(|(&node, _)| (node, 0)).collect();
+        for (placement, heard) in view.layout.shards.iter().zip(heard) {
+            let bytes_per_s = heard.state.as_ref().map_or(0, |state| state.bytes_per_s);
+            work.entry(placement.owner).and_modify(|sum| *sum += bytes_per_s);
+        }
+        let late: BTreeSet<_> = self.lateness.keys().map(|worker| worker.node).collect();
+        self.overloads.sample(&work, |node| late.contains(&node));
+    }
+
+    pub(in crate::leader) fn review(&mut self, now: Time, view: &View, heard: &[Heard]) {
         let lease = self.lease;
         self.slow_hearers.retain(|_, at| now - *at < lease * HEARER_STAYS_SLOW);
         self.lateness.retain(|_, (at, _)| now - *at < lease * REPORT_LASTS);
         self.stays.retain(|_, stay| now - stay.until < lease * REMEMBERED);
         self.sick.clear();
+        if now >= self.sample_at {
+            self.sample_at = now + lease;
+            self.sample_work(view, heard);
+        }
         // A machine that has yet to reach a new leader would count as one that is never late.
         if self.lateness.is_empty() || now - self.since < lease {
             return;
@@ -101,6 +134,9 @@ impl Sickness {
         let usual = median(all.iter().map(|&(_, lateness)| lateness));
         let usual = if planted("judge a machine alone") { Duration::ZERO } else { usual };
         for (node, lateness) in all.into_iter().filter(|it| it.1 > usual * TIMES_THE_MEDIAN) {
+            if self.overloads.has(node) && !self.is_out(now, node) {
+                continue;
+            }
             let is_sick = lateness > lease * SICK_ABOVE && !planted("overlook a slow machine");
             self.sick.extend(is_sick.then_some(node));
             // Any lapse at all keeps it out.
@@ -116,7 +152,7 @@ impl Sickness {
     /// are worth a rollback only if the leader `may_evict` such shards.
     pub fn note_cut_off(&mut self, now: Time, view: &View, node: NodeId, may_evict: bool) {
         self.sick.extend(may_evict.then_some(node));
-        if self.is_out(now, node) || self.has_room(now, view) {
+        if self.is_out(now, node) || (self.has_room(now, view) && !self.overloads.has(node)) {
             self.keep_out(now, node);
         }
     }
@@ -190,11 +226,4 @@ impl Sickness {
                 !stay.has_failed && lapse.is_overdue(self.lease)
             })
     }
-}
-
-/// The higher, if two are in the middle.
-fn median(values: impl Iterator<Item = Duration>) -> Duration {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values.get(values.len() / 2).copied().unwrap_or_default()
 }
