@@ -286,6 +286,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 541 | [The unasked `MOVED` stays, and nothing overtakes it](541-nothing-overtakes-an-unasked-moved.md) |
 | 542 | [A junior has redis-py list the slots, if its list may lack the senior](542-a-list-that-may-lack-the-senior.md) |
 | 560 | [The last stop hands over to witnesses in every zone](560-handing-over-at-the-last-stop.md) |
+| 582 | [Tunnels](582-tunnels.md) |
 | 583 | [Telling overload from sickness by the work finished](583-overload-by-work-finished.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 

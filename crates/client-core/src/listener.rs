@@ -28,8 +28,6 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 const PING_AFTER_BYTES: usize = 4 << 20;
 /// A link that is silent for this long is made again.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
-/// After so many links to a worker in a row, a gateway looks for a tunnel to it.
-const FAILURES_UNTIL_SUSPECT: u32 = 2;
 /// How long it may lack a link to a worker that serves a shard, or news of the view.
 const MAX_ABSENCE: Duration = Duration::from_secs(3);
 /// How long the last messages from a shard's old owner may arrive after the first from its new one.
@@ -248,8 +246,8 @@ impl Listener {
         }
         for (&name, source) in self.sources.iter_mut().filter(|(_, it)| it.due <= now) {
             let (address, incarnation) = name;
-            if may_tunnel && source.has_shards && source.failures >= FAILURES_UNTIL_SUSPECT {
-                peers.tunnels.suspect(now, Member { address, incarnation });
+            if may_tunnel && source.has_shards && source.failures > 0 {
+                peers.tunnels.note_failure(now, Member { address, incarnation });
             }
             let link =
                 peers.tunnels.connect(incarnation, links).unwrap_or_else(|| links.connect(address));

@@ -149,6 +149,11 @@ impl Peers {
         self.peers[id.0].address
     }
 
+    pub fn member(&self, id: PeerId) -> Member {
+        let Peer { address, incarnation, .. } = self.peers[id.0];
+        Member { address, incarnation }
+    }
+
     /// The link that requests take, if there is one.
     #[inline]
     pub fn open_link(&self, id: PeerId) -> Option<Link> {
@@ -217,13 +222,12 @@ impl Peers {
     }
 
     /// Call it before each [`disconnect`](Self::disconnect). Returns the process if it is unreachable.
-    pub fn note_failure(&mut self, now: Time, id: PeerId) -> Option<Member> {
+    pub fn note_failure(&mut self, now: Time, id: PeerId) -> Option<Incarnation> {
         let peer = self.peer(id);
         let (first, last) = peer.failed;
         let is_run = peer.failures > 0 && now - last < UNREACHABLE_AFTER;
         peer.failed = (if is_run { first } else { now }, now);
-        (now - peer.failed.0 >= UNREACHABLE_AFTER)
-            .then_some(Member { address: peer.address, incarnation: peer.incarnation })
+        (now - peer.failed.0 >= UNREACHABLE_AFTER).then_some(peer.incarnation)
     }
 
     /// Gives up the peer's links. Returns how long to wait before making another.

@@ -52,11 +52,11 @@ impl<T> Core<T> {
             return self.listener.lose(now, link, &mut self.links);
         }
         let Some(peer) = self.peers.at(link) else { return };
-        if let Some(member) = self.peers.note_failure(now, peer)
-            && self.subscription.is_on_a_node
-        {
-            self.subscription.report_unreachable(member.incarnation, &mut self.links);
-            self.peers.tunnels.suspect(now, member);
+        if let Some(process) = self.peers.note_failure(now, peer) {
+            self.subscription.report_unreachable(process, &mut self.links);
+        }
+        if self.subscription.is_on_a_node {
+            self.peers.tunnels.note_failure(now, self.peers.member(peer));
         }
         let until = now + self.peers.disconnect(peer, &mut self.links);
         for shard in ShardId::all(self.lanes.len()) {

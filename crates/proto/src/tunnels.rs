@@ -17,6 +17,8 @@ use crate::{Layout, Link, Links, Member, Probe, TrustedToWorker};
 const ROUND_EVERY: Duration = Duration::from_secs(1);
 /// A path counts as working, or as broken, after this many rounds in a row.
 const ROUNDS_TO_JUDGE: u32 = 2;
+/// Links must go on failing for this long. A dead machine has lost its shards by then.
+const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 /// A worker that no tunnel reaches is forgotten this long after its last link failed.
 const SUSPICION_LASTS: Duration = Duration::from_secs(10);
 const MAX_SUSPECTS: usize = 64;
@@ -59,14 +61,20 @@ struct Suspect {
 #[derive(Default)]
 pub struct Tunnels {
     suspects: BTreeMap<Incarnation, Suspect>,
+    first_failures: BTreeMap<Incarnation, Time>,
     /// How many third workers have been chosen.
     turns: usize,
     round_at: Time,
 }
 
 impl Tunnels {
-    /// Call it whenever another link to this worker has failed, after some seconds of that.
-    pub fn suspect(&mut self, now: Time, member: Member) {
+    /// Call it whenever a link to this worker has failed. Answers in between prove nothing, since a path
+    /// may lose only large packets.
+    pub fn note_failure(&mut self, now: Time, member: Member) {
+        self.first_failures.retain(|_, at| now - *at < SUSPICION_LASTS);
+        if now - *self.first_failures.entry(member.incarnation).or_insert(now) < SUSPECT_AFTER {
+            return;
+        }
         if let Some(known) = self.suspects.get_mut(&member.incarnation) {
             known.suspected_at = now;
         } else if self.suspects.len() < MAX_SUSPECTS && !planted("use only the direct path") {

@@ -9,7 +9,7 @@ With --large the path loses only packets of over 1,400 bytes. The control loses 
 import sys
 
 from rig.case import CONTROL, finish, need, say, until
-from rig.client import DURABLE, FAST, Client, address, attempt, fast, is_refused
+from rig.client import DURABLE, FAST, Client, address, fast, is_refused
 from rig.cluster import Fleet, settle
 from rig.network import between, heal
 from rig.processes import sh
@@ -39,7 +39,9 @@ def chains() -> bool:
 def messages() -> bool:
     subscriber = Client(FAST, address(1), 10)
     try:
-        return isinstance(attempt(subscriber, "SUBSCRIBE", far), list) and fast()("PUBLISH", far, "hi") != 0 and subscriber.read()[-1] == b"hi"
+        if is_refused(subscriber("SUBSCRIBE", far)) or is_refused(fast()("PUBLISH", far, "x" * 4000)):
+            return False
+        return len(subscriber.read()[-1]) == 4000
     except OSError:
         return False
 

@@ -67,8 +67,6 @@ pub(super) struct Peers {
     by_link: BTreeMap<Link, PeerId>,
     /// Those that may have something to send.
     dirty: Vec<PeerId>,
-    /// When a link to each first failed, with no answer since.
-    failing_since: BTreeMap<PeerId, Time>,
     pub tunnels: Tunnels,
 }
 
@@ -85,7 +83,6 @@ impl Peers {
             return;
         }
         let members: BTreeSet<_> = view.layout.members().map(|(_, it)| id_of(it)).collect();
-        self.failing_since.retain(|id, _| members.contains(id));
         self.peers.retain(|id, peer| {
             peer.unsent.clear();
             peer.in_flight.iter_mut().for_each(|(asked, _)| asked.clear());
@@ -175,7 +172,6 @@ impl Peers {
         let id = *self.by_link.get(&link)?;
         let peer = self.peers.get_mut(&id).expect("a link has a peer");
         peer.waits_since = now;
-        self.failing_since.remove(&id);
         self.dirty.push(id);
         Some(peer.in_flight.pop_front()?.0)
     }
@@ -183,14 +179,9 @@ impl Peers {
     /// Closes a link, if it is a peer's, and returns the chains that were waiting for that peer.
     pub fn hang_up(&mut self, cx: &mut Context, now: Time, link: Link) -> Vec<Asked> {
         let removed = self.by_link.remove(&link).and_then(|id| self.peers.remove_entry(&id));
-        let Some((id @ (address, incarnation), peer)) = removed else { return Vec::new() };
-        if now - *self.failing_since.entry(id).or_insert(now) >= SILENCE {
-            self.tunnels.suspect(now, Member { address, incarnation });
-            self.tunnels
-                .next_deadline()
-                .into_iter()
-                .for_each(|at| cx.timers.set_by(Timer::Chains, at));
-        }
+        let Some(((address, incarnation), peer)) = removed else { return Vec::new() };
+        self.tunnels.note_failure(now, Member { address, incarnation });
+        self.tunnels.next_deadline().into_iter().for_each(|at| cx.timers.set_by(Timer::Chains, at));
         cx.links.close(link);
         let in_flight = peer.in_flight.into_iter().flat_map(|(asked, _)| asked);
         in_flight.chain(peer.unsent).collect()

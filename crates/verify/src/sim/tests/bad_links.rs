@@ -356,6 +356,29 @@ fn two_machines_that_are_cut_apart_use_every_shard_though_the_rest_have_no_room(
     heal_and_finish(world);
 }
 
+#[test]
+fn tunnels_outlast_the_loss_of_the_workers_that_carry_them() {
+    super::long_jobs::guards_against("use only the direct path", |seed| {
+        let world = &mut cluster_with(seed, NODES, 2, 1, |shape| {
+            (shape.settings.shards, shape.roaming, shape.op_timeout) =
+                (4, 4, Duration::from_secs(1));
+            (shape.room_for_moves, shape.max_think_us) = (Some(0), 400_000);
+        });
+        allow_rollbacks(world);
+        wall_off(world, 1, 2);
+        for third in [0, 3] {
+            (0..3).for_each(|_| add_players(world));
+            play(world, 22_000);
+            if let Some(problem) = problems(world).1.iter().find(|it| it.contains("cannot reach")) {
+                return Err(problem.to_string());
+            }
+            world.kill(worker_on(world, third), true, Duration::from_millis(100));
+        }
+        heal_and_finish(world);
+        Ok(())
+    });
+}
+
 fn with_relays(seed: u64, nodes: usize) -> World {
     cluster_with(seed, nodes, 2, 3, |shape| {
         (shape.settings.shards, shape.roaming, shape.is_large) = (8, 1, true);
