@@ -35,8 +35,6 @@ use crate::relay::MAX_ECHO_GAP;
 
 /// Less lateness than this share of a lease is not worth a message.
 const NOTABLE_SHARE_OF_LEASE: u32 = 2;
-/// A hearer is slow if it has been this many times as late as the promptest.
-const TIMES_THE_PROMPTEST: u32 = 4;
 pub(crate) const SIGNS_PER_LEASE: u32 = 4;
 /// For how long after a probe was lost on the way through a relay the direct path is probed.
 const LEASES_OF_DOUBT: u32 = 5;
@@ -223,7 +221,8 @@ impl Heartbeats {
         let totals: Vec<_> =
             timed.filter_map(|it| Some((it.lapses.total(now, lease)?, it.address))).collect();
         let (&(total, promptest), notable) = (totals.iter().min()?, lease / NOTABLE_SHARE_OF_LEASE);
-        let slow = totals.iter().filter(|it| it.0 >= notable.max(total * TIMES_THE_PROMPTEST));
+        // A ratio would hide a slow hearer while busy processors make every hearer a little late.
+        let slow = totals.iter().filter(|it| it.0 >= total + notable);
         let slow_hearers: Vec<_> = slow.map(|&(_, address)| address).collect();
         let only_hearer = (totals.len() == 1).then_some(promptest);
         (total >= notable || !slow_hearers.is_empty()).then_some(Lateness {
@@ -346,5 +345,28 @@ impl Heartbeats {
 
     pub fn next_deadline(&self) -> Time {
         self.sign_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_slow_hearer_is_named_though_the_promptest_has_been_late_too() {
+        let (ms, worker) = (Duration::from_millis, WorkerId { node: NodeId(3), index: 0 });
+        let hearers = [0, 1].map(|node| SocketAddr::from(([10, 0, 0, node], 1)));
+        let mut heartbeats =
+            Heartbeats::new(worker, &hearers, &[], ms(600)).timing_from([10, 0, 0, 3].into());
+        let expected = Expected { lease: ms(600), every: ms(150), held_for: Duration::ZERO };
+        for (hearer, losses) in heartbeats.coordinators.iter_mut().zip([3, 9]) {
+            for at in (0..=losses).map(|sign| Time(0) + expected.every * sign) {
+                hearer.lapses.note_answer(at, at, expected);
+                hearer.lapses.note_loss();
+            }
+        }
+        assert_eq!(heartbeats.lateness(Time(0) + ms(1500)).unwrap().slow_hearers, [hearers[1]]);
     }
 }
