@@ -612,19 +612,28 @@ fn refills_that_never_end_leave_nothing_behind_and_take_nothing_older_with_them(
 }
 
 #[test]
-fn a_copy_that_stalls_in_every_snapshot_is_not_left_out_of_two_in_a_row() {
+fn a_copy_that_is_left_out_of_every_snapshot_is_compacted_by_its_own() {
     let (mut rig, [_, disk]) = Rig::in_memory(1);
     rig.take_over(Epoch(2), Position::default(), SMALL);
+    let (node, chunk) = (NodeId(1), || vec![0; 16 << 10].into());
     for _ in 0..6 {
         rig.commit(&"a".repeat(100_000));
         rig.stalled = Some(1);
         rig.writer.begin_snapshot(All, rig.now);
-        rig.writer.snapshot_chunk(All, vec![0; 16 << 10].into(), rig.now);
-        rig.wait_ms(1500);
+        rig.writer.snapshot_chunk(All, chunk(), rig.now);
+        rig.wait_ms(10_100);
+        assert!(!rig.writer.takes_snapshot(All, node));
         rig.stalled = None;
         rig.pump();
         rig.writer.end_snapshot(All, rig.now);
         rig.wait_ms(100);
+        assert_eq!(rig.writer.uncompacted_bytes(node), Some(100_000));
+
+        rig.writer.begin_snapshot(One(node), rig.now);
+        rig.writer.snapshot_chunk(One(node), chunk(), rig.now);
+        rig.writer.end_snapshot(One(node), rig.now);
+        rig.wait_ms(100);
+        assert_eq!(rig.writer.uncompacted_bytes(node), None);
         assert!(disk.bytes_used() < 200_000, "{} bytes", disk.bytes_used());
     }
 }

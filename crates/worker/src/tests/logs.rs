@@ -5,6 +5,8 @@ use tidemark_log::Volume;
 
 use super::*;
 
+mod slow_copy;
+
 const STEP: Duration = Duration::from_millis(5);
 const KIB: usize = 1 << 10;
 const MIB: u64 = 1 << 20;
