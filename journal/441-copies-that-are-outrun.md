@@ -35,3 +35,5 @@ These are with mirrors, chains, scripts, queues and cluster clients, from seed 6
 ## Cost
 
 A shard that overloads its disks may lose half of its write rate while a copy catches up. A shard whose copies have never been left behind loses nothing.
+
+That turned out to last as long as the load, and to hold small writes too. [E179](bug-E179-one-slow-disk-holds-up-small-writes.md) narrowed the rule.

@@ -168,12 +168,10 @@ impl Backpressure {
             && self.window_bytes.is_some_and(|window| 2 * self.unpersisted_bytes >= window)
     }
 
-    /// Whether a new write request is large, and must wait.
-    #[inline(always)]
-    pub fn defers(&mut self, request: &Request, commands: u32) -> bool {
+    /// Whether a new large write must wait.
+    pub fn defers(&mut self, request: &Request) -> bool {
         let bytes = request.commands.len();
-        bytes >= self.limits.large_write_bytes * commands as usize
-            && !self.admit(bytes, request.versions_waited > 0)
+        !self.admit(bytes, request.versions_waited > 0)
             && !(request.is_near_deadline && self.reprieve(bytes))
     }
 
@@ -302,7 +300,7 @@ mod tests {
                 token: None,
                 commands: &commands,
             };
-            while ran_at.len() < writes && !pressure.defers(&request(ran_at.len()), 1) {
+            while ran_at.len() < writes && !pressure.defers(&request(ran_at.len())) {
                 ran_at.push(now);
             }
         }

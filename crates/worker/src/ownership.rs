@@ -279,7 +279,7 @@ pub(super) fn update_stages(cx: &mut Context, now: Time, expects_mirror: bool) {
     let repaired_at = cx.shards.iter().map(|it| it.writer.repair_advanced_at()).max();
     for shard in cx.shards.iter_mut() {
         shard.is_writable = shard.writer.is_writable();
-        shard.files.is_copy_outrun = shard.writer.outruns_sound_copy();
+        shard.files.deferred_write_bytes = shard.writer.deferred_write_bytes();
         let is_repairing = shard.adoption.is_none() && shard.writer.is_only_in_memory();
         if is_repairing && !(is_stopping && planted("stop with a shard only in memory")) {
             shard.reported.1 = shard.reported.1.max(repaired_at.unwrap_or_default());

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E179.
 """P147: with two copies, one slow disk delays nothing. P9: no shard waits for a disk before it answers a small write.
 
 Trigger: three machines with the default settings. Two disks write 32 MB/s, and one shard takes 20 MB/s of overwrites. The third disk

@@ -15,6 +15,7 @@ use tidemark_dpr::{Epoch, NodeId, Position, Time};
 use tidemark_proto::copy::{Ack, CopyState, CopyStatus, Job, Reach, Reply, StreamId, Work};
 
 use super::Limits;
+use super::catch_up::CatchUp;
 use super::retained::Retained;
 use super::speed::Speed;
 use super::stream::{Progress, Stream};
@@ -24,7 +25,7 @@ use crate::replica::{MIN_FREE_BYTES, room_for};
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// A failure this long after the last starts again from `MIN_BACKOFF`.
-const FORGIVE_AFTER: Duration = Duration::from_secs(30);
+pub(super) const FORGIVE_AFTER: Duration = Duration::from_secs(30);
 /// A copy that waits for a refill is no longer blamed for a failure this old. That happens only once
 /// until it works, so that a disk which fails every refill stays failed.
 const PARDON_AFTER: Duration = Duration::from_secs(3);
@@ -74,6 +75,7 @@ pub(super) struct Follower {
     backoff: Duration,
     failed_at: Time,
     left_behind_at: Option<Time>,
+    pub catch_up: Option<CatchUp>,
 }
 
 /// What has come of the last call to [`Follower::probe`].
@@ -115,6 +117,7 @@ impl Follower {
             backoff: Duration::ZERO,
             failed_at: now,
             left_behind_at: None,
+            catch_up: None,
         }
     }
 
@@ -184,10 +187,9 @@ impl Follower {
         self.trouble.is_none() && !self.is_unwritable() && self.silent_for(now) < WAITED_FOR
     }
 
-    /// Whether it has been left behind before, and is now working with more blocks than its window holds.
-    pub fn is_outrun_again(&self, tip: Position, now: Time) -> bool {
-        self.left_behind_at.is_some()
-            && self.stream().and_then(|it| it.progress).is_some_and(|at| at.sent != tip)
+    /// Whether it is working, and has more blocks to take than its window holds.
+    pub fn is_outrun(&self, tip: Position, limits: &Limits, now: Time) -> bool {
+        self.stream().is_some_and(|stream| stream.holds_back_blocks(tip, limits))
             && !self.is_unwritable()
             && self.silent_for(now) < WAITED_FOR
     }
@@ -281,6 +283,7 @@ impl Follower {
             self.trouble = Some("its disk or link is slower than the shard's writes".to_owned());
             self.may_be_pardoned = false;
         }
+        self.catch_up.get_or_insert(CatchUp::new(now));
         self.close(now);
     }
 

@@ -9,6 +9,7 @@
 //! persisted once any two can recover it. Every copy, busy or idle, is asked each second to list
 //! its files, and must find the names, sizes, inodes and times that it left.
 
+mod catch_up;
 mod copy;
 mod retained;
 mod snapshots;
@@ -32,9 +33,6 @@ use crate::hashed::{Hashed, Recent};
 
 /// A copy is late with a block once that has been committed for between one and two of these.
 const LATE_AFTER: Duration = Duration::from_secs(1);
-
-/// Writes wait for a copy only if it has this share of the speed of the fastest.
-const LEAST_SPEED_SHARE: f64 = 0.5;
 
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -372,6 +370,7 @@ impl Writer {
             self.was_committed = (last, self.committed().offset, now);
         }
         self.time_out_snapshots();
+        self.review_catch_ups();
     }
 
     /// The next job to send. Any other call may make more.
@@ -415,16 +414,6 @@ impl Writer {
         let working = self.copies.iter().filter(|copy| copy.is_working(self.now));
         let mut streams = working.filter_map(Follower::stream);
         streams.any(|it| 2 * it.unacked_blocks * padded(0) >= self.limits.log_window_bytes)
-    }
-
-    /// Whether writes should wait, or a copy that they have outrun before might never catch up. They
-    /// wait only for one that is about as fast as the others, so a slow disk delays nothing.
-    pub fn outruns_sound_copy(&self) -> bool {
-        let fastest = || self.copies.iter().map(|it| it.speed.bytes_per_s()).fold(0.0, f64::max);
-        self.copies.iter().any(|copy| {
-            copy.is_outrun_again(self.tip(), self.now)
-                && copy.speed.bytes_per_s() >= LEAST_SPEED_SHARE * fastest()
-        })
     }
 
     /// Updates the writer's state after any change in the copies or in what is committed.

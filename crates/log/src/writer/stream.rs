@@ -137,6 +137,12 @@ impl Stream {
         self.unacked_log_bytes + self.unacked_piece_bytes + self.snapshot_bytes
     }
 
+    /// Whether blocks up to `tip` wait for room in the window.
+    pub fn holds_back_blocks(&self, tip: Position, limits: &Limits) -> bool {
+        self.unacked_log_bytes >= limits.log_window_bytes
+            && self.progress.is_some_and(|at| at.sent != tip)
+    }
+
     pub fn awaits_refill(&self) -> bool {
         self.needs_refill && !self.is_on_hold
     }

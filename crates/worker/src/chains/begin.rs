@@ -105,8 +105,7 @@ impl Chains {
                 }
                 let refusal = if home.lacks_memory_for_chain(with.budget, &run) {
                     Outcome::OutOfMemory
-                } else if home.files.defers_write(request)
-                    || with.budget.disks.defers(request, run.count)
+                } else if home.files.defers_write(request, run.count, &mut with.budget.disks)
                     || !home.admits_chain(now.time, versions_waited, window)
                 {
                     Outcome::Deferred

@@ -134,9 +134,7 @@ impl Shard {
                 false => self.refuse_at_limit(now, claim(), &frame.decode(), run, budget, out),
             });
         }
-        let request = frame.decode();
-        let is_deferred =
-            self.files.defers_write(&request) || budget.disks.defers(&request, run.count);
+        let is_deferred = self.files.defers_write(&frame.decode(), run.count, &mut budget.disks);
         is_deferred.then(|| self.not_run(now, claim(), Outcome::Deferred))
     }
 

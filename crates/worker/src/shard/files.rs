@@ -5,6 +5,7 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Position, Time};
 use tidemark_proto::Request;
 
+use crate::backpressure::Backpressure;
 use crate::copies::Allowance;
 
 pub(crate) struct Files {
@@ -22,21 +23,23 @@ pub(crate) struct Files {
     pub due_since: Option<Time>,
     /// Where its commits had stopped when a snapshot was abandoned. None begins until they go on.
     pub stopped_at: Option<Position>,
-    /// Whether writes wait for a copy to catch up.
-    pub is_copy_outrun: bool,
+    /// The size from which writes wait for a copy to catch up, if any do.
+    pub deferred_write_bytes: Option<usize>,
     /// When its files are next scrubbed, counted in passes over all the worker's files.
     pub scrub_turn: f64,
 }
 
 impl Files {
-    /// The shard commits without that copy, so no write times out for its sake.
-    #[inline]
-    pub fn defers_write(&self, request: &Request) -> bool {
-        let is_deferred = self.is_copy_outrun && !request.is_near_deadline;
-        if is_deferred {
+    /// Whether a new write request is large, and must wait for a copy or for the worker's window.
+    #[inline(always)]
+    pub fn defers_write(&self, request: &Request, commands: u32, disks: &mut Backpressure) -> bool {
+        let is_at_least = |bytes: usize| request.commands.len() >= bytes * commands as usize;
+        // The shard commits without that copy, so no write times out for its sake.
+        if self.deferred_write_bytes.is_some_and(is_at_least) && !request.is_near_deadline {
             reached("worker: defers a write for a copy that is outrun");
+            return true;
         }
-        is_deferred
+        is_at_least(disks.limits.large_write_bytes) && disks.defers(request)
     }
 }
 
@@ -50,7 +53,7 @@ impl Default for Files {
             full_since: None,
             due_since: None,
             stopped_at: None,
-            is_copy_outrun: false,
+            deferred_write_bytes: None,
             scrub_turn: 0.0,
         }
     }

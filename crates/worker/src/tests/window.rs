@@ -31,3 +31,15 @@ fn a_shard_whose_disks_have_stalled_leaves_the_window_to_the_others() {
     rig.worker.tend(Now { time, ..Now::default() });
     assert!((101..200).all(|number| rig.runs(time, number, &set)));
 }
+
+#[test]
+fn only_large_writes_wait_for_a_copy_that_is_outrun() {
+    let mut rig = Rig::limited(2);
+    let large_bytes = Tuning::default().log.large_write_bytes();
+    assert_eq!(large_bytes, Tuning::default().window.large_write_bytes);
+    let large = format!("set {{b}} {}", "x".repeat(1024));
+    for (number, line, runs) in [(1, "incr {b}coins", true), (2, &large, false)] {
+        rig.worker.cx.shards.get_mut(SHARD).unwrap().files.deferred_write_bytes = Some(large_bytes);
+        assert_eq!(rig.runs(Time(0), number, line), runs);
+    }
+}
