@@ -33,7 +33,7 @@ pub use format::{Footprint, end_with};
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
     SharedMemory, Stamp, Stat, TailMemory, Volume, WriteFile, give_back_buffers, is_media_error,
-    write_in_place,
+    remake_in_place, write_in_place,
 };
 pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replica, room_for};

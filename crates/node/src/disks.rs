@@ -5,6 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tidemark_dpr::NodeId;
+use tidemark_log::remake_in_place;
+use tidemark_worker::is_witness_file;
 
 use super::up::{children, save};
 use super::{Cluster, Machine, NodeError};
@@ -34,7 +36,19 @@ pub(super) fn check(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeE
         machine.is_copy = root.as_ref().is_some_and(|root| root.origin.is_copy);
         locked.push(root);
     }
+    locked.iter().flatten().for_each(|root| remake_witness_files(&root.path()));
     Ok(())
+}
+
+/// Those of an earlier release, or from `cp`, may need free space for each write. The workers share
+/// them, so they can be replaced only now, while the directory is locked and no worker runs.
+fn remake_witness_files(dir: &Path) {
+    let names = children(dir, "").filter_map(|entry| entry.file_name().into_string().ok());
+    for name in names.filter(|name| is_witness_file(name)).collect::<Vec<_>>() {
+        if let Err(error) = remake_in_place(dir, &name) {
+            tracing::warn!("cannot prepare the file `{name}` for a full disk: {error}");
+        }
+    }
 }
 
 /// Whether no cluster has used a data directory.

@@ -89,7 +89,9 @@ use self::shutdown::Shutdown;
 use self::subscribers::Subscribers;
 use self::tunnel_host::TunnelHost;
 use self::witness::Witness;
-pub use self::witness::{MarkFile, Question, RECORD_PREFIX, STAMP_FILE, record_in};
+pub use self::witness::{
+    MarkFile, Question, RECORD_PREFIX, STAMP_FILE, is_witness_file, record_in,
+};
 
 const IDLE_CHORES_EVERY: Duration = Duration::from_millis(100);
 /// A worker that waits for a leader, or for its first shard, wakes ever more seldom. A long wait may be for

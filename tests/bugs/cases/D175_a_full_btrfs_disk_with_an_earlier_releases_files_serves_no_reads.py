@@ -1,4 +1,3 @@
-# Expected to fail: open bug D175.
 """P57: on a full disk, reads, backups and drains work.
 
 Trigger: one node on btrfs, whose files were made with no `FS_NOCOW_FL`, as by an earlier release or by `cp`. Something else then fills
@@ -10,6 +9,7 @@ It needs mkfs.btrfs. --control keeps the files that this release made.
 import os
 import shutil
 import time
+from pathlib import Path
 
 from rig.case import CONTROL, TMP, finish, need
 from rig.client import durable
@@ -20,12 +20,12 @@ from rig.slots import key_on
 SHARDS, disk = 4, f"{TMP}/disk"
 small_disk(disk, 320, "btrfs")
 fleet = Fleet("fleet", 1, shards=SHARDS)
-fleet.nodes[0]["data_dir"] = f"{disk}/data"
+fleet.nodes[0] |= {"dir": f"{disk}/node", "data_dir": f"{disk}/data"}
 need(fleet.start().healthy() and confirmed_at(0, SHARDS) == SHARDS, "the cluster did not start")
 fleet.stop()
-for entry in [] if CONTROL else list(os.scandir(f"{disk}/data")):
-    if entry.name.startswith(("marks", "stamp", "record.")):
-        os.rename(shutil.copy(entry.path, f"{disk}/copy"), entry.path)
+for path in [] if CONTROL else list(Path(disk).rglob("*")):
+    if path.name.startswith(("marks", "stamp", "record.", "witness", "reserve", "store")) and path.is_file():
+        os.rename(shutil.copy(path, f"{disk}/copy"), path)
 need(fleet.start().healthy(), "the cluster did not start again")
 
 filler, start, last_read = keep_full(f"{disk}/runaway.log", 25), time.time(), 0.0

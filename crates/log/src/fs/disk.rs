@@ -72,7 +72,7 @@ impl DiskVolume {
         let has_contents = path.metadata().is_ok_and(|metadata| metadata.len() > 0);
         let file = File::options().write(true).create(!has_contents).mode(0o600).open(path)?;
         if !has_contents {
-            write_in_place(&file);
+            super::write_in_place(&file);
             // First, so that whoever finds contents knows that the name is durable.
             DiskFs::new(self.0.clone()).sync_dir()?;
         }
@@ -87,15 +87,6 @@ impl DiskVolume {
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.0.join(from), self.0.join(to))?;
         DiskFs::new(self.0.clone()).sync_dir()
-    }
-}
-
-/// Has a file's sectors overwritten where they are, so that a full disk takes such writes. btrfs
-/// would otherwise copy them. It works only while the file is empty, and other file systems refuse it.
-pub fn write_in_place(file: &File) {
-    #[cfg(target_os = "linux")]
-    if let Ok(flags) = rustix::fs::ioctl_getflags(file) {
-        let _ = rustix::fs::ioctl_setflags(file, flags | rustix::fs::IFlags::NOCOW);
     }
 }
 

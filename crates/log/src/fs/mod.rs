@@ -3,6 +3,7 @@
 mod ahead;
 mod buffers;
 mod disk;
+mod in_place;
 mod memory;
 mod meter;
 mod progress;
@@ -11,7 +12,8 @@ mod shared_memory;
 use std::io;
 
 pub use buffers::give_back_buffers;
-pub use disk::{DiskFs, DiskVolume, write_in_place};
+pub use disk::{DiskFs, DiskVolume};
+pub use in_place::{remake_in_place, write_in_place};
 pub use memory::{DiskImage, MemDisk};
 pub use meter::ReadMeter;
 pub use progress::DiskProgress;

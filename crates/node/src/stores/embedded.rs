@@ -28,7 +28,7 @@ use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use rustix::fs::{Advice, fadvise, inotify};
 use tidemark_coordinator::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
-use tidemark_log::is_media_error;
+use tidemark_log::{is_media_error, remake_in_place};
 use tidemark_proto::Revision;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -156,8 +156,7 @@ impl EmbeddedStore {
     }
 
     fn write_afresh(&mut self) -> Result<Open, EmbeddedError> {
-        let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| stamp(it).0);
-        if inode(self.dir.join(REVISION_FILE).metadata()) != inode(self.revision_file.metadata()) {
+        if is_replaced(&self.dir, &self.revision_file) {
             self.revision_file = lock(&self.dir)?;
         }
         // An empty store has nothing to write again, and the real one may just have been mounted.
@@ -254,7 +253,27 @@ impl CoordinatorStore for EmbeddedStore {
     }
 }
 
+/// Whoever holds the lock may replace its file, so a lock counts only on the one that has the name.
 fn lock(dir: &Path) -> Result<File, EmbeddedError> {
+    loop {
+        let file = lock_file(dir)?;
+        if !is_replaced(dir, &file)
+            && let Err(error) = remake_in_place(dir, REVISION_FILE)
+        {
+            tracing::warn!("cannot prepare the store for a full disk: {error}");
+        }
+        if !is_replaced(dir, &file) {
+            return Ok(file);
+        }
+    }
+}
+
+fn is_replaced(dir: &Path, revision_file: &File) -> bool {
+    let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| stamp(it).0);
+    inode(dir.join(REVISION_FILE).metadata()) != inode(revision_file.metadata())
+}
+
+fn lock_file(dir: &Path) -> Result<File, EmbeddedError> {
     let disk = |error: io::Error| EmbeddedError::Disk { dir: dir.into(), error: error.into() };
     fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(disk)?;
     let file = private_file(&dir.join(REVISION_FILE)).map_err(disk)?;

@@ -37,6 +37,11 @@ use super::context::Context;
 /// Each note of a commit costs a sync.
 const NOTE_COMMITS_EVERY: Duration = Duration::from_millis(100);
 
+/// Whether a file of a data directory is one that a witness overwrites.
+pub fn is_witness_file(name: &str) -> bool {
+    [slots::FILE, STAMP_FILE, RECORD_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+}
+
 /// A [`Show`] that is ready for [`MarkFile::answer`].
 pub struct Question {
     /// `None` if the worker itself asks.
