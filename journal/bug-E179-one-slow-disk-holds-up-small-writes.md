@@ -19,7 +19,6 @@ All that is forgotten once it has kept up by itself for 30 s (`log/src/writer/ca
 | Version | Seed that did not heal |
 | --- | --- |
 | Compare with the fastest copy, which is often the local one | 610000574 |
-| Count all the time that writes wait | 610000454. Equal disks used it up |
 | Fix the size at 1 KiB | 610000438 |
 
 So the size follows the window, which the simulator shrinks a thousandfold and no setting changes. In those runs even the shortest writes wait, and their healing says nothing about short writes on a real cluster.
