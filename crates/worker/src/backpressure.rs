@@ -171,8 +171,8 @@ impl Backpressure {
     /// Whether a new large write must wait.
     pub fn defers(&mut self, request: &Request) -> bool {
         let bytes = request.commands.len();
-        !self.admit(bytes, request.versions_waited > 0)
-            && !(request.is_near_deadline && self.reprieve(bytes))
+        let is_admitted = self.admit(bytes, request.versions_waited > 0);
+        !(is_admitted || (request.is_near_deadline && self.reprieve(bytes)))
     }
 
     /// Whether a write that is about to time out may pass the window. If so, it is counted.
