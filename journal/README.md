@@ -557,6 +557,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B131 | [A second `WATCH` at the new owner hides the first](bug-B131-second-watch-hides-the-first.md) |
 | B132 | [A rolling restart forgets a watch and its copy](bug-B132-rolling-restart-forgets-a-watch.md) |
 | B134 | [`import` says that all is verified, but misses a master that has keys and no slot](bug-B134-import-misses-master-with-no-slot.md) |
+| B135 | [A replay of `run` admits a second call, so a credit runs behind its failed debit](bug-B135-replay-admits-a-second-call.md) |
 | B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
@@ -732,6 +733,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D178 | [Leftover files make a needed rewind refuse the newest store](bug-D178-leftover-files-make-a-needed-rewind-refuse.md) |
 | D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D180 | [`restore --shards` closes the whole cluster for ever if a chain holds a key there](bug-D180-restoring-a-held-shard-closes-cluster-for-ever.md) |
+| D185 | [A conversion's `IndexError` leaves a Python session in doubt for ever](bug-D185-failed-conversion-leaves-python-session-in-doubt.md) |
 | D154 | [With one machine down, a pause of 0.3 s floods the cluster and takes gigabytes](bug-D154-with-one-machine-down-short-pause-makes.md) |
 | D155 | [Mirrors fill the memory of a node whose disk hangs](bug-D155-mirrors-fill-memory-of-node-whose-disk.md) |
 | D156 | [While one node is stopped, the others outgrow `max_memory` tenfold](bug-D156-while-node-stopped-others-outgrow-max-memory.md) |
@@ -901,6 +903,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E179 | [One slow disk of three holds up small writes](bug-E179-one-slow-disk-holds-up-small-writes.md) |
 | E181 | [`status` says healthy while a write would fail](bug-E181-healthy-while-a-write-would-fail.md) |
 | E182 | [`import` fails if it is suspended and continued](bug-E182-import-fails-if-suspended.md) |
+| E183 | [A blocking command's wait counts toward the library's patience](bug-E183-blocking-wait-counts-toward-patience.md) |
 | E180 | [A zone that restarts at once still costs two rollbacks](bug-E180-zone-restarts-at-once-costs-two-rollbacks.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |

@@ -58,6 +58,8 @@ class ActionLog:
         self._has_changed_course = False
         # What this run of the action was given. No other may send commands.
         self.sender: object = None
+        # Whether one of its calls was refused beside another. A replay might admit that call, so there is none.
+        self.has_overlapped = False
 
     def begin(self) -> Steps[None]:
         """Leaves to the caller whatever the session had to tell before the action."""
@@ -106,8 +108,9 @@ class ActionLog:
         except RollbackError as rollback:
             numbers = enumerate((entry.number for entry in self._entries), 1)
             ends = [end for end, number in numbers if number and number <= rollback.kept]
-            if self._start + len(ends) != rollback.kept:
-                raise  # It has taken earlier work.
+            has_taken_earlier_work = self._start + len(ends) != rollback.kept
+            if has_taken_earlier_work or (ends and self.has_overlapped):
+                raise
         kept = max(ends, default=0)
         self._entries, self._lost = self._entries[:kept], self._entries[kept:] + self._lost
         self._reached = 0

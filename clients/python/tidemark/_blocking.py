@@ -236,7 +236,7 @@ class Call:
             return steps.send(result)
         except StopIteration as done:
             self._end = self._session._state.progress, done.value
-        except (TidemarkError, redis.RedisError, TypeError, ValueError, ArithmeticError) as error:
+        except Exception as error:  # noqa: BLE001 - `result` raises it.
             self._end = self._session._state.progress, error
         return None
 

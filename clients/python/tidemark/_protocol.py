@@ -174,7 +174,7 @@ class SessionState:
             if code_of(result) == "MOVED" and text_of(result).startswith(f"MOVED {slot} "):
                 self._gateways.routes.forget(slot)
         refusals, blocks_s = Refusals(self._gateways.count), blocking_time_s(command)
-        for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals):
+        for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals, blocks_s):
             yield pause_s
             self.progress = before._replace(in_doubt=command)
             may_wait = pause_s > 0 or _is_chain(command)
@@ -204,7 +204,7 @@ class SessionState:
         # can tell, because the session's progress is no longer the object that it left.
         self.progress = self.progress._replace()
         result, refusals, blocks_s = None, Refusals(self._gateways.count), blocking_time_s(command)
-        for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals):
+        for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals, blocks_s):
             yield pause_s
             result = yield Request(gateway, packed, may_wait=True, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s)
             refusals.note_silence(gateway, result)
@@ -385,10 +385,10 @@ class SessionState:
             raise self._translate(refusal)
         raise UnavailableError(f"no gateway answered SESSION {args[0]}: {result}") from result
 
-    def _attempts(self, patience_s: float, refusals: Refusals) -> Iterator[tuple[float, int, bool]]:
+    def _attempts(self, patience_s: float, refusals: Refusals, blocks_s: float = 0) -> Iterator[tuple[float, int, bool]]:
         """How long to sleep before each attempt, where to send it, and whether to leave a gateway
         that is silent, until patience runs out or every gateway has refused. After a gateway's first
-        refusal, the next is always asked."""
+        refusal, the next is always asked. Time in which a command may have blocked takes no patience."""
         deadline = time.monotonic() + patience_s
         pause_s, gateway = 0.0, self._gateways.preferred
         while not self._gateways.is_closed:
@@ -396,7 +396,10 @@ class SessionState:
             # One that seems silent may only be slow. It is waited for if no other is better, and there is time.
             has_other = len(refusals.silent - {gateway}) < self._gateways.count - 1
             lacks_time = patience_s > 0 and time.monotonic() + (self._gateways.timeout_s(gateway) or math.inf) > deadline
+            sent_at = time.monotonic() + pause_s
             yield pause_s, gateway, has_other or lacks_time
+            if refusals.was_last_sent:
+                deadline += min(blocks_s, max(time.monotonic() - sent_at, 0))
             gateway = self._pass_over(gateway)
             pause_s = min(max(2 * pause_s, FIRST_PAUSE_S), LONGEST_PAUSE_S)
             is_new_refusal = len(refusals.by_gateway) > refused_before
@@ -433,7 +436,7 @@ class SessionState:
         logged = deepcopy(raw_reply) if self._keeps_raw_reply else None
         try:
             result = self.result_of(command, raw_reply, self._conversion)
-        except (TypeError, ValueError, ArithmeticError):
+        except Exception:
             # A conversion that fails, as a caller's `score_cast_func` may, leaves the command in doubt.
             # `resolve` then gives the reply unconverted.
             self._conversion = None

@@ -29,9 +29,11 @@ class Refusals:
         self.by_gateway: dict[int, Exception] = {}
         # Those that did not answer its latest attempt there at all.
         self.silent: set[int] = set()
+        self.was_last_sent = False
 
     def note_silence(self, gateway: int, result: Any) -> None:
         (self.silent.add if isinstance(result, (NotSent, NoAnswer)) else self.silent.discard)(gateway)
+        self.was_last_sent = not isinstance(result, NotSent)
 
     def are_unanimous(self) -> bool:
         return len(self.by_gateway) == self._gateway_count

@@ -38,6 +38,8 @@ class BaseSession(Commands):
         """An action's call does not count the others, which are about to be refused."""
         count = self._count_calls() if log is None else list(self._calls.values()).count(log)
         if count > 1:
+            if log is not None:
+                log.has_overlapped = True
             raise TidemarkError(ONE_AT_A_TIME)
 
     def _is_sending_for(self, log: ActionLog) -> bool:

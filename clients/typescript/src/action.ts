@@ -84,6 +84,8 @@ class ActionLog {
   /** Those that a rollback took, and whose places no command has taken yet. */
   #lost: Entry[] = [];
   #hasChangedCourse = false;
+  /** Whether one of its calls was refused beside another. A replay might admit that call, so there is none. */
+  #hasOverlapped = false;
   #sending?: Promise<PromiseSettledResult<unknown>>;
 
   constructor(
@@ -94,6 +96,7 @@ class ActionLog {
   }
 
   async execute(call: Call): Promise<unknown> {
+    this.#hasOverlapped ||= this.#sending !== undefined;
     if (this.#sending) throw new TidemarkError("a session runs one call at a time");
     const [command, before] = [copyOf(call.command), this.session.issued];
     if (this.#reached === this.#entries.length) {
@@ -136,6 +139,7 @@ class ActionLog {
       const ends = this.#entries.flatMap(({ number }, at) => (number && number <= error.kept ? [at + 1] : []));
       // Otherwise it has taken earlier work.
       if (this.#start + ends.length !== error.kept) throw error;
+      if (ends.length > 0 && this.#hasOverlapped) throw error;
       this.#lost = [...this.#entries.splice(ends.at(-1) ?? 0).filter(isAnswered), ...this.#lost];
       this.#reached = 0;
     }

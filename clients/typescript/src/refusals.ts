@@ -25,12 +25,14 @@ export class Refusals {
   readonly byGateway = new Map<number, Failure>();
   /** Those that did not answer its latest attempt there at all. */
   readonly #silent = new Set<number>();
+  wasLastSent = false;
 
   constructor(private readonly gatewayCount: number) {}
 
   noteSilence(gateway: number, { kind }: Result): void {
     if (kind === "not sent" || kind === "no answer") this.#silent.add(gateway);
     else this.#silent.delete(gateway);
+    this.wasLastSent = kind !== "not sent";
   }
 
   /** Whether any other gateway may answer. */

@@ -302,7 +302,7 @@ export class Session {
     }
     let cause;
     const refusals = new Refusals(this.gateways.count);
-    for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals)) {
+    for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals, blockingTimeMs(command))) {
       const mayWait = cause !== undefined || isChain(command);
       const result: Result = await this.gateways.send(gateway, args, mayWait, hasFallback, blockingTimeMs(command));
       refusals.noteSilence(gateway, result);
@@ -322,7 +322,7 @@ export class Session {
   async #resolve(call: Call): Promise<unknown> {
     let cause;
     const refusals = new Refusals(this.gateways.count);
-    for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals)) {
+    for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals, blockingTimeMs(call.command))) {
       const args = ["RETRY", this.#token, ...call.command];
       const result = await this.gateways.send(gateway, args, true, hasFallback, blockingTimeMs(call.command));
       refusals.noteSilence(gateway, result);
@@ -411,16 +411,18 @@ export class Session {
   /**
    * Yields each gateway in turn, after ever longer pauses, until patience runs out or every gateway
    * has refused. After a gateway's first refusal, the next is always asked. With each, it says
-   * whether to leave it if it is silent.
+   * whether to leave it if it is silent. Time in which a command may have blocked takes no patience.
    */
-  async *#attempts(patienceMs: number, refusals: Refusals): AsyncGenerator<[number, boolean]> {
-    const deadline = performance.now() + patienceMs;
+  async *#attempts(patienceMs: number, refusals: Refusals, blocksMs = 0): AsyncGenerator<[number, boolean]> {
+    let deadline = performance.now() + patienceMs;
     let gateway = this.gateways.preferred;
     for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const refusedBefore = refusals.byGateway.size;
       // One that seems silent may only be slow. It is waited for if no other is better, and there is time.
       const lacksTime = patienceMs > 0 && performance.now() + this.gateways.timeoutMs > deadline;
+      const sentAt = performance.now();
       yield [gateway, refusals.hasOtherThan(gateway) || lacksTime];
+      if (refusals.wasLastSent) deadline += Math.min(blocksMs, performance.now() - sentAt);
       gateway = this.gateways.passOver(gateway);
       const isNewRefusal = refusals.byGateway.size > refusedBefore;
       const isLate = performance.now() + pauseMs >= deadline;
