@@ -6,7 +6,7 @@
 
 | No. | The stronger statement | What made it true |
 | --- | --- | --- |
-| X1 | Both of a trade's writes happen, or neither | [Checks](370-checking-a-chain-first.md) and [holds](480-logged-holds.md). Only a step that needs its key to exist, such as `RENAME`, can still fail, if that key expires during a fault |
+| X1 | Both of a trade's writes happen, or neither | [Checks](370-checking-a-chain-first.md) and [holds](480-logged-holds.md). Expiry waits for a chain too |
 | X6 | Secrets appear in no argument | [C28](bug-C28-import-takes-passwords-only-in-arguments.md) |
 | X7 | No stale value after a suspension, and no silent loss from an old store | The fixes of B73 and A79 to A86. What is left, most witnesses going back together and a copied image, leaves no evidence |
 | X19 | `BADTOKEN` means that the token is bad | [B111](bug-B111-repeated-script-called-not-executed-after-grant.md) |

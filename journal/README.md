@@ -421,6 +421,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A131 | [A token's blocking pop gets `NOPERM` although it has taken a job](bug-A131-tokens-pop-gets-noperm-after-taking-a-job.md) |
 | A132 | [A chain that is delayed for under three seconds pays for a key that has expired](bug-A132-briefly-delayed-chain-pays-for-expired-key.md) |
 | A134 | [A restore leaves in part a delayed chain that the cluster pays back](bug-A134-restore-does-not-pay-back-delayed-chain.md) |
+| A135 | [Others' plain writes make a delayed chain's step too much work](bug-A135-grown-key-makes-a-chains-step-too-much-work.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -127,6 +127,8 @@ pub struct Limits {
     pub allows_growth: bool,
     /// Whether it is the disks that have no room for one.
     pub is_disk_full: bool,
+    /// How long the reply of an `SPOP` may be, whichever members it draws.
+    pub drawn_bytes: usize,
 }
 
 impl Limits {
@@ -140,6 +142,7 @@ impl Limits {
         keeps_holds: false,
         allows_growth: true,
         is_disk_full: false,
+        drawn_bytes: usize::MAX,
     };
 }
 

@@ -36,6 +36,7 @@ impl Rehearsal {
         limits: Limits,
     ) -> Rehearsal {
         let mut rehearsal = Rehearsal::default();
+        let limits = Limits { drawn_bytes: MAX_STEP_REPLY_BYTES, ..limits };
         let near_overflow = rehearsal.run(steps, (store, changes), now, limits);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
             let steps =

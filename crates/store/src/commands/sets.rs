@@ -141,6 +141,7 @@ fn spop(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         return Ok(done);
     }
     db.expect_work(count.unwrap_or(1) * cost::WRITE)?;
+    db.expect_draw(set, count.unwrap_or(1))?;
     let picks = pick::fields_to_remove(db, set, count.unwrap_or(1))?;
     // Drawing them has paid for the visits.
     db.charge(picks.iter().map(|(member, _)| member.len()).sum())?;

@@ -8,7 +8,7 @@ use tidemark_command::args::{Decimal, float_work, parse_float};
 use tidemark_dpr::{WallTime, long_turn};
 
 use super::Db;
-use crate::data::Key;
+use crate::data::{Fields, Key};
 use crate::limits::{CLEAN_UP_WORK, MAX_WORK, Refusal, cost};
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
@@ -67,6 +67,22 @@ impl Db<'_> {
     pub fn expect_work(&self, work: usize) -> Result<(), Refusal> {
         let is_too_much = self.work.get().saturating_add(work) > self.limits.work;
         if is_too_much { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
+    }
+
+    /// Fails if some draw of `count` members would make too long a reply.
+    pub fn expect_draw(&self, set: Fields, count: usize) -> Result<(), Refusal> {
+        /// The most that a reply adds for its head, and for each member.
+        const HEAD_BYTES: usize = 4;
+        if self.limits.drawn_bytes == usize::MAX {
+            return Ok(());
+        }
+        let room = self.limits.drawn_bytes.saturating_sub((count + 1) * HEAD_BYTES);
+        let pay = || self.charge(set.len() * (cost::step(set.spread()) + cost::SORT));
+        if set.has_names_over((count, room), pay)? {
+            Err(self.refuse(Refusal::Reply))
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether to remove so many elements one by one, and not log `kept_bytes` to [rebuild](Self::rebuild)

@@ -66,6 +66,8 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
     let field = |name: &[u8]| xxh3_64_with_seed(name, key);
 
     let within = |id, kind: Properties| Access { id, needs: kind, breaks: ALL & !kind, amount: 0 };
+    // Its work grows with the key, so others may not add to that.
+    let trim = |kind| Access { needs: kind | UNCHANGED, ..within(key, kind) };
     let alone = |id| Access { id, needs: UNCHANGED, breaks: ALL, amount: 0 };
     let removal = |id| Access { id, needs: 0, breaks: UNCHANGED, amount: 0 };
     let assignment = |id, value: &[u8]| {
@@ -99,9 +101,11 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
             args.pairs().for_each(|(name, value)| visit(assignment(field(name), value)));
         }
         "hdel" => visit(within(key, HASH)),
-        "lpush" | "rpush" | "lpushx" | "rpushx" | "ltrim" | "lrem" => visit(within(key, LIST)),
+        "lpush" | "rpush" | "lpushx" | "rpushx" => visit(within(key, LIST)),
+        "ltrim" | "lrem" => visit(trim(LIST)),
         "sadd" | "srem" => visit(within(key, SET)),
-        "zrem" | "zremrangebyrank" | "zremrangebyscore" => visit(within(key, ZSET)),
+        "zrem" => visit(within(key, ZSET)),
+        "zremrangebyrank" | "zremrangebyscore" => visit(trim(ZSET)),
         "zadd" if !command.args().any(|it| it.eq_ignore_ascii_case(b"incr")) => {
             visit(within(key, ZSET));
         }
@@ -109,7 +113,9 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
         "zincrby" if args::parse_float(args.bytes()).is_some_and(f64::is_finite) => {
             visit(within(key, ZSET));
         }
-        "xadd" if leaves_id_to_stream(command) => visit(within(key, STREAM)),
+        "xadd" if leaves_id_to_stream(command) => {
+            visit(if trims_stream(command) { trim(STREAM) } else { within(key, STREAM) });
+        }
         // What these take decides how long their replies are.
         "lpop" | "rpop" | "blpop" | "brpop" | "spop" | "zpopmin" | "zpopmax" | "bzpopmin"
         | "bzpopmax" | "getdel" | "xtrim" | "xdel" | "xack" | "xreadgroup" => {
@@ -117,6 +123,12 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
         }
         _ => keys.map(alone).for_each(visit),
     }
+}
+
+/// For an `XADD` that has `*` for its id.
+fn trims_stream(command: Command) -> bool {
+    let mut options = command.args().skip(1).take_while(|&it| it != b"*");
+    options.any(|it| !it.eq_ignore_ascii_case(b"nomkstream"))
 }
 
 /// Whether an `XADD` has `*` for its id.

@@ -154,6 +154,37 @@ fn only_a_write_that_could_fail_a_step_or_a_pay_back_waits_for_the_chain() {
 }
 
 #[test]
+fn nobody_adds_to_a_key_that_a_step_will_trim() {
+    for (step, addition) in [
+        ("ltrim a 0 9", "rpush a x"),
+        ("lrem a 0 x", "lpush a x"),
+        ("zremrangebyscore a 0 9", "zadd a 1 x"),
+        ("zremrangebyrank a 0 -9", "zincrby a 1 x"),
+        ("xadd a maxlen 9 * f v", "xadd a * f v"),
+    ] {
+        let mut bank = Bank::new();
+        bank.stall(&format!("debit b 30;incr {{a}}first;{step}"));
+        assert_eq!(bank.call(addition), None, "{step}");
+        bank.pass_ms(5);
+        assert_whole(bank.closed.pop());
+        assert!(bank.call(addition).is_some(), "{step}");
+    }
+}
+
+#[test]
+fn a_chain_is_refused_if_any_draw_of_its_spop_would_be_too_long() {
+    let mut bank = Bank::new();
+    bank.call(&format!("sadd a {}", "x".repeat(1_100_000)));
+    for _ in 0..8 {
+        bank.call("sadd a 1 2 3 4 5 6 7");
+        assert_error(bank.chain("debit b 1;incr c;spop a"), "in command 3");
+    }
+    bank.call(&format!("srem a {}", "x".repeat(1_100_000)));
+    assert_whole(bank.chain("debit b 1;incr c;spop a 3"));
+    assert_eq!(bank.gold(), Some(Reply::Int(99)));
+}
+
+#[test]
 fn small_additions_cannot_add_up_to_an_overflow_under_a_hold() {
     let mut bank = Bank::new();
     bank.stall(TRADE);
