@@ -905,6 +905,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E181 | [`status` says healthy while a write would fail](bug-E181-healthy-while-a-write-would-fail.md) |
 | E182 | [`import` fails if it is suspended and continued](bug-E182-import-fails-if-suspended.md) |
 | E183 | [A blocking command's wait counts toward the library's patience](bug-E183-blocking-wait-counts-toward-patience.md) |
+| E185 | [An old watch fails every new client's read-only transaction](bug-E185-old-watch-fails-every-read-only-transaction.md) |
 | E180 | [A zone that restarts at once still costs two rollbacks](bug-E180-zone-restarts-at-once-costs-two-rollbacks.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |

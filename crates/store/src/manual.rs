@@ -75,7 +75,7 @@ operation: it commits or rolls back whole.
   databases 1 to 15 it may use any key. It cannot `SELECT`, `FLUSHALL`, or ask the gateway for `INFO` and the like.
 - One that does too much work, or takes more than 128 MiB of Lua's memory, is undone and refused. Work
   includes half of its processor time, if that is more than was counted. Its source may have 1 MiB.
-  One that deletes many keys may be counted for up to twice as much, but gets no more time.
+  One that deletes many keys may take up to twice the work and time.
 - One that fails by its own error keeps what it had done, as in Redis.
 - At the memory limit a script may read and delete. One that adds more than it frees is undone and gets `OOM`, whatever its flags.
   But one whose first change removes something or moves a list's element, as a queue's consumer does, may use the 2 MiB past the limit.

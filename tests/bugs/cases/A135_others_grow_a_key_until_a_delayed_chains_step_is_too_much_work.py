@@ -9,6 +9,7 @@ With --control they add 100,000.
 """
 
 import time
+from contextlib import suppress
 from functools import partial
 
 from rig.case import CONTROL, finish, in_background, need, say
@@ -36,8 +37,9 @@ fleet.lose(2)
 is_over, scorer = True, fast(1)
 time.sleep(2)
 need(any(int(call(0, "GET", f"{home}games{number}")) % 25 for number in range(40)), "no chain was caught part way")
-for first in range(0, 100_000 if CONTROL else 3_000_000, 5000):
-    scorer("ZADD", board, *(word for number in range(first, first + 5000) for word in (number, f"player{number}")))
+with suppress(TimeoutError):  # They may have to wait for the chains.
+    for first in range(0, 100_000 if CONTROL else 3_000_000, 5000):
+        scorer("ZADD", board, *(word for number in range(first, first + 5000) for word in (number, f"player{number}")))
 fleet.start(2)
 need(fleet.healthy(60), "the cluster did not recover")
 for player in players:

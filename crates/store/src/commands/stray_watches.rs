@@ -38,6 +38,8 @@ const MAX_AWAITED_AGE_MS: i64 = 2000;
 /// To forget one of these only repeats a refusal, or a wait.
 const MAX_FAILED: usize = 1 << 13;
 const MAX_WAITING: usize = 1 << 10;
+/// Stands for all connections, once an old stray has failed a transaction that could not remove it.
+const EVERY_CONNECTION: u64 = u64::MAX;
 
 /// What transactions have met so far. None of it is logged.
 #[derive(Default)]
@@ -164,6 +166,7 @@ pub fn fails(db: &mut Db, transaction: Candidate) -> Result<bool, Fail> {
         record.watches.retain(|&(key, id)| {
             !observers.watches.contains(key, id)
                 && awaited.binary_search(&id).is_ok()
+                && (is_write || !failed.contains_key(&(EVERY_CONNECTION, id)))
                 && failed.get(&(of.connection, id)).is_none_or(|&round| of.round <= round)
         });
         !record.watches.is_empty()
@@ -181,8 +184,13 @@ pub fn fails(db: &mut Db, transaction: Candidate) -> Result<bool, Fail> {
     let broken = records.iter().flat_map(|it| &it.watches);
     insert_within(failed, MAX_FAILED, broken.map(|&(_, id)| ((of.connection, id), of.round)));
     // The client of so old a record has probably gone, and each new connection would pay for it.
-    for record in records.iter().filter(|it| is_write && it.age_ms(now_ms) > MAX_WATCH_MS) {
-        remove(db, &hash_name(of), &record.field)?;
+    for record in records.iter().filter(|it| it.age_ms(now_ms) > MAX_WATCH_MS) {
+        if is_write {
+            remove(db, &hash_name(of), &record.field)?;
+        } else {
+            let spent = record.watches.iter().map(|&(_, id)| ((EVERY_CONNECTION, id), 0));
+            insert_within(&mut db.observers().strays.failed, MAX_FAILED, spent);
+        }
     }
     Ok(true)
 }

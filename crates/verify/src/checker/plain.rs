@@ -24,6 +24,8 @@ pub(super) struct Connection {
     suspects: usize,
     /// The waits that got `ROLLBACK` over the same time.
     reports: usize,
+    /// Until a wait has given 1, one on the fast port may be awaiting every write in the cluster.
+    has_confirmed: bool,
     /// Each such wait, and writes of which it takes at least this many to have been lost.
     losses: Vec<(At, Vec<OpIndex>, usize)>,
 }
@@ -40,7 +42,8 @@ impl Checker<'_> {
     fn step_plain(&mut self, connection: &mut Connection, at: At) {
         let event = self.event(at);
         let op = if let Ask::Do(id) = event.ask { Some(self.add_op(id, at)) } else { None };
-        let has_unsettled = !connection.unsettled.is_empty();
+        let may_await_all = self.kind_of(at) == SessionKind::Fast && !connection.has_confirmed;
+        let has_unsettled = may_await_all || !connection.unsettled.is_empty();
         match (op, &event.outcome) {
             (Some(op), &Outcome::Value(value)) if value != Value::Garbled => {
                 self.ops[op as usize].answer = Some((event.replied, value));
@@ -64,6 +67,7 @@ impl Checker<'_> {
                 let covered = connection.unsettled.drain(..).skip(connection.suspects);
                 connection.committed.extend(covered.map(|op| (op, at)));
                 (connection.suspects, connection.reports) = (0, 0);
+                connection.has_confirmed = true;
             }
             (None, Outcome::Progress { committed: 0, issued: None }) if has_unsettled => {}
             (None, Outcome::MayBeParted) if self.may_be_parted(at) => {}
