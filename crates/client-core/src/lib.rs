@@ -100,6 +100,8 @@ pub struct Core<T> {
     late_answers: LateAnswers,
     /// How old a session's oldest uncommitted reply may be when it sends again.
     max_exposure: Duration,
+    /// When a shard last deferred a request.
+    deferred_at: Option<Time>,
     suspensions: Suspensions,
     attendance: Attendance,
     latest: Time,
@@ -136,6 +138,7 @@ impl<T> Core<T> {
             overdue: None,
             late_answers: LateAnswers::default(),
             max_exposure: Duration::ZERO,
+            deferred_at: None,
             suspensions: Suspensions::default(),
             attendance: Attendance::default(),
             latest: Time(0),

@@ -161,6 +161,10 @@ impl<T> Core<T> {
         }
     }
 
+    pub fn was_any_deferred_since(&self, time: Time) -> bool {
+        self.deferred_at >= Some(time)
+    }
+
     fn hasten(&mut self, Edge { shard, version }: Edge) {
         let route = self.lanes.get(shard.index()).and_then(|lane| lane.route);
         let owner = route.and_then(|route| self.peers.open_link(route.peer));
@@ -374,6 +378,7 @@ impl<T> Core<T> {
     /// crowd of long requests holds up the rest.
     #[cold]
     fn defer(&mut self, now: Time, shard: ShardId, key: Key) {
+        self.deferred_at = Some(now);
         let run = self.table[key].run();
         if run.on_deferral == OnDeferral::Fail && !run.is_doubtful() {
             self.complete(key, Err(Failure::Deferred));

@@ -10,6 +10,9 @@
 //! The window follows what was written, and never a guess at what could be. So the windows of all
 //! the workers that share a disk add up to no more than that disk can take.
 //!
+//! The writes that have waited longest go first. Newer ones may fill only half the window meanwhile,
+//! which still keeps the disks busy.
+//!
 //! A burst may still be more than a slow disk takes within a timeout. So writes that are about to time
 //! out pass the window, for as long as the disks make progress. A burst then only commits late. Each
 //! spell of deferrals has one allowance of bytes for that, so a lasting overload cannot keep the small
@@ -41,6 +44,8 @@ const AVERAGED_S: f64 = 1.0;
 /// This fraction of the window is kept for writes that have been deferred before, so that new ones
 /// cannot starve them.
 const RESERVED_SHARE_DIVISOR: u64 = 8;
+/// A deferred write keeps its place for this long, in which its client sends it again.
+const PLACE_KEPT_FOR: Duration = Duration::from_millis(50);
 /// A window holds at least this many of the smallest large writes. A disk syncs that much as soon as
 /// it does one, so less would only starve the writers where every sync is slow.
 const MIN_WINDOW_WRITES: u64 = 64;
@@ -112,6 +117,8 @@ pub(super) struct Backpressure {
     /// Whether no large write has run for so long that one may pass the window.
     is_one_due: bool,
     deferred_at: Time,
+    /// The most versions that a deferred write had waited, and until when it keeps its place.
+    oldest: Option<(u8, Time)>,
     /// When the first write passed the window for its deadline's sake, in this spell of deferrals.
     reprieved_at: Option<Time>,
     /// How much more may pass so.
@@ -171,7 +178,7 @@ impl Backpressure {
     /// Whether a new large write must wait.
     pub fn defers(&mut self, request: &Request) -> bool {
         let bytes = request.commands.len();
-        let is_admitted = self.admit(bytes, request.versions_waited > 0);
+        let is_admitted = self.admit(bytes, request.versions_waited);
         !(is_admitted || (request.is_near_deadline && self.reprieve(bytes)))
     }
 
@@ -188,16 +195,25 @@ impl Backpressure {
 
     /// Whether a large write may run now. If so, it is counted. The last may overshoot the window.
     /// Small writes alone may keep the window full, so now and then one runs in spite of it.
-    fn admit(&mut self, bytes: usize, has_waited: bool) -> bool {
+    fn admit(&mut self, bytes: usize, versions_waited: u8) -> bool {
         let Some(window_bytes) = self.window_bytes else { return true };
-        let reserved_bytes = if has_waited { 0 } else { window_bytes / RESERVED_SHARE_DIVISOR };
+        self.oldest.take_if(|(_, until)| *until <= self.reviewed_at);
+        let is_oldest = self.oldest.is_none_or(|(most, _)| versions_waited >= most);
+        let reserved_bytes = match (is_oldest, versions_waited) {
+            (false, _) => window_bytes / 2,
+            (true, 0) => window_bytes / RESERVED_SHARE_DIVISOR,
+            (true, _) => 0,
+        };
         let is_admitted = self.unpersisted_bytes + reserved_bytes <= window_bytes
-            || (has_waited && self.is_one_due);
+            || (is_oldest && versions_waited > 0 && self.is_one_due);
         if is_admitted {
             self.unpersisted_bytes += bytes as u64;
             (self.admitted_at, self.is_one_due) = (self.reviewed_at, false);
         } else {
             self.deferred_at = self.reviewed_at;
+            if is_oldest {
+                self.oldest = Some((versions_waited, self.reviewed_at + PLACE_KEPT_FOR));
+            }
             reached("worker: defers a large write");
         }
         self.has_large_writes = true;
@@ -235,7 +251,7 @@ mod tests {
             let logs = Logs { persisted_bytes: persisted, unpersisted_bytes, waiting_since };
             pressure.review(now, logs, MAX_LOSS, WORKERS);
             longest = longest.max(now - waiting_since.unwrap_or(now));
-            let admitted = (0..per_ms).filter(|_| pressure.admit(WRITE_BYTES as usize, true));
+            let admitted = (0..per_ms).filter(|_| pressure.admit(WRITE_BYTES as usize, 1));
             logged += admitted.count() as u64 * WRITE_BYTES;
         }
         (logged / WRITE_BYTES, longest)
@@ -264,9 +280,24 @@ mod tests {
             let logs =
                 Logs { persisted_bytes, unpersisted_bytes: 900 * DISK_BYTES_PER_MS, waiting_since };
             pressure.review(at(ms + 900), logs, MAX_LOSS, WORKERS);
-            pressure.admit(WRITE_BYTES as usize, true)
+            pressure.admit(WRITE_BYTES as usize, 1)
         };
         assert_eq!((0..3000).filter(runs).count(), 10);
+    }
+
+    #[test]
+    fn room_in_the_window_goes_to_the_write_that_has_waited_longest_unless_that_has_left() {
+        let mut pressure = Backpressure::default();
+        let mut runs = |ms, unpersisted_mib: u64, versions_waited| {
+            let unpersisted_bytes = unpersisted_mib << 20;
+            let logs = Logs { persisted_bytes: 0, unpersisted_bytes, waiting_since: None };
+            pressure.review(Time(0) + Duration::from_millis(ms), logs, MAX_LOSS, 1);
+            pressure.admit(1 << 20, versions_waited)
+        };
+        assert!(!runs(0, 33, 5));
+        assert!(!runs(10, 20, 0) && !runs(10, 20, 4) && runs(10, 20, 5));
+        assert!(runs(10, 15, 0), "the disks are kept busy");
+        assert!(runs(50, 20, 0));
     }
 
     /// How many of 60 large writes still wait after `timeout_ms`. Each is for a shard of its own, so no
@@ -329,7 +360,7 @@ mod tests {
                 let (unpersisted_bytes, waiting_since) = (1 << 30, is_overloaded.then_some(at(0)));
                 let logs = Logs { persisted_bytes: 0, unpersisted_bytes, waiting_since };
                 pressure.review(at(ms), logs, MAX_LOSS, WORKERS);
-                is_overloaded && !pressure.admit(1 << 20, false) && pressure.reprieve(1 << 20)
+                is_overloaded && !pressure.admit(1 << 20, 0) && pressure.reprieve(1 << 20)
             });
             count.count()
         };
@@ -352,7 +383,7 @@ mod tests {
         let mut pressure = Backpressure::default();
         let logs = Logs { persisted_bytes: 0, unpersisted_bytes: 0, waiting_since: Some(Time(0)) };
         pressure.review(Time(0) + Duration::from_millis(900), logs, MAX_LOSS, 128);
-        assert!((0..16).all(|_| pressure.admit(WRITE_BYTES as usize, true)));
+        assert!((0..16).all(|_| pressure.admit(WRITE_BYTES as usize, 1)));
     }
 
     #[test]

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E177.
 """Promise: `INDOUBT` is what a fault gives (P38), and a gateway fails a long pipeline only if it stops moving (P34). Sibling of E149.
 
 Trigger: no fault. E149's worker has a sound disk of 12 MB/s. Four connections each pipeline 100 values of 1 MB, to 16 shards.

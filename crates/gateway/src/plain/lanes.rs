@@ -99,6 +99,8 @@ struct Batch {
     /// While it is in flight, all of its parts. Then, those that still refer to its replies.
     parts: u32,
     has_write: bool,
+    /// When it was sent, if its shard may defer it while the disks are behind.
+    large_write_at: Option<Time>,
     /// Whether a deferral makes its lane await the front.
     gives_way: bool,
     /// For its replies, while it is in flight.
@@ -115,6 +117,9 @@ pub struct Lanes {
     needs_review: bool,
     /// Whether a part has timed out since the pipeline was last empty. No lane then awaits the front.
     pub has_timed_out: bool,
+    /// Set when a large write has run amid deferrals. The commands behind it, even those still in
+    /// the connection's input, have waited for the disks too, and count as held back.
+    pub has_run_large_write: bool,
     lanes: HashMap<ShardId, Lane>,
     /// The lanes that have parts waiting and nothing in flight.
     ready: Vec<ShardId>,
@@ -135,6 +140,7 @@ impl Lanes {
             worldline: WorldLine::default(),
             needs_review: false,
             has_timed_out: false,
+            has_run_large_write: false,
             lanes: HashMap::new(),
             ready: Vec::new(),
             batches: Slab::new(),
@@ -282,8 +288,8 @@ impl Lanes {
         turn.reserve(grant);
         self.reply_bytes += reserved_bytes;
         self.reserved_bytes += reserved_bytes;
-        let gives_way = has_write
-            && turn.scratch.len() >= parts as usize * LARGE_WRITE_BYTES
+        let is_large_write = has_write && turn.scratch.len() >= parts as usize * LARGE_WRITE_BYTES;
+        let gives_way = is_large_write
             && first >= front_end
             && bounds.cutoff == Time(u64::MAX)
             && !(self.has_timed_out || is_last_try);
@@ -292,6 +298,7 @@ impl Lanes {
             first,
             parts,
             has_write,
+            large_write_at: is_large_write.then_some(turn.now.time),
             gives_way,
             reserved_bytes,
             needs: None,
@@ -348,6 +355,9 @@ impl Lanes {
             Ok(answer) => answer,
             Err(failure) => return self.fail(queue, id, failure),
         };
+        self.has_run_large_write |=
+            batch.large_write_at.is_some_and(|at| turn.core.was_any_deferred_since(at))
+                && !self.has_timed_out;
         self.forecast.note(replies.len(), batch.parts);
         let longer = MAX_BATCH_PARTS.min(self.max_parts.max(4 * batch.parts));
         self.max_parts = if replies.len() <= MAX_BATCH_BYTES { longer } else { 1 };

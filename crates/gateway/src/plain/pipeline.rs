@@ -323,7 +323,7 @@ impl Pipeline {
             self.settled_until = 0;
         }
         let whole_time = turn.now.time + turn.config.op_timeout;
-        if self.is_held_back {
+        if std::mem::take(&mut self.lanes.has_run_large_write) || self.is_held_back {
             self.extension.earliest_due = whole_time;
         }
         if self.is_backlogged {
