@@ -139,7 +139,7 @@ impl Stream {
 
     /// Whether blocks up to `tip` wait for room in the window.
     pub fn holds_back_blocks(&self, tip: Position, limits: &Limits) -> bool {
-        self.unacked_log_bytes >= limits.log_window_bytes
+        self.unacked_log_bytes.max(self.unacked_piece_bytes) >= limits.log_window_bytes
             && self.progress.is_some_and(|at| at.sent != tip)
     }
 

@@ -142,6 +142,9 @@ enum Cost<'a> {
     Little,
     /// These commands, which have this many bytes.
     Writes(&'a Run<'a>, usize),
+    /// The same for a step, which may use the reserve. Its chain's holds keep out the deletions that
+    /// would make room, and its check has found room for it.
+    Step(&'a Run<'a>, usize),
 }
 
 impl Operation {
@@ -179,10 +182,15 @@ impl Operation {
         let shard = cx.shards.get_mut(self.shard);
         let shard = shard.filter(|it| is_open && it.is_serving() && !it.is_paused);
         let (shard, tuning) = (shard.ok_or(Outcome::Busy)?, &cx.config.tuning);
-        let writes = if let Cost::Writes(run, bytes) = cost { Some((run, bytes)) } else { None };
+        let writes = match cost {
+            Cost::Writes(run, bytes) | Cost::Step(run, bytes) => Some((run, bytes)),
+            Cost::Nothing | Cost::Little => None,
+        };
         let has_disk = shard.is_writable
             && writes.is_none_or(|(run, bytes)| {
-                shard.can_log(run, bytes) && budget.removals.admits(shard, run, bytes, now)
+                (shard.can_log(run, bytes)
+                    || (matches!(cost, Cost::Step(..)) && shard.files.take_from_reserve(bytes)))
+                    && budget.removals.admits(shard, run, bytes, now)
             });
         if !has_disk {
             return Err(Outcome::Deferred);
@@ -220,7 +228,7 @@ impl Operation {
     ) -> Option<Version> {
         let run = Run::of(step.command);
         let cost = match step.role {
-            Role::Forward => Cost::Writes(&run, step.command.as_bytes().len()),
+            Role::Forward => Cost::Step(&run, step.command.as_bytes().len()),
             Role::PayBack(_) | Role::Fail(_) => Cost::Little,
         };
         self.admit(cx, turn, cost, |it, with| {

@@ -218,6 +218,16 @@ impl Allowance {
             / self.writers
     }
 
+    /// Whether this much fits beside the disk's last room. If so, it is counted.
+    pub fn take_spare(&mut self, bytes: u64) -> bool {
+        self.spare_bytes.checked_sub(bytes).inspect(|&left| self.spare_bytes = left).is_some()
+    }
+
+    /// Whether a chain's step may have this excess out of the reserve, once this worker's requests have had `spent`.
+    pub fn spares(&self, (excess, spent): (u64, u64)) -> bool {
+        !self.is_stale && spent + excess <= self.spare_bytes / self.writers
+    }
+
     /// Whether more removals could soon leave no room for a snapshot of the shard.
     pub fn is_nearly_spent(&self) -> bool {
         self.growth_bytes == 0 && self.usable_bytes < self.snapshot_bytes + self.snapshot_bytes / 8
@@ -475,6 +485,7 @@ impl Space {
             self.largest_bytes = self.largest_bytes.max(bytes);
             self.total_bytes += bytes;
             self.coming_bytes += writers * shard.uncommitted_bytes() as u64;
+            self.coming_bytes += shard.reserved_bytes() as u64;
             self.unwritten_bytes += shard.unwritten_bytes();
             if let Some((written, replaced)) = shard.writer.pending_snapshot_bytes() {
                 self.pending_bytes = self.pending_bytes.max(bytes);

@@ -116,6 +116,14 @@ impl Shard {
             Some((place, StepFailure::Error(error))) => Some((indices[place], error)),
             None => None,
         };
+        if needs_room && findings.failure.is_none() {
+            // Its steps will not wait for room on the disks, so it must.
+            let bytes = commands.len().max(memory_bytes) as u64;
+            let Some(left) = self.files.room_bytes.checked_sub(bytes) else {
+                return StepResult::Later;
+            };
+            self.files.room_bytes = left;
+        }
         let version = self.depend_on(None, now.time);
         if !keeps_hold && (has_begun || findings.failure.is_none()) {
             let kept = self.reservations.by_chain.entry((home, chain)).or_default();
@@ -135,6 +143,11 @@ impl Shard {
             self.reservations.bytes += kept.bytes;
         }
         StepResult::Checked(version, findings)
+    }
+
+    /// What the chains that have passed their checks here may yet add.
+    pub fn reserved_bytes(&self) -> usize {
+        self.reservations.bytes
     }
 
     /// Replaces every reservation with the holds that are logged.

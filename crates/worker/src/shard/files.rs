@@ -30,6 +30,12 @@ pub(crate) struct Files {
 }
 
 impl Files {
+    /// Whether the disks have room for this much of a chain that has passed its checks.
+    #[cold]
+    pub fn take_from_reserve(&mut self, bytes: usize) -> bool {
+        self.allowance.as_mut().is_some_and(|it| it.take_spare(bytes as u64))
+    }
+
     /// Whether a new write request is large, and must wait for a copy or for the worker's window.
     #[inline(always)]
     pub fn defers_write(&self, request: &Request, commands: u32, disks: &mut Backpressure) -> bool {

@@ -208,8 +208,9 @@ impl Shard {
         allowance.inspect(|it| limits.log_bytes = it.sure_bytes(spent) as usize);
         let accepts = |trial: Trial| {
             let excess = Allowance::excess_bytes(trial.written_bytes, trial.reply_bytes, bytes);
-            lacks_disk =
-                allowance.is_some_and(|it| !it.takes((excess, spent), trial, memory_bytes));
+            lacks_disk = allowance.is_some_and(|it| {
+                !it.takes((excess, spent), trial, memory_bytes) && !it.spares((excess, spent))
+            });
             !lacks_disk
         };
         let redo_start = self.changes.redo_len();

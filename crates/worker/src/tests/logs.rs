@@ -5,6 +5,7 @@ use tidemark_log::Volume;
 
 use super::*;
 
+mod chains;
 mod slow_copy;
 
 const STEP: Duration = Duration::from_millis(5);
