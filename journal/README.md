@@ -289,6 +289,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 582 | [Tunnels](582-tunnels.md) |
 | 583 | [Telling overload from sickness by the work finished](583-overload-by-work-finished.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
+| 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
 
 ## Bugs
 
@@ -735,6 +736,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D180 | [`restore --shards` closes the whole cluster for ever if a chain holds a key there](bug-D180-restoring-a-held-shard-closes-cluster-for-ever.md) |
 | D185 | [A conversion's `IndexError` leaves a Python session in doubt for ever](bug-D185-failed-conversion-leaves-python-session-in-doubt.md) |
+| D184 | [On an outgrown disk, a flush and a chain wait for each other](bug-D184-flush-and-chain-wait-for-each-other.md) |
+| D186 | [Draining a queue with blocking pops fills an outgrown disk](bug-D186-blocking-pops-fill-an-outgrown-disk.md) |
 | D154 | [With one machine down, a pause of 0.3 s floods the cluster and takes gigabytes](bug-D154-with-one-machine-down-short-pause-makes.md) |
 | D155 | [Mirrors fill the memory of a node whose disk hangs](bug-D155-mirrors-fill-memory-of-node-whose-disk.md) |
 | D156 | [While one node is stopped, the others outgrow `max_memory` tenfold](bug-D156-while-node-stopped-others-outgrow-max-memory.md) |

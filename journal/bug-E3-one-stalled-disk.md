@@ -30,6 +30,8 @@ and it would still be a reply that waits for a disk, which the system exists to 
 
 ## Why only a rollback or a second disk can cure it
 
+[Journal 570](570-why-one-copy-cannot-hide-a-stall.md) sets this out with each assumption, and what it costs to give one up.
+
 Assume what is promised: no reply waits for a disk, a committed operation survives the loss of power on any machines, and an operation survives only with its session's earlier ones and all that it observed.
 
 1. A session debits on S, and at once credits key `k` on A. Both are answered before S's disk has been asked for anything. Up to here a run in which the disk stalls is the same as one in which it does not, so no rule can refuse these in one and not the other.

@@ -106,6 +106,7 @@ impl Chains {
                 let refusal = if home.lacks_memory_for_chain(with.budget, &run) {
                     Outcome::OutOfMemory
                 } else if home.files.defers_write(request, run.count, &mut with.budget.disks)
+                    || home.files.allowance.is_some_and(|it| it.is_kept_for_deletions())
                     || !home.admits_chain(now.time, versions_waited, window)
                 {
                     Outcome::Deferred

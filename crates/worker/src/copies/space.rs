@@ -11,14 +11,15 @@
 //!
 //! Removals and expiry log in every shard at once, but snapshots give room back one shard at a time.
 //! So they go at full speed only while they leave room for a snapshot. Past that they are *throttled*,
-//! and never stopped, since only a smaller shard may make a snapshot fit.
+//! since only a smaller shard may make a snapshot fit. But most log about as much as they free. So near
+//! the disk's end only deletions of keys go on, and at last only a flush or what frees much.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidemark_dpr::{NodeId, Now, Time, WallTime};
-use tidemark_log::room_for;
+use tidemark_log::{SECTOR_BYTES, room_for};
 use tidemark_store::{MAX_WORK, Trial};
 
 use super::inquiry::Inquiry;
@@ -57,9 +58,15 @@ const SHARED_LOGS_DIVISOR: u64 = 3;
 const THROTTLE_WINDOW: Duration = Duration::from_millis(500);
 /// Expiry is sure of this fraction of the throttle.
 const EXPIRY_DIVISOR: u32 = 2;
-/// This much of a disk is kept for `FLUSHALL`, and for a few short removals.
+/// Of this much of a disk, deletions of keys take some, and other small removals none.
+const DELETIONS_ROOM_BYTES: u64 = 7 << 18;
+/// Small deletions leave this much. It is above the megabyte at which a disk takes no writes.
+const FLUSH_ROOM_BYTES: u64 = 9 << 17;
+/// This much of a disk is kept for `FLUSHALL`, and for a few short deletions.
 const LAST_ROOM_BYTES: u64 = 5 << 18;
 const LAST_ROOM_PAUSE: Duration = Duration::from_millis(100);
+const FLUSHES: [&str; 2] = ["flushall", "flushdb"];
+const DELETIONS: [&str; 2] = ["del", "unlink"];
 
 /// How much excess a shard's disks have room for, as of the last look at them.
 #[derive(Clone, Copy)]
@@ -87,6 +94,8 @@ pub(crate) struct Allowance {
     throttled_bytes_per_s: u64,
     /// What is free beside the disk's last room.
     spare_bytes: u64,
+    /// What will be free once every writer's log is written.
+    left_bytes: u64,
     /// Whether all this may be out of date, so that a large excess must wait for an [`Inquiry`].
     pub is_stale: bool,
 }
@@ -124,11 +133,7 @@ impl Removals {
         request_bytes: usize,
         now: Time,
     ) -> bool {
-        let mut commands = run.commands().flat_map(|it| std::iter::once(it).chain(it.nested()));
-        if commands.any(|command| matches!(command.spec().name, "flushall" | "flushdb")) {
-            return true;
-        }
-        self.pass(allowance, request_bytes, now)
+        has_any(run, FLUSHES) || self.pass(allowance, request_bytes, now)
     }
 
     /// Whether a read could pass the shard's allowance, by deleting the expired keys that it meets.
@@ -147,7 +152,7 @@ impl Removals {
     pub fn admits_read(&mut self, allowance: Allowance, logged_bytes: usize, now: Time) -> bool {
         logged_bytes == 0
             || self.logged_bytes + (logged_bytes as u64) < allowance.removal_bytes
-            || self.pass(allowance, logged_bytes, now)
+            || (allowance.left_bytes >= FLUSH_ROOM_BYTES && self.pass(allowance, logged_bytes, now))
     }
 
     fn pass(&mut self, allowance: Allowance, bytes: usize, now: Time) -> bool {
@@ -196,6 +201,11 @@ impl Removals {
     }
 }
 
+fn has_any(run: &Run, names: [&str; 2]) -> bool {
+    let mut commands = run.commands().flat_map(|it| std::iter::once(it).chain(it.nested()));
+    commands.any(|command| names.contains(&command.spec().name))
+}
+
 /// When the turn after `turn` comes, for one who has the fraction `1 / divisor` of the throttle.
 fn postponed(turn: Time, delay: Duration, divisor: u32, now: Time) -> Time {
     let earliest = Time(now.0.saturating_sub(THROTTLE_WINDOW.as_nanos() as u64));
@@ -228,6 +238,22 @@ impl Allowance {
         !self.is_stale && spent + excess <= self.spare_bytes / self.writers
     }
 
+    pub fn is_kept_for_deletions(&self) -> bool {
+        self.left_bytes < DELETIONS_ROOM_BYTES && self.growth_bytes == 0
+    }
+
+    /// Whether a write that came to `trial` leaves the disk's end to those that can free it.
+    pub fn leaves_way_out(&self, run: &Run, trial: Trial) -> bool {
+        let logged_bytes = (SECTOR_BYTES + trial.written_bytes + trial.reply_bytes) as u64;
+        !self.is_kept_for_deletions()
+            || has_any(run, FLUSHES)
+            || (self.left_bytes >= FLUSH_ROOM_BYTES
+                && (has_any(run, DELETIONS)
+                    || trial.freed_bytes as u64 >= LEAST_RELIEF * logged_bytes))
+            || trial.freed_bytes as u64
+                >= (self.snapshot_bytes / LEAST_RELIEF).max(LEAST_RELIEF * logged_bytes)
+    }
+
     /// Whether more removals could soon leave no room for a snapshot of the shard.
     pub fn is_nearly_spent(&self) -> bool {
         self.growth_bytes == 0 && self.usable_bytes < self.snapshot_bytes + self.snapshot_bytes / 8
@@ -254,7 +280,7 @@ impl Allowance {
         // Deleting keys is the way out of a full disk, and short requests would log the same names.
         let deletion_bytes: usize = (run.commands())
             .flat_map(|command| std::iter::once(command).chain(command.nested()))
-            .filter(|command| matches!(command.spec().name, "del" | "unlink"))
+            .filter(|command| DELETIONS.contains(&command.spec().name))
             .map(|command| command.as_bytes().len())
             .sum();
         request_bytes.min(UNCHARGED_REQUEST_BYTES + deletion_bytes)
@@ -424,6 +450,7 @@ impl Space {
             spare_bytes: self
                 .free_bytes(node)
                 .saturating_sub(LAST_ROOM_BYTES + self.unwritten_bytes),
+            left_bytes,
             growth_bytes: match self.headroom_bytes(node) {
                 0 => 0,
                 // What is added is logged, and then every writer may take a snapshot of it at once.

@@ -198,7 +198,8 @@ impl Shard {
             let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
             let cannot_record = cannot_record(budget, cost);
             budget.has_lacked_disk |= lacks_disk;
-            let awaits_disk = awaits_disk || self.files.allowance.is_some_and(|it| it.is_stale);
+            let awaits_disk = awaits_disk
+                || self.files.allowance.is_some_and(|it| it.is_stale || it.is_kept_for_deletions());
             let undone =
                 Undone { refusal, reply_bytes, is_final, lacks_disk, awaits_disk, cannot_record };
             let claim = run.is_write.then(|| claim_of(pending));
@@ -248,8 +249,10 @@ impl Shard {
                 is_removal = !trial.may_grow && trial.freed_bytes > 0;
                 let excess =
                     Allowance::excess_bytes(trial.written_bytes, trial.reply_bytes, charged_bytes);
-                lacks_disk =
-                    allowance.is_some_and(|it| !it.takes((excess, spent), trial, memory_bytes));
+                lacks_disk = allowance.is_some_and(|it| {
+                    !(it.takes((excess, spent), trial, memory_bytes)
+                        && it.leaves_way_out(run, trial))
+                });
                 !lacks_disk && cost.is_none_or(|cost| budget.allows_receipt(cost, Some(trial)))
             };
             let (store, changes) = (&mut self.store, &mut self.changes);

@@ -603,6 +603,26 @@ fn deletions_leave_room_for_a_flush_where_no_snapshot_fits() {
     bench.assert_takes_writes("flushall");
 }
 
+#[test]
+fn streams_of_small_pops_and_then_of_small_deletions_leave_room_for_a_flush() {
+    let mut bench = with_large_values("zadd", 64);
+    (0..400).for_each(|key| assert!(bench.set(0, key, 10)));
+    bench.wait(1);
+    bench.disk.set_capacity(Some(bench.disk.bytes_used() + 2 * MIB));
+    bench.wait(2);
+    let mut runs = |words: &[&[u8]]| {
+        bench.step();
+        bench.rig.stamp = bench.rig.view.frontier.stamp();
+        bench.run(0, words)
+    };
+    assert!((1..9999).contains(&(0..9999).take_while(|_| runs(&[b"zpopmin", b"k"])).count()));
+    let deletes = |key: &usize| runs(&[b"del", (key % 400).to_string().as_bytes()]);
+    assert!((400..9999).contains(&(0..9999).take_while(deletes).count()));
+    assert!(runs(&[b"del", b"k"]), "a large key can still be deleted");
+    assert_eq!(bench.run_on_each("flushall"), 4);
+    bench.assert_takes_writes("flushall");
+}
+
 /// Small keys take much more memory than their snapshot does.
 #[test]
 fn a_snapshot_that_may_not_fit_is_tried_when_nothing_else_would_free_the_disk() {
