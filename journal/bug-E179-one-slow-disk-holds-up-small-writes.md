@@ -22,7 +22,7 @@ All that is forgotten once it has kept up by itself for 30 s (`log/src/writer/ca
 | Fix the size at 1 KiB | 610000438 |
 
 So the size follows the window, which the simulator shrinks a thousandfold and no setting changes. In those runs even the shortest writes wait, and their healing says nothing about short writes on a real cluster.
-Forced so, 610000468 leaves two requests unserved, with the old rule as with the new.
+Forced so, 610000468 leaves two requests unserved, with the old rule as with the new. Of the first 1,000 seeds, 610000729 also fails: it does not heal in ten seconds. It was not run with the old rule.
 
 **Cost.** If writes of under 1 KiB alone saturate the two fastest disks, a third that was left behind may not catch up until the load eases, as in 0.2.0.
 
