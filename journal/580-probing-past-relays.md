@@ -12,3 +12,8 @@
 A leader that most nodes cannot probe gives way, but does not call its own machine sick. If every path lost large packets, each leader in turn would otherwise cost a rollback. Giving way has a wait that doubles.
 
 In the bug's case every shard confirmed writes again within 18 s of the case's start, with both machines of the zone named. Before, none had after 45 s.
+
+**A starved cluster.** At load averages of 200 to 300 on 23 cores, 256 nodes were healthy 7, 24 and 34 s after their start before these changes. After them it took 9, 12 and 28 s, and two runs were given up, after 25 and 90 s.
+The load was others' and varied, so that shows no cause. But a process that is slow to take new links can lose a probe, and every heartbeat would then call it too. So the direct probes now begin only after 32 answered signs, not 8, which costs 3.6 s in the bug's case.
+Gateways likewise begin no [probe](581-healthy-through-every-gateway.md) while a shard is out of service.
+At load averages of 330 to 570, neither that build nor the one before these changes was healthy within 35 s, in two runs each. 144 nodes always were, within ten seconds.

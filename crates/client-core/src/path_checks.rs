@@ -74,7 +74,10 @@ impl PathChecks {
             }
             is_kept
         });
-        if now >= self.round_at {
+        // A cluster that is starting or recovering is not healthy anyway, and has better use for new links.
+        if now >= self.round_at
+            && ShardId::all(layout.shards.len()).all(|it| layout.route(it).is_some())
+        {
             self.round_at = now + ROUND_EVERY;
             let room = MAX_KEPT_LINKS.saturating_sub(self.paths.len());
             for _ in 0..if are_few { owners.len() } else { PROBES_IN_TURN.min(room) } {

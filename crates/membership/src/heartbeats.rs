@@ -283,7 +283,7 @@ impl Heartbeats {
         };
         let (links, lease) = (&mut self.links, self.interval * SIGNS_PER_LEASE);
         for relay in self.relays.iter_mut().filter(|it| it.address.ip() != own) {
-            if relay.review_probe(links) {
+            if relay.review_probe(links) && relay.probe.is_long_lost() {
                 self.coordinators.iter_mut().for_each(|it| it.doubt(now, lease, links));
             }
         }

@@ -8,6 +8,8 @@ use tidemark_proto::{Link, Links, PathProbe};
 const SIGNS_PER_PROBE: u32 = 12;
 /// After so many, a probe is sent again on a new link. After twice as many it counts as lost.
 const SIGNS_FOR_A_PROBE: u32 = 4;
+/// A busy process may echo while it is slow to take new links, and more links would make that worse.
+const SIGNS_UNTIL_DOUBT: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct PeriodicProbe {
@@ -44,6 +46,11 @@ impl PeriodicProbe {
             self.probe.send(to, links);
         }
         self.probe.is_owed() && self.answered_signs >= 2 * SIGNS_FOR_A_PROBE
+    }
+
+    /// Whether it has been lost for so long that the paths around the relays should be probed.
+    pub fn is_long_lost(&self) -> bool {
+        self.probe.is_owed() && self.answered_signs >= SIGNS_UNTIL_DOUBT
     }
 
     /// Forgets the probe that is out. The next is sent as soon as a sign is answered.

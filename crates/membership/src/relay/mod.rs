@@ -92,7 +92,7 @@ impl Relay {
     /// Tells the heartbeats of each coordinator to which its own path loses large packets.
     fn review_probes(&mut self) {
         for line in &mut self.lines {
-            if line.probe.review(line.address, &mut self.links) {
+            if line.probe.review(line.address, &mut self.links) && line.probe.is_long_lost() {
                 let heartbeats = self.heartbeats.iter().copied();
                 self.links.broadcast(heartbeats, &CoordinatorToNode::ProbeLost(line.address));
             }
