@@ -13,7 +13,7 @@ import signal
 
 from rig.case import CONTROL, finish, need, no_scene, say, until
 from rig.client import PromptClient, next_token
-from rig.cluster import Fleet, need_prompt_survivors, settle
+from rig.cluster import Fleet, Survivors, settle
 from rig.network import link_speed
 from rig.processes import signal_all
 from rig.slots import tag_for
@@ -23,12 +23,12 @@ X, B, C = 2, 1, 0  # nodes. Node n's two workers have shards 2n and 2n + 1.
 x, c = (tag_for(2 * node, SHARDS) for node in (X, C))
 
 
-def losses(name):
-    """How many operations each player loses, and then the bystander."""
+def lose_a_machine(name):
     fleet = Fleet(name, 3, shards=SHARDS, workers=2, copies=2).start()
     settle(fleet)
     if [(it["node"], it["worker"]) for it in fleet.status()["shards"]] != [divmod(n, 2) for n in range(SHARDS)]:
         no_scene("the layout is not the expected one")
+    survivors = Survivors(fleet, X)
     doomed, uploader, game = fleet.processes(X), PromptClient(X), PromptClient(C)
     tokens = game.many([("SESSION", "NEW")] * (PLAYERS + 1))
 
@@ -48,13 +48,15 @@ def losses(name):
         for it in told
     ]
     say("operations lost:", lost, *[line[line.index("whatever") :] for line in fleet.log("whatever depends")])
-    need_prompt_survivors(fleet, X)
+    survivors.stop()
+    if max(lost[:PLAYERS]) > 1 or lost[PLAYERS]:
+        survivors.need_prompt()
+        finish(True, f"one machine was lost, and sessions lost work on another. The players, and then the bystander, lost {lost}")
     fleet.kill()
     shutil.rmtree(fleet.dir)
-    return lost
 
 
 link_speed([X, B, C], 1000)
-runs = [losses(f"fleet-{n}") for n in range(4)]
-broken = [lost for lost in runs if max(lost[:PLAYERS]) > 1 or lost[PLAYERS]]
-finish(bool(broken), f"in {len(broken)} of {len(runs)} losses of one machine, sessions lost work on another")
+for n in range(4):
+    lose_a_machine(f"fleet-{n}")
+finish(False, "in 4 losses of one machine, no session lost work on another")

@@ -11,13 +11,16 @@ from glob import glob
 from pathlib import Path
 from typing import Any, Self
 
-from .case import BIN, TMP, need, no_scene, too_slow, until
+from .case import BIN, TMP, need, no_scene, say, too_slow, until
 from .client import PORT, Client, address, durable
 from .processes import Process, descendants, kill_tree, proc_file, signal_all, spawn, tool, tree
 from .servers import Etcd
 from .slots import keys_by_shard
+from .stalls import Stalls
 
 Settings = dict[str, Any]
+# In seconds: the default lease, and how long a rollback waits for the survivors' flush.
+LEASE, FLUSH_TIMEOUT = 0.6, 2.0
 
 
 def _lines(paths: Iterable[str], words: Sequence[str] = ()) -> list[str]:
@@ -202,11 +205,25 @@ def settle(cluster: Operated) -> None:
         no_scene(f"not healthy: {cluster.complaints()[:2]}")
 
 
-def need_prompt_survivors(fleet: Fleet, lost: int) -> None:
-    """Gives no verdict if a node besides the `lost` one stood still for so long that the leader gave up on it."""
-    silent = [f"of node {node} went silent" for node in fleet.nodes if node != lost]
-    if lines := fleet.log("the flush took too long", *silent):
-        too_slow(lines[0])
+class Survivors(Stalls):
+    """Watches the nodes besides one that is about to be lost."""
+
+    def __init__(self, fleet: Fleet, lost: int) -> None:
+        self._fleet, self._nodes, self._earlier = fleet, [node for node in fleet.nodes if node != lost], set(fleet.log())
+        super().__init__(fleet.processes(*self._nodes))
+
+    def need_prompt(self) -> None:
+        """Gives no verdict if the leader gave up on one, and one was starved for half of the time that it was allowed.
+
+        The log alone is no excuse, since a bug that stalls a survivor writes the same line.
+        """
+        silent = [f"of node {node} went silent" for node in self._nodes]
+        for words, allowed in [(silent, LEASE), (["the flush took too long"], FLUSH_TIMEOUT)]:
+            lines = [line for line in self._fleet.log(*words) if line not in self._earlier]
+            starved = self.longest_within(allowed)
+            say(f"a survivor waited for a processor for {starved:.2f} s of {allowed} s")
+            if lines and starved >= allowed / 2:
+                too_slow(lines[0])
 
 
 def confirmed_at(node: int, shards: int) -> int:
