@@ -30,6 +30,9 @@ use self::schedule::Schedule;
 
 /// Several renewals in a row can be late before a lease lapses.
 const RENEWALS_PER_LEASE: u32 = 6;
+/// A longer lease is renewed as often as one of this length. Each grant also confirms the clients'
+/// feeds, and their timeouts do not grow with the lease.
+const MAX_PACING_LEASE: Duration = Duration::from_millis(1200);
 /// The event loop comes round at least every 100 ms, unless it is held up.
 const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 /// How long a new worker that one coordinator calls foreign waits for another to take it.
@@ -196,7 +199,8 @@ impl Uplink {
         has_news: bool,
     ) -> Option<RenewalRequest> {
         let (now, is_urgent) = (clocks.time, self.is_renewal_wanted);
-        let early = if has_news { lease / EARLY_RENEWAL_SHARE_OF_LEASE } else { Duration::ZERO };
+        let pace = lease.min(MAX_PACING_LEASE);
+        let early = if has_news { pace / EARLY_RENEWAL_SHARE_OF_LEASE } else { Duration::ZERO };
         if now + early < self.renewal_at && (!is_urgent || self.is_urgent_renewal_out) {
             return None;
         }
@@ -204,7 +208,7 @@ impl Uplink {
         self.lease.note_renewal(clocks, renewal.number, lease);
         self.next_renewal += 1;
         self.unanswered_since.get_or_insert(now);
-        self.renewal_at = now + lease / RENEWALS_PER_LEASE;
+        self.renewal_at = now + pace / RENEWALS_PER_LEASE;
         (self.is_renewal_wanted, self.is_urgent_renewal_out) = (false, is_urgent);
         Some(renewal)
     }

@@ -48,6 +48,15 @@ fn renew(rig: &mut Rig, now: Now) {
     grant(rig, now, renewal);
 }
 
+/// Its clients give up a feed that no grant has confirmed for twice as long.
+#[test]
+fn even_a_long_lease_is_renewed_every_200_ms() {
+    let mut rig = serving();
+    rig.view.settings.lease = Duration::from_secs(60);
+    rig.announce();
+    (1..10).for_each(|turn| renew(&mut rig, at(200 * turn, 200 * turn)));
+}
+
 #[test]
 fn a_lease_ends_while_its_machine_is_suspended() {
     let mut rig = serving();
