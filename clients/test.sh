@@ -18,9 +18,9 @@ python3 -m venv "$scratch"
 (cd "$clients/typescript" && npm ci --no-audit --no-fund && npm test)
 (cd "$clients/python/tests" && PYTHONPATH=$clients/scenarios "$scratch/bin/python" -m unittest --verbose)
 
-# The scenarios mostly wait, so the libraries take them side by side.
+# The scenarios mostly wait, so the libraries take them side by side, on both kinds of cluster.
 declare -A runs
-for library in python asyncio typescript rust c cpp csharp; do
+for library in {python,asyncio,typescript,rust,c,cpp,csharp}{,_mirrored}; do
     "$scratch/bin/python" "$clients/scenarios/run.py" --verbose $library >"$scratch/$library.log" 2>&1 &
     runs[$library]=$!
 done

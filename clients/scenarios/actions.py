@@ -1,7 +1,5 @@
 """Scenarios in which the runner steers an action, command by command, and disturbs its `run`."""
 
-import os
-import signal
 from contextlib import suppress
 from typing import Any
 
@@ -27,11 +25,12 @@ class WithActions(Scenarios):
 
     def lose(self, session: Session, *commands: list[bytes]) -> None:
         """Has the action's commands answered, and then taken by a rollback."""
-        worker = self.cluster.pid("worker", 1)
+        roll_back = self.cluster.ready_a_loss()
         self.cluster.commit(("INCR", "{a}"), ("INCR", "{b}"))
+        self.cluster.begin_lost_work()
         for command in commands:
             session.step(*command)
-        os.kill(worker, signal.SIGKILL)
+        roll_back()
         self.cluster.await_shard("gold:{a}")
 
     def assert_told_until_acknowledged(self, session: Session, kept: int) -> None:

@@ -4,6 +4,7 @@ Two nodes must both witness each commit, so it takes a third to commit without o
 """
 
 import errno
+import itertools
 import json
 import os
 import random
@@ -80,19 +81,22 @@ class Cluster:
         if not any(line.startswith("ready") for line in self.supervisor.stdout):
             raise RuntimeError(f"{' '.join(self._command)} ended before it was ready")
 
+    def operate(self, *words: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self._binary, *words, "--dir", self._data], capture_output=True, check=False, text=True)
+
+    def status(self) -> Any:
+        return json.loads(self.operate("status", "--json").stdout)
+
     def processes(self, role: str) -> list[dict[str, Any]]:
         """By node."""
-        status = subprocess.check_output([self._binary, "status", "--dir", self._data, "--json"])
-        found = (process for process in json.loads(status)["processes"] if process["role"] == role)
+        found = (process for process in self.status()["processes"] if process["role"] == role)
         return sorted(found, key=lambda process: process["node"])
 
     def unfinished_chains(self) -> int:
-        status = subprocess.run([self._binary, "status", "--dir", self._data, "--json"], capture_output=True, check=False)
-        return int(json.loads(status.stdout)["chains"]["unfinished"])
+        return int(self.status()["chains"]["unfinished"])
 
     def drain(self, node: int) -> None:
-        command = [self._binary, "drain", "--dir", self._data, str(node)]
-        drain = subprocess.run(command, check=False, capture_output=True, text=True)
+        drain = self.operate("drain", str(node))
         assert drain.returncode == 0, drain.stderr
 
     def cluster_ports(self) -> list[tuple[str, int]]:
@@ -101,6 +105,14 @@ class Cluster:
 
     def pid(self, role: str, node: int) -> int:
         return self.processes(role)[node]["pid"]
+
+    def ready_a_loss(self) -> Callable[[], None]:
+        """Returns a function that takes {a}'s uncommitted work at once, if a crash costs a rollback."""
+        worker = self.pid("worker", 1)
+        return lambda: os.kill(worker, signal.SIGKILL)
+
+    def begin_lost_work(self) -> None:
+        """What follows on {a} is meant to stay uncommitted until that loss."""
 
     def call(self, *commands: tuple[Any, ...], node: int = 1) -> Any:
         """Runs commands on a connection of their own, with no library. Returns the last reply."""
@@ -150,3 +162,42 @@ class Cluster:
         self.supervisor.communicate()
         self._claim.close()
         self._dir.cleanup()
+
+
+class MirroredCluster(Cluster):
+    """The same shards on three nodes, with two copies and mirrors."""
+
+    def __init__(self, *options: str, password: str | None = None, nodes: int = 3):
+        # With the usual lease, a busy machine would have the shards fail over to other nodes than a scenario names.
+        lease = [] if "--lease-ms" in options else ["--lease-ms", "20000"]
+        self._losses = 0
+        super().__init__("--copies", "2", *lease, *options, password=password, nodes=max(nodes, 3))
+
+    def _start(self) -> None:
+        super()._start()
+        self.await_mirrors()
+
+    def await_mirrors(self) -> None:
+        until(lambda: (status := self.status())["healthy"] and all(shard["mirror"] is not None for shard in status["shards"]))
+
+    def ready_a_loss(self) -> Callable[[], None]:
+        """The mirror must die with the owner, and any other worker may be the mirror by then."""
+        self.await_mirrors()
+        workers = [worker["pid"] for worker in self.processes("worker")]
+
+        def kill_together() -> None:
+            for number, worker in itertools.product((signal.SIGSTOP, signal.SIGKILL), workers):
+                os.kill(worker, number)
+            self._losses += 1
+
+        return kill_together
+
+    def begin_lost_work(self) -> None:
+        self.call(("SET", f"{{a}}mark:{self._losses}", 1))
+
+    def has_committed_before_a_loss(self) -> bool:
+        """It does so unasked when it replaces a mirror, which a stall of 40 ms is enough for."""
+        marks = [f"{{a}}mark:{loss}" for loss in range(self._losses)]
+        for mark in marks:
+            self.await_shard(mark)
+        return any(map(self.get, marks))

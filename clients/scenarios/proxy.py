@@ -44,6 +44,8 @@ class Proxy:
         self._rules: list[Rule] = []
         self._sockets: list[socket.socket] = []
         self.connections = 0
+        # Bytes to replace in every reply.
+        self.rewrites: dict[bytes, bytes] = {}
         for host, port in addresses:
             listener = socket.create_server((host.replace("127.0.0.", "127.0.1."), port))
             self._sockets.append(listener)
@@ -110,6 +112,8 @@ class Proxy:
                     break
                 if rule is not None and rule.hold_reply:
                     rule.is_over.wait()
+                for old, new in self.rewrites.items():
+                    data = data.replace(old, new)
                 client.sendall(ECHOED_ANSWER.sub(lambda echo: bytes.fromhex(echo[1].decode()), data))
         _close(client, server)
 

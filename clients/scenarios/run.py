@@ -1,4 +1,5 @@
 """Runs the scenarios against libraries: `run.py [LIBRARY[.SCENARIO]…]`, with unittest's options.
+As `LIBRARY_mirrored`, a library takes them on three nodes with two copies and mirrors.
 
 `clients/test.sh` builds the drivers first. To add a language, write its driver (`driver.py` says
 what one does) and add it to LIBRARIES.
@@ -12,6 +13,8 @@ import unittest
 from pathlib import Path
 
 import actions
+from cluster import Cluster, MirroredCluster
+from scenarios import replayed_if_nothing_was_lost
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -65,7 +68,11 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         preload = f"{scratch}/redirect.so"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", preload, HERE / "redirect.c"], check=True)
+        names = unittest.defaultTestLoader.getTestCaseNames(actions.WithActions)
+        replayed = {name: replayed_if_nothing_was_lost(getattr(actions.WithActions, name)) for name in names}
         for name, (command, example, traits) in LIBRARIES.items():
-            settings = {"command": command, "example": example, "traits": traits}
-            globals()[name] = type(name, (actions.WithActions,), {**settings, "preload": preload})
+            plain = {"command": command, "example": example, "preload": preload, "kind_of_cluster": Cluster, "traits": traits}
+            mirrored = {**plain, **replayed, "kind_of_cluster": MirroredCluster, "traits": traits | {"mirrors"}}
+            for suite, settings in [(name, plain), (f"{name}_mirrored", mirrored)]:
+                globals()[suite] = type(suite, (actions.WithActions,), settings)
         unittest.main()

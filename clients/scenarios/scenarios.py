@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 import unittest
 from collections.abc import Callable, Iterator
@@ -28,7 +29,7 @@ PASSWORD = "the-password-of-this-cluster"
 
 
 def needs(trait: str) -> Callable[[Callable[[Any], None]], Callable[[Any], None]]:
-    """Marks a scenario that cannot arise in a library without the trait.
+    """Marks a scenario that cannot arise in a library or a cluster without the trait.
 
     In one that needs gateways, the workers' cluster ports are out of the library's reach.
     """
@@ -37,7 +38,7 @@ def needs(trait: str) -> Callable[[Callable[[Any], None]], Callable[[Any], None]
         @wraps(scenario)
         def marked(self):
             if trait not in self.traits:
-                self.skipTest(f"the library has no {trait}")
+                self.skipTest(f"it needs {trait}")
             self.reaches_cluster_ports = trait != "gateways"
             scenario(self)
 
@@ -46,16 +47,35 @@ def needs(trait: str) -> Callable[[Callable[[Any], None]], Callable[[Any], None]
     return mark
 
 
+def replayed_if_nothing_was_lost(scenario: Callable[[Any], None]) -> Callable[[Any], None]:
+    """For a mirrored cluster. A failure stands, unless a write of the runner's own has outlived the loss too."""
+
+    @wraps(scenario)
+    def replayed(self: Any) -> None:
+        for _ in range(5):
+            try:
+                return scenario(self)
+            except (AssertionError, Failed):
+                if not (hasattr(self, "cluster") and self.cluster.has_committed_before_a_loss()):
+                    raise
+            print("a commit came before the loss, so it is played again ...", end=" ", file=sys.stderr)
+            self.doCleanups()
+        return scenario(self)
+
+    return replayed
+
+
 class Scenarios(unittest.TestCase):
     # Set by `run.py`, for each library.
     command: list[str]
     example: list[str]
     traits: set[str]
     preload: str
+    kind_of_cluster: type[Cluster]
     reaches_cluster_ports = True
 
     def start(self, *options: str, password: str | None = None, nodes: int = 2, **settings: Any) -> Session:
-        self.cluster = Cluster(*options, password=password, nodes=nodes)
+        self.cluster = self.kind_of_cluster(*options, password=password, nodes=nodes)
         self.addCleanup(self.cluster.stop)
         servers = self.cluster.processes("gateway") + self.cluster.processes("worker")
         addresses = [server["address"].split(":") for server in servers]
@@ -90,10 +110,11 @@ class Scenarios(unittest.TestCase):
 
     def ready_a_rollback(self, session: Session):
         """Returns a function that takes all that the session does next, from a write on {a} on."""
-        worker = self.cluster.pid("worker", 1)
+        roll_back = self.cluster.ready_a_loss()
         session.execute("SET", "{a}", 1)
         session("wait")
-        return lambda: os.kill(worker, signal.SIGKILL)
+        self.cluster.begin_lost_work()
+        return roll_back
 
     # Numbers and values
 
@@ -534,6 +555,18 @@ class Scenarios(unittest.TestCase):
         self.assertEqual([ann.execute("GET", key) for key in ("{a}", "{b}")], [b"1", None])
         self.assertEqual(ann("issued"), 3)
 
+    @needs("mirrors")
+    def test_a_lost_worker_takes_nothing_from_a_session_that_has_moved_on(self) -> None:
+        ann = self.start(*RARE_COMMITS)
+        worker = self.cluster.pid("worker", 1)
+        ann.execute("SET", "{a}", 1)
+        ann("wait")
+        self.assertEqual([ann.execute("INCR", key) for key in ("{a}", "{b}")], [2, 1])
+        os.kill(worker, signal.SIGKILL)
+        self.assertTrue(ann("wait"))
+        until(lambda: self.cluster.status()["worldline"] > 1)
+        self.assertEqual([ann.execute("GET", key) for key in ("{a}", "{b}")], [b"2", b"1"])
+
     def test_a_session_resumed_elsewhere_is_told_of_its_loss(self):
         ann = self.start(*RARE_COMMITS)
         roll_back = self.ready_a_rollback(ann)
@@ -667,6 +700,16 @@ class Scenarios(unittest.TestCase):
             ann("trade", "b", "rich", 30)
         self.assert_purses(100, 0)
 
+    def test_a_trade_whose_reply_has_a_failed_credit_needs_repair_and_is_not_repeated(self) -> None:
+        ann = self.start_trading(*QUICK_COMMITS)
+        self.cluster.commit(("SET", "gold:{a}", 2**45 - 30))
+        # The cluster would pay a failed credit back. So its sum becomes an error on the way, in either protocol.
+        self.proxy.rewrites = {b":%d\r\n" % 2**45: b"-ERR no\r\n", b"\x05" + b"\x80" * 6 + b"\x10": b"\x04\x06ERR no"}
+        with self.fails("needs repair"):
+            ann("trade", "b", "a", 30)
+        self.assertEqual((ann("wait"), ann("issued")), (True, 1))
+        self.assert_purses(70, 2**45)
+
     def test_a_trade_does_not_begin_while_the_payees_shard_is_full(self):
         ann = self.start_trading("--max-memory", "8MiB", *QUICK_COMMITS)
         self.fill("{a}")
@@ -717,13 +760,14 @@ class Scenarios(unittest.TestCase):
 
     def test_an_action_pays_once_when_the_debit_survived_and_the_credit_did_not(self):
         ann = self.start_trading(*RARE_COMMITS)
-        worker = self.cluster.pid("worker", 1)
+        roll_back = self.cluster.ready_a_loss()
         with self.proxy.rule("gold:{a}", hold_request=True) as credit:
             self.driver.start("act", ann.name, "gold:{b}", "gold:{a}", 30)
             until(lambda: credit.matches)
             self.cluster.commit(("GET", "gold:{b}"))
+            self.cluster.begin_lost_work()
         until(lambda: self.cluster.get("gold:{a}") == b"30")
-        os.kill(worker, signal.SIGKILL)
+        roll_back()
         self.assertEqual((self.driver.finish(), ann("issued")), (70, 2))
         self.assert_purses(70, 30)
 
