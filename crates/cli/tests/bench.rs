@@ -244,6 +244,43 @@ fn run_through_deaths_on(workload: &str, bench_flags: &str) {
 }
 
 #[test]
+fn tokens_count_every_rollback_that_surely_took_an_answer() {
+    let cluster = Cluster::up(
+        "--shards 1 --workers 1 --checkpoint-ms 3000 --min-checkpoint-ms 3000 --max-loss-ms 30000 \
+         --lease-ms 15000 --on-crash rollback",
+    );
+    let workload = "sessions = 10\nplayers = 100\nrate = 2_000\n[mix]\nwrite_state = 1";
+    let flags = "--seconds 30 --threads 1 --client resp";
+    let mut bench = Bench::start_on(workload, &cluster, "run", flags);
+    bench.wait_until_measuring();
+    // Far more than ten sessions can send without an answer. It is false once the run is over.
+    let mut gets_answers = || {
+        let operations = || cluster.status().column("operations")[0];
+        let before = operations();
+        wait_for("answers", || match bench.child.try_wait().unwrap() {
+            None => (operations() > before + 200).then_some(true),
+            Some(_) => Some(false),
+        })
+    };
+    let mut losses = 0;
+    while losses < 4 {
+        // A rollback that takes this takes all that follows it.
+        let mark: u64 = cluster.connect().call("INCR mark").unwrap();
+        // The first count may be from before the mark.
+        if !(gets_answers() && gets_answers()) {
+            break;
+        }
+        let worldline = cluster.status().worldline();
+        cluster.kill("worker");
+        eventually("the rollback", || cluster.wait_until_healthy().worldline() > worldline);
+        let is_lost = cluster.connect().call::<u64>("INCRBY mark 0").unwrap() < mark;
+        losses += u64::from(gets_answers() && is_lost);
+    }
+    let report = bench.clean_report();
+    assert!(losses > 0 && report["rollbacks"].as_u64() >= Some(losses), "{losses}: {report}");
+}
+
+#[test]
 fn the_reports_of_two_parts_merge_into_one_that_balances() {
     let cluster = Cluster::up("--shards 4 --workers 1");
     let mut parts = [0, 1].map(|part| {

@@ -213,6 +213,10 @@ impl Rig {
     }
 }
 
+fn empty_disks(shards: usize) -> Vec<ShardDisk> {
+    (0..shards).map(|_| ShardDisk::new(MemDisk::new().fs("shard"))).collect()
+}
+
 fn founded(member: Member) -> View {
     let placement =
         Placement::new([NodeId(0)].into_iter().collect(), Phase::Loading(Position::default()));

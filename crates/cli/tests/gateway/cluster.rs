@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpStream};
 use tidemark_gateway::{Port, Ports};
 
 use super::TWO_NODES;
-use super::common::{Client, Cluster, eventually};
+use super::common::{Client, Cluster, eventually, key_on};
 use super::raw::{Raw, assert_starts};
 
 pub fn seed(cluster: &Cluster, port: Port) -> Raw {
@@ -19,6 +19,20 @@ pub fn address_of(cluster: &Cluster, port: Port, key: &str) -> SocketAddr {
     let moved = seed(cluster, port).call(&format!("TIDEMARK REDIRECT; GET {key}"));
     assert_starts(moved.clone(), "+OK; -MOVED ");
     moved.rsplit_once(' ').unwrap().1.parse().unwrap()
+}
+
+/// Every key that a whole scan gives.
+fn scan(worker: &mut Raw) -> String {
+    let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
+    loop {
+        let reply = worker.call(&format!("SCAN {cursor}")).replace(['[', ']'], "");
+        let mut words = reply.split_whitespace().map(str::to_owned);
+        cursor = words.next().filter(|it| it.parse::<u64>().is_ok()).expect(&reply);
+        keys.extend(words);
+        if cursor == "0" {
+            return keys.join(" ");
+        }
+    }
 }
 
 #[test]
@@ -40,6 +54,7 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others_if_asked() {
         let moved = format!("-MOVED 3300 {of_b}");
         assert_eq!(a.call("SET a 1; SET b 2; INCR a; DBSIZE"), format!("+OK; {moved}; :2; :0"));
         assert_eq!(b.call("GET b; SET b 3; KEYS *"), "$-1; +OK; [b a]");
+        assert_eq!([scan(&mut b), scan(&mut a)], ["b a", ""]);
         assert_eq!(a.call("MULTI; GET b; EXEC"), "+OK; +QUEUED; [3]");
         assert_eq!(a.call("WATCH b; GET b; UNWATCH; GET b"), format!("+OK; 3; +OK; {moved}"));
         assert_starts(a.call("MGET a b"), "-CROSSSLOT");
@@ -53,6 +68,42 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others_if_asked() {
     let mut fast = Raw::on(&cluster, 0, Port::Fast);
     assert_starts(fast.call("CLUSTER SLOTS"), "-ERR This instance has cluster support disabled");
     assert_eq!(fast.call("TIDEMARK SLOTS"), seed(&cluster, Port::Fast).call("CLUSTER SLOTS"));
+}
+
+#[test]
+fn a_connection_that_was_redirected_is_served_at_once_when_the_shard_arrives() {
+    let cluster = Cluster::up("--shards 4 --nodes 4 --workers 4 --lease-ms 15000");
+    let address = |key: &str| address_of(&cluster, Port::Fast, key);
+    let old = address("a");
+    let others = [0, 1, 2].map(|shard| {
+        let at = address(&key_on(shard, 4));
+        let mut worker = Raw::at(at);
+        assert_eq!(worker.call("TIDEMARK REDIRECT; RPUSH a 1"), format!("+OK; -MOVED 15495 {old}"));
+        (at, worker)
+    });
+    assert!(cluster.command("drain 3").output().unwrap().status.success());
+    eventually("the move", || address("a") != old);
+    let (new, mut worker) = others.into_iter().find(|it| it.0 == address("a")).unwrap();
+    eventually("its new worker to know", || {
+        Raw::at(new).call("TIDEMARK REDIRECT; LLEN a") == "+OK; :0"
+    });
+    assert_eq!(worker.call("RPUSH a 1; RPUSH a 2; LRANGE a 0 -1"), ":1; :2; [1 2]");
+}
+
+/// The fault runner replaces a connection that has been idle for this long, so it would not notice.
+#[test]
+fn an_idle_connection_still_takes_a_token() {
+    let cluster = Cluster::up(&format!("{TWO_NODES} --lease-ms 15000"));
+    let mut idle = Vec::from(Port::PLAIN.map(|port| Raw::at(address_of(&cluster, port, "a"))));
+    idle.extend(Port::PLAIN.map(|port| seed(&cluster, port)));
+    idle.push(Raw::on(&cluster, 0, Port::Session));
+    let mut token = idle[0].call("SESSION NEW");
+    for (first, idle_s) in [(1, 0), (6, 6)] {
+        std::thread::sleep(std::time::Duration::from_secs(idle_s));
+        for (count, raw) in (first..).zip(&mut idle) {
+            assert_eq!(raw.with_token("DO", &mut token, "INCR a"), format!(":{count}"));
+        }
+    }
 }
 
 #[test]

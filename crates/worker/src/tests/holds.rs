@@ -12,6 +12,7 @@ const TRADE: &str = "debit b 30;incr c;incrby a 30";
 
 struct Bank {
     rig: Rig,
+    disks: Vec<ShardDisk>,
     now: Now,
     /// The replies of the chains that have closed, oldest first.
     closed: Vec<Reply>,
@@ -19,8 +20,9 @@ struct Bank {
 
 impl Bank {
     fn new() -> Bank {
-        let rig = Rig { has_token: true, ..Rig::limited(3) };
-        let mut bank = Bank { rig, now: Now::default(), closed: Vec::new() };
+        let mut disks = empty_disks(3);
+        let rig = Rig { has_token: true, ..Rig::limited_on(&mut disks) };
+        let mut bank = Bank { rig, disks, now: Now::default(), closed: Vec::new() };
         bank.rig.view.settings.max_loss = Duration::from_secs(60);
         bank.rig.announce();
         bank.rig.worker.limit_memory(None);
@@ -227,6 +229,78 @@ impl Bank {
         }
         self.rig.announce();
     }
+
+    fn place(&mut self, id: ShardId, owner: NodeId, phase: Phase) {
+        let placement = &mut self.rig.view.layout.shards[id.index()];
+        if placement.owner != owner {
+            placement.epoch.0 += 1;
+        }
+        (placement.owner, placement.phase) = (owner, phase);
+        self.rig.announce();
+    }
+
+    fn do_disk_work(&mut self) {
+        for _ in 0..5 {
+            self.now.time = self.now.time + Duration::from_millis(10);
+            self.rig.worker.tick(self.now);
+            self.rig.run_disks(self.now, &mut self.disks);
+        }
+    }
+
+    /// The shard goes to another node and comes back, so that only its log is left to load it from.
+    fn move_away_and_back(&mut self, id: ShardId) {
+        let open = self.shard(id).versions.open();
+        self.shard(id).advance_to(open.next(), Time(0));
+        self.do_disk_work();
+        self.rig.view.frontier.cut.set_end(id, Seq::whole(open));
+        let position = self.shard(id).writer.tip();
+        let other = Node { workers: vec![None], is_draining: false };
+        self.rig.view.layout.nodes.insert(NodeId(1), other);
+        self.place(id, NodeId(1), Phase::Serving);
+        assert!(self.rig.worker.cx.shards.get_mut(id).is_none());
+        self.place(id, NodeId(0), Phase::Loading(position));
+        self.do_disk_work();
+    }
+}
+
+/// The middle shard has a hold, and is told to leave. `go_on` does the rest, before it serves again.
+fn rival_waits_after_a_move(go_on: fn(&mut Bank, ShardId)) -> bool {
+    let (mut bank, moved) = (Bank::new(), ShardId(1));
+    bank.call("set {c}1 sword");
+    bank.stall("debit b 30;incr {b}sales;incr a;rename {c}1 {c}2");
+    // A new view has the chain try again, so it must stay stalled.
+    bank.rig.worker.cx.config.tuning.max_uncommitted_bytes = 30_000;
+    bank.place(moved, NodeId(0), Phase::Leaving { to: NodeId(1) });
+    assert!(!bank.shard(moved).is_serving(), "a hold does not delay a move");
+    go_on(&mut bank, moved);
+    bank.place(moved, NodeId(0), Phase::Serving);
+    for harmless in ["exists {c}1", "incr {c}other"] {
+        assert_eq!(bank.call(harmless), Some(Reply::Int(1)), "{harmless}");
+    }
+    assert_eq!(bank.closed, []);
+    if bank.call("del {c}1").is_some() {
+        return false;
+    }
+    bank.rig.worker.cx.config.tuning.max_uncommitted_bytes = 1 << 30;
+    (0..3).for_each(|_| bank.pass_ms(200));
+    assert_whole(bank.closed.pop());
+    assert_eq!([bank.gold(), bank.call("del {c}2")], [70, 1].map(|it| Some(Reply::Int(it))));
+    assert_whole(bank.chain(TRADE));
+    true
+}
+
+#[test]
+fn a_hold_is_loaded_with_its_shard_after_a_move() {
+    let rival_waits = || rival_waits_after_a_move(Bank::move_away_and_back);
+    assert!(rival_waits());
+    if cfg!(debug_assertions) {
+        assert!(!probe::observe(Some("chains: restore no hold"), rival_waits).0);
+    }
+}
+
+#[test]
+fn a_hold_stands_if_its_shards_move_is_called_off() {
+    assert!(rival_waits_after_a_move(|_, _| {}));
 }
 
 #[test]

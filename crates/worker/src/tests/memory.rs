@@ -37,6 +37,20 @@ fn one_large_write_takes_no_more_than_the_memory_limit() {
 impl Rig {
     /// With this many shards, no token, and the memory limit.
     pub(super) fn limited(shards: usize) -> Rig {
+        Rig::limited_on(&mut empty_disks(shards))
+    }
+
+    pub(super) fn run_disks(&mut self, now: Now, disks: &mut [ShardDisk]) {
+        while let Some(task) = self.worker.poll_disk() {
+            let shard = task.shard;
+            for done in disks[shard.index()].run(vec![task]) {
+                self.worker.handle_disk(now, shard, done);
+            }
+        }
+    }
+
+    pub(super) fn limited_on(disks: &mut [ShardDisk]) -> Rig {
+        let shards = disks.len();
         let mut rig = Rig::without_a_view(Tuning::default().max_uncommitted_bytes);
         (rig.view.settings.shards, rig.view.frontier) = (shards, Frontier::new(shards));
         rig.view.settings.lease = Duration::from_secs(60);
@@ -45,12 +59,7 @@ impl Rig {
         rig.announce();
         for _ in 0..shards {
             rig.worker.do_chores(Now::default());
-            while let Some(task) = rig.worker.poll_disk() {
-                let shard = task.shard;
-                for done in ShardDisk::new(MemDisk::new().fs("shard")).run(vec![task]) {
-                    rig.worker.handle_disk(Now::default(), shard, done);
-                }
-            }
+            rig.run_disks(Now::default(), disks);
         }
         rig.view.layout.shards.iter_mut().for_each(|shard| shard.phase = Phase::Serving);
         rig.announce();
