@@ -19,4 +19,4 @@ The checker could have excused a timeout whenever the machine was busy. That wou
 ## A pooled connection that died silently
 
 The run with zones once flagged a token's request that failed in 74 µs, six seconds after a zone had got its power back. We infer that it used an idle connection from before the power loss, which no FIN had closed.
-The tokens' pool now replaces a connection that has been idle for four seconds. It already passed over any that the server had closed, so it misses only a reset that comes with the first request after such a pause. Nobody else has checked this change.
+The tokens' pool now replaces a connection that has been idle for four seconds. It already passed over any that the server had closed, so it misses only a reset that comes with the first request after such a pause. [An independent check](611-tests-that-are-gone.md) found that it hides no bug.

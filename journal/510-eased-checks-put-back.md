@@ -16,11 +16,11 @@ An independent reading of the history between 496776a and 3dcb6e1e listed the ch
 | A drain that writes outrun, quicker disks for a refill, short versions with chains, and `settle` in `repairs.rs` | Back, and [the product is fixed](441-copies-that-are-outrun.md) |
 | The smallest bound on uncommitted bytes, with chains | **Still raised** for timeouts of 0.5 to 1 s. Without that, 1 of 840 seeds failed for it: in 185, with `recover`, chains passed a timeout of 0.5 s with no fault. We infer the queue that `tune_for_chains` describes, at a bound of 1,000 bytes. Runs with other timeouts do draw that bound |
 | The default timeout for a key of 63 MiB | Replaced. The old check needed a quiet machine. Each command now gets the default 3 s in the processor time of the whole cluster, and took 0.2 to 1.0 s at a load of 150. A wait that uses no processor is still held only to 30 s |
-| Tokens are told of four rollbacks of four | **Still two.** A loss is certain only if the test knows that the generator has an uncommitted answer from the victim, and the generator says nothing until it ends. Its check of gold and goods still fails if a loss goes untold |
+| Tokens are told of four rollbacks of four | Replaced. `tokens_count_every_rollback_that_surely_took_an_answer` demands all, up to four, that took a mark of its own and the answers after it. The older tests still demand two. There a loss is certain only if the test knows that the generator has an uncommitted answer from the victim, and the generator says nothing until it ends. Its check of gold and goods still fails if a loss goes untold |
 | A closed connection at a cluster port | Replaced. See below |
 | A refused wait, which was not recorded | Replaced. See below |
 | No "another history" for a disk that was left out | Gone with its test, which demanded that a disk with later commits be overwritten. The cluster now stops, and [both ways out are tested](420-changed-tests.md) |
-| Zones moved to other seeds | `sim --zones` gives them to every seed with two copies, so both choices can be run. 600 seeds from 1000000 were clean with rollbacks. Changing the draw instead would have changed the stories that tests pin. CI does not use the flag |
+| Zones moved to other seeds | `sim --zones` gives them to every seed with two copies, so both choices can be run. 600 seeds from 1000000 were clean with rollbacks. Changing the draw instead would have changed the stories that tests pin. CI now runs 50 such seeds a core in each mode, and 1,600 were clean in each |
 
 ## Coverage
 
@@ -28,7 +28,8 @@ An independent reading of the history between 496776a and 3dcb6e1e listed the ch
 | --- | --- |
 | Mirrors in the outside check | Each of the ten shapes without them has a twin. The power cut of every node takes owners with their mirrors, and a twin must still see a session lose work. We ran `two-copies-mirrors` and `relays-mirrors`, and both passed |
 | Mirrors with stock clients under faults | `.ci/chaos` has them in both modes, and keeps the run without |
-| Mirrors in the runs of features, and the libraries' scenarios | **No new twins** |
+| Mirrors in the libraries' scenarios | [Each has a twin](610-scenarios-with-mirrors.md) |
+| Mirrors in the runs of features | **No new twins** |
 | CI's sweep with mirrors, chains, scripts, queues and cluster clients | In CI, with 100 seeds a core in each mode. A seed costs 1.1 s |
 | Six tests of planted bugs | Back. The pay-back's already was. The other five now fail a unit test, where the simulator had needed luck |
 | Two tests of the pinner | Back. The one of signs of life now reads a real node's threads |

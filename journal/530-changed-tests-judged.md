@@ -5,14 +5,14 @@ by reading the diffs. Nothing was built or run. Changes that only follow a new s
 
 ## Looser
 
-None of these has been tightened yet.
+A row says so if it has since been tightened.
 
 | Test | What it no longer shows | How to tighten it |
 | --- | --- | --- |
 | `a_copy_that_stalls_in_every_snapshot_is_not_left_out_of_two_in_a_row`, in the log's `stories.rs` | It stalls for 1.5 s, but the timeout went from 1 s to 10 s. No copy is ever left out, so it passes whatever becomes of one. The rule in its name was removed ([440](440-a-snapshot-for-each-slow-copy.md)) | Stall for over 10 s, require `uncompacted_bytes`, give the copy its own snapshot, and keep the bound on its disk |
-| Cases E150, E151, E152 and E160 | `need_prompt_survivors` withholds the verdict if the leader logs `the flush took too long`, or that a survivor `went silent`. That is the product's own word, and a bug that stalls a flush logs it too. A try that lost bystanders' work is then repeated, up to six tries, and on a busy machine even six such pass. E160 is about a flush that is cut short | Excuse a try only by a stall that the case measures itself, as D154 does |
+| Cases E150, E151, E152 and E160 | `need_prompt_survivors` withholds the verdict if the leader logs `the flush took too long`, or that a survivor `went silent`. That is the product's own word, and a bug that stalls a flush logs it too. A try that lost bystanders' work is then repeated, up to six tries, and on a busy machine even six such pass. E160 is about a flush that is cut short | Tightened. The case must [measure the stall itself](612-measuring-a-survivors-stall.md) |
 | `a_copy_that_blocks_a_snapshot_for_ten_seconds…`, in `stories.rs` | The bound was 1 s. It is still exact to 200 ms. The worker now detaches such a copy after 250 ms, but the log's new story detaches it by hand | Bound that wait in a test of the worker |
-| Three deleted tests of moves, in the worker's `holds.rs` | The wait before a move is gone, so they had to go. But their replacements only roll back. In that file, nothing takes a hold through a move or a load. The model has moves, and case A114 a failover | Load a shard that has a hold, and require that a rival still waits |
+| Three deleted tests of moves, in the worker's `holds.rs` | The wait before a move is gone, so they had to go. But their replacements only roll back. In that file, nothing takes a hold through a move or a load. The model has moves, and case A114 a failover | Tightened. A rival must still wait after a load from the log, with a planted bug, and after a move that is called off |
 | Case D165, still open | It went from 100,000 jobs to 200,000, so that it still fails. That BullMQ can now trim 100,000 is shown only by a store's test with a script like BullMQ's | Add a case with no mark, for a size that failed before and that a slow machine can trim |
 
 ## As strict, for a rule that changed

@@ -288,6 +288,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 560 | [The last stop hands over to witnesses in every zone](560-handing-over-at-the-last-stop.md) |
 | 582 | [Tunnels](582-tunnels.md) |
 | 583 | [Telling overload from sickness by the work finished](583-overload-by-work-finished.md) |
+| 610 | [The libraries' scenarios with two copies and mirrors](610-scenarios-with-mirrors.md) |
+| 611 | [The tests that are gone, and two that changed](611-tests-that-are-gone.md) |
+| 612 | [A case measures the stall that excuses it](612-measuring-a-survivors-stall.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
 
@@ -909,6 +912,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E182 | [`import` fails if it is suspended and continued](bug-E182-import-fails-if-suspended.md) |
 | E183 | [A blocking command's wait counts toward the library's patience](bug-E183-blocking-wait-counts-toward-patience.md) |
 | E185 | [An old watch fails every new client's read-only transaction](bug-E185-old-watch-fails-every-read-only-transaction.md) |
+| E184 | [With a long lease, the first token at a worker's cluster port times out](bug-E184-long-lease-times-out-first-token.md) |
 | E180 | [A zone that restarts at once still costs two rollbacks](bug-E180-zone-restarts-at-once-costs-two-rollbacks.md) |
 | E165 | [A password file with a byte-order mark locks every client out](bug-E165-password-file-with-byte-order-mark-locks.md) |
 | E166 | [`import --config` fails while the first node is down](bug-E166-import-needs-the-first-node.md) |

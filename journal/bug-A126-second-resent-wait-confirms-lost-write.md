@@ -10,4 +10,4 @@ An independent check of the clients found it.
 
 **Tests.** `the_waits_that_may_have_been_repeated_with_the_first_fail_with_it` in the gateway, and `A126_a_second_resent_wait_confirms_a_lost_write.py` in `tests/bugs/cases`.
 
-**A test that changed.** The stock clients' `test_a_wait_in_the_pipeline_of_its_writes_speaks_for_them` demanded that second confirmation on a new connection. Its connection now pauses first, and its assertions are the same. Nobody else has checked this.
+**A test that changed.** The stock clients' `test_a_wait_in_the_pipeline_of_its_writes_speaks_for_them` demanded that second confirmation on a new connection. Its connection now pauses first, and its assertions are the same. [An independent check](611-tests-that-are-gone.md) agreed.
