@@ -5,14 +5,14 @@ No test was run against a build with a planted bug. Another model judged the cha
 
 ## Looser
 
-All are settled.
+All but E130 are settled.
 
 | Test | What it no longer shows | What became of it |
 | --- | --- | --- |
 | Case A100, part 3 | The check refuses the chain, so no pay-back runs, and it would pass with no holds | Tightened. In case `A100_a_rival_spoils_the_key_of_a_pay_back`, a rival spends `swords` after the check |
 | The scenario of a credit that overflows | The old one demanded A100's loss, but was also the shared test of each library's "needs repair". Python's own test now mocks the reply | Tightened. A scenario demands "needs repair" of every library. The proxy puts the error into a real reply, and `gateway/chains.rs` has the real fault |
 | The two scenarios that stop a trade | The kill now precedes the debit | No need: `stop_midway` in `gateway/chains.rs` stops a chain after it |
-| Case E130 | Its chain is refused, and never reaches the log. `gateway/chains.rs` checks only the plain format | Tightened. It checks JSON too |
+| Case E130 | Its chain is refused, and never reaches the log. `gateway/chains.rs` checks only the plain format | **Not tightened.** A JSON twin of that test passed. We held it back, since their shared scene twice timed out on a very busy machine, waiting for the shard to be given up |
 | `gateway/cluster.rs`: three removed tests of redirected pipelines | Their mechanism is gone. B77's cases and `outside/` check the order of forwarded pipelines, but not of those that ask for `MOVED` | One is back. The other two are about order, which the contract does not promise after `TIDEMARK REDIRECT` ([611](611-tests-that-are-gone.md)) |
 | `gateway/cluster.rs`: a worker's own slots | It dropped `SCAN`. GLIDE's new test covers that on the fast port only | Tightened. It scans on both |
 | Case B77, the pause | It ignores the drain's exit status. Its verdict is the same | No need: the undo may now interrupt the drain |

@@ -1,4 +1,4 @@
-# 611. The tests that are gone, and two that changed
+# 611. The tests that are gone, and three that changed
 
 **These verdicts are model-labelled.** A language model that wrote none of the changes made them, by reading each old test beside its replacement.
 
@@ -22,9 +22,10 @@
 | `a_busy_connection_is_served_at_once_when_a_shard…arrives` | `a_connection_that_was_redirected_is_served_at_once_when_the_shard_arrives` | Written now |
 | `a_redirected_pipeline_is_not_split…`, `the_rest_of_a_redirected_pipeline…` | B77's two cases, and the story of a pipeline above | As strict about order, for a client that is forwarded. One that asks for `MOVED` gives order up, by the contract |
 
-## Two changes that nobody else had checked
+## Changes that nobody else had checked
 
 | Change | Does it hide a bug? |
 | --- | --- |
 | The fault runner's token pool drops a connection that has been idle for 4 s ([490](490-fault-runs-on-a-busy-machine.md)) | We found none. A fault is an excuse for 5 s, so a connection that died with its machine now fails within that time or is never used. No server could do better. The pool would miss a live server that breaks an idle connection. `an_idle_connection_still_takes_a_token` now checks five kinds, after 6 s |
 | `test_a_wait_in_the_pipeline_of_its_writes_speaks_for_them` pauses first | No. It had demanded that a new ioredis connection's second wait succeed after a loss, and that is [A126](bug-A126-second-resent-wait-confirms-lost-write.md). But it stopped showing that a new connection is told of its loss, and can later commit. `test_a_new_connection_is_told_of_its_loss…` now does |
+| The checker lets a wait on the fast port give 0 until one has given 1 (`has_confirmed`) | It hides no loss, since a 0 confirms nothing, and a first wait may cover every write in the cluster. It is a little wider than that needs: only some libraries' first waits do so. A wait that wrongly gives 0 on another new connection now passes |

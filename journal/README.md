@@ -289,7 +289,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 582 | [Tunnels](582-tunnels.md) |
 | 583 | [Telling overload from sickness by the work finished](583-overload-by-work-finished.md) |
 | 610 | [The libraries' scenarios with two copies and mirrors](610-scenarios-with-mirrors.md) |
-| 611 | [The tests that are gone, and two that changed](611-tests-that-are-gone.md) |
+| 611 | [The tests that are gone, and three that changed](611-tests-that-are-gone.md) |
 | 612 | [A case measures the stall that excuses it](612-measuring-a-survivors-stall.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |

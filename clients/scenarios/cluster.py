@@ -169,9 +169,10 @@ class MirroredCluster(Cluster):
 
     def __init__(self, *options: str, password: str | None = None, nodes: int = 3):
         # With the usual lease, a busy machine would have the shards fail over to other nodes than a scenario names.
-        lease = [] if "--lease-ms" in options else ["--lease-ms", "20000"]
+        # But a loss may take a lease to recover from, which must be well within a client's patience.
+        flags = dict(zip(options[::2], options[1::2], strict=True)) | {"--copies": "2", "--lease-ms": "8000"}
         self._losses = 0
-        super().__init__("--copies", "2", *lease, *options, password=password, nodes=max(nodes, 3))
+        super().__init__(*itertools.chain(*flags.items()), password=password, nodes=max(nodes, 3))
 
     def _start(self) -> None:
         super()._start()

@@ -174,19 +174,12 @@ pub struct Cluster {
     /// First, so that it stops before its files and ports go.
     running: Option<Running>,
     pub ports: Ports,
-    /// Added to the environment of `up`.
-    pub env: Vec<(&'static str, &'static str)>,
     scratch: TempDir,
 }
 
 impl Cluster {
     pub fn stopped() -> Cluster {
-        Cluster {
-            running: None,
-            ports: Ports::reserve(),
-            env: Vec::new(),
-            scratch: tempfile::tempdir().unwrap(),
-        }
+        Cluster { running: None, ports: Ports::reserve(), scratch: tempfile::tempdir().unwrap() }
     }
 
     /// `flags` are split at spaces. Returns once it is ready.
@@ -223,9 +216,7 @@ impl Cluster {
 
     /// Runs `up`, and waits for nothing.
     pub fn spawn(&self, flags: &str) -> Running {
-        let mut command = self.command(&format!("up --port {} {flags}", self.ports.first));
-        command.envs(self.env.iter().copied());
-        Running::spawn(command)
+        Running::spawn(self.command(&format!("up --port {} {flags}", self.ports.first)))
     }
 
     pub fn start(&mut self, flags: &str) {

@@ -164,13 +164,14 @@ fn stop_midway(cluster: &Cluster, commands: &str) -> Raw {
     raw
 }
 
-/// `message` gives the message in a line of the log.
-fn leave_a_chain_in_part(cluster: &mut Cluster, message: impl Fn(&str) -> Option<String>) {
-    let note = "x".repeat(40_000);
+#[test]
+fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
+    let flags = three_patient_nodes();
+    let (mut cluster, note) = (Cluster::up(&flags), "x".repeat(40_000));
     let commands = format!(
         "DEBIT {{b}}gold 30; SET {{b}}inv x; INCR {{c}}n; INCR {{a}}n; RENAME {{a}}inv {{a}}{note}"
     );
-    let mut raw = stop_midway(cluster, &commands);
+    let mut raw = stop_midway(&cluster, &commands);
     std::fs::remove_dir_all(cluster.dir().join("node-2/shard-2")).unwrap();
     signal(pid(&cluster, "worker", 2), Signal::KILL);
     eventually("the shard to be given up", || {
@@ -180,34 +181,16 @@ fn leave_a_chain_in_part(cluster: &mut Cluster, message: impl Fn(&str) -> Option
     let reply = raw.read();
     assert!(reply.starts_with("[:70 +OK :") && reply.contains(" -ERR no such key"), "{reply}");
     eventually("the log to have the chain", || {
-        cluster.running().output().contains("FAILED (ERR no such key")
+        cluster.running().output().contains("part=6 parts=6")
     });
     let output = cluster.running().output();
-    let part = |line| Some(message(line)?.split_once("by hand: ")?.1.to_owned());
-    let account: String = output.lines().filter_map(part).collect();
+    let part = |line| str::split_once(line, "by hand: ")?.1.rsplit_once(" shard=");
+    let account: String = output.lines().filter_map(part).map(|(text, _)| text).collect();
     assert!(account.starts_with(r#"DEBIT "{b}gold" "30" ran (70)"#));
     assert!(
         account.contains(&format!(r#"RENAME "{{a}}inv" "{{a}}{note}" FAILED (ERR no such key"#))
     );
-}
 
-#[test]
-fn a_chain_that_is_left_in_part_is_logged_whole_as_json() {
-    let mut cluster = Cluster::stopped();
-    cluster.env.push(("TIDEMARK_LOG_FORMAT", "json"));
-    cluster.start(&three_patient_nodes());
-    leave_a_chain_in_part(&mut cluster, |line| {
-        let record: Value = serde_json::from_str(line).ok()?;
-        Some(record["message"].as_str()?.to_owned())
-    });
-}
-
-#[test]
-fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
-    let flags = three_patient_nodes();
-    let mut cluster = Cluster::up(&flags);
-    leave_a_chain_in_part(&mut cluster, |line| Some(line.rsplit_once(" shard=")?.0.to_owned()));
-    assert!(cluster.running().output().contains("part=6 parts=6"));
     cluster.crash();
     cluster.start(&flags);
     eventually("the count to be read back", || counts(&cluster)["failed"] == 1);
