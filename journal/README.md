@@ -278,6 +278,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 510 | [Putting the eased checks back](510-eased-checks-put-back.md) |
 | 530 | [The changed tests and promises, judged again](530-changed-tests-judged.md) |
 | 550 | [Job queues and broadcasters wait out an outage](550-patient-connections.md) |
+| 620 | [Patience needs signs of the client](620-signs-of-a-patient-client.md) |
 | 590 | [Where the documents contradicted each other](590-contradictions.md) |
 | 591 | [A blocking pop is a logged loan](591-loans.md) |
 | 580 | [Probing past the relays](580-probing-past-relays.md) |
@@ -426,6 +427,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A132 | [A chain that is delayed for under three seconds pays for a key that has expired](bug-A132-briefly-delayed-chain-pays-for-expired-key.md) |
 | A134 | [A restore leaves in part a delayed chain that the cluster pays back](bug-A134-restore-does-not-pay-back-delayed-chain.md) |
 | A135 | [Others' plain writes make a delayed chain's step too much work](bug-A135-grown-key-makes-a-chains-step-too-much-work.md) |
+| A136 | [A dead producer's write runs after the outage, over a confirmed one](bug-A136-dead-producers-write-runs-after-the-outage.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

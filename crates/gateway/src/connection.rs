@@ -4,6 +4,7 @@
 //! holds up all behind it.
 
 mod closing;
+mod contact;
 mod direct;
 mod leaving;
 mod shedding;
@@ -17,6 +18,7 @@ use tidemark_command::{SubscriptionId, Topic};
 use tidemark_dpr::{Frontier, Session, Time};
 use tidemark_proto::Delivery;
 
+pub use self::contact::Contact;
 use self::leaving::Sightings;
 use super::ConnectionId;
 use super::buffer::Buffer;
@@ -377,6 +379,7 @@ impl Connection {
         if self.is_starved {
             self.conversation.note_all_started(turn);
         }
+        self.renew_patience(turn);
         self.cork(turn.now.time);
         self.pause_silence(turn);
     }

@@ -66,6 +66,7 @@ mod watch;
 mod withheld;
 
 pub use cluster::{HANDOVER_SPAN, Home, Host};
+pub use connection::Contact;
 pub use machine::{ConnectionId, Gateway, GatewayConfig};
 pub use port::{Port, Ports, WORKER_PORT_SHIFT};
 pub use shared::Shared;

@@ -5,6 +5,7 @@
 //! the connection [`wants_input`](Gateway::wants_input), and closes it if it
 //! [`is_finished`](Gateway::is_finished).
 
+mod contacts;
 mod direct;
 mod endings;
 mod messages;
@@ -19,6 +20,7 @@ use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time, WorldLine};
 use tidemark_proto::Loopback;
 
+use self::contacts::Contacts;
 use self::endings::Service;
 use super::cluster::Home;
 use super::connection::Connection;
@@ -103,6 +105,7 @@ pub struct Gateway {
     sources: Sources,
     service: Service,
     gaps: Gaps,
+    contacts: Contacts,
     /// Since the last poll.
     has_hang_ups: bool,
     pub(super) home: Option<Home>,
@@ -137,6 +140,7 @@ impl Gateway {
             sources: Sources::default(),
             service: Service::Open,
             gaps: Gaps::default(),
+            contacts: Contacts::default(),
             has_hang_ups: false,
             home: None,
             watch_group: None,
@@ -245,7 +249,8 @@ impl Gateway {
         {
             return Some(Time(0));
         }
-        self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.starting_until).min()
+        let alarm = self.alarms.first().map(|&(at, _)| at);
+        [alarm, self.starting_until, self.contacts.alarm()].into_iter().flatten().min()
     }
 
     /// What its connections hold beyond their allowances.
@@ -295,6 +300,7 @@ impl Gateway {
         let slot = slot.expect("only a finished connection is removed");
         self.holdings = self.holdings - slot.holdings;
         self.topics.remove_all(id);
+        self.contacts.patient.remove(&id);
         slot.connection.unlist(core, &self.shared);
         if let Some(at) = slot.alarm {
             self.alarms.remove(&(at, id));
@@ -401,6 +407,9 @@ impl Gateway {
         }
         if !std::mem::replace(&mut slot.is_changed, true) {
             self.changed.push_back(id);
+        }
+        if slot.connection.is_patient() {
+            self.contacts.patient.insert(id);
         }
         let alarm = slot.connection.alarm();
         if alarm != slot.alarm {

@@ -6,7 +6,8 @@
 //! *patient*: the gateway pursues each of its commands until it has run, exactly once.
 //!
 //! Other programs use the same libraries, and count on an answer in time. So these two are known by the
-//! names of their keys and channels. Patience ends when the client leaves or the gateway stops.
+//! names of their keys and channels. Patience ends when the client leaves, or gives no sign of being
+//! there, or the gateway stops.
 
 use tidemark_client_core::NO_DEADLINE_YET;
 use tidemark_dpr::Time;
@@ -24,6 +25,8 @@ pub enum Patience {
     #[default]
     Unknown,
     Patient,
+    /// Its client may have gone, so commands have their deadlines until all are answered.
+    Lapsed,
     /// The gateway has begun to stop, and the connection has had no turn since.
     Ending,
     Never,
@@ -94,8 +97,7 @@ impl Conversation {
 
     /// Makes the commands that have no deadline `due` then.
     #[cold]
-    pub fn end_patience(&mut self, turn: &mut Turn, due: Time) {
-        self.patience = Patience::Never;
+    pub fn set_deadline(&mut self, turn: &mut Turn, due: Time) {
         self.plain.set_deadline(due);
         turn.core.set_deadline(due, |tag| tag.connection == turn.id);
     }

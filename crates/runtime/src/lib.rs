@@ -24,7 +24,9 @@ mod transport;
 pub use clock::Clock;
 pub use handshake::admit_passwords;
 pub use hub::Hub;
-pub use os::{Readiness, connect, listen, os_rng, resend_early, unacknowledged_bytes};
+pub use os::{
+    Readiness, connect, listen, os_rng, peer_silence, resend_early, unacknowledged_bytes,
+};
 pub use polling::PollingPolicy;
 pub use release::Release;
 pub use security::{Security, TlsFiles};

@@ -58,6 +58,16 @@ pub fn unacknowledged_bytes(socket: &TcpStream) -> io::Result<usize> {
 
 /// How many packets the socket has had to send again.
 pub(super) fn retransmissions(socket: &TcpStream) -> Option<u32> {
+    tcp_info(socket).map(|info| info.tcpi_total_retrans)
+}
+
+/// How long ago the peer's kernel last sent data or an acknowledgement, even of a keep-alive probe.
+pub fn peer_silence(socket: &TcpStream) -> Option<Duration> {
+    let info = tcp_info(socket)?;
+    Some(Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()))
+}
+
+fn tcp_info(socket: &TcpStream) -> Option<libc::tcp_info> {
     // SAFETY: it has only integers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (fd, mut size) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
@@ -65,7 +75,7 @@ pub(super) fn retransmissions(socket: &TcpStream) -> Option<u32> {
     let status = unsafe {
         libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
     };
-    (status == 0).then_some(info.tcpi_total_retrans)
+    (status == 0).then_some(info)
 }
 
 /// A non-blocking listener that a restarted process can bind again at once.

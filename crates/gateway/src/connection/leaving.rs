@@ -7,21 +7,19 @@ use tidemark_dpr::Time;
 use super::Connection;
 use crate::blocking::Presence;
 use crate::gaps::{Gaps, Poll};
-use crate::patience::Patience;
-use crate::stopping::RUN_TIMEOUT;
 use crate::turn::Turn;
 
 /// If a client has gone, its machine answers a reply with a reset within this time.
 const RESET_DELAY: Duration = Duration::from_millis(100);
 
 /// TCP resends one segment at a time, so a hang-up follows its write only after a delayed acknowledgement.
-const HANG_UP_DELAY: Duration = Duration::from_millis(100);
+pub(super) const HANG_UP_DELAY: Duration = Duration::from_millis(100);
 /// A hang-up may lie behind all that two machines' socket buffers hold. A client that sends more was
 /// still there after the gap.
 const MAX_READ_OUT_BYTES: usize = 16 << 20;
 /// The delay begins again if this much has come in it, but only so many times.
 const BACKLOG_BYTES: usize = 16 << 10;
-const MAX_DELAYS: u32 = 10;
+pub(super) const MAX_DELAYS: u32 = 10;
 
 /// Reading far ahead, in search of a hang-up.
 #[derive(Default)]
@@ -43,6 +41,11 @@ pub struct Sightings {
     read_out_after: Poll,
     /// Until when its writes then wait for a hang-up.
     pub awaited_until: Time,
+    /// When a patient client was last known to be there, or was owed nothing.
+    pub seen_at: Time,
+    /// When a pause was found to have left that too long ago.
+    pub doubted_at: Option<Time>,
+    pub is_probed: bool,
 }
 
 impl Sightings {
@@ -71,20 +74,6 @@ impl Connection {
     #[inline]
     pub fn is_forsaken(&self, gaps: &Gaps, now: Time) -> bool {
         self.sightings.has_hung_up && gaps.suspects(self.sightings.opened_at, now)
-    }
-
-    /// A client that has left may have written elsewhere since, so what has waited long ends at once.
-    #[inline]
-    pub(super) fn review_patience(&mut self, turn: &mut Turn) {
-        let timeout = turn.config.op_timeout;
-        let due = match self.conversation.patience {
-            Patience::Patient | Patience::Ending if self.presence() == Presence::Gone => {
-                self.conversation.silence.began(turn) + timeout
-            }
-            Patience::Ending => turn.now.time + timeout.min(RUN_TIMEOUT),
-            Patience::Unknown | Patience::Patient | Patience::Never => return,
-        };
-        self.conversation.end_patience(turn, due);
     }
 
     pub(super) fn presence(&self) -> Presence {
@@ -152,8 +141,8 @@ impl Connection {
         }
     }
 
-    /// There is no room to read it to its end. If its client has gone, the refusals will draw a reset.
-    fn refuse_unread_writes(&mut self, turn: &Turn) {
+    /// It cannot be read to its end. If its client has gone, the refusals will draw a reset.
+    pub(super) fn refuse_unread_writes(&mut self, turn: &Turn) {
         self.conversation.silence.note_absence(turn, Duration::MAX, turn.now.time + RESET_DELAY);
     }
 }

@@ -70,7 +70,10 @@ impl Gateway {
                     && connection.has_written_without_token()
             });
         }
-        self.gaps.attend(now, core);
+        self.contacts.tick(now.time);
+        if !self.contacts.is_undecided {
+            self.gaps.attend(now, core);
+        }
     }
 
     pub(super) fn wake_all(&mut self) {

@@ -1,13 +1,29 @@
 //! BullMQ and socket.io's adapter wait out an outage. Everyone else is answered in time.
 
+use std::time::Duration;
+
 use tidemark_command::Reply;
-use tidemark_gateway::{ConnectionId, Port};
+use tidemark_gateway::{ConnectionId, Contact, Port};
 use tidemark_proto::Outcome;
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 
 const FINISH_JOB: &str = "EVAL finish 2 jobs:mail:meta jobs:mail:events 7";
 const BROADCAST: &str = "PUBLISH game#/lobby#room# news";
+const THERE: Contact = Contact { silent_for: Duration::ZERO, has_unread_input: false };
+const UNREAD: Contact = Contact { has_unread_input: true, ..THERE };
+
+fn silent(seconds: u64) -> Contact {
+    Contact { silent_for: Duration::from_secs(seconds), ..THERE }
+}
+
+fn wait(rig: &mut Rig, seconds: u64, contact: fn(u64) -> Contact) {
+    for second in 1..=seconds {
+        rig.pass_ms(1000);
+        rig.report_contact(contact(second));
+        rig.confirm();
+    }
+}
 
 fn connect(rig: &mut Rig, port: Port, library: &str) -> ConnectionId {
     let id = rig.connect_stock(port);
@@ -31,10 +47,7 @@ fn queue_in_an_outage(port: Port) -> (Rig, ConnectionId) {
     let id = rig.connect_stock(port);
     rig.set_second_shard_serving(false);
     rig.send(id, "EVAL finish 2 {a}:meta {a}:events; INCR {a}");
-    for _ in 0..60 {
-        rig.pass_ms(1000);
-        rig.confirm();
-    }
+    wait(&mut rig, 60, |_| THERE);
     assert_eq!(rig.hear(id), "");
     (rig, id)
 }
@@ -119,6 +132,58 @@ fn nothing_that_has_waited_runs_once_its_client_has_left() {
         rig.set_second_shard_serving(true);
         commit(&mut rig);
         assert_eq!((&*rig.hear(other), rig.ran), (":1", 1));
+    }
+}
+
+#[test]
+fn no_write_outlasts_the_last_sign_of_its_client_by_more_than_a_timeout() {
+    for port in [Port::Fast, Port::Durable] {
+        for contact in [silent, |_| UNREAD] {
+            let (mut rig, id) = queue_in_an_outage(port);
+            // The last has not started, and its shard is serving.
+            rig.send(id, &format!("{}INCR {{b}}", "INCR {a};".repeat(20_000)));
+            wait(&mut rig, 10, |_| THERE);
+            wait(&mut rig, OP_TIMEOUT_MS.div_ceil(1000).max(3), contact);
+            rig.set_second_shard_serving(true);
+            let mut replies = Vec::new();
+            for _ in 0..100 {
+                commit(&mut rig);
+                replies.extend(rig.read(id));
+            }
+            assert_eq!((replies.len(), rig.ran), (20_003, 0), "{port:?}");
+        }
+    }
+}
+
+#[test]
+fn a_client_that_was_only_out_of_reach_is_patient_again() {
+    let (mut rig, id) = queue_in_an_outage(Port::Durable);
+    wait(&mut rig, 20, silent);
+    assert_eq!(rig.hear_codes(id), "-INDOUBT -INDOUBT");
+    rig.send(id, "INCR {a}");
+    wait(&mut rig, 20, |_| silent(1));
+    rig.set_second_shard_serving(true);
+    commit(&mut rig);
+    assert_eq!((&*rig.hear(id), rig.ran), (":1", 1));
+}
+
+#[test]
+fn a_gateway_that_was_paused_reads_its_clients_before_it_judges_who_is_there() {
+    for (contact, runs) in [(THERE, 2), (silent(9), 0), (UNREAD, 0)] {
+        let (mut rig, id) = queue_in_an_outage(Port::Durable);
+        rig.set_lease_ms(600);
+        rig.pass_ms_without_timeouts(10_000);
+        rig.hand_second_shard_serving();
+        rig.report_contact(UNREAD);
+        for _ in 0..30 {
+            rig.pass_ms_without_timeouts(50);
+            rig.report_contact(contact);
+            rig.turn();
+        }
+        rig.confirm();
+        (0..2).for_each(|_| commit(&mut rig));
+        let replies = rig.hear(id);
+        assert_eq!(rig.ran, runs, "{contact:?}: {replies}");
     }
 }
 

@@ -11,7 +11,9 @@ use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Part, Recovery, Seq, ShardId, Time,
     WallTime,
 };
-use tidemark_gateway::{ConnectionId, Gateway, GatewayConfig, Port, Ports, Shared, Tag, UserFile};
+use tidemark_gateway::{
+    ConnectionId, Contact, Gateway, GatewayConfig, Port, Ports, Shared, Tag, UserFile,
+};
 use tidemark_proto::{
     BlockingHead, ClientToWorker, Delivery, Event, Feed, Frame, Frames, Layout, Link, Member,
     Message, Node, Outcome, Parts, Phase, Placement, Published, Release, Revision, Settings,
@@ -316,6 +318,12 @@ impl Rig {
         self.publish();
     }
 
+    /// The gateway has no turn yet.
+    pub fn hand_second_shard_serving(&mut self) {
+        self.view.layout.shards[1].phase = Phase::Serving;
+        self.hand_view();
+    }
+
     pub fn publish(&mut self) {
         self.view.revision = Revision(self.view.revision.0 + 1);
         self.tell(&WorkerToClient::Feed(Feed::Whole(Box::new(self.view.clone()))));
@@ -389,6 +397,11 @@ impl Rig {
         self.now.time = self.now.time + Duration::from_millis(ms);
         self.now.wall.0 += ms;
         self.gateway.advance(self.now, &mut self.core);
+    }
+
+    /// The driver says this of every client that it is asked about.
+    pub fn report_contact(&mut self, contact: Contact) {
+        self.gateway.review_contacts(self.now, &mut self.core, |_| contact);
     }
 
     /// One turn of a driver's loop.

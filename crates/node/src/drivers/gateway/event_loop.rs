@@ -19,6 +19,7 @@ use tidemark_dpr::{Now, Time};
 use tidemark_gateway::{ConnectionId, Gateway, Port, Tag};
 use tidemark_runtime::{Hub, PollingPolicy, Readiness, Stream, Tls, unacknowledged_bytes};
 
+use super::contact::{begin_probing, contact};
 use super::sharing::LinkSharing;
 
 /// The most that is read from one client in one turn.
@@ -60,6 +61,7 @@ struct Client {
     has_ended: bool,
     is_broken: bool,
     is_queued: bool,
+    is_probed: bool,
     /// Set once the gateway has finished with it.
     linger_until: Option<Time>,
 }
@@ -208,6 +210,13 @@ impl Driver {
     }
 
     pub fn answer_clients(&mut self, now: Now) {
+        self.gateway.review_contacts(now, self.reactor.core(), |ConnectionId(key)| {
+            let client = &mut self.clients[key];
+            if !std::mem::replace(&mut client.is_probed, true) {
+                begin_probing(client.stream.socket());
+            }
+            contact(client.stream.socket())
+        });
         // The workers get to work while the replies are written.
         self.reactor.flush();
         while let Some(ConnectionId(key)) = self.gateway.poll_changed() {
@@ -325,6 +334,7 @@ impl Driver {
             has_ended: false,
             is_broken: false,
             is_queued: false,
+            is_probed: false,
             linger_until: None,
         });
         let now = self.reactor.now();

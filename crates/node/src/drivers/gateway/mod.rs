@@ -1,6 +1,7 @@
 //! The gateway as a process: a thread for each listening socket, which deals new connections to
 //! the least busy of the threads that serve them.
 
+mod contact;
 mod event_loop;
 pub mod hosted;
 mod sharing;
