@@ -425,6 +425,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A130 | [For a user who may not run `CLIENT` or `INFO`, a resent wait confirms a lost write](bug-A130-forbidden-greeting-hides-a-resent-wait.md) |
 | A131 | [A token's blocking pop gets `NOPERM` although it has taken a job](bug-A131-tokens-pop-gets-noperm-after-taking-a-job.md) |
 | A132 | [A chain that is delayed for under three seconds pays for a key that has expired](bug-A132-briefly-delayed-chain-pays-for-expired-key.md) |
+| A133 | [The newest disk is overwritten if the snapshots run at new addresses, or are from before a rewind](bug-A133-snapshots-at-new-addresses-overwrite-newest-disk.md) |
 | A134 | [A restore leaves in part a delayed chain that the cluster pays back](bug-A134-restore-does-not-pay-back-delayed-chain.md) |
 | A135 | [Others' plain writes make a delayed chain's step too much work](bug-A135-grown-key-makes-a-chains-step-too-much-work.md) |
 | A136 | [A dead producer's write runs after the outage, over a confirmed one](bug-A136-dead-producers-write-runs-after-the-outage.md) |
@@ -563,6 +564,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B130 | [The unasked `MOVED` swaps two writes on one connection](bug-B130-unasked-moved-swaps-two-writes.md) |
 | B131 | [A second `WATCH` at the new owner hides the first](bug-B131-second-watch-hides-the-first.md) |
 | B132 | [A rolling restart forgets a watch and its copy](bug-B132-rolling-restart-forgets-a-watch.md) |
+| B133 | [The refusal over two histories ends if etcd is down and a node restarts](bug-B133-refusal-over-two-histories-ends-without-etcd.md) |
 | B134 | [`import` says that all is verified, but misses a master that has keys and no slot](bug-B134-import-misses-master-with-no-slot.md) |
 | B135 | [A replay of `run` admits a second call, so a credit runs behind its failed debit](bug-B135-replay-admits-a-second-call.md) |
 | B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
@@ -740,6 +742,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | D178 | [Leftover files make a needed rewind refuse the newest store](bug-D178-leftover-files-make-a-needed-rewind-refuse.md) |
 | D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D180 | [`restore --shards` closes the whole cluster for ever if a chain holds a key there](bug-D180-restoring-a-held-shard-closes-cluster-for-ever.md) |
+| D182 | [After a power cut, one damaged shard stops every other machine's shards](bug-D182-after-power-cut-one-damaged-shard-stops-all.md) |
+| D183 | [`rewind` refuses an empty store, though one disk has the record and every write](bug-D183-rewind-refuses-an-empty-store.md) |
 | D185 | [A conversion's `IndexError` leaves a Python session in doubt for ever](bug-D185-failed-conversion-leaves-python-session-in-doubt.md) |
 | D184 | [On an outgrown disk, a flush and a chain wait for each other](bug-D184-flush-and-chain-wait-for-each-other.md) |
 | D186 | [Draining a queue with blocking pops fills an outgrown disk](bug-D186-blocking-pops-fill-an-outgrown-disk.md) |

@@ -1,0 +1,52 @@
+# Expected to fail: open bug B133.
+"""The refusal over two histories ends with no operator, and the cluster serves old values again.
+
+Promise: recovery.md, Two histories: "Nothing is then served or overwritten, even after restarts."
+
+Trigger: nodes 0 and 1 and etcd go back to snapshots, and node 2 shows later commits, so the cluster stops. Node 2 is switched off, as to
+copy its disk. etcd then goes down, and node 0 restarts. It does without etcd, and so without the note, though node 1 has read that.
+
+In the control etcd stays up.
+"""
+
+import time
+
+from rig.case import CONTROL, TMP, finish, need, say, until
+from rig.client import settled
+from rig.cluster import Fleet
+from rig.disks import copy, put_back
+from rig.servers import Etcd
+
+etcd = Etcd().start()
+fleet = Fleet("fleet", 3, shards=6, etcd=[etcd.url]).start()
+need(fleet.healthy(60), "the cluster did not start")
+fleet.stop(2)
+time.sleep(3)
+need(settled(0, "SET", "key", "old") == "OK", "a write failed")
+fleet.stop()
+etcd.kill()
+parts = [f"{fleet.dir}/0", f"{fleet.dir}/1", f"{TMP}/etcd"]
+for number, part in enumerate(parts):
+    copy(part, f"{TMP}/snapshot-{number}")
+etcd.start()
+need(fleet.start().healthy(60) and settled(0, "SET", "key", "confirmed") == "OK", "the cluster did not start again")
+time.sleep(1)
+fleet.stop()
+etcd.kill()
+for number, part in enumerate(parts):
+    put_back(f"{TMP}/snapshot-{number}", part)
+etcd.start()
+fleet.start(0, 1)
+need(settled(0, "SET", "other", 1) == "OK", "the snapshots did not serve")
+fleet.start(2)
+need(until(lambda: "another history" in str(fleet.complaints()), 30), "the cluster did not refuse")
+time.sleep(2)
+
+fleet.kill(2)
+if not CONTROL:
+    etcd.kill()
+fleet.kill(0)
+fleet.start(0)
+value = settled(0, "GET", "key", seconds=30)
+say("a write gives", settled(0, "SET", "other", 2, seconds=1))
+finish(value == b"old", f"nobody has chosen a history, and a read gives {value}")
