@@ -56,10 +56,17 @@ The same tester found two more things, and both are fixed.
 
 The tester judged the tests that the fix had changed to be as strict as before, or stricter. A second tester ran 183 rounds of stops and returns on the result, and found [D67](bug-D67-last-reports-keep-a-successor-out.md).
 
+## A successor that never leads
+
+A stopping leader that leaves shards in service now stays as a standby, for up to 4 s, until it hears that another leads. If none does, it claims again and releases every shard.
+That fixes the sibling above, and `a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback` now passes. A leader's stop takes longer by its successor's claim.
+
 ## What is left
 
-A stop now waits for a coordinator to [do without etcd](246-a-stop-without-etcd.md). None can under `up`, or with one copy and fewer than three witnesses, or while they all keep dying.
+A stop now waits for a coordinator to [do without etcd](246-a-stop-without-etcd.md). None can under `up`, or with one copy and fewer than three witnesses. Nor can one if the leader itself has died, and the rest keep dying.
 Then, if every coordinator is stopped too, nobody knows what the workers had run, and the next start rolls back.
-While they keep dying, a worker could only wait for ever, or keep the file that was undone above. Neither was built.
 
-`a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback` in `sim/tests/stops.rs` is expected to fail.
+In the first two cases only etcd can show that a disk has gone back ([A26](bug-A26-old-disk-while-etcd-is-down.md)). To commit without it would trade a rollback that sessions are told of for a loss that they are not.
+A worker could otherwise only wait for ever, or keep the file that was undone above. Neither was built.
+
+`a_stop_of_a_cluster_that_needs_its_store_costs_no_rollback_while_that_is_away` in `sim/tests/stops.rs` is expected to fail.

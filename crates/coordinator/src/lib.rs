@@ -104,6 +104,8 @@ pub struct Coordinator {
     is_stopping: bool,
     /// Set once it is stopping and does not lead.
     exit_at: Option<Time>,
+    /// Set once it has resigned with shards in service. It stays until then, or until another leads.
+    awaits_successor_until: Option<Time>,
 }
 
 impl Coordinator {
@@ -133,6 +135,7 @@ impl Coordinator {
             refusal: None,
             is_stopping: false,
             exit_at: None,
+            awaits_successor_until: None,
         }
     }
 
@@ -202,6 +205,10 @@ impl Coordinator {
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
         leader.set_store_problem(self.fallback.problem(), self.fallback.fewest_witnesses());
+        if self.is_stopping {
+            reached("coordinator: leads again, since no successor has");
+            leader.resign(now.time);
+        }
         // Of two machines with one id, the one on record must come first, so that the other is held back.
         let visitors = self.visitors.iter();
         let mut joins: Vec<_> =
@@ -395,6 +402,10 @@ impl Coordinator {
         if matches!(&self.role, Role::Leader(leader) if leader.is_large()) {
             self.setbacks.note(now);
         }
+        self.become_standby(now);
+    }
+
+    fn become_standby(&mut self, now: Time) {
         let led = match &self.role {
             Role::Leader(leader) => Some(leader.cluster()),
             Role::Standby(_) => None,

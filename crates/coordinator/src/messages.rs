@@ -162,6 +162,7 @@ impl Coordinator {
                 self.fallback.note_leader(now);
                 if let Role::Standby(standby) = role {
                     standby.handle_heartbeat(now);
+                    self.awaits_successor_until = None;
                 }
             }
             (CoordinatorToCoordinator::Leaderless(_, node), _) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_dpr::probe::reached;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Time};
 use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Probe, Survey, Term};
 
@@ -13,10 +13,17 @@ use crate::{Coordinator, CoordinatorConfig, Role};
 
 /// How long a leader that has resigned stays, for its last messages to leave.
 const RESIGNED_LINGER: Duration = Duration::from_millis(50);
+/// Long enough for a successor to fail at its claim, and for the former leader to make one.
+const AWAIT_SUCCESSOR: Duration = Duration::from_secs(4);
 
 impl Coordinator {
+    /// A standby that has offered to follow may die before it leads, and the workers may stop next. So a
+    /// leader that leaves shards in service stays as a standby. If it comes to lead again, it releases them.
     pub(super) fn review_stop(&mut self, now: Time) {
-        let Role::Leader(leader) = &mut self.role else { return self.exit_at = Some(now) };
+        let Role::Leader(leader) = &mut self.role else {
+            return self.exit_at = (Some(now) >= self.awaits_successor_until).then_some(now);
+        };
+        let is_first_try = self.awaits_successor_until.is_none();
         if let Some(revision) = leader.has_resigned(now) {
             reached("coordinator: resigns");
             self.colleagues.tell(
@@ -24,8 +31,19 @@ impl Coordinator {
                 &CoordinatorToCoordinator::Resigned(revision),
                 &mut self.links,
             );
-            self.exit_at = Some(now + RESIGNED_LINGER);
-        } else if leader.poll_ask_for_successor(now) {
+            // Without the store, no claim could be made in time.
+            if is_first_try
+                && leader.leaves_work_to_successor(now)
+                && !self.fallback.is_active()
+                && !planted("a leader exits before its successor leads")
+            {
+                self.awaits_successor_until = Some(now + AWAIT_SUCCESSOR);
+                self.become_standby(now);
+                self.stand_aside();
+            } else {
+                self.exit_at = Some(now + RESIGNED_LINGER);
+            }
+        } else if is_first_try && leader.poll_ask_for_successor(now) {
             self.colleagues.tell(
                 now,
                 &CoordinatorToCoordinator::Resigning(leader.cluster()),
@@ -71,6 +89,10 @@ impl Coordinator {
         reached("coordinator: abdicates");
         self.abdications.record(now, cause);
         self.step_down(now, cause.reason());
+        self.stand_aside();
+    }
+
+    fn stand_aside(&mut self) {
         if let Role::Standby(standby) = &mut self.role {
             standby.stand_aside();
         }

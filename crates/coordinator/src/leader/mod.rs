@@ -239,6 +239,11 @@ impl Leader {
         self.stops.resignation.iter_mut().for_each(|it| it.handle_may_follow(node));
     }
 
+    pub fn leaves_work_to_successor(&self, now: Time) -> bool {
+        !stops::is_all_released(&self.cx)
+            && self.stops.allow_service(&self.cx, &self.publisher.marks, now)
+    }
+
     /// The last revision that it wrote, once it may go.
     pub fn has_resigned(&self, now: Time) -> Option<Revision> {
         let (resignation, publisher) = (self.stops.resignation.as_ref()?, &self.publisher);

@@ -487,7 +487,6 @@ fn nor_does_that_of_a_cluster_which_starts_again_without_one_node() {
 
 /// The standby says that it could follow, so no shard is released. It then dies before each claim is done.
 #[test]
-#[should_panic(expected = "open bug E54:")]
 fn a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback() {
     let story = |seed| {
         let copies = 1 + seed as usize % 2;
@@ -511,7 +510,16 @@ fn a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback() {
         (0..3).for_each(|host| world.power_off(host));
         go_on(world, &[0, 1, 2], 0)
     };
-    (0..3).for_each(|seed| expect_open_bug(probe::observe(None, || story(seed)).0));
+    long_jobs::guards_against("a leader exits before its successor leads", story);
+}
+
+/// As under `up`, no coordinator may do without the store.
+#[test]
+#[should_panic(expected = "open bug E54:")]
+fn a_stop_of_a_cluster_that_needs_its_store_costs_no_rollback_while_that_is_away() {
+    let world = &mut without_its_store(0, 3, 1, false);
+    stop_or_give_up(world, &[(0, 0), (1, 0), (2, 0)]);
+    expect_open_bug(go_on(world, &[0, 1, 2], 0));
 }
 
 /// These disks may be a snapshot, whose original used the next versions of the stopped node's shard with
