@@ -24,6 +24,8 @@ A node that failed may be gone for good, and a group that needed it would turn a
 - The last node had lost its relay, and was not linked when the leader looked. The stop now waits up to 3 s for such a witness.
 - The leader's next record went back to the old group, which it still held as the one it wanted.
 
+An independent check then found that a mere restart of the last coordinator handed over too ([D187](bug-D187-restart-hands-over-to-stopped-nodes.md)).
+
 **Costs.**
 
 - After such a stop, the last two nodes cannot start by themselves. Six nodes need four, as they do after they all stop together. No rule allows both, since the two sets need not overlap. `status` names the nodes that it waits for.

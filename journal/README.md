@@ -740,6 +740,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D176 | [With relays, a leader whose zone loses large packets stops every shard](bug-D176-with-relays-a-leaders-zone-loses-large-packets.md) |
 | D177 | [A full btrfs disk still serves no reads in the default layout](bug-D177-a-full-btrfs-disk-that-has-the-store-serves-no-reads.md) |
 | D178 | [Leftover files make a needed rewind refuse the newest store](bug-D178-leftover-files-make-a-needed-rewind-refuse.md) |
+| D187 | [A restart of the coordinator's node hands over to nodes that are stopped](bug-D187-restart-hands-over-to-stopped-nodes.md) |
 | D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D180 | [`restore --shards` closes the whole cluster for ever if a chain holds a key there](bug-D180-restoring-a-held-shard-closes-cluster-for-ever.md) |
 | D182 | [After a power cut, one damaged shard stops every other machine's shards](bug-D182-after-power-cut-one-damaged-shard-stops-all.md) |

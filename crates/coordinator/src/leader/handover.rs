@@ -134,9 +134,17 @@ fn witnesses_for_next_start(
         return Some(present.clone());
     }
     let mut fit = in_turn(nodes.keys().copied().filter(is_fit));
-    fit.sort_by_key(|node| !present.contains(node));
+    let runs = |node: &NodeId| *node == cx.config.node || works(*node);
+    fit.sort_by_key(|node| (!runs(node), !present.contains(node)));
+    // The last coordinator may only be restarting, and the nodes that stay must then serve again.
+    let may_go_on = nodes.keys().filter(|&&it| works(it) && !stopped.contains(&it)).count() > 1;
+    let is_good = |group: &Nodes| {
+        let running = group.iter().copied().filter(runs).count();
+        can_start_without_a_zone(zones, group)
+            && (!may_go_on || are_enough_to_start(running, group.len()))
+    };
     let group_of = |most| Nodes::from_iter(zones.choose_voters(fit.iter().copied(), most));
-    (1..=cx.config.max_witnesses).rev().map(group_of).find(|it| can_start_without_a_zone(zones, it))
+    (1..=cx.config.max_witnesses).rev().map(group_of).find(is_good)
 }
 
 fn can_start_without_a_zone(zones: &Zones, group: &Nodes) -> bool {

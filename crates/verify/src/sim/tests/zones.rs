@@ -408,7 +408,10 @@ fn start_without_a_zone_after_a_stop_in_turn(seed: u64, nodes: usize, by_zone: b
     let world = &mut in_zones(seed, nodes, THREE_ZONES);
     settle(world)?;
     let mut order: Vec<Host> = (0..nodes).collect();
-    order.sort_by_key(|host| if by_zone { (host + seed as usize) % 3 } else { 0 });
+    if by_zone {
+        // Each zone's coordinator stops last.
+        order.sort_by_key(|host| ((host + seed as usize) % 3, nodes - host));
+    }
     let plan: Vec<_> = order.iter().copied().zip((0..).step_by(1000)).collect();
     stop_nodes(world, &plan)?;
     let (away, started) = (world.env.zone_around(order[nodes - 1]), world.env.now);
@@ -429,6 +432,17 @@ fn after_a_stop_in_turn_the_cluster_starts_without_any_one_zone() {
                 .map_err(|why| format!("seed {seed}, {nodes} nodes, {by_zone}: {why}"))
         });
     }
+}
+
+#[test]
+fn nor_does_a_restart_of_the_last_coordinator_hand_over_to_nodes_that_have_stopped() {
+    let world = &mut in_zones(0, 6, THREE_ZONES);
+    stop_nodes(world, &[(1, 0), (2, 2000), (5, 4000), (0, 6000)]).unwrap();
+    let started = world.env.now;
+    world.boot(0);
+    let is_led = |world: &World| world.env.status.as_ref().is_some_and(|it| it.0 > started);
+    within(world, 10_000, "it leads again", is_led).unwrap();
+    mend_and_finish(world).unwrap();
 }
 
 /// The zone that failed may be gone for good, so the next start must not need it.
