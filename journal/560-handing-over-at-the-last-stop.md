@@ -33,3 +33,4 @@ An independent check then found that a mere restart of the last coordinator hand
 
 **What it does not give.** The next start must find the second record, in the store or on a node that stopped last. If etcd lost its majority early in the stop, and the last zone stays away, the cluster waits for that zone.
 It has to, since that zone may have gone on committing without etcd.
+Likewise, a shard that committed writes in the last zone alone has them nowhere else.

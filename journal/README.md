@@ -741,6 +741,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D177 | [A full btrfs disk still serves no reads in the default layout](bug-D177-a-full-btrfs-disk-that-has-the-store-serves-no-reads.md) |
 | D178 | [Leftover files make a needed rewind refuse the newest store](bug-D178-leftover-files-make-a-needed-rewind-refuse.md) |
 | D187 | [A restart of the coordinator's node hands over to nodes that are stopped](bug-D187-restart-hands-over-to-stopped-nodes.md) |
+| D188 | [An etcd that keeps hanging for under ten seconds is never left](bug-D188-etcd-that-keeps-hanging-is-never-left.md) |
 | D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D180 | [`restore --shards` closes the whole cluster for ever if a chain holds a key there](bug-D180-restoring-a-held-shard-closes-cluster-for-ever.md) |
 | D182 | [After a power cut, one damaged shard stops every other machine's shards](bug-D182-after-power-cut-one-damaged-shard-stops-all.md) |
@@ -837,6 +838,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E54 | [A clean stop while etcd is down loses answered writes](bug-E54-stop-while-etcd-is-down.md) |
 | E55 | [Deadlines and longer names took a worker far past its memory limit](bug-E55-deadlines-and-names-pass-the-limit.md) |
 | E56 | [Changing the peer secret while the coordinator moved ended every token](bug-E56-new-secret-and-a-moved-coordinator.md) |
+| E186 | [A claim ends every token before the third node can lend its key](bug-E186-claim-ends-tokens-before-the-third-node.md) |
 | E57 | [Changing the peer secret as a coordinator's machine comes back empty ends every token](bug-E57-new-secret-and-an-empty-machine.md) |
 | E58 | [On a full disk, one expired key failed the reads that were pipelined with it](bug-E58-deferred-command-fails-its-neighbours.md) |
 | E59 | [On a full disk, a read that meets an expired key is refused](bug-E59-expired-key-on-a-full-disk.md) |

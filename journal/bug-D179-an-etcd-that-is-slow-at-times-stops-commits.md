@@ -13,7 +13,7 @@ It must then be quick for 3 s. That doubles with each relapse, up to 24 s. Write
 
 **Cost.** After a slow spell, the cluster is `healthy` 3 to 24 s later than it was.
 
-**Not changed.** A request that fails does not count as slow, so the cluster goes back at once after an outage. An etcd that keeps *failing* at times still deposes the leader each time.
+**What it left.** Requests that failed do not count, which is [D188](bug-D188-etcd-that-keeps-hanging-is-never-left.md).
 
 **Tests.** The case in `tests/bugs/cases`, `it_does_the_same_if_the_store_is_slow_only_at_times`, and those in `store_timing.rs`.
 One of those had required that a quick write among six of a second each clears the store, which was the bug. It now requires that one slow write in ten seconds does not condemn it.
