@@ -429,6 +429,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | A134 | [A restore leaves in part a delayed chain that the cluster pays back](bug-A134-restore-does-not-pay-back-delayed-chain.md) |
 | A135 | [Others' plain writes make a delayed chain's step too much work](bug-A135-grown-key-makes-a-chains-step-too-much-work.md) |
 | A136 | [A dead producer's write runs after the outage, over a confirmed one](bug-A136-dead-producers-write-runs-after-the-outage.md) |
+| A137 | [Another chain's `SORT ... GET` expires a key that a delayed chain holds](bug-A137-chains-sort-expires-a-held-key.md) |
+| A139 | [A chain whose later command depends on an `SPOP`'s draw stands in part](bug-A139-chain-that-depends-on-a-draw-stands-in-part.md) |
+| A140 | [Others' writes make a delayed chain's `ZREM` too much work](bug-A140-filled-key-makes-a-chains-zrem-too-much-work.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |
@@ -567,6 +570,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B133 | [The refusal over two histories ends if etcd is down and a node restarts](bug-B133-refusal-over-two-histories-ends-without-etcd.md) |
 | B134 | [`import` says that all is verified, but misses a master that has keys and no slot](bug-B134-import-misses-master-with-no-slot.md) |
 | B135 | [A replay of `run` admits a second call, so a credit runs behind its failed debit](bug-B135-replay-admits-a-second-call.md) |
+| B136 | [A restored hold of a finished chain sets another chain's clock back](bug-B136-stale-hold-ends-a-lease-early.md) |
 | B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
@@ -742,6 +746,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D178 | [Leftover files make a needed rewind refuse the newest store](bug-D178-leftover-files-make-a-needed-rewind-refuse.md) |
 | D187 | [A restart of the coordinator's node hands over to nodes that are stopped](bug-D187-restart-hands-over-to-stopped-nodes.md) |
 | D188 | [An etcd that keeps hanging for under ten seconds is never left](bug-D188-etcd-that-keeps-hanging-is-never-left.md) |
+| D189 | [A burst of chains that trim one key times out with no fault](bug-D189-burst-of-trimming-chains-times-out.md) |
 | D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D180 | [`restore --shards` closes the whole cluster for ever if a chain holds a key there](bug-D180-restoring-a-held-shard-closes-cluster-for-ever.md) |
 | D182 | [After a power cut, one damaged shard stops every other machine's shards](bug-D182-after-power-cut-one-damaged-shard-stops-all.md) |
@@ -839,6 +844,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E55 | [Deadlines and longer names took a worker far past its memory limit](bug-E55-deadlines-and-names-pass-the-limit.md) |
 | E56 | [Changing the peer secret while the coordinator moved ended every token](bug-E56-new-secret-and-a-moved-coordinator.md) |
 | E186 | [A claim ends every token before the third node can lend its key](bug-E186-claim-ends-tokens-before-the-third-node.md) |
+| E187 | [`import` gives up on a value that takes a minute to arrive](bug-E187-import-gives-up-on-a-slow-value.md) |
 | E57 | [Changing the peer secret as a coordinator's machine comes back empty ends every token](bug-E57-new-secret-and-an-empty-machine.md) |
 | E58 | [On a full disk, one expired key failed the reads that were pipelined with it](bug-E58-deferred-command-fails-its-neighbours.md) |
 | E59 | [On a full disk, a read that meets an expired key is refused](bug-E59-expired-key-on-a-full-disk.md) |

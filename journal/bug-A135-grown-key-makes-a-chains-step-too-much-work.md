@@ -9,8 +9,8 @@ An independent check of [logged holds](480-logged-holds.md) found it on real pro
 - **Cause:** `ZREMRANGEBY…`, `LTRIM`, `LREM` and a trimming `XADD` hold only their key's type (store/src/holds/access.rs), though their work grows with the key. A step has just twice the usual bound (`MAX_STEP_WORK`, worker/src/shard/steps.rs:22), and past that its refusal is its result.
 - **Proposed fix:** count the elements that are added to a key which such a step holds, as a counter's drift is counted, and have writes wait once they could use up the step's margin. Or let these steps need their keys unchanged.
 
-**Fix.** A step whose work grows with its key now needs that key unchanged. A sibling went with it: an `SPOP` could draw a short member in its check, and one over the limit on replies in its step. The check now allows for the longest draw.
+**Fix.** A step whose work grows with its key now limits what others may add to that key. A sibling went with it: an `SPOP` could draw a short member in its check, and one over the limit on replies in its step. The check now allows for the longest draw.
 
 **Test.** `A135_others_grow_a_key_until_a_delayed_chains_step_is_too_much_work.py` in `tests/bugs/cases`. The worker's `holds.rs` has each trim, and the `SPOP`.
 
-**Cost.** Chains that trim one key run in turn, and others' writes to it wait for them. Counting additions would have spared that, but a script or a `…STORE` adds any number.
+**Cost.** Others' writes wait once they have added that much. A first version let nobody add anything, which caused [D189](bug-D189-burst-of-trimming-chains-times-out.md).

@@ -12,14 +12,18 @@ use redis::{RedisResult, Value};
 /// It is counted a second at a time, so that a pause takes only one.
 const REPLY_TIMEOUT_S: u32 = 60;
 
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub struct Connection {
+    client: redis::Client,
     /// Commands, and how many they are.
     requests: Sender<(Vec<u8>, usize)>,
     replies: Receiver<RedisResult<Value>>,
 }
 
 impl Connection {
-    pub fn new(mut socket: redis::Connection) -> Connection {
+    pub fn open(client: redis::Client) -> RedisResult<Connection> {
+        let mut socket = client.get_connection_with_timeout(CONNECT_TIMEOUT)?;
         let ((requests, asked), (answers, replies)) = (channel::<(Vec<u8>, usize)>(), channel());
         std::thread::spawn(move || {
             let outcome = asked.iter().try_for_each(|(commands, count)| {
@@ -31,7 +35,7 @@ impl Connection {
                 _ = answers.send(Err(error));
             }
         });
-        Connection { requests, replies }
+        Ok(Connection { client, requests, replies })
     }
 
     /// After an error the connection is of no more use.
@@ -40,8 +44,20 @@ impl Connection {
         (0..count).map(|_| self.next_reply()).collect()
     }
 
+    /// A large reply may take any time, so it waits for as long as the server answers new connections.
     fn next_reply(&self) -> anyhow::Result<Value> {
         let within_a_second = |_| self.replies.recv_timeout(Duration::from_secs(1)).ok();
-        Ok((0..REPLY_TIMEOUT_S).find_map(within_a_second).context("no reply for a minute")??)
+        loop {
+            if let Some(reply) = (0..REPLY_TIMEOUT_S).find_map(within_a_second) {
+                return Ok(reply?);
+            }
+            self.ping().context("no reply for a minute")?;
+        }
+    }
+
+    fn ping(&self) -> RedisResult<()> {
+        let mut other = self.client.get_connection_with_timeout(CONNECT_TIMEOUT)?;
+        other.set_read_timeout(Some(CONNECT_TIMEOUT))?;
+        redis::cmd("PING").exec(&mut other)
     }
 }

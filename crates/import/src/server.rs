@@ -1,14 +1,12 @@
 //! A connection to Redis or to a gateway.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, ConnectionInfo, FromRedisValue, Value, from_owned_redis_value};
 
 use crate::connection::Connection;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many keys or elements are asked for, or written, with one command.
 pub const PAGE: usize = 1000;
 /// Replies are read after this much has been sent. More might fill both ends' buffers.
@@ -41,11 +39,10 @@ impl Server {
     pub fn connect(address: &ConnectionInfo) -> anyhow::Result<Server> {
         let mut address = address.clone();
         address.redis.protocol = redis::ProtocolVersion::RESP2;
-        let connection = redis::Client::open(address.clone())?
-            .get_connection_with_timeout(CONNECT_TIMEOUT)
+        let connection = Connection::open(redis::Client::open(address.clone())?)
             .with_context(|| format!("cannot connect to {}", address.addr))?;
         let mut server = Server {
-            connection: Connection::new(connection),
+            connection,
             address,
             database: 0,
             run_id: None,

@@ -56,7 +56,6 @@ impl StepRunner {
         out: &mut Vec<u8>,
     ) -> Execution {
         let limits = Limits { reply_bytes: MAX_STEP_REPLY_BYTES, keeps_holds: false, ..limits };
-        let now = store.time_of_steps(&[step.command], now);
         let mut run = |first: Command, later: [Option<Command>; 2], out: &mut Vec<u8>| {
             let later = later.into_iter().flatten();
             store.execute_if((first, later), now, changes, out, limits, &mut accepts)

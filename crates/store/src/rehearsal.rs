@@ -10,6 +10,8 @@ use tidemark_dpr::WallTime;
 use crate::holds::{Hold, is_counter};
 use crate::{Changes, Limits, Refusal, Store};
 
+const DEPENDS_ON_A_DRAW: &str = "ERR a chain cannot use a set in this way after an SPOP from it";
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum StepFailure {
     Error(String),
@@ -36,6 +38,10 @@ impl Rehearsal {
         limits: Limits,
     ) -> Rehearsal {
         let mut rehearsal = Rehearsal::default();
+        if let Some(place) = first_to_depend_on_a_draw(steps) {
+            rehearsal.failure = Some((place, StepFailure::Error(DEPENDS_ON_A_DRAW.into())));
+            return rehearsal;
+        }
         let limits = Limits { drawn_bytes: MAX_STEP_REPLY_BYTES, ..limits };
         let near_overflow = rehearsal.run(steps, (store, changes), now, limits);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
@@ -85,4 +91,18 @@ impl Rehearsal {
         }
         near_overflow
     }
+}
+
+/// A step draws other members than its check did, so only commands that succeed on any set may follow.
+fn first_to_depend_on_a_draw(steps: &[Command]) -> Option<usize> {
+    let mut drawn = Vec::new();
+    steps.iter().position(|step| match step.spec().name {
+        "spop" => {
+            drawn.extend(step.keys());
+            false
+        }
+        "sadd" | "srem" | "del" | "unlink" | "persist" => false,
+        "expire" | "pexpire" | "expireat" | "pexpireat" => false,
+        _ => !drawn.is_empty() && step.keys().any(|key| drawn.contains(&key)),
+    })
 }

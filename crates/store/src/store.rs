@@ -15,7 +15,7 @@ use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, MAX_BATCH, Reach, prefetch_batch};
-use crate::holds::Holds;
+use crate::holds::{Hold, Holds};
 use crate::keyspace::Keyspace;
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 use crate::observers::{KeyId, Takers};
@@ -227,11 +227,9 @@ impl Store {
     }
 
     /// The time as of which these steps of a chain run: that of their check, if it stopped a key's clock.
-    pub fn time_of_steps(&self, steps: &[Command], now: WallTime) -> WallTime {
-        let holds = &self.keyspace.observers.holds;
-        let steps = steps.iter().filter(|_| holds.stops_clocks());
-        let keys = steps.flat_map(|step| step.keys().chain(step.destination()));
-        keys.filter_map(|key| holds.stopped_at(key, self.seed())).fold(now, Ord::min)
+    pub fn time_of_steps(&self, hold: Option<&Hold>, steps: &[Command], now: WallTime) -> WallTime {
+        let keys = steps.iter().flat_map(|step| step.keys().chain(step.destination()));
+        keys.filter_map(|key| hold?.stopped_at(key, self.seed())).fold(now, Ord::min)
     }
 
     pub fn functions(&self) -> Catalog<'_> {

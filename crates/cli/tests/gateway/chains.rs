@@ -174,10 +174,15 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let mut raw = stop_midway(&cluster, &commands);
     std::fs::remove_dir_all(cluster.dir().join("node-2/shard-2")).unwrap();
     signal(pid(&cluster, "worker", 2), Signal::KILL);
-    eventually("the shard to be given up", || {
-        cluster.command("accept disk 2 --yes").output().unwrap();
-        cluster.command("accept lost-shards --yes").output().unwrap().status.success()
+    eventually("the shard to be called lost", || {
+        let status = cluster.command("status").output().unwrap().stdout;
+        let status = String::from_utf8_lossy(&status);
+        if status.contains("accept disk 2") {
+            cluster.command("accept disk 2 --yes").output().unwrap();
+        }
+        status.contains("accept lost-shards")
     });
+    assert!(cluster.command("accept lost-shards --yes").output().unwrap().status.success());
     let reply = raw.read();
     assert!(reply.starts_with("[:70 +OK :") && reply.contains(" -ERR no such key"), "{reply}");
     eventually("the log to have the chain", || {

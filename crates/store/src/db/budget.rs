@@ -124,17 +124,17 @@ impl Db<'_> {
     }
 
     /// Whether what is due in a key may go. If a chain has stopped its clock, the request must wait instead.
+    /// To another chain, which could then wait for ever, the key is still there.
     pub(super) fn may_expire(&self, key: Key) -> bool {
         let holds = &self.keyspace.observers.holds;
-        let must_wait = self.limits.keeps_holds
-            && holds.stops_clocks()
+        let is_stopped = holds.stops_clocks()
             && holds
                 .stopped_at(key.name, self.table().seed())
                 .is_some_and(|at| at.0 < self.now_ms as u64);
-        if must_wait {
+        if is_stopped && self.limits.keeps_holds {
             self.refuse(Refusal::Held);
         }
-        !must_wait
+        !is_stopped
     }
 
     /// Pays for zeros that a string is about to be padded with. They take no room in the log, and

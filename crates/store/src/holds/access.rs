@@ -18,11 +18,17 @@ const SET: Properties = 1 << 4;
 const ZSET: Properties = 1 << 5;
 /// A stream that has ids left.
 const STREAM: Properties = 1 << 6;
-pub const PROPERTIES: usize = 7;
-const ALL: Properties = (1 << PROPERTIES) - 1;
+/// A collection that has grown by too little since it was checked for a trim to be much more work.
+pub const BOUNDED: Properties = 1 << 7;
+pub const PROPERTIES: usize = 8;
+const ALL: Properties = Properties::MAX;
 
 /// A counter cannot overflow until it has moved by this much.
 pub const COUNTER_RANGE: u64 = 1 << 62;
+/// A collection is [`BOUNDED`] until what was added to it would take about this much work to remove.
+const MAX_ADDED_WORK: u64 = 1 << 27;
+/// A command with more arguments than this may end that by itself, or need it.
+const MANY_ARGS: usize = 256;
 /// Stands for all of a shard's keys, as a flush names them.
 pub const EVERY_KEY: u64 = 0;
 
@@ -32,7 +38,7 @@ pub struct Access {
     pub id: u64,
     pub needs: Properties,
     pub breaks: Properties,
-    /// How far it moves a counter.
+    /// How far it moves a counter, or how much it adds to a collection, out of [`COUNTER_RANGE`].
     pub amount: u64,
 }
 
@@ -66,8 +72,16 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
     let field = |name: &[u8]| xxh3_64_with_seed(name, key);
 
     let within = |id, kind: Properties| Access { id, needs: kind, breaks: ALL & !kind, amount: 0 };
-    // Its work grows with the key, so others may not add to that.
-    let trim = |kind| Access { needs: kind | UNCHANGED, ..within(key, kind) };
+    let count = args.len();
+    let is_large = count > MANY_ARGS;
+    let keeping = |kind| Access { needs: kind, ..within(key, kind | BOUNDED) };
+    let trim = |kind| within(key, kind | BOUNDED);
+    let removing = |kind| if is_large { trim(kind) } else { keeping(kind) };
+    let adding = |kind| {
+        let work = (1024 * count + 8 * command.as_bytes().len()) as u64;
+        let amount = work.saturating_mul(COUNTER_RANGE / MAX_ADDED_WORK);
+        Access { amount, ..if is_large { within(key, kind) } else { keeping(kind) } }
+    };
     let alone = |id| Access { id, needs: UNCHANGED, breaks: ALL, amount: 0 };
     let removal = |id| Access { id, needs: 0, breaks: UNCHANGED, amount: 0 };
     let assignment = |id, value: &[u8]| {
@@ -93,28 +107,30 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
         }
         "incr" | "decr" | "incrby" | "decrby" | "debit" => visit(addition(key, args.next())),
         "hincrby" | "hdebit" => {
-            visit(within(key, HASH));
+            visit(adding(HASH));
             visit(addition(field(args.bytes()), args.next()));
         }
         "hset" | "hmset" | "hsetnx" => {
-            visit(within(key, HASH));
+            visit(adding(HASH));
             args.pairs().for_each(|(name, value)| visit(assignment(field(name), value)));
         }
-        "hdel" => visit(within(key, HASH)),
-        "lpush" | "rpush" | "lpushx" | "rpushx" => visit(within(key, LIST)),
+        "hdel" => visit(removing(HASH)),
+        "lpush" | "rpush" | "lpushx" | "rpushx" => visit(adding(LIST)),
         "ltrim" | "lrem" => visit(trim(LIST)),
-        "sadd" | "srem" => visit(within(key, SET)),
-        "zrem" => visit(within(key, ZSET)),
+        "sadd" => visit(adding(SET)),
+        "srem" => visit(removing(SET)),
+        "zrem" => visit(removing(ZSET)),
         "zremrangebyrank" | "zremrangebyscore" => visit(trim(ZSET)),
         "zadd" if !command.args().any(|it| it.eq_ignore_ascii_case(b"incr")) => {
-            visit(within(key, ZSET));
+            visit(adding(ZSET));
         }
         // Only two infinities can add up to something that is no score.
         "zincrby" if args::parse_float(args.bytes()).is_some_and(f64::is_finite) => {
-            visit(within(key, ZSET));
+            visit(adding(ZSET));
         }
         "xadd" if leaves_id_to_stream(command) => {
-            visit(if trims_stream(command) { trim(STREAM) } else { within(key, STREAM) });
+            let needs = if trims_stream(command) { STREAM | BOUNDED } else { STREAM };
+            visit(Access { needs, ..adding(STREAM) });
         }
         // What these take decides how long their replies are.
         "lpop" | "rpop" | "blpop" | "brpop" | "spop" | "zpopmin" | "zpopmax" | "bzpopmin"

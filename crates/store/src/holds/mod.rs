@@ -21,7 +21,7 @@ use tidemark_dpr::{ChainNumber, ShardId, WallTime};
 
 pub(crate) use self::access::is_counter;
 use self::access::{
-    Access, COUNTER, COUNTER_RANGE, EVERY_KEY, HASH, PROPERTIES, Properties, UNCHANGED,
+    Access, BOUNDED, COUNTER, COUNTER_RANGE, EVERY_KEY, HASH, PROPERTIES, Properties, UNCHANGED,
 };
 
 /// Whoever is next loses its place if it has not asked again for this long.
@@ -91,6 +91,12 @@ impl Hold {
         all
     }
 
+    /// When it stopped this key's clock, if it did.
+    pub(crate) fn stopped_at(&self, name: &[u8], seed: u64) -> Option<WallTime> {
+        let at = self.accesses.binary_search_by_key(&access::id_of(name, seed), |it| it.id).ok()?;
+        (self.accesses[at].needs & UNCHANGED != 0).then_some(self.checked_at)
+    }
+
     /// Appends its form in a log. Its ids mean the same to any store with the same seed.
     pub fn encode(&self, out: &mut Vec<u8>) {
         for access in &self.accesses {
@@ -153,6 +159,11 @@ impl HeldKey {
         }
     }
 
+    /// How many holds have stopped its clock.
+    fn stops(&self) -> i32 {
+        self.needs[UNCHANGED.ilog2() as usize]
+    }
+
     fn allows(&self, access: Access) -> bool {
         let any = |counts: &[i32; PROPERTIES]| {
             (0..PROPERTIES).fold(0, |all, bit| all | Properties::from(counts[bit] > 0) << bit)
@@ -160,10 +171,10 @@ impl HeldKey {
         !self.with_drift(access).conflicts_with(any(&self.needs), any(&self.breaks))
     }
 
-    /// An access that would let the counter move too far counts as one that breaks it.
+    /// An access that would let a counter move or a collection grow too far counts as one that breaks it.
     fn with_drift(&self, access: Access) -> Access {
         let is_far = access.amount > 0 && self.drift.saturating_add(access.amount) >= COUNTER_RANGE;
-        Access { breaks: access.breaks | if is_far { COUNTER } else { 0 }, ..access }
+        Access { breaks: access.breaks | if is_far { COUNTER | BOUNDED } else { 0 }, ..access }
     }
 }
 
@@ -207,7 +218,7 @@ impl Holds {
     }
 
     fn stopped(&self, id: u64) -> Option<WallTime> {
-        let key = self.keys.get(&id).filter(|it| it.needs[UNCHANGED.ilog2() as usize] > 0)?;
+        let key = self.keys.get(&id).filter(|it| it.stops() > 0)?;
         Some(key.stopped_at)
     }
 
@@ -241,7 +252,8 @@ impl Holds {
             let key = self.keys.entry(access.id).or_default();
             key.count(access, 1);
             if access.needs & UNCHANGED != 0 {
-                key.stopped_at = hold.checked_at;
+                let others = Some(key.stopped_at).filter(|_| key.stops() > 1);
+                key.stopped_at = hold.checked_at.max(others.unwrap_or_default());
             }
             key.drift = key.drift.saturating_add(access.amount);
         }

@@ -44,6 +44,10 @@ pub(super) struct Reservations {
 }
 
 impl Reservations {
+    pub fn hold_of(&self, home: ShardId, chain: ChainNumber) -> Option<&Hold> {
+        self.by_chain.get(&(home, chain))?.hold.as_ref()
+    }
+
     /// A step has taken this much of what was kept for it.
     pub fn note_growth(&mut self, step: StepId, bytes: usize) {
         if let Some(reservation) = self.by_chain.get_mut(&(step.home, step.chain)) {
@@ -97,7 +101,8 @@ impl Shard {
         let limits = budget.limits(is_final, || self.store.memory_bytes() + own_bytes);
         let memory_bytes = if has_begun { usize::MAX } else { limits.memory_bytes };
         let limits = Limits { memory_bytes, keeps_holds: false, ..limits };
-        let time = self.store.time_of_steps(if keeps_hold { &steps } else { &[] }, now.wall);
+        let time =
+            self.store.time_of_steps(self.reservations.hold_of(home, chain), &steps, now.wall);
         let on = (&mut self.store, &mut self.changes);
         let Rehearsal { mut failure, hold, memory_bytes, work } =
             Rehearsal::of((&debits, &steps), on, time, limits);

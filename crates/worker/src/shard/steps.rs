@@ -171,7 +171,7 @@ impl Shard {
             }
             StepVerdict::New => {
                 let bytes = self.store.memory_bytes();
-                self.execute_step(with, step, out)?;
+                self.execute_step(with, id, step, out)?;
                 self.reservations.note_growth(id, self.store.memory_bytes().saturating_sub(bytes));
                 let is_error = || matches!(Reader::new(&out[start..]).next(), Ok(Item::Error(_)));
                 if !(planted("chains: a failure leaves no receipt") && is_error()
@@ -191,6 +191,7 @@ impl Shard {
     fn execute_step(
         &mut self,
         StepContext { now, budget, runner, is_spared }: &mut StepContext,
+        id: StepId,
         step: Step,
         out: &mut Vec<u8>,
     ) -> Result<(), Outcome> {
@@ -213,14 +214,11 @@ impl Shard {
             });
             !lacks_disk
         };
+        let hold = self.reservations.hold_of(id.home, id.chain);
+        let time = self.store.time_of_steps(hold, &[step.command], now.wall);
         let redo_start = self.changes.redo_len();
-        let Execution { work, reply_bytes, padded_bytes, refusal, .. } = runner.run(
-            step,
-            (&mut self.store, &mut self.changes),
-            (now.wall, limits),
-            accepts,
-            out,
-        );
+        let Execution { work, reply_bytes, padded_bytes, refusal, .. } =
+            runner.run(step, (&mut self.store, &mut self.changes), (time, limits), accepts, out);
         budget.spend(work);
         if let Some(refusal) = refusal {
             self.note_changes(now.time);

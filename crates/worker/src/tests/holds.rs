@@ -156,7 +156,7 @@ fn only_a_write_that_could_fail_a_step_or_a_pay_back_waits_for_the_chain() {
 }
 
 #[test]
-fn nobody_adds_to_a_key_that_a_step_will_trim() {
+fn others_add_only_so_much_to_a_key_that_a_step_will_trim() {
     for (step, addition) in [
         ("ltrim a 0 9", "rpush a x"),
         ("lrem a 0 x", "lpush a x"),
@@ -166,10 +166,12 @@ fn nobody_adds_to_a_key_that_a_step_will_trim() {
     ] {
         let mut bank = Bank::new();
         bank.stall(&format!("debit b 30;incr {{a}}first;{step}"));
-        assert_eq!(bank.call(addition), None, "{step}");
+        assert!(bank.call(addition).is_some(), "{step}");
+        let large = format!("{addition}{}", "x".repeat(6 << 20));
+        assert_eq!([(); 3].map(|()| bank.call(&large).is_some()), [true, true, false], "{step}");
         bank.pass_ms(5);
         assert_whole(bank.closed.pop());
-        assert!(bank.call(addition).is_some(), "{step}");
+        assert!(bank.call(&large).is_some(), "{step}");
     }
 }
 
@@ -399,7 +401,8 @@ fn a_key_that_a_chain_needs_expires_only_once_the_chain_is_over() {
             let ran = store.execute_if((command, []), later, changes, out, limits, |_| true);
             assert_eq!(ran.refusal, Some(Refusal::Held));
         }
-        assert_eq!(store.time_of_steps(&[rival], later), WallTime(0));
+        store.execute(read, later, changes, &mut Vec::new());
+        assert_eq!(store.len(), 2, "nor does another chain's step remove it");
 
         bank.pass_ms(5000);
         assert_whole(bank.closed.pop());
