@@ -281,6 +281,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 620 | [Patience needs signs of the client](620-signs-of-a-patient-client.md) |
 | 590 | [Where the documents contradicted each other](590-contradictions.md) |
 | 591 | [A blocking pop is a logged loan](591-loans.md) |
+| 592 | [What 0.3.0's fixes cost, a third time](592-what-the-fixes-cost-a-third-time.md) |
 | 580 | [Probing past the relays](580-probing-past-relays.md) |
 | 581 | [Healthy through every gateway](581-healthy-through-every-gateway.md) |
 | 540 | [A cluster client's watch is logged, and the shard judges its transaction](540-watches-are-logged.md) |
