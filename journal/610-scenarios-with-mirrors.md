@@ -5,7 +5,7 @@
 | What differs with mirrors | Why |
 | --- | --- |
 | A loss kills every worker | One worker's death loses nothing, and any other worker may be its mirror by then. A new scenario kills only the owner, and demands that a session which has moved on keeps everything |
-| The lease is always 8 s | With two copies a stall moves shards, and scenarios name their nodes. We began with 20 s and 60 s, which found [E184](bug-E184-long-lease-times-out-first-token.md). But when every worker died just after a change of mirror, 7 of 40 recoveries took a whole lease. We did not find out why |
+| The lease is always 8 s | With two copies a stall moves shards, and scenarios name their nodes. We began with 20 s and 60 s, which found [E184](bug-E184-long-lease-times-out-first-token.md). But when every worker died just after a change of mirror, 7 of 31 recoveries took a whole lease. We did not find out why |
 | A scenario that needs a loss may be played again, up to five times | See below |
 
 **A commit that nobody asked for.** A worker replaces a mirror that is 40 ms late, and that commits the shard's open version. With the mirror paused for 150 ms, a write outlived the kill of every worker in four runs of four, even at a checkpoint interval of 60 s.
