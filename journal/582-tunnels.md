@@ -17,6 +17,8 @@ Only a peer may ask for one, and only to a process in the view.
 
 **A wrong guess.** At first any answer ended a run of failures. On a path that lost only large packets, no tunnel was then ever looked for.
 
+**Another.** A host is not only a link that may be slow. Its pause delayed an abandoned write, so a tunnel now ends with its host's lease ([A138](bug-A138-paused-tunnel-host-passes-on-abandoned-write.md)).
+
 **Measured.** Three nodes as processes. Both gateways confirmed writes to every shard within 16 s of the case's start, and a chain crossed the cut 4 s after the first was tried.
 
 **Cost.** A second hop, on the third worker's event loop. Each gateway thread finds its tunnel by itself, so its first requests across the cut still time out.

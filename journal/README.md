@@ -433,6 +433,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A137 | [Another chain's `SORT ... GET` expires a key that a delayed chain holds](bug-A137-chains-sort-expires-a-held-key.md) |
 | A139 | [A chain whose later command depends on an `SPOP`'s draw stands in part](bug-A139-chain-that-depends-on-a-draw-stands-in-part.md) |
 | A140 | [Others' writes make a delayed chain's `ZREM` too much work](bug-A140-filled-key-makes-a-chains-zrem-too-much-work.md) |
+| A138 | [A paused machine that carried a tunnel passes on an abandoned write, over a confirmed one](bug-A138-paused-tunnel-host-passes-on-abandoned-write.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
 | B3a | [A repeated `DO` ran twice if its first attempt was over 30 s late](bug-B3a-late-attempt-runs-twice.md) |

@@ -321,6 +321,9 @@ impl Worker {
     /// `now` must be read after the events' bytes. Otherwise a process that was paused in between
     /// could answer requests after its lease had lapsed.
     pub fn handle_events(&mut self, now: Now, events: &[Event]) {
+        for link in self.tunnel_host.review_lease(&self.cx, now) {
+            self.close(now.time, link);
+        }
         if events.is_empty() {
             return;
         }
@@ -332,7 +335,10 @@ impl Worker {
                     self.handle_frames(now, link, bytes, &mut batch)
                 }
                 Event::Accepted(link, trust) if self.cx.links.is_open(link) => {
-                    self.cx.set_visitor(link, Visitor::new(trust));
+                    self.cx.set_visitor(
+                        link,
+                        Visitor { accepted_at: now.time, ..Visitor::new(trust) },
+                    );
                 }
                 Event::Accepted(..) => {}
                 Event::Closed(link) => self.close(now.time, link),

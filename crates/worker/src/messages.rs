@@ -190,7 +190,7 @@ impl Worker {
                 }
             }
             TrustedToWorker::Tunnel(to) => {
-                if !self.tunnel_host.open(cx, link, to) {
+                if !self.tunnel_host.open(cx, link, visitor, to) {
                     self.close(now, link);
                 }
             }

@@ -129,3 +129,45 @@ fn a_durable_read_that_gets_no_grant_is_refused_when_the_lease_ends() {
     rig.worker.tick(at(5000, 5000));
     assert_eq!(outcomes(&mut rig), [Outcome::Held, Outcome::Busy]);
 }
+
+fn accept(rig: &mut Rig, now: Now) -> Link {
+    let link = rig.worker.links().accept();
+    rig.worker.handle_event(now, Event::Accepted(link, Trust::Peer));
+    link
+}
+
+/// Returns its far half.
+fn open_tunnel(rig: &mut Rig, now: Now, near: Link) -> Option<Link> {
+    while rig.worker.links().poll_action().is_some() {}
+    let ask = TrustedToWorker::Tunnel(Incarnation(1)).to_frame();
+    rig.worker.handle_event(now, Event::Received(near, ask));
+    match rig.worker.links().poll_action() {
+        Some(Action::Connect(far, _)) => Some(far),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_tunnel_passes_nothing_on_once_the_lease_has_lapsed() {
+    for (now, passes) in [(at(900, 900), true), (at(1300, 1300), false), (at(202, 1300), false)] {
+        let mut rig = serving();
+        renew(&mut rig, at(200, 200));
+        let near = accept(&mut rig, at(201, 201));
+        let far = open_tunnel(&mut rig, at(201, 201), near).unwrap();
+        let write = rig.request(1, "set save old");
+        rig.worker.handle_event(now, Event::Received(near, write.into()));
+        assert_eq!(!rig.worker.links().out(far).is_empty(), passes);
+        assert_eq!([near, far].map(|link| rig.worker.links().is_open(link)), [passes; 2]);
+    }
+}
+
+#[test]
+fn a_new_lease_opens_no_tunnel_on_a_link_that_waited_for_it() {
+    let mut rig = serving();
+    let waiting = [at(1, 1), at(1300, 1300)].map(|now| accept(&mut rig, now));
+    renew(&mut rig, at(1300, 1300));
+    let now = at(1301, 1301);
+    assert_eq!(waiting.map(|link| open_tunnel(&mut rig, now, link)), [None; 2]);
+    let new = accept(&mut rig, now);
+    assert!(open_tunnel(&mut rig, now, new).is_some());
+}
