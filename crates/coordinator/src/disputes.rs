@@ -22,6 +22,7 @@ use tidemark_dpr::probe::planted;
 use tidemark_proto::{Announced, Point, View};
 
 use crate::record::Lineage;
+use crate::rewind::Rewound;
 
 /// A disk of a history that was given up before so many others is asked about again.
 const MAX_GIVEN_UP: usize = 256;
@@ -67,12 +68,22 @@ impl Disputes {
     }
 }
 
-/// Whether the history that has led to `view` lacks `commit`. Another cluster's does not count, and
-/// [rewinds](crate::rewind) and copies have rules of their own.
-pub(super) fn lacks(view: &View, lineage: &Lineage, commit: &Announced) -> bool {
+/// Whether the history that has led to `view` lacks `commit`. Another cluster's does not count, nor does
+/// one that this history's own last [rewind](crate::rewind) left behind.
+///
+/// A copy at other addresses is judged like any other history, since it may be the original's
+/// replacement. The nodes of one that runs beside the original are turned away before they are judged.
+pub(super) fn lacks(
+    view: &View,
+    lineage: &Lineage,
+    rewound: Option<Rewound>,
+    commit: &Announced,
+) -> bool {
+    let is_left_behind =
+        |it: Rewound| it.has_passed(&commit.edition.mark) && commit.lineage != lineage.id();
     commit.edition.mark.cluster == view.cluster
         && (view.eras.lack(commit.point) || commit.point.progress > view.point().progress)
-        && commit.lineage == lineage.id()
+        && !rewound.is_some_and(is_left_behind)
         && !planted("later commits are no evidence")
 }
 
@@ -81,4 +92,59 @@ pub(super) fn describe(commit: &Announced) -> String {
     let mark = commit.edition.mark;
     let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(mark.at.0));
     format!("version {} (change {}, made at {time})", mark.highest, mark.count)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_dpr::WallTime;
+
+    use super::*;
+    use crate::record::Record;
+    use crate::standby::tests::{config, gone_on};
+    use crate::{Contents, CoordinatorStore, Rewind, StoreRequest};
+
+    fn rewound(mut store: Contents, at: u8) -> Contents {
+        let rewind = Rewind::of(store.clone()).unwrap();
+        let swap = rewind.into_swap(None, &[NodeId(0)], &[], WallTime(at.into()), [at; 32]);
+        store.call(StoreRequest::Swap(swap));
+        store
+    }
+
+    fn copied(mut store: Contents) -> Contents {
+        let mut record = Record::decode(&store).unwrap();
+        record.lineage.copied_by = Some(config().process_id());
+        record.view.revision.0 += 1;
+        store.call(StoreRequest::Swap(record.replace(&store)));
+        store
+    }
+
+    /// Whether `own` lacks what `other` goes on to commit at that time.
+    fn is_disputed(own: &Contents, other: &Contents, at: u64) -> bool {
+        let Record { view, marking, lineage, .. } =
+            Record::decode(&gone_on(&config(), other.clone(), at)).unwrap();
+        let commit =
+            Announced { point: view.point(), edition: marking.edition(), lineage: lineage.id() };
+        Record::decode(own).unwrap().lacks(&commit)
+    }
+
+    #[test]
+    fn a_copy_and_its_original_lack_each_others_commits_whatever_the_clocks_say() {
+        let first = gone_on(&config(), Contents::default(), 1);
+        for original in [first.clone(), rewound(first, 30)] {
+            let copy = copied(original.clone());
+            assert!(is_disputed(&copy, &original, 20));
+            assert!(is_disputed(&original, &copy, 20));
+        }
+    }
+
+    #[test]
+    fn only_a_historys_own_rewind_gives_commits_up() {
+        let snapshot = gone_on(&config(), Contents::default(), 1);
+        let [early, late] = [10, 30].map(|at| rewound(snapshot.clone(), at));
+        assert!(!is_disputed(&late, &snapshot, 20));
+        assert!(!is_disputed(&late, &early, 20));
+        assert!(is_disputed(&snapshot, &early, 20));
+        assert!(is_disputed(&early, &late, 40));
+        assert!(is_disputed(&early, &rewound(early.clone(), 30), 40));
+    }
 }

@@ -112,8 +112,9 @@ pub(super) struct Lineage {
 }
 
 impl Lineage {
+    /// Names its rewinds. A copy shares them with its original.
     pub fn id(&self) -> u64 {
-        xxh3_64(&entry(LINEAGE, self).1)
+        xxh3_64(&entry(LINEAGE, &Lineage { rewinds: self.rewinds.clone(), copied_by: None }).1)
     }
 }
 
@@ -359,7 +360,14 @@ impl Record {
 
     /// Whether its history lacks `commit`, and no operator has given that up.
     pub fn lacks(&self, commit: &Announced) -> bool {
-        disputes::lacks(&self.view, &self.lineage, commit) && !self.disputes.is_given_up(commit)
+        disputes::lacks(&self.view, &self.lineage, self.rewound, commit)
+            && !self.disputes.is_given_up(commit)
+    }
+
+    /// Whether `commit` was made after this record's rewind and without it, and no operator has given it up.
+    pub fn is_outlived_by(&self, commit: &Announced) -> bool {
+        self.rewound.is_some_and(|it| it.is_outlived_at(&commit.edition.mark))
+            && !self.disputes.is_given_up(commit)
     }
 
     /// Gives the view its key for tokens, and seals that under the present peer secret. If no secret

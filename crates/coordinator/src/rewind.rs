@@ -49,6 +49,12 @@ impl Rewound {
         mark.count < self.0.count && self.precedes(mark)
     }
 
+    /// Whether it comes after `mark`, by count or by time. If only by count, the mark has
+    /// [outlived](Self::is_outlived_at) it, which is refused too.
+    pub fn has_passed(&self, mark: &Mark) -> bool {
+        mark.count < self.0.count || !self.precedes(mark)
+    }
+
     fn is_missing_from(&self, other: &Record) -> bool {
         !other.lineage.rewinds.contains(&self.0.id)
     }

@@ -75,7 +75,7 @@ pub struct Announced {
     pub point: Point,
     /// Of an announced record that has it.
     pub edition: Edition,
-    /// It changes when the cluster is rewound or copied.
+    /// It changes when the cluster is rewound.
     pub lineage: u64,
 }
 

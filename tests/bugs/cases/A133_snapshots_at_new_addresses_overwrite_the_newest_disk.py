@@ -1,4 +1,3 @@
-# Expected to fail: open bug A133.
 """The only disk with the newest commits is overwritten, if the snapshots run at new addresses. Sibling of A84.
 
 Promise: recovery.md, Two histories: a cluster that was started from snapshots "stops as soon as a node or the store shows a commit that it

@@ -10,6 +10,13 @@ fn disputed(cluster: &mut Cluster, words: &str) -> Running {
     running
 }
 
+fn give_up_the_other_history(cluster: &mut Cluster) {
+    let mut running = disputed(cluster, "run `tidemark accept lost-commits`");
+    assert!(cluster.command("accept lost-commits --yes").output().unwrap().status.success());
+    running.wait_until_ready();
+    running.stop();
+}
+
 /// The disks are put back from a snapshot, and the cluster goes on. The history that was given up had
 /// more leaders, so its record has the higher term.
 #[test]
@@ -34,10 +41,7 @@ fn a_disk_from_a_history_that_was_given_up_does_not_replace_the_one_that_went_on
     swap(&node_dir(&cluster, 1), &later.join("node-1"));
     disputed(&mut cluster, "node 1 has the record of another history").stop();
     fs::remove_dir_all(node_dir(&cluster, 1)).unwrap();
-    let mut running = disputed(&mut cluster, "run `tidemark accept lost-commits`");
-    assert!(cluster.command("accept lost-commits --yes").output().unwrap().status.success());
-    running.wait_until_ready();
-    running.stop();
+    give_up_the_other_history(&mut cluster);
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 
@@ -97,8 +101,9 @@ fn put_back_after_a_rewind() -> (Cluster, PathBuf) {
 fn one_disk_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_went_on() {
     let (mut cluster, later) = put_back_after_a_rewind();
     swap(&node_dir(&cluster, 1), &later.join("node-1"));
-    assert!(cluster.refusal(THREE_NODES).contains("node 1 has the record of another history"));
+    disputed(&mut cluster, "node 1 has the record of another history").stop();
     fs::remove_dir_all(node_dir(&cluster, 1)).unwrap();
+    give_up_the_other_history(&mut cluster);
     cluster.start(THREE_NODES);
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 }
@@ -218,11 +223,15 @@ impl Histories {
 }
 
 /// Nodes 0 and 1 have gone back to a snapshot and counted to 2. Node 2, which has counted to 9, stops them.
-fn disputed_by_a_disk_that_was_left_out() -> (Histories, [Running; 3]) {
+/// If `is_rewound`, its history was rewound after the snapshot.
+fn disputed_by_a_disk_that_was_left_out(is_rewound: bool) -> (Histories, [Running; 3]) {
     let histories = Histories::begin(3);
     let fleet = &histories.fleet;
     histories.count(0, 2);
     copy(&fleet.0.dir(), &histories.aside("pair"));
+    if is_rewound {
+        histories.rewind();
+    }
     // Each start raises the shards' epochs.
     (0..8).for_each(|_| histories.count(1, 3));
     histories.swap("pair", &["coordinator", "node-0", "node-1"]);
@@ -239,25 +248,29 @@ fn disputed_by_a_disk_that_was_left_out() -> (Histories, [Running; 3]) {
 
 #[test]
 fn a_rewind_from_its_record_keeps_the_commits_of_a_disk_that_was_left_out_of_a_snapshot() {
-    let (histories, mut running) = disputed_by_a_disk_that_was_left_out();
-    running.iter_mut().for_each(Running::stop);
-    let disk = node_dir(&histories.fleet.0, 2);
-    histories.fleet.run(&format!("rewind --yes --from {}", disk.display()));
-    histories.assert_counters(9);
-    histories.assert_counters(9);
+    for is_rewound in [false, true] {
+        let (histories, mut running) = disputed_by_a_disk_that_was_left_out(is_rewound);
+        running.iter_mut().for_each(Running::stop);
+        let disk = node_dir(&histories.fleet.0, 2);
+        histories.fleet.run(&format!("rewind --yes --from {}", disk.display()));
+        histories.assert_counters(9);
+        histories.assert_counters(9);
+    }
 }
 
 #[test]
 fn a_disk_that_was_left_out_of_a_snapshot_is_refilled_once_an_operator_gives_its_commits_up() {
-    let (histories, mut running) = disputed_by_a_disk_that_was_left_out();
-    let fleet = &histories.fleet;
-    fleet.run("accept lost-commits --yes");
-    eventually("its refill", || fleet.status().is_healthy());
-    assert_eq!(fleet.0.connect().counters(SHARDS), [2; SHARDS]);
-    // Every commit now needs node 2's copies.
-    running[1].stop();
-    count_once(&fleet.0);
-    assert_eq!(fleet.0.connect().counters(SHARDS), [3; SHARDS]);
+    for is_rewound in [false, true] {
+        let (histories, mut running) = disputed_by_a_disk_that_was_left_out(is_rewound);
+        let fleet = &histories.fleet;
+        fleet.run("accept lost-commits --yes");
+        eventually("its refill", || fleet.status().is_healthy());
+        assert_eq!(fleet.0.connect().counters(SHARDS), [2; SHARDS]);
+        // Every commit now needs node 2's copies.
+        running[1].stop();
+        count_once(&fleet.0);
+        assert_eq!(fleet.0.connect().counters(SHARDS), [3; SHARDS]);
+    }
 }
 
 /// Whether the last change of witnesses, if there has been one, left just these nodes.
@@ -491,4 +504,34 @@ fn the_first_of_two_machines_rejoins_with_a_store_and_a_record_from_just_before_
     histories.swap("before", &["coordinator"]);
     histories.put_back_record("before", "node-0");
     histories.assert_counters(2);
+}
+
+/// The copy has had more leaders, so its claim would write over that witness's record.
+#[test]
+fn the_newest_disk_stops_a_snapshot_at_new_addresses_when_it_is_copied_to_one_of_its_witnesses() {
+    let (mut original, mut moved) = (counted("--copies 2"), Cluster::stopped());
+    original.stop();
+    copy(&original.dir(), &moved.dir());
+    original.start(THREE_NODES);
+    count_once(&original);
+    original.wait_until_healthy();
+    original.stop();
+    for _ in 0..4 {
+        moved.start(THREE_NODES);
+        moved.wait_until_healthy();
+        moved.stop();
+    }
+    fs::remove_dir_all(node_dir(&moved, 1)).unwrap();
+    copy(&node_dir(&original, 1), &node_dir(&moved, 1));
+    disputed(&mut moved, "Node 1 has shown commits up to version").stop();
+    let records = |cluster| -> std::collections::BTreeSet<_> {
+        let files = fs::read_dir(node_dir(cluster, 1)).unwrap().flatten();
+        let records = files.filter(|it| it.file_name().to_string_lossy().starts_with("record."));
+        records.map(|it| fs::read(it.path()).unwrap()).collect()
+    };
+    assert!(!records(&original).is_empty());
+    assert!(records(&moved) == records(&original), "its record was overwritten");
+    give_up_the_other_history(&mut moved);
+    moved.start(THREE_NODES);
+    assert_eq!(moved.connect().counters(SHARDS), [1; SHARDS]);
 }

@@ -26,7 +26,7 @@ impl History {
     pub fn is_disputed_by(&self, cx: &Context, marks: &Marks, disk: &DiskState) -> bool {
         disk.announced.is_some_and(|commit| {
             commit.edition.term != marks.stored().term
-                && disputes::lacks(&cx.view, &self.lineage, &commit)
+                && disputes::lacks(&cx.view, &self.lineage, self.rewound, &commit)
                 && !self.disputes.is_given_up(&commit)
         })
     }

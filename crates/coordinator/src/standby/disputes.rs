@@ -76,7 +76,8 @@ impl Judge {
         let mut disputes = self.stored.clone();
         disputes.open = self.commits_beyond(own);
 
-        let of_store = own.marking.announced.filter(|it| newest.lacks(it));
+        let of_store =
+            own.marking.announced.filter(|it| newest.lacks(it) || newest.is_outlived_by(it));
         let lacked = || disputes.open.values().filter(|it| newest.lacks(it)).chain(&of_store);
         let has_parted = lacked().any(|it| !it.edition.refutes(&newest.marking.edition()));
         let may_give_up = lacked().next().is_some()

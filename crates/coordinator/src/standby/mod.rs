@@ -301,6 +301,14 @@ impl Standby {
         }
     }
 
+    /// Whether the record that it is claiming takes that disk for its node's, and so would write to it.
+    fn would_admit(&self, join: &Join) -> bool {
+        let draft = self.claim.as_ref().and_then(|claim| claim.draft.as_ref());
+        draft.is_some_and(|Draft { record, .. }| {
+            wrong_disk::refusal(&record.view, &record.positions, join).is_none()
+        })
+    }
+
     pub fn ask_witnesses(
         &mut self,
         now: Time,
@@ -318,7 +326,7 @@ impl Standby {
         mut verdict: Verdict,
     ) {
         let node = join.worker.node;
-        if !join.disk.is_copy {
+        if !join.disk.is_copy || self.would_admit(join) {
             self.note_disk(now, join.worker, verdict.disk);
         }
         if let Answer::Report { held, record, .. } = &mut verdict.answer
