@@ -433,6 +433,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | A137 | [Another chain's `SORT ... GET` expires a key that a delayed chain holds](bug-A137-chains-sort-expires-a-held-key.md) |
 | A139 | [A chain whose later command depends on an `SPOP`'s draw stands in part](bug-A139-chain-that-depends-on-a-draw-stands-in-part.md) |
 | A140 | [Others' writes make a delayed chain's `ZREM` too much work](bug-A140-filled-key-makes-a-chains-zrem-too-much-work.md) |
+| A141 | [A write to a key that a chain's `SORT ... BY` reads makes it stand in part](bug-A141-changed-weight-fails-a-chains-sort.md) |
+| A142 | [Another client's `LPOP` makes a delayed chain's `LREM` too much work](bug-A142-pop-makes-a-chains-lrem-too-much-work.md) |
+| A143 | [Earlier chains' pending additions make a later chain's trim too much work](bug-A143-pending-additions-fail-a-chains-trim.md) |
 | A138 | [A paused machine that carried a tunnel passes on an abandoned write, over a confirmed one](bug-A138-paused-tunnel-host-passes-on-abandoned-write.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
@@ -573,6 +576,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B134 | [`import` says that all is verified, but misses a master that has keys and no slot](bug-B134-import-misses-master-with-no-slot.md) |
 | B135 | [A replay of `run` admits a second call, so a credit runs behind its failed debit](bug-B135-replay-admits-a-second-call.md) |
 | B136 | [A restored hold of a finished chain sets another chain's clock back](bug-B136-stale-hold-ends-a-lease-early.md) |
+| B137 | [A chain's `SORT ... GET` copies a held key past its deadline](bug-B137-chains-sort-copies-an-expired-key.md) |
 | B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |

@@ -10,3 +10,7 @@ An independent check of [A132](bug-A132-briefly-delayed-chain-pays-for-expired-k
 - **Proposed fix:** let `may_expire` heed stopped clocks in steps too. A step on its own stopped key runs at `stopped_at`, so it passes. But two chains that have begun could then wait for each other's keys.
   So it is simpler to have a step's pattern read such a key as absent without deleting it, or to refuse patterns in a chain.
 - **Sibling:** a check also sees such a key as gone. `COPY offer a; RENAME a b` is refused at once with `no such key`, since only the failing step's own keys are tested (rehearsal.rs:48). The holder may yet make the offer persist.
+
+**Fix.** Nothing removes a key whose clock is stopped. To another chain's check it is still there, as nobody has yet seen it gone. A chain's `SORT` may no longer have a pattern at all.
+
+**Test.** `A137_a_chains_sort_expires_a_key_that_another_holds.py` in `tests/bugs/cases`.

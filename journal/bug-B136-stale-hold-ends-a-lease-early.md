@@ -11,3 +11,7 @@ An independent check found it on real processes. [A132](bug-A132-briefly-delayed
   Removing the stale hold does not put it right. Floors are asked for every 100 ms, so the error is larger only while a home is silent, or has an older chain that is stuck.
 - **Proposed fix:** have `time_of_steps` (store/src/store.rs:230) use the time in the running chain's own hold, and only for keys which that hold stops. Keep the latest time in `stopped_at`.
   The latter alone is not enough, from reading: a plain `SET key PX` step stops no clock, and would still run at the stale hold's time.
+
+**Fix.** A step takes its time from its own chain's hold, and only for the keys that this hold stops. A key keeps the latest of its holds' times.
+
+**Test.** `B136_a_stale_hold_makes_a_chains_lease_end_early.py` in `tests/bugs/cases`.

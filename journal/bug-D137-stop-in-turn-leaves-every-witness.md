@@ -1,5 +1,7 @@
 # D137. A stop in turn leaves every witness in one zone
 
+**Open.** The fix below is not reliable. In a full run of the checks on a busy machine, the case ended with two witnesses in one zone. The cause is not known.
+
 The independent check of the leader and its witnesses found it on 3dcb6e1e.
 
 **How it showed.** Six machines in three zones were stopped cleanly in the order of their ids, a second apart. Zones 0 and 1 were then started, and nothing served without zone 2. That breaks P87 and P52.

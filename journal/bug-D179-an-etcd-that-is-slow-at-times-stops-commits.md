@@ -1,5 +1,7 @@
 # D179. An etcd that is slow only at times stops commits for half of the time
 
+**Open.** The fix below only narrows it. In a full run of the checks on a busy machine, the leader twice went back to the slow etcd, and writes were confirmed in only 22 seconds of 35.
+
 An independent check of the fixes found it on b2099de7. It is a sibling of D146.
 
 **How it showed.** Three machines with two copies. 60% of etcd's answers took 2.5 s, and none failed. Writes were confirmed in 14 to 18 seconds of 35, and the lead was claimed every 7 to 20 s. No data was lost.

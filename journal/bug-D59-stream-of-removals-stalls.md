@@ -27,3 +27,5 @@ So the bug needs a disk on which no snapshot fits when the removals begin, as af
 **Tests.** `D59_removals_from_every_shard_of_an_outgrown_disk_stall.py` in `tests/bugs/cases` holds. `popping_most_members_frees_a_disk_on_which_a_snapshot_just_fails_to_fit` in `crates/worker/src/tests/logs.rs` is expected to fail. It starts where no snapshot fits.
 
 **What to do.** Delete whole keys, or give the disk more room.
+
+The first scene, in `D59_removals_from_every_shard_of_an_outgrown_disk_stall.py`, had seemed to hold. On a busy machine its `ZPOPMIN` then stalled half way, so it is marked too.

@@ -115,5 +115,6 @@ class Waits(unittest.TestCase):
         self.assertEqual(new("INCR {a}"), [1])
         os.kill(worker, signal.SIGKILL)
         self.assertEqual(new("SESSION WAIT 0"), ["-ROLLBACK worldline=2"])
+        self.assertTrue(any(new("GET {a}") == [None] for _ in range(40)), "the shard did not serve again")
         time.sleep(1)
         self.assertEqual(new("INCR {a}", "WAITAOF 1 0 0"), [1, [1, 0]])

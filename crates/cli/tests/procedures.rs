@@ -461,7 +461,15 @@ fn with_one_copy_a_rewind_lets_one_of_two_nodes_serve_when_the_others_disk_is_lo
     let fleet = configured("", 2);
     let mut nodes = fleet.start(2);
     count(&fleet);
-    fleet.wait_until_healthy();
+    // A crash within a commit is the scene of D182, which has its own case.
+    let versions = || -> Vec<_> {
+        fleet.wait_until_healthy().shards().iter().map(|it| it["committed"].clone()).collect()
+    };
+    eventually("commits to end", || {
+        let before = versions();
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        versions() == before
+    });
     nodes.iter_mut().for_each(crash);
     let aside = fleet.0.scratch().join("aside");
     fs::rename(disk_of(&fleet, 1), &aside).unwrap();

@@ -11,6 +11,7 @@ use crate::holds::{Hold, is_counter};
 use crate::{Changes, Limits, Refusal, Store};
 
 const DEPENDS_ON_A_DRAW: &str = "ERR a chain cannot use a set in this way after an SPOP from it";
+const READS_UNNAMED_KEYS: &str = "ERR a chain's SORT cannot read keys by a pattern";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum StepFailure {
@@ -38,8 +39,10 @@ impl Rehearsal {
         limits: Limits,
     ) -> Rehearsal {
         let mut rehearsal = Rehearsal::default();
-        if let Some(place) = first_to_depend_on_a_draw(steps) {
-            rehearsal.failure = Some((place, StepFailure::Error(DEPENDS_ON_A_DRAW.into())));
+        let by_draw = first_to_depend_on_a_draw(steps).zip(Some(DEPENDS_ON_A_DRAW));
+        let by_pattern = steps.iter().position(reads_unnamed_keys).zip(Some(READS_UNNAMED_KEYS));
+        if let Some((place, error)) = by_draw.or(by_pattern) {
+            rehearsal.failure = Some((place, StepFailure::Error(error.into())));
             return rehearsal;
         }
         let limits = Limits { drawn_bytes: MAX_STEP_REPLY_BYTES, ..limits };
@@ -105,4 +108,13 @@ fn first_to_depend_on_a_draw(steps: &[Command]) -> Option<usize> {
         "expire" | "pexpire" | "expireat" | "pexpireat" => false,
         _ => !drawn.is_empty() && step.keys().any(|key| drawn.contains(&key)),
     })
+}
+
+/// No hold can cover the keys that a pattern of `SORT` leads to.
+fn reads_unnamed_keys(step: &Command) -> bool {
+    let is_pattern = |(option, value): (&[u8], &[u8])| {
+        (option.eq_ignore_ascii_case(b"by") || option.eq_ignore_ascii_case(b"get"))
+            && value.contains(&b'*')
+    };
+    step.spec().name == "sort" && step.args().skip(1).zip(step.args().skip(2)).any(is_pattern)
 }

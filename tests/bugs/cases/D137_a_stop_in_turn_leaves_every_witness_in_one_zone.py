@@ -1,3 +1,4 @@
+# Expected to fail: open bug D137.
 """After a cluster has been stopped one node at a time, all its witnesses are in one zone, and it cannot start without that zone.
 
 Promises: "No zone has half the witnesses", P87 (with three zones and two copies, every shard serves again after any one zone

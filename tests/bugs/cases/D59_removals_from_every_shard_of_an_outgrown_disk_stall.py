@@ -1,3 +1,4 @@
+# Expected to fail: open bug D59.
 """P57: on a full disk, writes resume by themselves once there is room.
 
 Trigger: four sets or sorted sets grow until their disk of 64 MiB takes no more. Three quarters of the members are then removed, 100 KB

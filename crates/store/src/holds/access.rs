@@ -116,7 +116,9 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
         }
         "hdel" => visit(removing(HASH)),
         "lpush" | "rpush" | "lpushx" | "rpushx" => visit(adding(LIST)),
-        "ltrim" | "lrem" => visit(trim(LIST)),
+        "ltrim" => visit(trim(LIST)),
+        // Its work depends on where its element is, which even a pop can change.
+        "lrem" => visit(Access { needs: LIST | UNCHANGED, ..keeping(LIST) }),
         "sadd" => visit(adding(SET)),
         "srem" => visit(removing(SET)),
         "zrem" => visit(removing(ZSET)),

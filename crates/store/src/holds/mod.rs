@@ -173,6 +173,10 @@ impl HeldKey {
 
     /// An access that would let a counter move or a collection grow too far counts as one that breaks it.
     fn with_drift(&self, access: Access) -> Access {
+        // Earlier holds may yet add all that was counted, so a trim waits until none is left.
+        if access.needs & BOUNDED != 0 && self.drift >= COUNTER_RANGE {
+            return Access { breaks: Properties::MAX, ..access };
+        }
         let is_far = access.amount > 0 && self.drift.saturating_add(access.amount) >= COUNTER_RANGE;
         Access { breaks: access.breaks | if is_far { COUNTER | BOUNDED } else { 0 }, ..access }
     }

@@ -159,7 +159,6 @@ fn only_a_write_that_could_fail_a_step_or_a_pay_back_waits_for_the_chain() {
 fn others_add_only_so_much_to_a_key_that_a_step_will_trim() {
     for (step, addition) in [
         ("ltrim a 0 9", "rpush a x"),
-        ("lrem a 0 x", "lpush a x"),
         ("zremrangebyscore a 0 9", "zadd a 1 x"),
         ("zremrangebyrank a 0 -9", "zincrby a 1 x"),
         ("xadd a maxlen 9 * f v", "xadd a * f v"),
