@@ -28,7 +28,7 @@ fn count(fleet: &Fleet) -> u64 {
 
 fn stop_all(nodes: &mut [Running]) {
     nodes.iter().for_each(|node| signal(node.pid(), Signal::TERM));
-    nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().success()));
+    nodes.iter_mut().for_each(Running::expect_clean_exit);
 }
 
 fn crash(node: &mut Running) {

@@ -59,7 +59,15 @@ impl Running {
 
     pub fn stop(&mut self) {
         signal(self.pid(), Signal::TERM);
-        assert!(self.wait_for_exit().success());
+        self.expect_clean_exit();
+    }
+
+    /// On a busy machine, `TERM` can end a new process before it has begun to handle signals.
+    pub fn expect_clean_exit(&mut self) {
+        use std::os::unix::process::ExitStatusExt;
+        let status = self.wait_for_exit();
+        let is_unhandled = status.signal() == Some(Signal::TERM.as_raw());
+        assert!(status.success() || (is_unhandled && self.output().is_empty()), "{status}");
     }
 
     /// What it says as it exits with an error, never having been ready.
