@@ -19,7 +19,8 @@ pub struct Args {
     #[arg(long)]
     yes: bool,
     // It is off because the store's record is the usual one to go back to. Use it when `status` shows two
-    // histories, to keep a node's (journal/341-two-histories.md). No gain was measured.
+    // histories, to keep a node's (journal/341-two-histories.md), or when the store is lost too.
+    // No gain was measured.
     /// Start from the record in this directory's files `record.*`, in place of the store's
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,

@@ -117,6 +117,14 @@ impl Rewind {
         Ok(Rewind { record, found, source })
     }
 
+    /// Starts from a node's record, whatever was `found` in the store. Other nodes may have another history.
+    pub fn of_record(found: Contents, kept: &Kept) -> Result<Rewind, String> {
+        let mut record = Record::decode_kept(kept)?;
+        record.view.revision = record.view.revision.max(found.revision);
+        let source = Source { mark: record.marking.mark, is_one_of_two_histories: true };
+        Ok(Rewind { found, record, source })
+    }
+
     pub fn is_one_of_two_histories(&self) -> bool {
         self.source.is_one_of_two_histories
     }
@@ -142,13 +150,11 @@ impl Rewind {
 
     /// Starts from a node's record in place of the store's, whatever their histories.
     pub fn start_from(&mut self, kept: &Kept) -> Result<(), String> {
-        let mut record = Record::decode_kept(kept)?;
-        if record.view.cluster != self.record.view.cluster {
+        let new = Rewind::of_record(self.found.clone(), kept)?;
+        if new.record.view.cluster != self.record.view.cluster {
             return Err("it is another cluster's".to_owned());
         }
-        record.view.revision = record.view.revision.max(self.found.revision);
-        self.source = Source { mark: record.marking.mark, is_one_of_two_histories: true };
-        self.record = record;
+        *self = new;
         Ok(())
     }
 

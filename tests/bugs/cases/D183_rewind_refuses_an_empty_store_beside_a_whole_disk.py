@@ -1,4 +1,3 @@
-# Expected to fail: open bug D183.
 """One disk has every committed write and the record, but no command will start from it, since the store is empty.
 
 Promise: operations.md says that etcd "needs no backup". recovery.md: "If too many witnesses have lost their record, restore a backup, or

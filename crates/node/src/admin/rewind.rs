@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use tidemark_coordinator::{CoordinatorStore, Rewind, Site, StoreReply, StoreRequest};
 use tidemark_dpr::{Incarnation, NodeId, ShardId, WallTime, WorldLine};
@@ -39,7 +40,10 @@ pub enum RewindError {
     Record(PathBuf, String),
     #[error("run this on a machine that has a coordinator")]
     Elsewhere,
-    #[error("there is no store to go back to; put a copy of it in place first")]
+    #[error(
+        "there is no store to go back to; put a copy of it in place first, or give `--from` a \
+         directory with a node's files `record.*`"
+    )]
     NoStore,
     #[error("cannot use the coordinator's store: {0}")]
     Store(String),
@@ -74,11 +78,19 @@ impl Plan {
         if let Some((&node, _)) = cluster.machines.iter().find(|it| is_running(cluster, it)) {
             return Err(RewindError::Running(node));
         }
-        let mut store = open_store(cluster)?;
-        let mut rewind = match store.call(StoreRequest::Read) {
-            StoreReply::Contents(found) if found.entries.is_empty() => Err(RewindError::NoStore),
-            StoreReply::Contents(found) => Rewind::of(found).map_err(RewindError::Store),
-            other => Err(failure(other)),
+        let unusable = |dir: &Path, why| RewindError::Record(dir.to_owned(), why);
+        let read = |dir| Ok((dir, newest_record_in(dir).map_err(|why| unusable(dir, why))?));
+        let given = from.map(read).transpose()?;
+        let mut store = open_store(cluster, given.is_some())?;
+        let found = match store.call(StoreRequest::Read) {
+            StoreReply::Contents(found) => found,
+            other => return Err(failure(other)),
+        };
+        let has_store = !found.entries.is_empty();
+        let mut rewind = match &given {
+            _ if has_store => Rewind::of(found).map_err(RewindError::Store),
+            Some((dir, kept)) => Rewind::of_record(found, kept).map_err(|why| unusable(dir, why)),
+            None => Err(RewindError::NoStore),
         }?;
         let open = |&node: &NodeId| (node, Arc::new(cluster.data_dir(node)) as Arc<dyn Volume>);
         let candidates = possible_owners(cluster);
@@ -93,10 +105,15 @@ impl Plan {
                 files().flat_map(|it| it.traces()).any(|it| it.cluster == stored.cluster);
             check_shared_store(cluster, &rewind, &mut *store, has_disk)?;
         }
-        match from {
-            Some(dir) => newest_record_in(dir)
-                .and_then(|kept| rewind.start_from(&kept))
-                .map_err(|why| RewindError::Record(dir.to_owned(), why))?,
+        // With no store, only the disks say which cluster this is.
+        let clusters = || files().flat_map(|it| it.traces()).map(|it| it.cluster);
+        let is_foreign =
+            || clusters().next().is_some() && clusters().all(|it| it != stored.cluster);
+        match &given {
+            Some((dir, _)) if !has_store && is_foreign() => {
+                return Err(unusable(dir, "it is another cluster's".to_owned()));
+            }
+            Some((dir, kept)) => rewind.start_from(kept).map_err(|why| unusable(dir, why))?,
             None => files().filter_map(|it| it.record()).for_each(|kept| rewind.catch_up(&kept)),
         }
         let mark = rewind.mark();
@@ -227,15 +244,33 @@ fn owner_among(cluster: &Cluster, nodes: &[NodeId]) -> Option<NodeId> {
     here.next().copied().filter(|_| here.next().is_none())
 }
 
-fn open_store(cluster: &Cluster) -> Result<Box<dyn CoordinatorStore>, RewindError> {
+fn open_store(cluster: &Cluster, may_make: bool) -> Result<Box<dyn CoordinatorStore>, RewindError> {
     let mut machines = cluster.machines.values();
     let machine =
         machines.find(|it| it.runs_coordinator && is_here(it)).ok_or(RewindError::Elsewhere)?;
     if cluster.config.etcd.is_empty() && !EmbeddedStore::exists_in(&machine.store_dir()) {
-        return Err(RewindError::NoStore);
+        if !may_make {
+            return Err(RewindError::NoStore);
+        }
+        let dir = machine.store_dir();
+        make_dir_for_parents_owner(&dir)
+            .map_err(|error| RewindError::Store(format!("{}: {error}", dir.display())))?;
     }
     crate::open_store(cluster, machine, EmbeddedStore::open_to_rewind)
         .map_err(|error| RewindError::Store(error.to_string()))
+}
+
+/// Root may make the store of a service that runs as another user.
+fn make_dir_for_parents_owner(dir: &Path) -> io::Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let Some(parent) = dir.parent().filter(|_| !dir.exists()) else { return Ok(()) };
+    make_dir_for_parents_owner(parent)?;
+    fs::DirBuilder::new().mode(0o700).create(&dir)?;
+    if rustix::process::geteuid().is_root() {
+        let owner = parent.metadata()?;
+        lchown(&dir, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    fs::File::open(parent)?.sync_all()
 }
 
 fn failure(reply: StoreReply) -> RewindError {
