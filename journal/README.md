@@ -851,6 +851,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E56 | [Changing the peer secret while the coordinator moved ended every token](bug-E56-new-secret-and-a-moved-coordinator.md) |
 | E186 | [A claim ends every token before the third node can lend its key](bug-E186-claim-ends-tokens-before-the-third-node.md) |
 | E187 | [`import` gives up on a value that takes a minute to arrive](bug-E187-import-gives-up-on-a-slow-value.md) |
+| E188 | [A copy that is left behind twice stays failed](bug-E188-copy-left-behind-twice-stays-failed.md) |
 | E57 | [Changing the peer secret as a coordinator's machine comes back empty ends every token](bug-E57-new-secret-and-an-empty-machine.md) |
 | E58 | [On a full disk, one expired key failed the reads that were pipelined with it](bug-E58-deferred-command-fails-its-neighbours.md) |
 | E59 | [On a full disk, a read that meets an expired key is refused](bug-E59-expired-key-on-a-full-disk.md) |
