@@ -20,3 +20,6 @@ The checker could have excused a timeout whenever the machine was busy. That wou
 
 The run with zones once flagged a token's request that failed in 74 µs, six seconds after a zone had got its power back. We infer that it used an idle connection from before the power loss, which no FIN had closed.
 The tokens' pool now replaces a connection that has been idle for four seconds. It already passed over any that the server had closed, so it misses only a reset that comes with the first request after such a pause. [An independent check](611-tests-that-are-gone.md) found that it hides no bug.
+
+**The short runs in `crates/cli/tests/chaos.rs`** later failed in the same way beside other checks, within their first two seconds. In a small trial, 2 of 16 runs failed at the usual priority and none of 10 at the high one.
+They now have that too. That does not prove the cause: a slow first request in the product would look the same.

@@ -9,6 +9,9 @@ use common::{Cluster, Load, Signal, signal, skip, tidemark};
 /// Returns what it printed, having found no violation.
 #[track_caller]
 fn chaos(flags: &str) -> String {
+    // A run fails if a request takes a second with no fault, so it goes ahead of other work, as in
+    // `.ci/chaos`. Only root may ask for that.
+    _ = rustix::process::setpriority_process(None, -15);
     let scratch = Cluster::stopped();
     let light =
         format!("--rate 3000 --sessions 100 --gateway-sessions 8 --port {}", scratch.ports.first);
