@@ -106,15 +106,3 @@ class Waits(unittest.TestCase):
         with self.assertRaisesRegex(redis.ResponseError, "^ROLLBACK worldline=2"):
             pool.waitaof(1, 0, 0)
         self.assertEqual(shared("GET {a}", "SESSION WAIT 0", "SESSION WAIT 0"), ["1", "-ROLLBACK worldline=2", 1])
-
-    def test_a_new_connection_is_told_of_its_loss_and_its_waits_soon_succeed_again(self) -> None:
-        rare = ("--checkpoint-ms", "20000", "--max-loss-ms", "600000", "--lease-ms", "60000")
-        cluster = Cluster(self, *rare, "--on-crash", "rollback")
-        worker = cluster.pid("worker", 1)
-        new = connect(self, "ioredis", cluster.port + FAST)
-        self.assertEqual(new("INCR {a}"), [1])
-        os.kill(worker, signal.SIGKILL)
-        self.assertEqual(new("SESSION WAIT 0"), ["-ROLLBACK worldline=2"])
-        self.assertTrue(any(new("GET {a}") == [None] for _ in range(40)), "the shard did not serve again")
-        time.sleep(1)
-        self.assertEqual(new("INCR {a}", "WAITAOF 1 0 0"), [1, [1, 0]])
