@@ -26,7 +26,7 @@ The hunt for bugs left faults that had been found only by reading, and others th
 | A client takes steps, clocks or eras from an original that still runs | Shown for a start from a snapshot, and then fixed: [A40](bug-A40-original-runs-beside-its-copy.md). It cannot happen after a restore or with a clone that is known to be one, since those have another id or key, and nothing counts from a worker whose whole view was refused | Its entry, and `Subscription::follow` |
 | A gateway or client that was cut off until its era was forgotten judges tokens by the wrong history | Does not happen. It refuses every later view, as after a snapshot, so it confirms no token of a later era. The gateway must then be restarted, and the client must connect again | A new test, `a_view_is_never_taken_from_a_cluster_that_has_forgotten_the_clients_era`, and reading |
 | A30's refusal returns after `rewind`, if the abandoned upgrade had been rewound | Shown, and then fixed: [D49](bug-D49-rewind-after-a-rewound-upgrade.md) | Its entry |
-| The list of eras outgrows a request to etcd | It cannot: a large entry is written in parts. A bound on the list was built as D47, and undone, since it refused live tokens. That number is unused | A tester ran acc411f on a real etcd with 330,000 eras, which a patched build had added |
+| The list of eras outgrows a request to etcd | It cannot: a large entry is written in parts. A bound on the list was built as D47, and undone, since it refused live tokens. That number is unused | An independent check ran acc411f on a real etcd with 330,000 eras, which a patched build had added |
 | `acknowledge` with a lagging view accepts a rollback that it was not told of, or the wrong one | Cannot happen: it accepts only the world-line that the caller names, and only if that is the one after the session's own. But it denied a real one: [B37](bug-B37-lagging-view-denies-a-rollback.md) | Its entry, and `Session::acknowledge` |
 | Dropped `resume` futures pile up in an outage | Shown, and then fixed: [D48](bug-D48-dropped-resumes-pile-up.md) | Its entry |
 | C# loses the sign of `-0.0` | Shown, and then fixed: [B38](bug-B38-csharp-drops-the-sign-of-zero.md) | Its entry |

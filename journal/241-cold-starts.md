@@ -11,7 +11,7 @@ A new leader waited one lease for everyone. After that, each worker that joined 
 | Wait longer for everyone | Argued. No time is long enough, and one dead machine would delay every start |
 | Fail every worker that has not joined, with the first | Built, for when most recorded processes are unheard. Nothing of theirs can be spared anyway |
 
-They now cost one, and so do 1,000 simulated nodes that come up over 5 s. That test takes half a minute, so it runs only with `--ignored`.
+They now cost one, and so do 1,000 simulated nodes that come up over 5 s. That test takes half a minute, so at first it ran only with `--ignored`.
 The fix also hid a planted bug that needs a view in which absent workers still serve. So that plant turns the fix off too.
 
 ## Waiting was more work than serving

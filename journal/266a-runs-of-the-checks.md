@@ -18,7 +18,7 @@ Each is given at full strength, so it counts as broken even where a document adm
 - **Rules.** The project's own [outside check](../outside), with its shapes. Its rules and shapes last ran at 7c9aac5.
 
 The first two are not in this repository. All ran on release builds, on one 32-core machine whose load average was between 30 and 900.
-The column "Now" gives those verdicts, and every bug that is known to be open. Testers also attack each fix on real processes, and [they still find bugs](113-testers.md).
+The column "Now" gives those verdicts, and every bug that is known to be open. Independent checks also attack each fix on real processes, and [they still find bugs](113-independent-checks.md).
 
 ### The purpose
 
@@ -150,9 +150,9 @@ No history of the load check in this table had a lost commit or a wrong answer. 
 | 72493a2 | The load check (386 faults, 120 rollbacks and 3,514,828 operations kept), the cases, and 12 upgrades from 253b789 | Nothing |
 | acc411f | The load check (353 faults, 121 rollbacks and 2.8 million operations kept), five more shapes, 118 commands compared with Redis through 318 faults, 86 cases and 56 rules | P45 and P57, which found D55, E55 and E58. On the busy machine `flood-tokens` did not reach the load that P14 needs, and the case of B7 stopped in its set-up |
 | cc6ba09 | The load check (388 faults, 111 rollbacks and 4,129,287 operations kept), the cases, and 12 upgrades each from 253b789 and acc411f | P13 once in `stalled-disk`, where commits paused until about the thaw and memory levelled off at 14 MiB. It did not recur in 13 runs, and its cause was not shown |
-| 539d363 | The load check (397 faults and 3.5 million operations), and a tester's own shapes with 779 faults | Nothing |
+| 539d363 | The load check (397 faults and 3.5 million operations), and an independent check's own shapes with 779 faults | Nothing |
 | 7c9aac5 | The load check, the cases, 80 rules, 19 shapes and 14 of them with `--on-crash rollback`, and 12 upgrades each from 253b789 and 539d363 | One rule on slow disks, whose [harness was at fault](112-tests-that-were-replaced.md#a-slow-disk-with-no-queue). The case of D9 was unclear on the busy machine, and held alone |
-| e807cd4 | The load check (388 faults, 132 rollbacks and 2,891,651 operations kept), 104 cases, and the cases of P70 and P72. A tester's own 39 shapes, with 2,228 faults. `crowd` in both modes, and `forty-eight-workers` with `--on-crash rollback` | One of the tester's shapes found A59, and one left a disk full, very likely through its harness. P72's cases found E69. `flood-tokens` reached the load that P14 needs only at a second try. Fifteen cases were started wrongly, and gave no verdict. At a load average of 200 to 500 `crowd` timed out four times before its first fault, and it passed twice with a higher priority |
+| e807cd4 | The load check (388 faults, 132 rollbacks and 2,891,651 operations kept), 104 cases, and the cases of P70 and P72. An independent check's own 39 shapes, with 2,228 faults. `crowd` in both modes, and `forty-eight-workers` with `--on-crash rollback` | One of the independent check's shapes found A59, and one left a disk full, very likely through its harness. P72's cases found E69. `flood-tokens` reached the load that P14 needs only at a second try. Fifteen cases were started wrongly, and gave no verdict. At a load average of 200 to 500 `crowd` timed out four times before its first fault, and it passed twice with a higher priority |
 | d91c6d8e | [The load check](212-promises-and-new-commands.md) on a dev build (437 faults, 128 rollbacks and 3,234,912 operations kept), and 12 cases | Nothing |
 
 - **D39** was met once in five runs of its shape on these commits. With one copy, the machine that holds the store ran for 4 s on an old disk while it was the only witness. Once its own disk was back, the coordinator refused

@@ -28,4 +28,4 @@ while no disk has heard of a commit and its shard does not load, no shard enters
 **Costs.** The store's format is 7, which 0.2.0 cannot open. Each change is about 70 bytes longer, and a burst of commits is followed by one more change.
 
 **What is left.** The old history serves until a node that knows better joins. A node that is no witness shows commits only up to its last turn, which comes once in as many seconds as there are such nodes.
-A disk that 0.2.0 last wrote names no commit, and is judged only by the older rules. While etcd is down, the note is in memory, and only the node itself keeps the refusal up.
+A disk that 0.2.0 last wrote names no commit, and was judged only by the older rules until [655](655-evidence-on-the-disks-of-0-2-0.md). While etcd is down, the note is in memory, and only the node itself keeps the refusal up.

@@ -6,8 +6,8 @@ We were asked again that a stalled shard hold nobody back ([E3](bug-E3-one-stall
 
 | | Assumption | From |
 | --- | --- | --- |
-| 1 | An operation is answered, and others can see it, before any disk has it | The brief: "no shard can wait for disk before answering" |
-| 2 | An operation that is reported as committed survives every crash | The brief's first promise |
+| 1 | An operation is answered, and others can see it, before any disk has it | P9: no shard waits for a disk before it answers |
+| 2 | An operation that is reported as committed survives every crash | P1 |
 | 3 | It survives only with its session's earlier operations, and with those whose effects it saw | The second and third |
 | 4 | A shard's operations are stored on its own disk, and on no other | What one copy means |
 | 5 | A stall of 3 s undoes nothing | Otherwise every pause of a disk loses answered writes |

@@ -110,7 +110,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 110 | [What became of the suspicions](110-suspicions.md) |
 | 111 | [Making CI dependable](111-making-ci-dependable.md) |
 | 112 | [Tests that were replaced](112-tests-that-were-replaced.md) |
-| 113 | [Testers](113-testers.md) |
+| 113 | [Independent checks](113-independent-checks.md) |
 | 125 | [Fewer bytes for each operation](125-fewer-bytes.md) |
 | 126 | [Commit on demand, and what the disk does meanwhile](126-commit-on-demand-and-the-disk.md) |
 | 127 | [The log comes first](127-the-log-comes-first.md) |
@@ -176,7 +176,6 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 221 | [What mirrors cost, and their two rivals](221-what-mirrors-cost-and-their-rivals.md) |
 | 222 | [Mirrors under faults](222-mirrors-under-faults.md) |
 | 223 | [Writes that mirrors keep, and three seeds that were the simulator's fault](223-mirrors-loose-ends.md) |
-| 220 | [Mirrors: the design, and how far it is built](220-mirrors.md) |
 | 230 | [One hop for Redis clients](230-one-hop.md) |
 | 231 | [The speed of a token at a worker's port](231-the-short-way.md) |
 | 235 | [One generator for Valkey Cluster and the cluster ports](235-beside-valkey-cluster.md) |
@@ -278,7 +277,10 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 510 | [Putting the eased checks back](510-eased-checks-put-back.md) |
 | 530 | [The changed tests and promises, judged again](530-changed-tests-judged.md) |
 | 550 | [Job queues and broadcasters wait out an outage](550-patient-connections.md) |
+| 640 | [Refills under writes that cannot wait](640-refills-under-writes-that-cannot-wait.md) |
 | 620 | [Patience needs signs of the client](620-signs-of-a-patient-client.md) |
+| 630 | [A dispute is noted on every node](630-a-dispute-is-noted-on-every-node.md) |
+| 631 | [A note speaks for the nodes that are off](631-a-note-speaks-for-nodes-that-are-off.md) |
 | 590 | [Where the documents contradicted each other](590-contradictions.md) |
 | 591 | [A blocking pop is a logged loan](591-loans.md) |
 | 592 | [What 0.3.0's fixes cost, a third time](592-what-the-fixes-cost-a-third-time.md) |
@@ -292,7 +294,15 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 583 | [Telling overload from sickness by the work finished](583-overload-by-work-finished.md) |
 | 610 | [The libraries' scenarios with two copies and mirrors](610-scenarios-with-mirrors.md) |
 | 611 | [The tests that are gone, and three that changed](611-tests-that-are-gone.md) |
+| 645 | [The arguments for A122, B122 and E3, and the limits, checked](645-the-arguments-and-limits-checked.md) |
+| 646 | [The tests that changed since 15991d7d, judged](646-changed-tests-judged-a-third-time.md) |
+| 658 | [A gateway records the lost writes that a late wait may be about](658-a-record-of-lost-writes.md) |
+| 660 | [What 0.3.0's fixes cost in the end](660-what-the-fixes-cost-in-the-end.md) |
+| 670 | [The cases on a machine whose host is busy](670-cases-on-a-busy-host.md) |
+| 671 | [What the last fixes cost](671-what-the-last-fixes-cost.md) |
+| 655 | [What a disk of 0.2.0 proves](655-evidence-on-the-disks-of-0-2-0.md) |
 | 612 | [A case measures the stall that excuses it](612-measuring-a-survivors-stall.md) |
+| 635 | [Telling a damaged shard from an old one](635-damaged-or-old.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
 
@@ -398,6 +408,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | A116 | [After an outage, pops whose time ran out long ago take confirmed jobs, which GLIDE drops](bug-A116-stale-pops-take-jobs-glide.md) |
 | A121 | [If a worker dies under redis-py's chain, the credit commits without the debit](bug-A121-killed-worker-makes-redis-py-run-chain-loose.md) |
 | A122 | [GLIDE's cluster client scatters a chain, so the credit commits without the debit](bug-A122-glide-scatters-a-chain.md) |
+| A148 | [A wait that is resent over a minute late confirms a lost write](bug-A148-late-resent-wait-confirms-lost-write.md) |
+| A149 | [A rewind under a fast clock gives up commits that were made after it](bug-A149-rewind-under-a-fast-clock.md) |
+| A151 | [The newest disk is overwritten if 0.2.0 wrote it last](bug-A151-upgrade-overwrites-the-newest-disk.md) |
 | A117 | [Rot in a file's header or parity is never repaired, so one more bit loses the shard](bug-A117-rot-in-header-or-parity-is-never.md) |
 | A125 | [Two rotten bytes where a block meets its parity lose an only copy's shard](bug-A125-two-rotten-bytes-beside-parity-lose-a-shard.md) |
 | A128 | [A restore leaves chains in part if their keys have expired since the backup](bug-A128-restore-leaves-chains-in-part-keys-expire.md) |
@@ -436,6 +449,28 @@ out of service, and E breaks another promise. Those that are still open are also
 | A141 | [A write to a key that a chain's `SORT ... BY` reads makes it stand in part](bug-A141-changed-weight-fails-a-chains-sort.md) |
 | A142 | [Another client's `LPOP` makes a delayed chain's `LREM` too much work](bug-A142-pop-makes-a-chains-lrem-too-much-work.md) |
 | A143 | [Earlier chains' pending additions make a later chain's trim too much work](bug-A143-pending-additions-fail-a-chains-trim.md) |
+| A144 | [A chain's second `SPOP` can draw too long a reply, and leave the chain in part](bug-A144-chains-second-draw-is-too-long.md) |
+| A145 | [A rival uses up the range that a chain's step needs](bug-A145-rival-uses-up-the-range-of-a-chains-step.md) |
+| A146 | [A few short additions move long members into a chain's trim](bug-A146-push-moves-long-members-into-a-chains-trim.md) |
+| A147 | [One `ZADD` turns a delayed chain's trim from a rebuild into too much work](bug-A147-one-zadd-ends-the-rebuild-of-a-chains-trim.md) |
+| A150 | [A new key for tokens voids the holds of unfinished chains](bug-A150-new-key-for-tokens-leaves-chains-in-part.md) |
+| A152 | [A new pattern makes a checked chain's `PUBLISH` too much work](bug-A152-new-pattern-fails-a-chains-publish.md) |
+| A153 | [An element that is put back into a renamed list passes a chain's hold](bug-A153-put-back-passes-a-chains-hold.md) |
+| A154 | [A chain's trim of gigabytes gets its worker killed twice, and the chain stands in part](bug-A154-chains-trim-hangs-its-worker-twice.md) |
+| A155 | [A conditional `EXPIRE` after a draw hides long members from a chain's check](bug-A155-expiry-after-a-draw-hides-long-members.md) |
+| A156 | [Snapshots of different ages are taken for damage, and confirm writes](bug-A156-snapshots-of-different-ages-confirm-writes.md) |
+| A157 | [One `accept lost-commits` gives up both histories, though it names only one](bug-A157-one-accept-gives-up-both-histories.md) |
+| A158 | [A disk of 0.2.0 is overwritten if the snapshots made more changes before the upgrade](bug-A158-snapshots-that-ran-on-0-2-0.md) |
+| A159 | [A second wait makes a gateway forget a lost write, and a late repeat then confirms it](bug-A159-second-wait-erases-the-record-of-a-loss.md) |
+| A160 | [One `accept lost-commits` still gives up both histories, if a coordinator is paused or cut off for 5 s](bug-A160-pause-renews-a-spent-accept.md) |
+| A161 | [A new cluster takes over the one that had its address](bug-A161-new-cluster-takes-over-another.md) |
+| A162 | [A clean restart makes ioredis send a credit again without its debit](bug-A162-clean-restart-resends-a-lone-credit.md) |
+| A163 | [A halt ends with its connection, so a credit that is sent again runs alone](bug-A163-halt-ends-with-its-connection.md) |
+| A164 | [A clean restart cuts a pipeline of ioredis, and runs what is behind it](bug-A164-clean-restart-cuts-a-pipeline.md) |
+| A165 | [A clean restart cuts a pipeline that is still arriving, and runs what is behind it](bug-A165-clean-restart-cuts-an-arriving-pipeline.md) |
+| A166 | [A new cluster with an unresolved host name takes over another](bug-A166-unresolved-name-lets-a-cluster-take-over.md) |
+| A167 | [A stop runs out of time to refuse a pipeline, and what is behind it runs](bug-A167-stop-cannot-refuse-a-whole-pipeline.md) |
+| A168 | [A stop cuts a pipeline whose commands exactly fill its packets](bug-A168-stop-cuts-a-pipeline-of-whole-packets.md) |
 | A138 | [A paused machine that carried a tunnel passes on an abandoned write, over a confirmed one](bug-A138-paused-tunnel-host-passes-on-abandoned-write.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
 | B2 | [A credit ran behind a debit that was refused for its neighbours' sake](bug-B2-credit-behind-a-refused-run.md) |
@@ -574,10 +609,30 @@ out of service, and E breaks another promise. Those that are still open are also
 | B132 | [A rolling restart forgets a watch and its copy](bug-B132-rolling-restart-forgets-a-watch.md) |
 | B133 | [The refusal over two histories ends if etcd is down and a node restarts](bug-B133-refusal-over-two-histories-ends-without-etcd.md) |
 | B134 | [`import` says that all is verified, but misses a master that has keys and no slot](bug-B134-import-misses-master-with-no-slot.md) |
+| B141 | [`import` says that all is verified, but misses a master that the named node has not heard of](bug-B141-import-trusts-one-nodes-stale-slots.md) |
+| B142 | [`import` calls a copy verified against a replica that has lost its master](bug-B142-import-verifies-against-a-stale-replica.md) |
+| B143 | [In plain C, an action is replayed if its refused call was no command](bug-B143-c-replays-after-a-refused-wait.md) |
+| B144 | [A refusal over two histories that began without etcd ends when etcd returns](bug-B144-refusal-that-began-without-etcd-ends.md) |
+| B145 | [An empty etcd ends the refusal if the node that is off was on the store's side](bug-B145-empty-etcd-ends-refusal-for-stores-side.md) |
+| B146 | [An empty etcd ends the refusal if the node that is off showed its commits while etcd was down](bug-B146-commits-shown-while-etcd-is-down.md) |
+| B147 | [An old etcd ends the refusal if the node on the store's side is off](bug-B147-old-etcd-ends-refusal-for-stores-side.md) |
+| E204 | [A blocked `XREAD $` is told of a loss that a mirror prevented](bug-E204-blocked-xread-told-of-no-loss.md) |
+| B148 | [An empty etcd ends the refusal if the node that is off last ran on an empty or old disk](bug-B148-empty-disk-erases-noted-commits.md) |
+| B153 | [A node that is off still counts as running on its empty disk](bug-B153-gone-node-counts-as-on-its-empty-disk.md) |
+| B154 | [An empty disk still erases noted commits, if the refusal began without etcd](bug-B154-empty-disk-erases-commits-noted-without-etcd.md) |
+| B155 | [An old etcd from after the histories parted erases the commits of a node that is off](bug-B155-etcd-from-after-the-parting-erases-notes.md) |
+| B156 | [A stop that begins seconds later still cuts a slow pipeline](bug-B156-later-stop-cuts-a-slow-pipeline.md) |
+| B149 | [A restart parts a transaction from its watch on a gateway's ports](bug-B149-restart-parts-a-watch-at-a-gateway.md) |
+| B151 | [A clean stop cuts a slow pipeline, and it runs twice](bug-B151-clean-stop-cuts-a-slow-pipeline.md) |
 | B135 | [A replay of `run` admits a second call, so a credit runs behind its failed debit](bug-B135-replay-admits-a-second-call.md) |
 | B136 | [A restored hold of a finished chain sets another chain's clock back](bug-B136-stale-hold-ends-a-lease-early.md) |
 | B137 | [A chain's `SORT ... GET` copies a held key past its deadline](bug-B137-chains-sort-copies-an-expired-key.md) |
+| B138 | [In C++ and C#, a replay of `run` admits a second call, so a credit runs behind its failed debit](bug-B138-native-replay-admits-a-second-call.md) |
+| B139 | [Python's `run` replays `mget([])` as the list that the action has since changed](bug-B139-python-replays-a-changed-empty-mget.md) |
+| B140 | [On the fast port, the start of a long pipeline runs several times](bug-B140-long-pipeline-repeats-on-the-fast-port.md) |
 | B124 | [In a commit stall, default redis-py silently repeats BLMOVE or XREADGROUP, so one call takes two jobs](bug-B124-stall-makes-redis-py-repeat-blocking.md) |
+| B150 | [A blank node joins a cluster of another name, and serves that one's data](bug-B150-blank-node-joins-another-cluster.md) |
+| B152 | [A clean restart resets a busy client, which repeats writes](bug-B152-clean-restart-resets-a-busy-client.md) |
 | C1 | [With TLS on, one stranger stops the cluster](bug-C1-empty-tls-records.md) |
 | C2 | [A stranger on a dead worker's port becomes an operator](bug-C2-relayed-handshake.md) |
 | C3 | [With only the password, a client acts as a gateway](bug-C3-client-poses-as-a-gateway.md) |
@@ -609,6 +664,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | C26 | [A slip in the users' file logs a password](bug-C26-slip-in-users-file-logs-password.md) |
 | C27 | [`ACL SETUSER` destroys a neighbouring file, and can leave the passwords readable](bug-C27-editing-user-destroys-operators-file-beside.md) |
 | C28 | [`import` takes passwords only in its arguments](bug-C28-import-takes-passwords-only-in-arguments.md) |
+| C29 | [`import` prints the source's password if the server's error repeats it](bug-C29-import-prints-the-sources-password.md) |
+| C30 | [`import` sends the source's password in the clear, if a replica of a TLS master is named by its Unix socket](bug-C30-import-sends-password-in-the-clear.md) |
+| C31 | [`import` sends the source's password in the clear to a TLS master, if the replica hides its settings](bug-C31-import-sends-password-if-config-is-hidden.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |
@@ -753,13 +811,28 @@ out of service, and E breaks another promise. Those that are still open are also
 | D187 | [A restart of the coordinator's node hands over to nodes that are stopped](bug-D187-restart-hands-over-to-stopped-nodes.md) |
 | D188 | [An etcd that keeps hanging for under ten seconds is never left](bug-D188-etcd-that-keeps-hanging-is-never-left.md) |
 | D189 | [A burst of chains that trim one key times out with no fault](bug-D189-burst-of-trimming-chains-times-out.md) |
+| D193 | [An outage of over 3 s ends rq's busy workers, and accepted jobs never run](bug-D193-outage-ends-rqs-busy-workers.md) |
+| D194 | [A chain's `PUBLISH`es, with no limit on work, get their worker killed again and again](bug-D194-chains-publishes-hang-their-worker.md) |
+| D195 | [An etcd that hangs every ten seconds or more is still never left](bug-D195-etcd-that-hangs-less-often-is-never-left.md) |
+| D196 | [Old disks beside newer ones are taken for damaged, and the newest are then refused](bug-D196-old-disks-are-taken-for-damaged.md) |
+| D197 | [A snapshot of a rewind's lone survivor leads alone, and stops the cluster](bug-D197-snapshot-of-a-rewinds-survivor-leads-alone.md) |
+| D205 | [A disk that has been replaced still objects while its node is off](bug-D205-replaced-disk-objects-while-its-node-is-off.md) |
+| D198 | [A drained worker refuses a busy client's commands without end](bug-D198-drained-worker-refuses-without-end.md) |
+| D199 | [A clean stop refuses writes at once, which ends a socket.io server](bug-D199-clean-stop-refuses-writes-at-once.md) |
+| D201 | [Pauses mislead a leader about who loses large packets](bug-D201-pauses-mislead-a-leader-about-lost-packets.md) |
+| D203 | [A leader gives way though no standby can follow](bug-D203-leader-gives-way-to-nobody.md) |
+| D204 | [A leader's machine that loses large packets keeps its shards](bug-D204-sick-leaders-machine-keeps-its-shards.md) |
+| D206 | [A leader that loses large packets stays while small reports arrive](bug-D206-leader-that-loses-large-packets-stays.md) |
 | D179 | [An etcd that is slow only at times stops commits for half of the time](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md) |
 | D180 | [`restore --shards` closes the whole cluster for ever if a chain holds a key there](bug-D180-restoring-a-held-shard-closes-cluster-for-ever.md) |
 | D182 | [After a power cut, one damaged shard stops every other machine's shards](bug-D182-after-power-cut-one-damaged-shard-stops-all.md) |
+| D190 | [Two copies are taken for one once a founder leaves the config](bug-D190-two-copies-are-taken-for-one.md) |
 | D183 | [`rewind` refuses an empty store, though one disk has the record and every write](bug-D183-rewind-refuses-an-empty-store.md) |
+| D192 | [After a rewind with one node in the config, the cluster waits for the deleted ones](bug-D192-rewind-of-a-lone-survivor-waits.md) |
 | D185 | [A conversion's `IndexError` leaves a Python session in doubt for ever](bug-D185-failed-conversion-leaves-python-session-in-doubt.md) |
 | D184 | [On an outgrown disk, a flush and a chain wait for each other](bug-D184-flush-and-chain-wait-for-each-other.md) |
 | D186 | [Draining a queue with blocking pops fills an outgrown disk](bug-D186-blocking-pops-fill-an-outgrown-disk.md) |
+| D191 | [`import` waits for ever if the source's machine loses power and returns](bug-D191-import-hangs-after-a-power-cut.md) |
 | D154 | [With one machine down, a pause of 0.3 s floods the cluster and takes gigabytes](bug-D154-with-one-machine-down-short-pause-makes.md) |
 | D155 | [Mirrors fill the memory of a node whose disk hangs](bug-D155-mirrors-fill-memory-of-node-whose-disk.md) |
 | D156 | [While one node is stopped, the others outgrow `max_memory` tenfold](bug-D156-while-node-stopped-others-outgrow-max-memory.md) |
@@ -781,6 +854,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | D173 | [A native call with no timeout waits for ever after a lone node's disk and store both go back](bug-D173-calls-wait-after-a-lone-node-goes-back.md) |
 | D174 | [A bad certificate is used after all if `etcd_tls` names the same files as `tls`](bug-D174-bad-certificate-gets-in-through-etcd-tls.md) |
 | D171 | [With etcd, going from two nodes to one can stop the cluster](bug-D171-two-nodes-to-one-with-etcd.md) |
+| D200 | [`restore --shards` closes another cluster that missed the roll call](bug-D200-restore-closes-another-cluster.md) |
+| D202 | [A lost store is not written again if the other nodes' names resolve late](bug-D202-lost-store-and-late-names.md) |
+| D207 | [A lost store is not written again if the other nodes' names were stale](bug-D207-lost-store-and-stale-names.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
 | E1c | [An empty new copy ended a shard's pause](bug-E1c-empty-copy-ends-a-pause.md) |
@@ -851,6 +927,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E56 | [Changing the peer secret while the coordinator moved ended every token](bug-E56-new-secret-and-a-moved-coordinator.md) |
 | E186 | [A claim ends every token before the third node can lend its key](bug-E186-claim-ends-tokens-before-the-third-node.md) |
 | E187 | [`import` gives up on a value that takes a minute to arrive](bug-E187-import-gives-up-on-a-slow-value.md) |
+| E190 | [A byte-order mark in a PEM file, or in a command's password file, gives a misleading refusal](bug-E190-byte-order-mark-in-pem-or-commands-password.md) |
+| E191 | [A password in unmarked UTF-16, or a users' file with CR line ends, silently locks clients out](bug-E191-utf16-password-or-cr-users-lock-clients-out.md) |
 | E188 | [A copy that is left behind twice stays failed](bug-E188-copy-left-behind-twice-stays-failed.md) |
 | E57 | [Changing the peer secret as a coordinator's machine comes back empty ends every token](bug-E57-new-secret-and-an-empty-machine.md) |
 | E58 | [On a full disk, one expired key failed the reads that were pipelined with it](bug-E58-deferred-command-fails-its-neighbours.md) |
@@ -932,7 +1010,19 @@ out of service, and E breaks another promise. Those that are still open are also
 | E179 | [One slow disk of three holds up small writes](bug-E179-one-slow-disk-holds-up-small-writes.md) |
 | E181 | [`status` says healthy while a write would fail](bug-E181-healthy-while-a-write-would-fail.md) |
 | E182 | [`import` fails if it is suspended and continued](bug-E182-import-fails-if-suspended.md) |
+| E189 | [`accept lost-shards` says that a dead node's shards serve](bug-E189-accept-says-that-dead-shards-serve.md) |
 | E183 | [A blocking command's wait counts toward the library's patience](bug-E183-blocking-wait-counts-toward-patience.md) |
+| E192 | [In a Python batch, a blocking wait uses up another call's patience](bug-E192-batchs-blocking-wait-uses-up-anothers-patience.md) |
+| E193 | [A node writes where its disk was mounted once a founder leaves the config](bug-E193-mount-note-is-ignored-once-a-founder-leaves.md) |
+| E194 | [The disks of a store that was just rewound no longer end the refusal](bug-E194-rewound-stores-own-disks-do-not-end-refusal.md) |
+| E195 | [A node writes where its disk was mounted once another has been added](bug-E195-mount-note-is-ignored-once-a-node-is-added.md) |
+| E196 | [`import` refuses a current replica whose link to its master is of another kind](bug-E196-import-refuses-a-current-replica.md) |
+| E197 | [A copy of one history is refused as two, if the node with a note starts first](bug-E197-copy-of-one-history-refused-as-two.md) |
+| E198 | [A refill or a move can outlast ten seconds after the last fault](bug-E198-refill-or-move-ends-late.md) |
+| E199 | [Amid many faults, a command can outlast its timeout](bug-E199-command-outlasts-its-timeout.md) |
+| E200 | [`import` refuses a current replica whose master asks for a client's certificate](bug-E200-import-has-no-certificate-for-the-master.md) |
+| E201 | [`import` speaks TLS to the plain ports of a Redis 7.0 cluster](bug-E201-import-speaks-tls-to-plain-ports.md) |
+| E203 | [Large writes time out where processors are short](bug-E203-large-writes-time-out-where-processors-are-short.md) |
 | E185 | [An old watch fails every new client's read-only transaction](bug-E185-old-watch-fails-every-read-only-transaction.md) |
 | E184 | [With a long lease, the first token at a worker's cluster port times out](bug-E184-long-lease-times-out-first-token.md) |
 | E180 | [A zone that restarts at once still costs two rollbacks](bug-E180-zone-restarts-at-once-costs-two-rollbacks.md) |
@@ -942,3 +1032,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E168 | [With zones, clean stops in turn roll back every shard](bug-E168-stops-in-turn-with-zones.md) |
 | E161 | [A token expires while its own blocking command waits](bug-E161-token-expires-while-its-command-waits.md) |
 | E162 | [In a stall, a Python batch takes its timeout once for every 300 calls](bug-E162-python-batch-takes-its-timeout-for-each-burst.md) |
+| E202 | [`status` and `/health` speak for another cluster](bug-E202-status-speaks-for-another-cluster.md) |

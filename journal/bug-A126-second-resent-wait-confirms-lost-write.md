@@ -12,4 +12,4 @@ An independent check of the clients found it.
 
 **A test that changed.** The stock clients' `test_a_wait_in_the_pipeline_of_its_writes_speaks_for_them` demanded that second confirmation on a new connection. Its connection now pauses first, and its assertions are the same. [An independent check](611-tests-that-are-gone.md) agreed.
 
-A stock test of a new connection's first wait, `test_a_new_connection_is_told_of_its_loss…`, was added and then removed. It required `ROLLBACK`, but the documented `ERR` comes if the gateway hears of the rollback first.
+A stock test of a new connection's first wait, `test_a_new_connection_is_told_of_its_loss…`, was added and then removed. It required `ROLLBACK`, but the documented `ERR` comes if [the write happens to survive](646-changed-tests-judged-a-third-time.md#the-stock-test-that-raced).

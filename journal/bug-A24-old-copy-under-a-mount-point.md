@@ -11,4 +11,4 @@ The cluster ran from the files underneath, as from a snapshot, and deleted its n
 
 **Cost.** With two copies too, a node whose disk has died waits for an operator if such a copy lies underneath.
 
-**An independent attempt.** By reading, and by rerunning its tests. It considered a list that is damaged or left behind, and a directory that once stood in for its disk, which is served again, but only with two copies and as an old disk. It found nothing, but a tester later showed that the last loses data ([A42](bug-A42-stand-in-is-served-again.md)).
+**An independent attempt.** By reading, and by rerunning its tests. It considered a list that is damaged or left behind, and a directory that once stood in for its disk, which is served again, but only with two copies and as an old disk. It found nothing, but an independent check later showed that the last loses data ([A42](bug-A42-stand-in-is-served-again.md)).

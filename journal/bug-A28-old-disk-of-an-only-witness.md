@@ -5,7 +5,7 @@
 **How it showed.** With one copy and no etcd, the other nodes went away, so the machine with the store became its only witness, and confirmed writes to its own shards. It then came back with an old disk and store.
 Every node joined, the cluster said `ready`, and those writes were missing. That breaks P1, P18 and P55.
 
-A tester of the core found a second way, with no node down. Either of two witnesses could accept alone, so a write was confirmed 10 ms after the second's worker was paused, with no change of witnesses.
+An independent check of the core found a second way, with no node down. Either of two witnesses could accept alone, so a write was confirmed 10 ms after the second's worker was paused, with no change of witnesses.
 
 **Cause.** Nothing outside that disk had seen the writes.
 
@@ -43,7 +43,7 @@ The contract had gained an exception for this, which is gone.
 - `nodes_that_have_been_let_go_are_not_made_witnesses_again_while_a_shard_is_in_service` still runs as it did, but its planted bug now shows only with a shared store, so that was added.
 - The stories of A18 and D39 delete the store, since rule 2 would stop them before the rule that each guards. That of D39 has two nodes, because of rule 1.
 - `the_first_of_two_machines_rejoins_by_itself_with_a_store_from_before_a_rewind` now has a store that is older than its witness. If they are of one instant, rule 2 holds them back.
-  A tester found that this left `is_only_old` unguarded. So the former steps are now `the_first_of_two_machines_waits_with_a_store_and_a_record_from_just_before_a_rewind`,
+  An independent check found that this left `is_only_old` unguarded. So the former steps are now `the_first_of_two_machines_waits_with_a_store_and_a_record_from_just_before_a_rewind`,
   which requires that wait, no talk of another history, and that deleting the store loses nothing. It fails with `is_only_old` switched off.
 
 **Cost.**
@@ -57,11 +57,11 @@ The contract had gained an exception for this, which is gone.
 
 ## What failed
 
-**The first attempt** let the store's machine accept nothing alone unless every other node was draining. It stopped the loss. But a tester's script for [D3](bug-D3d-no-expiry-while-shard-0-is-out.md), which is not in this repository,
+**The first attempt** let the store's machine accept nothing alone unless every other node was draining. It stopped the loss. But an independent check's script for [D3](bug-D3d-no-expiry-while-shard-0-is-out.md), which is not in this repository,
 needs one of two nodes to commit alone, and so does the story of a tail that no disk takes. Two other stories broke too, and a cluster that already had an only witness still lost writes.
 
 **The second attempt** (df7e04a) let that machine go on alone beside one other node, but first synced each such change to a file outside its directory. No claim took a record older than that file.
-It held back an old `dir` from the outage, though not a whole machine. A tester of the fix then found these, and it was taken out:
+It held back an old `dir` from the outage, though not a whole machine. An independent check of the fix then found these, and it was taken out:
 
 - The old disk was still served if it was from while node 1's disk was frozen, since the change that made node 1 a witness again was not written there. So it was with node 1 drained.
 - It was also served if it came back at another path, since the file was named after `dir`.
@@ -86,6 +86,6 @@ A larger cluster is open to the same while at most one other node is not drained
 
 `with_one_copy_the_old_disk_of_an_only_witness_is_not_served` in `crates/cli/tests/wrong_disks.rs` failed until then.
 
-**An independent attempt.** After the second attempt was taken out, a tester ran 292 steps of stops, drains, kills, pauses, upgrades and old disks on two to four nodes under a checked load. Nothing confirmed was lost, and eight of eight snapshots from a healthy time were held back.
+**An independent attempt.** After the second attempt was taken out, an independent check ran 292 steps of stops, drains, kills, pauses, upgrades and old disks on two to four nodes under a checked load. Nothing confirmed was lost, and eight of eight snapshots from a healthy time were held back.
 In one timing, durable writes to the second node stalled for 1.03 s while the first node's worker was dead, where 7d9f33a took 0.07 s.
-The tester also found that the story of the lagging witness had lost its bound of 950 ms on the rollback. It now has one of 1.5 s, since the rollback waits for that witness.
+The independent check also found that the story of the lagging witness had lost its bound of 950 ms on the rollback. It now has one of 1.5 s, since the rollback waits for that witness.

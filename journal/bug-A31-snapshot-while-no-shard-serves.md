@@ -1,6 +1,6 @@
 # A31. After a start from a snapshot, a token was told that a missing debit was committed
 
-**Found by** a tester of the operator's tools, on real processes. It is what the fix of [A11](bug-A11-snapshot-accepts-later-tokens.md) left.
+**Found by** an independent check of the operator's tools, on real processes. It is what the fix of [A11](bug-A11-snapshot-accepts-later-tokens.md) left.
 
 **How it showed.** The nodes with data were stopped for a snapshot, and the coordinator ran on. A token debited a player as service resumed. Later the cluster was started from that snapshot.
 The token was accepted, its debit was called committed, and its credit committed. That happened in 12 runs of 12.
@@ -11,7 +11,7 @@ By reading, so had one that was taken between a claim and the first shard's load
 
 **Fix.** The swap that puts the first shard into service also begins an era (`leader/stops.rs`). So every answer is given in an era that a record with no shard in service lacks.
 
-**Test.** `a_copy_from_before_any_shard_served_lacks_the_point_of_every_answer` in `crates/server/src/coordinator/leader/tests.rs`. It failed before the fix. Both forms of the tester's case now get `BADTOKEN`.
+**Test.** `a_copy_from_before_any_shard_served_lacks_the_point_of_every_answer` in `crates/server/src/coordinator/leader/tests.rs`. It failed before the fix. Both forms of the independent check's case now get `BADTOKEN`.
 
 **Cost.** A new kind of change in the feed, within protocol 7. Each start of a cluster takes two eras and not one, at about 10 bytes each.
 

@@ -1,6 +1,6 @@
 # A34. After a start from a snapshot, a client skipped the rollback, and called a missing write committed
 
-**Found by** a tester of the native clients, on real processes. It is what the fixes of [A11](bug-A11-snapshot-accepts-later-tokens.md) and [A17](bug-A17-snapshot-runs-a-clients-requests.md) left.
+**Found by** an independent check of the native clients, on real processes. It is what the fixes of [A11](bug-A11-snapshot-accepts-later-tokens.md) and [A17](bug-A17-snapshot-runs-a-clients-requests.md) left.
 
 **How it showed.** A snapshot was taken while nobody wrote. A worker was then killed and recovered, which commits nothing. A client's write was answered, and the cluster died before it committed.
 After a start from the snapshot, the client's wait said that the write was committed, and its new sessions were never served. That happened in 4 runs of 4.
@@ -12,7 +12,7 @@ Once the copy's revisions passed the client's, their steps were applied to the l
 A client finds its newest driver by progress first. The tool that takes and restores backups followed views in the same way, and now stops if the two orders disagree.
 
 **Test.** `a_view_from_a_later_era_is_taken_whatever_its_revision_and_is_never_left_for_the_old_one` in `crates/client/tests/core/feed.rs`. It failed before the fix.
-The tester's case now gets `ROLLBACK`, and new sessions work. The changes to the choice of a driver and to the backup tool were made by reading.
+The independent check's case now gets `ROLLBACK`, and new sessions work. The changes to the choice of a driver and to the backup tool were made by reading.
 Their tests are `a_token_is_written_by_the_driver_with_most_progress_whatever_its_revision` in `crates/client/tests/sessions.rs`,
 and `a_backup_stops_if_eras_and_revisions_disagree_about_which_view_is_later` in `crates/server/src/backup/net.rs`. Each fails with its change taken out.
 

@@ -16,4 +16,4 @@ and `a_backup_believes_a_worker_that_is_behind_only_within_one_era` in `crates/s
 
 **Not chosen.** Staying with such a worker, and ignoring it until it has reached the view's era. Steps, clocks and confirmations would each need a check.
 
-**An independent attempt.** A tester showed it on real processes with a gateway: acc411f confirmed a write that was lost in three runs of three, and this build in none. In 79 rounds of faults among the coordinators, every gateway served again within a second.
+**An independent attempt.** A check showed it on real processes with a gateway: acc411f confirmed a write that was lost in three runs of three, and this build in none. In 79 rounds of faults among the coordinators, every gateway served again within a second.

@@ -1,6 +1,6 @@
 # A42. A directory that once stood in for its disk was served again
 
-**Found by** a tester of the operator's tools, on real processes. It is a hole in the fix of [A24](bug-A24-old-copy-under-a-mount-point.md), whose entry had called it harmless.
+**Found by** an independent check of the operator's tools, on real processes. It is a hole in the fix of [A24](bug-A24-old-copy-under-a-mount-point.md), whose entry had called it harmless.
 
 **How it showed.** Three nodes had two copies and no etcd. At different times two of them started once without their disks, were refilled, and then got their disks back.
 Later every machine restarted before its disk was mounted. The cluster was `healthy`, served the old values, and confirmed writes that vanished when the disks came back. That breaks P16 and P18.
@@ -17,4 +17,4 @@ The node then waits, as it does for any old copy underneath.
 
 **Not chosen.** Emptying such a stand-in would need no operator, but it may hold the last copy of something.
 
-**An independent attempt.** A tester found two more ways in, which are [A45](bug-A45-late-mount-and-two-mounts.md).
+**An independent attempt.** A check found two more ways in, which are [A45](bug-A45-late-mount-and-two-mounts.md).

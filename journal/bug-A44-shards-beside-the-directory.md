@@ -1,6 +1,6 @@
 # A44. An old copy underneath a mount point was served if the shards lay beside `dir`
 
-**Found by** a tester of the operator's tools, on real processes. It is a hole in the fix of [A24](bug-A24-old-copy-under-a-mount-point.md).
+**Found by** an independent check of the operator's tools, on real processes. It is a hole in the fix of [A24](bug-A24-old-copy-under-a-mount-point.md).
 
 **How it showed.** `dir` and `data_dir` were two directories on one disk, and an old copy of both lay underneath its mount point. The node started without the disk, served the old values, and confirmed writes that vanished when the disk came back. That breaks P16 and P18.
 

@@ -1,6 +1,6 @@
 # A45. A42 remained if the disk was mounted while the node ran, or if there were two disks
 
-**Found by** the tester of the fixes for [A42](bug-A42-stand-in-is-served-again.md) and [A44](bug-A44-shards-beside-the-directory.md), on real processes. 253b789 refused both scenes, since it refused every missing store.
+**Found by** the independent check of the fixes for [A42](bug-A42-stand-in-is-served-again.md) and [A44](bug-A44-shards-beside-the-directory.md), on real processes. 253b789 refused both scenes, since it refused every missing store.
 
 **How it showed.** As in A42, old stand-ins were served as `healthy`, and confirmed writes vanished. In one scene each disk had come back by being mounted over its stand-in, with no restart. In the other, `dir` and `data_dir` were two mounts.
 
@@ -12,4 +12,4 @@
 
 **Cost.** The supervisor looks at its two directories four times a second.
 
-**An independent attempt.** A tester ran 54 sequences of starts with two mounts, and none lost a write unseen. It found [A49](bug-A49-brief-mount-is-noted-for-good.md).
+**An independent attempt.** A check ran 54 sequences of starts with two mounts, and none lost a write unseen. It found [A49](bug-A49-brief-mount-is-noted-for-good.md).

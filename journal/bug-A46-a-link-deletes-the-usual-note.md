@@ -1,6 +1,6 @@
 # A46. One start through a link deleted the usual note
 
-**Found by** the tester of the fix for [A43](bug-A43-another-spelling-misses-the-note.md), on real processes. That fix had caused it.
+**Found by** the independent check of the fix for [A43](bug-A43-another-spelling-misses-the-note.md), on real processes. That fix had caused it.
 
 **How it showed.** A cluster was once started through a symbolic link. At the next boot its disk was late, and the link was on that disk or had been removed. The usual command then founded an empty cluster.
 

@@ -1,6 +1,6 @@
 # A47. A41 remains if the earlier release's own store had been rewound, and its clock was later slow
 
-**Found by** a tester of the fixes for [A41](bug-A41-back-out-of-a-rewound-upgrade.md) and [D49](bug-D49-rewind-after-a-rewound-upgrade.md), in 4 of 24 random histories on real processes.
+**Found by** an independent check of the fixes for [A41](bug-A41-back-out-of-a-rewound-upgrade.md) and [D49](bug-D49-rewind-after-a-rewound-upgrade.md), in 4 of 24 random histories on real processes.
 
 **How it showed.** This release rewound a store of 253b789, as [A30](bug-A30-upgrade-after-a-back-out.md)'s refusal asks it to. The upgrade was backed out, the witnesses' records were left, and 253b789 ran with a clock an hour slow.
 The next upgrade wrote the abandoned record over that release's store, and the shards did not load. acc411f did so in four runs of four, with one node and with three, and with the store kept or lost.
@@ -8,9 +8,9 @@ The next upgrade wrote the abandoned record over that release's store, and the s
 **Cause.** Such a rewind dropped `upgraded-at`, because the disks may show later changes of the earlier release that the operator has just given up. So only the times told those from changes made after a back-out.
 
 **The first fix.** In f5405a9 every rewind kept `upgraded-at`, so a later change was known by its count. The leader of a rewound record noted the highest such mark on the disks that it admitted, and took any up to that one as given up.
-That mended the four cases, and the tester's 24 histories.
+That mended the four cases, and the independent check's 24 histories.
 
-**Why it was undone.** A second tester found that it refused a sound cluster, with right clocks and no back-out. A node had been away during the rewind, and came back with a higher mark while etcd was down or old.
+**Why it was undone.** A second check found that it refused a sound cluster, with right clocks and no back-out. A node had been away during the rewind, and came back with a higher mark while etcd was down or old.
 Nothing was served, and the remedies in the error lost confirmed writes in five runs of five. That is worse than this bug, which needs a partial back-out and a wrong clock.
 
 **Fix.** The disks now show a back-out, with no clock and no count. After each record, in the same file, a witness writes the ids of the earlier release's marks that were on its disk at its last promise (`worker/witness/records.rs`).
@@ -29,7 +29,7 @@ They replace three tests that were expected to fail, which gave the coordinator 
 
 **What was run,** on real processes with 253b789 an hour slow. 539d363 used the abandoned record in eight of nine back-outs of this kind and of [A48](bug-A48-back-out-to-an-older-copy-and-a-slow-clock.md)'s.
 The fix used it in none of sixteen, with one node and three, with etcd, and with the store kept or lost. Each had every write after one rewind, and again after its store was lost.
-None of twenty sound clusters was held back. They had one old disk and an old or lost store, or were killed during the upgrade, five of them with three of nine nodes away. Nor was any of eleven of the second tester's cases.
+None of twenty sound clusters was held back. They had one old disk and an old or lost store, or were killed during the upgrade, five of them with three of nine nodes away. Nor was any of eleven of the second check's cases.
 
 **A fault in this fix.** At first the ids were read again for each record. A mark that had been written over with no sync was then left out, and came back after a power cut.
 `outside/run.py upgrades` found that: a sound cluster of five was held back after a power cut and the loss of its store. A promise syncs the file, so the ids are now read there.
@@ -39,5 +39,5 @@ The test is `a_mark_that_a_power_cut_brings_back_does_not_seem_later`.
 If two witnesses' disks go back to before the upgrade, and the store is old or lost too, the cluster now waits until one of them is put right or emptied.
 It also waits if acc411f or 539d363 made the upgrade with witnesses away, and was killed within about a second, as [A56](bug-A56-advice-after-a-false-refusal.md) describes.
 
-**An independent attempt.** A tester ran 58 sound upgrades and 14 power cuts with no wrong value, and 18 partial back-outs of which none served the abandoned record. Sixteen more upgrades stalled without this refusal, mostly from set-ups that cannot serve, and were not compared with 539d363.
-The tester found A56, and judged the tests that were replaced to be as strict as before.
+**An independent attempt.** A check ran 58 sound upgrades and 14 power cuts with no wrong value, and 18 partial back-outs of which none served the abandoned record. Sixteen more upgrades stalled without this refusal, mostly from set-ups that cannot serve, and were not compared with 539d363.
+The independent check found A56, and judged the tests that were replaced to be as strict as before.

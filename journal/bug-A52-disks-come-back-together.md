@@ -1,6 +1,6 @@
 # A52. Disks that came back together hid what their stand-ins had committed
 
-**Found by** a tester of the fix for [A45](bug-A45-late-mount-and-two-mounts.md), as a shard that was out of service. Other scenes on real processes then lost data.
+**Found by** an independent check of the fix for [A45](bug-A45-late-mount-and-two-mounts.md), as a shard that was out of service. Other scenes on real processes then lost data.
 
 **How it showed.** Three nodes had two copies. Two of them had each started without its disk, and had been refilled in the directory underneath. They confirmed a write while the third was stopped.
 Then every node started with its disk. With the coordinator on one of the two, the cluster was `healthy` and served the old value. So it did if all three had stand-ins. That breaks P1 and P18.

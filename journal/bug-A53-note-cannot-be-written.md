@@ -1,6 +1,6 @@
 # A53. A42 remained if the note could not be written again
 
-**Found by** a tester of the fix for [A42](bug-A42-stand-in-is-served-again.md), by reading, and then shown on real processes.
+**Found by** an independent check of the fix for [A42](bug-A42-stand-in-is-served-again.md), by reading, and then shown on real processes.
 
 **How it showed.** As in A42, old stand-ins were served as `healthy`. The file system with the config, the state directory and `/var/tmp` had been full, or read-only, when each disk came back. That breaks P16 and P18.
 

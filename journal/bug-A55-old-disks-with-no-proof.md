@@ -2,7 +2,7 @@
 
 **Fixed** by [naming each disk in the record](201-naming-each-disk.md). Disks that were replaced count as empty, however they came back, and no directory stands in by itself. The rest of this entry describes 496776a.
 
-**Found by** a tester of the fix for [A52](bug-A52-disks-come-back-together.md), on real processes. 539d363 does the same.
+**Found by** an independent check of the fix for [A52](bug-A52-disks-come-back-together.md), on real processes. 539d363 does the same.
 
 **How it shows.** With two copies, the directories underneath two or more nodes' mount points stand in for their disks, and confirm a write. Then those disks come back together.
 The cluster is `healthy` and serves the old values, or shards stay out of service with `restore this disk` though the data lies underneath. That breaks P1, P17 and P18.
@@ -17,7 +17,7 @@ The cluster is `healthy` and serves the old values, or shards stay out of servic
 - The disk's last start was by a release before 539d363, or could not write the note.
 - The stand-in stopped within a quarter of a second of joining, or the start with the disk finds no copy of its tag.
 
-**What was tried.** We built a fix for the first case: a node that had waited for its disk tagged the directory underneath once the note was deleted. The tester's scene then waited, as it should, and served no old value.
+**What was tried.** We built a fix for the first case: a node that had waited for its disk tagged the directory underneath once the note was deleted. The independent check's scene then waited, as it should, and served no old value.
 But that directory has an old record of its own, so having one does not show that it has caught up. In another scene all three nodes started without their disks, the notes were deleted by mistake, and the disks were then mounted again.
 Without the change the cluster came back with every write. With it, all three current disks lost their records, and the warning sent the operator to the old directories. That is A54 again, so it was not kept.
 

@@ -2,7 +2,7 @@
 
 **Fixed** by [naming each disk in the record](201-naming-each-disk.md). The old machine's disk has another id than the record names, whatever its address and however often it restarts. `Standing::Replaced` is gone. The rest of this entry describes 496776a.
 
-**Found by** a tester of the operator's guide, on real processes. 539d363 does the same.
+**Found by** an independent check of the operator's guide, on real processes. 539d363 does the same.
 
 **How it showed.** Of three machines with two copies, machine 2 loses its network and runs on. Machine 3 replaces it, with its id and a new address.
 

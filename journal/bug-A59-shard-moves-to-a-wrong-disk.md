@@ -1,6 +1,6 @@
 # A59. With one copy, a shard was moved to a disk that `status` asked to have replaced
 
-**Found by** a tester of the protocol's core, in a recorded load on real processes. 539d363 has it too.
+**Found by** an independent check of the protocol's core, in a recorded load on real processes. 539d363 has it too.
 
 **How it showed.** Node 2 of three came back with an empty or old disk. Its shards did not load, and `status` said `restore this disk`. A drain of node 1 then moved a sound shard to node 2, where writes were confirmed.
 Once node 2 had its own disk again, that shard stayed out of service, and 10 of 37 confirmed writes could not be read. That breaks P1, P18, P20 and P63.

@@ -2,7 +2,7 @@
 
 **Fixed** by [naming each disk in the record](201-naming-each-disk.md). A disk that is old serves nothing until an operator accepts it. One that is only damaged still serves its sound shards, so the test now uses a copy that is really old. [An independent check](201-naming-each-disk.md#the-independent-check) says what is left of its first scene. The rest of this entry describes 496776a.
 
-**Found by** a tester of the protocol's core, on real processes, along with [A59](bug-A59-shard-moves-to-a-wrong-disk.md).
+**Found by** an independent check of the protocol's core, on real processes, along with [A59](bug-A59-shard-moves-to-a-wrong-disk.md).
 
 **How it shows.** A node comes back with an old copy of its disk. A shard that has had no write since that copy loads from it and confirms writes, while `status` says `restore this disk` of another.
 If the node is then given its own disk, the first shard stays out of service: 11 of 48 confirmed writes could not be read. No wrong answer is given, and the writes are gone only if the wrong disk is discarded. That breaks P1, P18 and P20.

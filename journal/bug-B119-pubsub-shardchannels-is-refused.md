@@ -1,6 +1,6 @@
 # B119. `PUBSUB SHARDCHANNELS` is refused as unknown
 
-A developer found it, by running GLIDE beside Valkey's cluster.
+A comparison with Valkey's cluster, through GLIDE, found it.
 
 **Cause.** Keywords were compared in a buffer of 12 bytes, and this one has 13.
 

@@ -13,6 +13,6 @@ The refusal of the second call is not in the log.
 
 **A proposed fix.** Let a replayed call hold the session for one turn of the event loop, as a sent one does. It was not tried.
 
-**Fix.** No pause could give a replay the first run's timing. So an action whose calls have overlapped is not replayed, and its caller is told of the rollback. Rust's types forbid the overlap. In C, C++ and C# an action can still make one by a second thread or a queue, and no check has tried that.
+**Fix.** No pause could give a replay the first run's timing. So an action whose calls have overlapped is not replayed, and its caller is told of the rollback. Rust's types forbid the overlap. C, C++ and C# followed in [B138](bug-B138-native-replay-admits-a-second-call.md).
 
 **Test.** `B135_a_replay_admits_a_second_call.py` in `tests/bugs/cases`.

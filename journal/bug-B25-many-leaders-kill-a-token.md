@@ -16,4 +16,4 @@ They shrink only at a later claim, and each worker then fetches one whole view. 
 
 **Not chosen.** Accepting a token that is older than every era which is remembered. It may be from a history that a snapshot gave up, which is A11.
 
-**An independent attempt.** A tester killed the coordinator 1,150 times under load, and 1,600 times with a `session_ttl` of 15 s, so that eras were forgotten. None of 275 idle tokens was refused within its life.
+**An independent attempt.** A check killed the coordinator 1,150 times under load, and 1,600 times with a `session_ttl` of 15 s, so that eras were forgotten. None of 275 idle tokens was refused within its life.

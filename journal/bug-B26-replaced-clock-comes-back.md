@@ -12,5 +12,5 @@ That also works under a new leader, and no message has changed.
 
 **Cost.** None to speak of. A worker that has restarted since has no such copy, and follows the old clock until another has answered.
 
-**An independent attempt.** A tester froze a real node and moved its monotonic clock two days ahead, also under a new leader, and made seven random rounds of jumps on five nodes. No token was refused.
+**An independent attempt.** A check froze a real node and moved its monotonic clock two days ahead, also under a new leader, and made seven random rounds of jumps on five nodes. No token was refused.
 If the other workers had restarted, one was, which is the open bug [B30](bug-B30-jumped-clock-is-believed-after-restarts.md).

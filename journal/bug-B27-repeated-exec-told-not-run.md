@@ -1,6 +1,6 @@
 # B27. A token's transaction that a stock client repeats is told that it did not run
 
-**Who found it.** A tester of the clients.
+**Who found it.** An independent check of the clients.
 
 **How it showed.** Default ioredis sent `MULTI`, two `HINCRBY`s and `SESSION DO token EXEC` as four calls, and its gateway was killed after `OK` and the `QUEUED`s had left.
 It sent only the unanswered command again, and got `ERR a session runs only data commands`, which means "not executed". In three runs, 9, 15 and 5 of 20 players so had a purchase that they were told had not run.
@@ -13,7 +13,7 @@ The same client can also be cut off among the queued commands, which it then sen
 the transaction ends, or for 2 ms. The replies then leave in one write.
 
 **Tests.** `the_end_of_a_transaction_that_comes_alone_is_in_doubt` and the one after it, in `crates/server/tests/gateway/tokens.rs`, and the scenario
-`test_the_end_of_a_transaction_is_refused_and_not_sent`. All failed before the fix. The tester's script then found no such player in three runs, of 238,109 purchases in all.
+`test_the_end_of_a_transaction_is_refused_and_not_sent`. All failed before the fix. The independent check's script then found no such player in three runs, of 238,109 purchases in all.
 
 **Cost.** A library that waits for the reply to `MULTI` before it sends the rest waits 2 ms longer. With an older Python or TypeScript library, `execute("EXEC")` stays in doubt instead of being refused.
 
@@ -22,4 +22,4 @@ and one that never answered `MULTI` first would hang every client that waits for
 
 **Considered.** Holding every `QUEUED` until the reply to `EXEC` would be worse once `OK` has left: the queued commands would then be sent again after any break during the transaction's run.
 
-**An independent attempt.** A tester found the same wrong answer for a transaction with no token: [B32](bug-B32-repeated-plain-exec-told-not-run.md).
+**An independent attempt.** A check found the same wrong answer for a transaction with no token: [B32](bug-B32-repeated-plain-exec-told-not-run.md).

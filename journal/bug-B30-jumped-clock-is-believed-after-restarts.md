@@ -2,15 +2,15 @@
 
 **Fixed** by [entry 204](204-tokens-age-by-uptime.md), which removed the cluster's clock. What follows was written while it was open, after three fixes. Each of those mended the scene, and let an expired token run in another.
 
-**How it shows.** A tester of the fix for [B26](bug-B26-replaced-clock-comes-back.md) froze one of three nodes, moved its monotonic clock two days ahead, and restarted the other two nodes or their workers.
+**How it shows.** An independent check of the fix for [B26](bug-B26-replaced-clock-comes-back.md) froze one of three nodes, moved its monotonic clock two days ahead, and restarted the other two nodes or their workers.
 When the node was thawed, a token that was 20 s old got `BADTOKEN` at every gateway, for good, although every wall clock was right. That breaks P32.
 The author of that fix found that the same happens if the clock that jumps is the leader's own.
 
 **Cause.** [B22](bug-B22-jumping-clock-kills-tokens.md) and B26 both notice a jump by comparing two copies of one clock. Copies live only in memory, so after restarts there may be none to compare with.
 
-**The first attempt.** In 4a0eccb the leader also compared the clock with its own wall clock, which outlives every restart, and replaced one that had run over 5 s ahead. That mended both of the tester's scenes.
+**The first attempt.** In 4a0eccb the leader also compared the clock with its own wall clock, which outlives every restart, and replaced one that had run over 5 s ahead. That mended both of the independent check's scenes.
 
-**Why it was undone.** The leader cannot tell that from a wall clock that has been set back, which is far more common. A second tester showed two new bugs, each in three runs of three.
+**Why it was undone.** The leader cannot tell that from a wall clock that has been set back, which is far more common. A second check showed two new bugs, each in three runs of three.
 After the leader's wall clock went back by 7 s, one other wrong wall clock ended every live token. And after it went back by an hour, a token that had expired ran a debit, which breaks P33.
 
 **The second attempt** used what a process can see for itself. A worker or leader noted each *step*: over 5 s on its monotonic clock between two readings in a row, which its wall clock did not bear out.
@@ -49,7 +49,7 @@ Each process then has the same state and the same inputs in both runs, and gives
 Other clocks of X do not help. It already reads `CLOCK_BOOTTIME`. That, `CLOCK_MONOTONIC` and `CLOCK_MONOTONIC_RAW` come from one counter, so they move together both when it jumps and when a process is frozen.
 The first differs from the others after a sleep of the machine, but by the same amount whether that sleep was measured rightly or not.
 
-**What that does not show.** A tester checked the argument, which at first claimed more.
+**What that does not show.** An independent check read the argument, which at first claimed more.
 
 - The reported scene restarts only nodes or workers. There the twin needs the other machines to have been suspended. If that is ruled out, the argument does not apply, and the third attempt mends the scene.
 - It does not cover a leader whose clock jumps while it keeps running. The twin would need X to have been frozen for J, and a worker that is up meanwhile could see that it was not. No fix was tried for that case alone.

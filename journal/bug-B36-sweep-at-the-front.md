@@ -1,6 +1,6 @@
 # B36. A cluster-wide command at the front of a pipeline made a stock client write twice
 
-**Found by** the tester of the fix for [B35](bug-B35-sweep-holds-earlier-replies.md), on real processes, in three staged runs of three. It is older than that fix.
+**Found by** the independent check of the fix for [B35](bug-B35-sweep-holds-earlier-replies.md), on real processes, in three staged runs of three. It is older than that fix.
 
 **How it showed.** Default redis-py sent `DBSIZE` and then `INCR` as one pipeline on the session port, while several workers were paused in turn. No byte came for 5 s, so it sent both again, and the `INCR` ran on both connections.
 
@@ -29,4 +29,4 @@ A sweep also counts as following a write for 3 s after a pipeline of 1 KiB or mo
 **What is left, by reading.** A lone `FLUSHALL` that outlasts its client's timeout is sent again, as with Redis. The gateway would have to fail every long one to prevent that.
 A thread that is short of memory reads only 64 KiB ahead, so it does not know how long a write beyond that has waited. A connection that names no library, or sends `SESSION BEGIN`, has no limit.
 
-**An independent attempt.** A tester ran 452 random pipelines with idle gaps and slow readers, which got no new error, and found [B46](bug-B46-short-first-piece.md).
+**An independent attempt.** A check ran 452 random pipelines with idle gaps and slow readers, which got no new error, and found [B46](bug-B46-short-first-piece.md).

@@ -13,4 +13,4 @@ A write that has waited behind a longer wait is refused.
 
 **Cost.** When commits stall for over 4.5 s, such a wait fails even if its client would have waited longer. A new wait on the same connection still covers the writes.
 
-**An independent attempt.** A tester ran 452 random pipelines with idle gaps and slow readers, which got no new error, and found [B46](bug-B46-short-first-piece.md).
+**An independent attempt.** A check ran 452 random pipelines with idle gaps and slow readers, which got no new error, and found [B46](bug-B46-short-first-piece.md).

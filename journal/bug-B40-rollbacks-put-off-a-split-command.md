@@ -12,4 +12,4 @@
 
 **Cost.** Such a command now fails by 3.75 s, as any other does, where it might have outlasted the rollbacks.
 
-**An independent attempt.** A tester could not reproduce it on real processes, and saw no difference between the builds.
+**An independent attempt.** A check could not reproduce it on real processes, and saw no difference between the builds.

@@ -40,4 +40,4 @@ Nothing can tell a short stop and a fast clock from a long stop and a slow one.
 **Limits.** A node that serves alone is believed, now by native clients too, whose own clocks used to overrule it. So are most of the nodes, if they are wrong together. A token that is made while just two disagree is dated by the later one, and so can expire late after the next stop.
 So can one that is made in the moment before the leader has heard the nodes, if a clock is ahead. A token of 253b789 is misjudged if the clock of the gateway that made it was wrong.
 
-**An independent attempt.** A tester ran about 67,000 token commands through 122 faults with sound clocks, and 35 faults with one clock an hour behind. None was misjudged. The tester found [B56](bug-B56-right-clock-of-two-is-dropped.md), and judged the changed tests as strict as before.
+**An independent attempt.** A check ran about 67,000 token commands through 122 faults with sound clocks, and 35 faults with one clock an hour behind. None was misjudged. The independent check found [B56](bug-B56-right-clock-of-two-is-dropped.md), and judged the changed tests as strict as before.

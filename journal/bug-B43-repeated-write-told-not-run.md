@@ -1,6 +1,6 @@
 # B43. A write that a library repeated unseen was told that it had not run
 
-**Found by** a tester of the clients, on real processes. 253b789 does it too.
+**Found by** an independent check of the clients, on real processes. 253b789 does it too.
 
 **How it showed.** Twenty default redis-py clients wrote while their gateway and worker were killed. The gateway came back at once, and the shard took over 3 s to load.
 Each write in flight got `TRYAGAIN`, and was in the committed data. That happened on the durable and session ports.
@@ -16,7 +16,7 @@ The first pipeline has ended when more comes after all was answered, if the last
 
 **Tests.** Those in `crates/server/tests/gateway/repeat.rs`. Three were seen to fail before the fix, and another checks that exact errors stay.
 Three older tests required `TRYAGAIN` or `HALTED` for a write in a library's first pipeline. They now have a read answered first, and require the same errors.
-The tester's script then found no wrong answer in one run on each port. Of the writes that got `INDOUBT`, 20 of 20 and 19 of 40 were in the data.
+The independent check's script then found no wrong answer in one run on each port. Of the writes that got `INDOUBT`, 20 of 20 and 19 of 40 were in the data.
 
 **Cost.** A new write in a first pipeline is called doubtful too. So is every write of a connection that never has all its commands answered, or never sends under 1 KiB and never rests.
 On the session port, a read that travels with such a write shares its `INDOUBT`.

@@ -1,6 +1,6 @@
 # B44. A write that a library repeats unseen can get `OOM`, though it has run
 
-**Not fixed: it is [a limit](../docs/contract.md#limits-that-no-fix-can-remove).** The tester who found [B43](bug-B43-repeated-write-told-not-run.md) found it by reading. It was shown in the gateway's test rig, and later with default redis-py on real processes.
+**Not fixed: it is [a limit](../docs/contract.md#limits-that-no-fix-can-remove).** The independent check that found [B43](bug-B43-repeated-write-told-not-run.md) found it by reading. It was shown in the gateway's test rig, and later with default redis-py on real processes.
 
 **How it shows.** A write runs, and its connection breaks before the reply. The library sends it again, and the worker is by then at its memory limit. The write gets `OOM`, which means "not executed".
 On the session port, the writes behind it get `HALTED`, and may have run too. Redis also gives such a repeat `OOM`.

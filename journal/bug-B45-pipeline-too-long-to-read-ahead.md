@@ -10,7 +10,7 @@ If that takes over 5 s, the client sends the whole pipeline again, and its start
 
 **What was built.** In c44f6a8, what a slowed library sent past that room went to an unlinked temporary file of up to 512 MiB. Each command of `redis.asyncio` then ran once in pipelines of 190 and 450 MB.
 
-**Why it was undone.** It only moved the bound, and a tester showed three new bugs on real processes, each in every run.
+**Why it was undone.** It only moved the bound, and an independent check showed three new bugs on real processes, each in every run.
 
 - go-redis finished writing sooner, so its timeout for the replies began sooner. It then ran a pipeline four times that had run once before.
 - If the file's disk failed, the blocking redis-py repeated its pipeline with no error.

@@ -1,6 +1,6 @@
 # B46. B39 remained if a pipeline's first piece was short
 
-**Found by** the tester of the fix for [B39](bug-B39-long-wait-in-a-pipeline.md), on real processes.
+**Found by** the independent check of the fix for [B39](bug-B39-long-wait-in-a-pipeline.md), on real processes.
 
 **How it showed.** Default redis-py sent `INCR`, an `MGET` of 1,000 keys and `WAITAOF` as one pipeline on the fast port, while commits stalled for over 5 s. The `INCR` ran twice for 7 clients of 20.
 

@@ -1,6 +1,6 @@
 # B47. A gateway that woke from a suspension ran an expired token
 
-**Found by** the tester of the fix for [E53](bug-E53-short-jump-under-a-shorter-ttl.md), on real processes. It is older than that fix.
+**Found by** the independent check of the fix for [E53](bug-E53-short-jump-under-a-shorter-ttl.md), on real processes. It is older than that fix.
 
 **How it showed.** The session TTL was 5 s. One of three machines was stopped for 8 s, with its monotonic clock standing still, as in [B21](bug-B21-suspended-leader-keeps-the-clock-behind.md). Every wall clock was right.
 A debit that reached its gateway just before it woke ran, with a token that a healthy gateway had already refused. That breaks P33.
@@ -30,4 +30,4 @@ A gateway's turn reads the clocks three times where it read them once, which was
 - A gateway that first hears the time from a worker that has just woken is behind for as long as that worker is.
 - A native client hands a session over without waiting, as in [E60](bug-E60-native-token-from-an-old-view.md). In the moment after it wakes, that token is dated too early.
 
-**An independent attempt.** In 101 steps of clocks and suspensions, with kills, none of 12,483 writes with tokens got a wrong answer. That tester also found the changed test as strict as before.
+**An independent attempt.** In 101 steps of clocks and suspensions, with kills, none of 12,483 writes with tokens got a wrong answer. That check also found the changed test as strict as before.

@@ -1,9 +1,9 @@
 # B49. Libraries that were only slowed took the room that stalled connections need
 
-**Found by** the tester of the fix for [B42](bug-B42-slow-pipeline-is-sent-again.md), on real processes. That fix caused it.
+**Found by** the independent check of the fix for [B42](bug-B42-slow-pipeline-is-sent-again.md), on real processes. That fix caused it.
 
 **How it showed.** Three blocking redis-py clients each sent 150 MB to one gateway thread, with no fault. Default `redis.asyncio` then sent 37 MB with long replies, and its 34,000 `INCR`s gave over 92,000.
-With longer replies, some 40% of its commands were refused instead. acc411f did neither in that tester's runs.
+With longer replies, some 40% of its commands were refused instead. acc411f did neither in that check's runs.
 
 **Cause.** Each library that had been slowed for a second could take 64 MiB of the thread's 128 MiB for reading ahead. None was left for a connection whose replies were unread.
 
@@ -11,7 +11,7 @@ With longer replies, some 40% of its commands were refused instead. acc411f did 
 
 **Test.** `libraries_that_are_only_slowed_take_no_room_from_one_whose_replies_are_unread` in `crates/server/tests/gateway/intake.rs`, which failed before the fix. B42's script still ran each command once, in two runs.
 
-**What is left.** The tester's script still showed repeats in 4 runs of 6, at a load average of 170 to 390. acc411f showed them in 3 runs of 4 at the same time. No command was refused.
+**What is left.** The independent check's script still showed repeats in 4 runs of 6, at a load average of 170 to 390. acc411f showed them in 3 runs of 4 at the same time. No command was refused.
 By reading, the long pipelines then stall or hold the 64 MiB, and the fourth client is not read in time. That is the open bug [B45](bug-B45-pipeline-too-long-to-read-ahead.md). The script was not run on an idle machine.
 
 **Cost.** B42's fix now covers 64 MiB of pipelines on a thread at once, and not 128 MiB. A thread may read 192 MiB ahead in all, within its old bound of 256 MiB.

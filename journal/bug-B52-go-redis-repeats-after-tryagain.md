@@ -1,6 +1,6 @@
 # B52. go-redis ran a pipeline's writes three times while another shard was down
 
-**Found by** a tester of the clients, on real processes. 253b789 does it too.
+**Found by** an independent check of the clients, on real processes. 253b789 does it too.
 
 **How it showed.** Default go-redis v9.22.0 sent a `GET` for one shard and an `RPUSH` for another in one pipeline, on the fast or durable port. The first shard was cut off for 7 s.
 No connection broke and the call gave no error, but every `RPUSH` in flight was committed three times, in five runs of five. That breaks P37.

@@ -1,6 +1,6 @@
 # B53. go-redis was told that a write had not run, after repeating it on a pooled connection
 
-**Found by** a tester of the clients, on real processes. The entry of [B43](bug-B43-repeated-write-told-not-run.md) had suspected it.
+**Found by** an independent check of the clients, on real processes. The entry of [B43](bug-B43-repeated-write-told-not-run.md) had suspected it.
 
 **How it showed.** go-redis v9.21.0 gave up on a pipeline during an outage, and sent it again on another connection from its pool. A write then got `HALTED not executed`, and was in the committed data, in three runs of three. That breaks P29.
 

@@ -1,6 +1,6 @@
 # B56. Of two wall clocks, the right one was dropped, and a live token was refused
 
-**Found by** the tester of the fix for [B41](bug-B41-one-wall-clock-decides.md), on real processes, in five runs of five. That fix had caused it.
+**Found by** the independent check of the fix for [B41](bug-B41-one-wall-clock-decides.md), on real processes, in five runs of five. That fix had caused it.
 
 **How it showed.** One of three nodes was down, and another's wall clock was a minute ahead when the third made a token. The wrong clock then jumped two days. The token got `BADTOKEN` at both gateways until the first node came back. That breaks P32.
 

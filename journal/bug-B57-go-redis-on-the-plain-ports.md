@@ -1,6 +1,6 @@
 # B57. B54 remained on the fast and durable ports
 
-**Found by** the tester of the fix for [B54](bug-B54-go-redis-repeats-a-long-pipeline.md), on real processes, in three runs of three.
+**Found by** the independent check of the fix for [B54](bug-B54-go-redis-repeats-a-long-pipeline.md), on real processes, in three runs of three.
 
 **How it showed.** With slow workers, default go-redis sent 600,000 `RPUSH`es to the durable port. The lists then held 743,306 elements, of which 411,828 were distinct. That breaks P37.
 
@@ -9,6 +9,6 @@
 **Fix.** Once a pipeline of go-redis has taken too long, none of its writes starts, whenever it was read (`may_be_given_up` in `gateway/silence.rs`).
 
 **Test.** `no_write_of_go_redis_starts_on_a_plain_port_once_its_pipeline_has_taken_too_long` in `crates/server/tests/gateway/silence.rs`, which failed before the fix.
-The tester's case then ran nothing twice in three runs. The call ended after 4.7 to 4.98 s, so little time was to spare.
+The independent check's case then ran nothing twice in three runs. The call ended after 4.7 to 4.98 s, so little time was to spare.
 
 **Cost.** That of B54, on these ports too. A pipeline that took 8 s to write and used to succeed now gets `INDOUBT` for its later writes. One that is too long to read ahead is the open bug [B45](bug-B45-pipeline-too-long-to-read-ahead.md).

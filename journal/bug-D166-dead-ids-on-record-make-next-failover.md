@@ -1,6 +1,6 @@
 # D166. After two dead machines were replaced under new ids, the next failover takes 15 s
 
-**Fixed.** An independent tester found it on real processes. The cause is from reading.
+**Fixed.** An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** Once two dead machines have been replaced under new ids, losing one of a healthy three stops commits for 15 s, and not for under one.
 

@@ -1,6 +1,6 @@
 # D167. Of two nodes, the sound one's shards never serve again once the store's machine is lost
 
-**Fixed.** An independent tester found it on real processes. The cause is from reading.
+**Fixed.** An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** Of two nodes at the defaults, the first is lost for good. The second's disk is sound and has the record, but no step brings its shards back.
 

@@ -1,6 +1,6 @@
 # D168. With one copy, one damaged shard makes `rewind` refuse, so the sound shards never serve
 
-**Fixed.** An independent tester found it on real processes. The cause is from reading.
+**Fixed.** An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** With one copy, a single damaged shard makes `rewind` refuse the newest store, so a cluster that needs a rewind never serves its sound shards.
 

@@ -1,6 +1,6 @@
 # D170. After a dead machine was replaced under a new id, one empty disk at a restart stops the cluster
 
-**Fixed.** An independent tester found it on real processes. The fix of A80 caused it, and no release has it.
+**Fixed.** An independent check found it on real processes. The fix of A80 caused it, and no release has it.
 
 **How it shows.** Node 2 dies and is deleted from the config, and node 3 is added. After a later blackout one disk is empty. Every node in the config runs, but the coordinator waits for node 2.
 

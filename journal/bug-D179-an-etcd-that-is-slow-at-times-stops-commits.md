@@ -1,7 +1,5 @@
 # D179. An etcd that is slow only at times stops commits for half of the time
 
-**Open.** The fix below only narrows it. In a full run of the checks on a busy machine, the leader twice went back to the slow etcd, and writes were confirmed in only 22 seconds of 35.
-
 An independent check of the fixes found it on b2099de7. It is a sibling of D146.
 
 **How it showed.** Three machines with two copies. 60% of etcd's answers took 2.5 s, and none failed. Writes were confirmed in 14 to 18 seconds of 35, and the lead was claimed every 7 to 20 s. No data was lost.
@@ -15,7 +13,9 @@ It must then be quick for 3 s. That doubles with each relapse, up to 24 s. Write
 
 **Cost.** After a slow spell, the cluster is `healthy` 3 to 24 s later than it was.
 
-**What it left.** Requests that failed do not count, which is [D188](bug-D188-etcd-that-keeps-hanging-is-never-left.md).
+**The second cause.** That only narrowed it. In a full run of the checks the leader twice went back to the slow etcd, and the case then failed in one run of four.
+A request that timed out did not count against the probation, which so ran out during those five seconds. One quick read and one quick write then took the leader back.
+Such a request now starts the probation again. Its sibling is [D188](bug-D188-etcd-that-keeps-hanging-is-never-left.md).
 
 **Tests.** The case in `tests/bugs/cases`, `it_does_the_same_if_the_store_is_slow_only_at_times`, and those in `store_timing.rs`.
 One of those had required that a quick write among six of a second each clears the store, which was the bug. It now requires that one slow write in ten seconds does not condemn it.

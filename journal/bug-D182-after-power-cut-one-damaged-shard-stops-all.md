@@ -7,7 +7,9 @@
 - **How it shows:** every sound shard stays `loaded, and waiting for shard 4, whose last commit the store has and no disk has heard of`. `status` tells the operator to put the newest disks back, though they are in place.
   The first step of "A shard that is lost for good" fails: `shards 0-5 are out of service ... add --without 0-5`. So something must be given up before the rest can be saved.
 - **Cause:** a commit goes to the store and the witnesses at once, so a power cut may leave the store one change ahead. `shard_beyond_every_disk` (crates/coordinator/src/leader/disks.rs:178) then waits for every shard of that commit, even once other shards have loaded that very commit from their logs.
-- **Proposed fix:** a shard that loads a commit beyond `reached` shows that the disks are not all behind the store, so end the wait then. If the damaged shard was alone in that commit, have `status` name the way out.
-- **Repeated:** 2 of 2 runs, at the 12th and the 14th power cut, so list the case under `by_chance`. It holds if the cluster was idle.
+- **Tried:** [one rule was built, and taken out](635-damaged-or-old.md), since it could lose confirmed writes. Three others were argued there.
+- **Repeated:** 2 of 2 runs, at the 12th and the 14th power cut. It holds if the cluster was idle.
+
+A later check also saw that, with one copy, the damaged node's own sound shards often stay out of service. The case does not look at those.
 
 **Test.** `D182_after_a_power_cut_one_damaged_shard_stops_all.py` in `tests/bugs/cases`.

@@ -1,6 +1,6 @@
 # D188. An etcd that keeps hanging for under ten seconds is never left
 
-**Open.** An independent check of the fixes found it on 18703cee. It is a sibling of D179, whose entry notes that failing requests were left as they were. It is no regression.
+An independent check of the fixes found it on 18703cee. It is a sibling of D179, whose entry notes that failing requests were left as they were. It is no regression.
 
 - **Promise:** recovery.md, "etcd is down": with two copies the cluster "does without an etcd that spends a fifth of its time on slow requests". Also P162.
 - **Trigger:** three machines with two copies. Again and again, etcd hangs for 8.5 s and then works for half a second.
@@ -9,7 +9,11 @@
 - **Proposed fix:** count a run of failures as one slow request of its whole length. One outage then still condemns nothing. `RECENT` must hold three such runs, so it needs about 40 s, or should take two that fill most of it.
 - **Repeated:** 2 of 2, and once with a proxy that held requests instead. The control held 1 of 1.
 
-**Test.** `D188_an_etcd_that_keeps_hanging_is_never_left.py` in `tests/bugs/cases`.
+**Fix.** An outage counts as one slow request, when it ends. One that failed only a write counts only if the next request is slow too, since a store that is out of space answers a read at once. Writes were then confirmed in 25 seconds of 25, in four runs of four.
 
-**Two attempts, neither kept.** Counting each run of failures as one slow request gave 25 seconds of 25. But a store that is out of space can be read between its failed writes, and a story in `broken_store.rs` then found the cluster too slow to go back to it.
-Counting only failed reads passed that story, and gave 3 seconds of 25. A next try could count a failed write only if the read after it is slow or fails too.
+**Test.** `D188_an_etcd_that_keeps_hanging_is_never_left.py` in `tests/bugs/cases`, and `a_store_that_keeps_hanging_is_too_slow`.
+
+**Two earlier attempts.** Counting each run of failures as one slow request gave 25 seconds of 25. But a store that is out of space can be read between its failed writes, and a story in `broken_store.rs` then found the cluster too slow to go back to it.
+Counting only failed reads passed that story, and gave 3 seconds of 25.
+
+**Cost.** Three outages of etcd within 20 s now start a probation, so the cluster is `healthy` 3 to 24 s later.

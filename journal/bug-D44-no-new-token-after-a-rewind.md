@@ -1,6 +1,6 @@
 # D44. After a rewind, every new token was bad
 
-**Found by** the tester of the fix for [A33](bug-A33-session-ahead-of-its-view.md), which caused it, on real processes. The author of another fix met it in a test at the same time.
+**Found by** the independent check of the fix for [A33](bug-A33-session-ahead-of-its-view.md), which caused it, on real processes. The author of another fix met it in a test at the same time.
 
 **How it showed.** After `tidemark rewind`, the first command of any token from `SESSION NEW` got `BADTOKEN`, so no token session could begin.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**An independent attempt.** A tester used 210 new tokens across gateways, kills, restarts and two rewinds. All were accepted, and every token from before a rewind was refused.
+**An independent attempt.** A check used 210 new tokens across gateways, kills, restarts and two rewinds. All were accepted, and every token from before a rewind was refused.

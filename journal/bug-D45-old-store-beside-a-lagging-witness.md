@@ -9,7 +9,7 @@ The coordinator then said that the machine might have an old disk, and waited fo
 
 **The first part of the fix.** A change was offered to both witnesses at once, and then waited for the first node's for up to a second. It now goes to that witness first, so the second cannot get ahead while it waits.
 That also goes for the change by which a larger cluster drains down to two nodes, which seed 1027980 showed to have been left out.
-A tester then hung the first node's worker, cut the power 0.2 to 1.6 s later, and put the old store back. All 14 clusters started by themselves, against five of eight before.
+An independent check then hung the first node's worker, cut the power 0.2 to 1.6 s later, and put the old store back. All 14 clusters started by themselves, against five of eight before.
 
 That left the time from giving up on that witness to the change that drops it.
 
@@ -42,5 +42,5 @@ The other two siblings have no test of their own. Rule 3 is not in the witnesses
 - If the second node is lost just as the first node's witness is passed over, nothing is served until it is back. That was already so a moment later, once the first had been dropped.
 - An optional entry in the witnesses' records. The protocol is the same.
 
-**An independent attempt.** A tester of the second part made 53 rounds with a hung witness, and found nothing. Those rounds may not have hit the short window that it closes.
-The tester judged the tests that changed to be as strict as before, or stricter.
+**An independent attempt.** A check of the second part made 53 rounds with a hung witness, and found nothing. Those rounds may not have hit the short window that it closes.
+The independent check judged the tests that changed to be as strict as before, or stricter.

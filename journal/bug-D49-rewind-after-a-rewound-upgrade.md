@@ -1,6 +1,6 @@
 # D49. A30's refusal came back after the rewind that it asks for, if the abandoned upgrade had been rewound
 
-**Found by** a tester of the fix for [A30](bug-A30-upgrade-after-a-back-out.md), and explained by reading.
+**Found by** an independent check of the fix for [A30](bug-A30-upgrade-after-a-back-out.md), and explained by reading.
 
 **How it showed.** An upgrade was rewound, and then backed out. The next upgrade was refused, and said to run `tidemark rewind`. After that it was refused again, in the same words. Nothing was lost.
 With 253b789 as the earlier release, acc411f needed two rewinds in three runs of three, on one node and on three. Now one is enough in all three.

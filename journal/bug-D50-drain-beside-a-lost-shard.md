@@ -1,6 +1,6 @@
 # D50. On etcd, `drain` freed a node that was still a needed witness
 
-**Found by** a tester of the core, on real processes, in three runs of three. 253b789 did not have it.
+**Found by** an independent check of the core, on real processes, in three runs of three. 253b789 did not have it.
 
 **How it showed.** Two nodes had one copy, and one of node 0's shards had lost its files. `drain 1` said that node 1 could be stopped, and stopping it took every shard out.
 With an embedded store the command waited for ever instead. That breaks P20, P53 and P63.

@@ -1,6 +1,6 @@
 # D51. A second machine with an id in use was admitted if it gave the same address
 
-**Found by** a tester of the operator's tools, on real processes, in three runs of three.
+**Found by** an independent check of the operator's tools, on real processes, in three runs of three.
 
 **How it showed.** Every machine had one config, with `listen = "0.0.0.0"`. A fourth machine started as node 2. The two were admitted in turn for as long as both ran.
 With one copy there were 17 rollbacks in 12 s, and nothing named the cause. No confirmed write was lost. That breaks P21 and P56.
@@ -24,4 +24,4 @@ A replacement that is started while the old machine still runs waits for five se
 
 **What is left.** A leader knows only what it has heard. If the first machine is away for five seconds, or the second reaches a new leader before it, the second gets the id. The first is then the one that is told `is already running`. The case of a new leader is [D68](bug-D68-second-machine-and-a-new-leader.md).
 
-**An independent attempt.** A tester ran 38 faults under load, with a second machine or with relays. No data was lost, and a node that had only restarted was never refused. Twice the second machine took the id, since the first restarted within seconds of the coordinator, and the first then stayed refused.
+**An independent attempt.** A check ran 38 faults under load, with a second machine or with relays. No data was lost, and a node that had only restarted was never refused. Twice the second machine took the id, since the first restarted within seconds of the coordinator, and the first then stayed refused.

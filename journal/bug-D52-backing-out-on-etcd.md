@@ -1,6 +1,6 @@
 # D52. On etcd, backing out of an upgrade as the guide said stranded the data
 
-**Found by** a tester of the operator's tools, on real processes, in two runs of two.
+**Found by** an independent check of the operator's tools, on real processes, in two runs of two.
 
 **How it showed.** The guide said to put back a copy of each node's directory, and that etcd needs no backup. 253b789 then refused the newer store, and an empty one too.
 The new release kept every shard that had been written since out of service. That breaks P63.

@@ -1,6 +1,6 @@
 # D53. `RETRY` of a committed write never ended if a version outlasted the timeout
 
-**Found by** a tester of the operator's tools, on real processes. 253b789 does the same.
+**Found by** an independent check of the operator's tools, on real processes. 253b789 does the same.
 
 **How it showed.** With `checkpoint_ms` and `min_checkpoint_ms` at 4000, and no fault, every `RETRY` of a committed write got `INDOUBT`. Its session was stuck. That breaks P20 and P24.
 
@@ -13,8 +13,8 @@ Refusing such settings was not chosen. It would stop configs that start today, a
 
 **Cost.** A token's receipt takes 8 bytes more in memory.
 
-**The attack.** A tester of the fix retried 15,271 writes through 96 faults, and saw no violation.
-The tester also asked about a dead worker's tail, whose pins have lost their version and may not be committed. By reading, no retry can meet such a pin.
+**The attack.** An independent check of the fix retried 15,271 writes through 96 faults, and saw no violation.
+The independent check also asked about a dead worker's tail, whose pins have lost their version and may not be committed. By reading, no retry can meet such a pin.
 An adopter only turns the tail into blocks. It has no receipts, runs no request, and is not kept as data for the next tenure (`worker/adoption.rs`).
 Receipts are read back only by a load (`worker/disk/recovered.rs`), which stops at the committed position, and uses no snapshot that ends later. So a pin that is loaded is committed.
 A shard that stays in memory, through a rollback or for a new tenure, undoes its uncommitted pins and keeps the version of the rest.

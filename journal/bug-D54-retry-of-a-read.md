@@ -17,5 +17,5 @@ The first replaces a test that wanted an answer while nothing was committed for 
 **Cost.** A gateway thread keeps up to 4 MiB of such answers, and one answer more, each until one or two minutes after its commit. The later retry must end at the same thread within that time.
 No message or format has changed.
 
-**An independent attempt.** A tester showed the bug with default checkpoints too, on a disk whose syncs outlast the timeout. With the fix, 1,128 retried reads were answered there, some across rollbacks, and none was wrong or stale.
-The tester agreed that the old test asked for more than is promised, and approved the new one once it allowed only two tries, as the old one had.
+**An independent attempt.** A check showed the bug with default checkpoints too, on a disk whose syncs outlast the timeout. With the fix, 1,128 retried reads were answered there, some across rollbacks, and none was wrong or stale.
+The independent check agreed that the old test asked for more than is promised, and approved the new one once it allowed only two tries, as the old one had.

@@ -1,6 +1,6 @@
 # D55. A short command that logged much overran a nearly full disk
 
-**Found by** a tester of the promises, on real processes. It is what [D2a](bug-D2a-log-fills-the-disk.md) and [D2b](bug-D2b-large-write-leaves-shard-read-only.md) left.
+**Found by** an independent check of the promises, on real processes. It is what [D2a](bug-D2a-log-fills-the-disk.md) and [D2b](bug-D2b-large-write-leaves-shard-read-only.md) left.
 
 **How it showed.** Four lists had filled a disk of 64 MiB. `RENAME` of each caused a rollback with no fault, and left under a megabyte free, so that even `DEL` and `FLUSHALL` were refused.
 `COPY` caused a rollback on a disk that was still healthy. After `ZREMRANGEBYRANK` of three quarters of each of four sorted sets, no snapshot fitted, and writes never resumed.

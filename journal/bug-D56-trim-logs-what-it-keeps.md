@@ -1,6 +1,6 @@
 # D56. `LTRIM` logged all that it kept, even on a full disk
 
-**Found by** a tester of the promises, on real processes.
+**Found by** an independent check of the promises, on real processes.
 
 **How it showed.** Four lists had filled a disk, and three quarters of each were trimmed away, as `status` advises. That used the reserve up. No snapshot fitted, and writes never resumed.
 
@@ -13,4 +13,4 @@ It still rebuilds if that logs less, or if the removal would be too much work.
 
 **Cost.** On a short disk such a trim takes time for each element that it removes, so a transaction of several may be too much work. No format changes.
 
-**An independent attempt to break it.** On a short disk, 80 rounds of `LTRIM` were checked against a model, with 22 rollbacks and 17 kills. There was no mismatch. The tester also found [D65](bug-D65-long-trim-is-too-much-work.md).
+**An independent attempt to break it.** On a short disk, 80 rounds of `LTRIM` were checked against a model, with 22 rollbacks and 17 kills. There was no mismatch. The independent check also found [D65](bug-D65-long-trim-is-too-much-work.md).

@@ -1,6 +1,6 @@
 # D58. Two drained nodes of four stayed witnesses, and switching both off stopped the cluster
 
-**Found by** a tester of the core, on real processes. 253b789 does not do it.
+**Found by** an independent check of the core, on real processes. 253b789 does not do it.
 
 **How it showed.** With four nodes and two copies, `drain` said of nodes 3 and 2 that each could be stopped. Both were switched off together, and nothing committed while they were away. That breaks P20, P53 and P63. Nothing was lost.
 

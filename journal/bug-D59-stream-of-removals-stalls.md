@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** the author of the fix for [D55](bug-D55-short-command-logs-much.md), on real processes, with a tester's script.
+**Found by** the author of the fix for [D55](bug-D55-short-command-logs-much.md), on real processes, with an independent check's script.
 
 **How it shows.** Four sets filled a disk of 64 MiB. `SREM` then took 100 KB at a time from each. After about a third of the data, it got `TRYAGAIN`, and so did every write that adds data. `SPOP` and `ZPOPMIN` did the same.
 `FLUSHALL` worked, and writes then resumed. On acc411f all three filled the disk to its last megabyte, so that `FLUSHALL` was refused too, and the two pops caused a rollback.

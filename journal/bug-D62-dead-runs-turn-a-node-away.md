@@ -10,4 +10,4 @@
 
 **Test.** `a_join_that_a_dead_run_left_behind_does_not_turn_a_restarted_node_away` in `leader/tests.rs`, which failed before the fix. The seed is unchanged, and passes.
 
-**Cost.** Each such join may still hold the newest run back for half a lease. No tester has attacked this fix.
+**Cost.** Each such join may still hold the newest run back for half a lease. No check has attacked this fix.

@@ -1,6 +1,6 @@
 # D66. One command could use only its worker's share of a disk
 
-**Found by** a tester of the fix for [D55](bug-D55-short-command-logs-much.md), on real processes. That fix caused it, and it was in no release.
+**Found by** an independent check of the fix for [D55](bug-D55-short-command-logs-much.md), on real processes. That fix caused it, and it was in no release.
 
 **How it showed.** With 16 workers and 878 MiB free, `RENAME` of a list of 80 MB got `TRYAGAIN`.
 

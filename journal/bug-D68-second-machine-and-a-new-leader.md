@@ -1,6 +1,6 @@
 # D68. A second machine took a node's id by reaching a new leader first
 
-**Found by** the tester of the fix for [D51](bug-D51-second-machine-at-one-address.md), and shown again on real processes.
+**Found by** the independent check of the fix for [D51](bug-D51-second-machine-at-one-address.md), and shown again on real processes.
 
 **How it showed.** A second machine ran as node 2 at the same address, and was being turned away. The coordinator restarted while the first machine was stopped for 2.5 s. The second got the id, and the first stayed refused.
 With one copy its shards were out of service until the second was stopped. No confirmed write was lost. That breaks P20.

@@ -1,6 +1,6 @@
 # D69. D67 remained if the stopped nodes came back with another number of workers
 
-**Found by** a tester of the core, on real processes, in three runs of three. The fix of [E54](bug-E54-stop-while-etcd-is-down.md) had caused it.
+**Found by** an independent check of the core, on real processes, in three runs of three. The fix of [E54](bug-E54-stop-while-etcd-is-down.md) had caused it.
 
 **How it showed.** In the scene of [D67](bug-D67-last-reports-keep-a-successor-out.md), both nodes started again with one worker in place of two. Nothing committed 40 s later. That breaks P20.
 

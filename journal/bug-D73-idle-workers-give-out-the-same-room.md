@@ -1,6 +1,6 @@
 # D73. Large writes to several idle workers at once can overrun their disk
 
-**Fixed.** A tester of the operator's guide found it on real processes, along with [D72](bug-D72-transaction-of-copies-overruns-the-disk.md). It is older than the fix for D66.
+**Fixed.** An independent check of the operator's guide found it on real processes, along with [D72](bug-D72-transaction-of-copies-overruns-the-disk.md). It is older than the fix for D66.
 
 **How it shows.** Eight workers have 92 MiB free. One pipeline has eight `COPY`s of 2 MiB for each. Most are answered, the disk cannot take them, and there is a rollback. Nothing committed is lost, and `FLUSHALL` works afterwards.
 

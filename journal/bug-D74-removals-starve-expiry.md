@@ -1,10 +1,10 @@
 # D74. On a tight disk, a stream of removals kept expiry from running
 
-**Found by** a tester of the fix for [D70](bug-D70-expiry-fills-the-disk.md) and [D71](bug-D71-deletions-fill-the-disk.md), on real processes. That fix caused it. In the tester's case 539d363 healed.
+**Found by** an independent check of the fix for [D70](bug-D70-expiry-fills-the-disk.md) and [D71](bug-D71-deletions-fill-the-disk.md), on real processes. That fix caused it. In the independent check's case 539d363 healed.
 
 **How it showed.** Values of 1 KB with one deadline filled a disk of 64 MiB, in 16 shards. Eight clients kept sending `EXPIRE` for 200 other keys.
 In 45 s after the deadline not one key was deleted, with one worker or with two. The shards never shrank, the clients used up the disk, and writes never resumed.
-That script is not the tester's, which was lost. Under it 539d363 filled the disk too, as in D70.
+That script is not the independent check's, which was lost. Under it 539d363 filled the disk too, as in D70.
 
 **Cause.** Expiry ran only while half of the throttle's burst was unused, and the clients used all of it. Their removals, such as `EXPIRE`, need not make a shard any smaller.
 

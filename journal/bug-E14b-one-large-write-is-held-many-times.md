@@ -24,7 +24,7 @@ These are a worker's peak resident sizes in MiB, with its tail, on 128 shards. E
 With the refusal, long requests took the worker no further than short ones do. Purging was not kept. Even with both, three of the four runs at 128 MiB ended past the limit,
 and it makes the event loop fault in fresh pages for every large value and reply, with or without a limit. Its cost in speed could not be told from the noise.
 
-**Why the refusal was undone.** It landed as 384d0a7. A tester then showed that an empty `up --max-memory 512MiB` with 16 workers refused a `SET` of 5 MB, with an error that said that the memory was used up.
+**Why the refusal was undone.** It landed as 384d0a7. An independent check then showed that an empty `up --max-memory 512MiB` with 16 workers refused a `SET` of 5 MB, with an error that said that the memory was used up.
 253b789 takes that value, and P44 promises it. So the refusal broke plain use, which is worse than this bug, and it did not end this bug either.
 
 **What neither change mends.**

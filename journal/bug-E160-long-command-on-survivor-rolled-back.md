@@ -1,6 +1,6 @@
 # E160. A long command on a surviving machine is rolled back with a lost one
 
-An independent tester found it on real processes. The cause is from reading.
+An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** P88, P89: when a machine is lost, the other machines' operations are not, and a session that never used it is told of no rollback.
 

@@ -1,6 +1,6 @@
 # E163. A token that is kept alive by renewals is ended as idle, and never told of its loss
 
-An independent tester found it on real processes. The cause is from reading.
+An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** P4: a session that returns within `session_ttl` is told exactly what it lost, and `SESSION ACK 1 token` renews a token.
 

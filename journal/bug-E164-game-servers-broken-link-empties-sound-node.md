@@ -1,6 +1,6 @@
 # E164. One native client's broken link makes the cluster unhealthy, or empties a sound node
 
-An independent tester found it on real processes. The cause is from reading.
+An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** One game server that cannot reach one worker makes a sound cluster unhealthy, and has that worker's node emptied.
 

@@ -1,6 +1,6 @@
 # E165. A password file with a byte-order mark locks every client out
 
-An independent tester found it on real processes. The cause is from reading.
+An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** A password file that was saved with a byte-order mark, as Notepad and PowerShell may, locks every client out with no word in the log.
 

@@ -1,6 +1,6 @@
 # E167. `drain` says that the only coordinator's node can be stopped
 
-**Fixed.** An independent tester found it on real processes. The cause is from reading.
+**Fixed.** An independent check found it on real processes. The cause is from reading.
 
 **How it shows.** `drain 0` says that the node "can be stopped" although it runs the only coordinator. Stopping it stops every shard.
 

@@ -1,5 +1,7 @@
 # E177. Four pipelines of large writes time out on a slow, sound disk
 
+**Open.** The fix below makes it rare. Its case has since failed twice with about 50 writes in doubt, once with no stall at all. That cause is not known.
+
 An independent check of the fixes found it on b2099de7. E149's entry admits this only for "very many connections".
 
 - **Promise:** P9, P34 and P38, as in E149.

@@ -8,6 +8,6 @@ An independent check found it on real processes. [E182](bug-E182-import-fails-if
 - **Cause:** the minute used to be the socket's timeout, and so counted silence. `next_reply` (import/src/connection.rs:43) counts the whole reply. The abandoned thread also reads on, and shares the link with the second attempt.
 - **Proposed fix:** count only seconds in which no byte arrived. Or drop this timer, and find a dead peer by TCP's keepalive.
 
-**Fix.** After each minute it asks whether the server still answers a new connection, and if so waits on. So it waits without end if only its own connection is silently cut.
+**Fix.** After each minute it asks whether the server still answers a new connection, and if so waits on. So it waits without end if only its own connection is silently cut. That was [D191](bug-D191-import-hangs-after-a-power-cut.md), whose fix replaced this one.
 
 **Test.** `E187_import_gives_up_on_a_value_that_arrives_slowly.py` in `tests/bugs/cases`.

@@ -23,5 +23,5 @@ Under cachegrind, a smaller run of the example `tidewater` took about 27 more in
 By the clock the new build was slower in about three quarters of nine pairs of runs, usually by 10% to 30%. But the machine's load was near 200, and one build's times varied by more than that. It was not timed on a quiet machine.
 Storing a `-0` in a small set reads all of its members. An earlier release reads a logged `-0` as `0`.
 
-**An independent attempt.** A tester compared about 409,000 replies with those of Redis 7.0.15, for signed zeros, large scores and sets that cross the packing limits, through kills, restarts, restores and an upgrade from 253b789.
-All matched, and so did 63,224 transactions through 132 mixed faults. The tester found the changed tests at least as strict, and the old test of E26c wrong, since Redis gives `0` there.
+**An independent attempt.** A check compared about 409,000 replies with those of Redis 7.0.15, for signed zeros, large scores and sets that cross the packing limits, through kills, restarts, restores and an upgrade from 253b789.
+All matched, and so did 63,224 transactions through 132 mixed faults. The independent check found the changed tests at least as strict, and the old test of E26c wrong, since Redis gives `0` there.

@@ -1,6 +1,6 @@
 # E34. `lost_operations_total` could count an operation twice
 
-**How it showed.** It came with the fix for [E19](bug-E19-lost-operations-too-low.md), and a tester of that fix found it. A client hears of a rollback only after a shard that stayed in service has also moved, or has failed in a later rollback. Its lost operations on that shard were then counted twice.
+**How it showed.** It came with the fix for [E19](bug-E19-lost-operations-too-low.md), and an independent check of that fix found it. A client hears of a rollback only after a shard that stayed in service has also moved, or has failed in a later rollback. Its lost operations on that shard were then counted twice.
 Only the metric was wrong. Sessions were told exactly what they lost.
 
 **Cause.** The leader adds the counts for sound shards to those for failed ones. A client took a shard for failed if its tenure had changed since the last view that it saw, and the shard's worker had counted the same operations as sound.
@@ -15,5 +15,5 @@ In the leader's tests, `a_rollback_names_the_shards_that_failed_and_no_others`, 
 
 **Not chosen.** Counts for each shard would put thousands of numbers in a pulse. Taking the larger of the two totals never counts twice, but it misses more when a gateway and a worker die together, which was E19.
 
-**An independent attempt.** A tester paused a gateway through a rollback and a drain, a second failure or a paused worker. The metric equalled what sessions were told in eight rounds of eight.
+**An independent attempt.** A check paused a gateway through a rollback and a drain, a second failure or a paused worker. The metric equalled what sessions were told in eight rounds of eight.
 Stores of earlier builds with up to 69 rollbacks, embedded and in etcd, gave all 120 tokens the same verdict after the upgrade.

@@ -20,5 +20,5 @@ None of them runs the supervisor's own loop. By hand, the real worker above took
 **Cost.** A new message, and one read of `/proc` a second for each worker. Commits wait for the whole of the freeing, even where two copies could have failed over with a rollback.
 Behind a process that spins in its exit, they wait for its allowance and then 15 leases: about 75 s for 64 GiB on an idle core, where it was 10 s. A disk that does stall is evicted up to 15 leases later if another copy's worker has just been freed.
 
-**An independent attempt.** A tester starved real workers of 0.7 to 1.2 GB for 16 to 20 s under load, with relays, with one copy, two at once and beside a killed leader. None of 12 runs had a rollback.
+**An independent attempt.** A check starved real workers of 0.7 to 1.2 GB for 16 to 20 s under load, with relays, with one copy, two at once and beside a killed leader. None of 12 runs had a rollback.
 A clean stop during the freeing, and a new leader that had not heard of it, still cost one. Those are fixed as [E48](bug-E48-stop-while-a-worker-is-freed.md) and [E47](bug-E47-new-leader-evicts-for-dead-keepers.md).

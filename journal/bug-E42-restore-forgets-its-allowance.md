@@ -1,6 +1,6 @@
 # E42. A restore of an old backup stops at the memory limit if its worker is killed late
 
-**How it showed.** The tester of the fix for E20 met it. A cluster of 253b789 was filled to its limit of 400 MiB with lists of one element, and its backup was restored into a like one. When the worker was killed at 638 MiB, the restore stopped with
+**How it showed.** The independent check of the fix for E20 met it. A cluster of 253b789 was filled to its limit of 400 MiB with lists of one element, and its backup was restored into a like one. When the worker was killed at 638 MiB, the restore stopped with
 `the shard is at its memory limit`, though nothing had been rolled back. It was still all or nothing (P60), but a full cluster's backup must fit a like one, whichever release made it (P63).
 
 **Cause.** What earlier releases did not count was added up as the batches came, and kept only in the worker's memory. A shard that was loaded again had the keys without that sum.
@@ -13,5 +13,5 @@ The random tests of undo and replay check the count. The same restore on real pr
 
 **Cost.** An addition when a list or a sorted set comes or goes.
 
-**An independent attempt.** A tester restored a full backup of 253b789, of 1,157,560 lists, with the worker killed at 635 and at 653 MiB. Both finished. Sorted sets and two copies were not tried.
+**An independent attempt.** A check restored a full backup of 253b789, of 1,157,560 lists, with the worker killed at 635 and at 653 MiB. Both finished. Sorted sets and two copies were not tried.
 The new tests had lost the old one's floor of 240 bytes for a list, and it has been put back.

@@ -1,6 +1,6 @@
 # E43. A secret of `up` that is cut short is used as it is
 
-**How it showed.** The tester of the fix for [D34](bug-D34-damaged-secret.md) cut `coordinator/peer-secret` short, and `up` used what was left. Promise P58 says that damaged files are found and written again.
+**How it showed.** The independent check of the fix for [D34](bug-D34-damaged-secret.md) cut `coordinator/peer-secret` short, and `up` used what was left. Promise P58 says that damaged files are found and written again.
 One hexadecimal digit is guessed in 16 tries, by a local user who could then pose as a node without the password. The nodes of `up` listen only on loopback.
 
 **Cause.** Any text counted as a secret.
@@ -11,4 +11,4 @@ One hexadecimal digit is guessed in 16 tries, by a local user who could then pos
 
 **Cost.** A secret in another form that someone has put in that file by hand is replaced.
 
-**An independent attempt.** A tester tried twelve forms of the secret, with one copy and with two, on a directory of 253b789. Each was rightly kept or replaced, and the data and a token survived.
+**An independent attempt.** A check tried twelve forms of the secret, with one copy and with two, on a directory of 253b789. Each was rightly kept or replaced, and the data and a token survived.

@@ -2,7 +2,7 @@
 
 **Given up: no fix is possible.** It is among [the limits](../docs/contract.md#limits-that-no-fix-can-remove).
 
-**Found by** a tester of the operator's tools, on real processes, in three runs of three.
+**Found by** an independent check of the operator's tools, on real processes, in three runs of three.
 
 **How it shows.** The disk image of a stopped cluster is copied, and the copy runs at other addresses beside the original. A token from before the copy works on both. The guide said that each refuses the other's tokens.
 No answer is wrong, since both clusters have all that such a token has seen. A token that has seen more is refused by its era.

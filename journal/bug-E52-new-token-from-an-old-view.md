@@ -1,6 +1,6 @@
 # E52. A gateway that had long been cut off gave new tokens that were already too old
 
-**Found by** the tester of the fix for [E50](bug-E50-old-view-sets-a-stamp-back.md), on real processes. It is older than that fix.
+**Found by** the independent check of the fix for [E50](bug-E50-old-view-sets-a-stamp-back.md), on real processes. It is older than that fix.
 
 **How it showed.** A gateway was cut off from the workers for longer than receipts live: 22 s with a session TTL of 2 s, and over a day by default. It still answered `SESSION NEW`.
 That token's first write, at a healthy gateway, got `BADTOKEN`. Nothing was lost or run twice.
@@ -21,4 +21,4 @@ Each client asks for one more confirmation after a gap of over 5 s. No message o
 
 **What is left.** By reading, a pause of under 5 s can hide that much of a view's age. A native client still hands a session over without waiting, which is the open bug [E60](bug-E60-native-token-from-an-old-view.md).
 
-**An independent attempt.** A tester checked 3,254 tokens under pauses and kills, and none was judged wrongly.
+**An independent attempt.** A check tried 3,254 tokens under pauses and kills, and none was judged wrongly.

@@ -1,6 +1,6 @@
 # E53. After a clock jump of under 30 s, fresh tokens were called expired if the session TTL was shorter
 
-**Found by** the tester of the fix for [B31](bug-B31-resume-believes-a-clock-that-jumped.md), on real processes. It is what that fix left.
+**Found by** the independent check of the fix for [B31](bug-B31-resume-believes-a-clock-that-jumped.md), on real processes. It is what that fix left.
 
 **How it showed.** With `--session-ttl 8`, a native client's monotonic clock jumped 15 s ahead. For 11 s it refused every fresh token, 22 of the 56 in the run. A gateway did the same.
 After a jump of under 5 s it did not recover, since its copy of the clock was set back by only 10 ms every ten seconds. Nothing was lost or run twice.
@@ -36,4 +36,4 @@ Each silence costs a client two small messages. No format has changed, and an ol
 **What is left.** Two other runs each refused the one token that was made at the moment of the jump, and none of the 79 after it. In one, a whole machine jumped 4.5 s under a TTL of 4 s, and the leader believed it, as [B30](bug-B30-jumped-clock-is-believed-after-restarts.md) says.
 In the other, a machine's wall clock jumped 25 s along with its monotonic one. The clock was replaced, and wall clocks then judged that token, which was [B41](bug-B41-one-wall-clock-decides.md).
 
-**An independent attempt.** A tester checked 3,254 tokens under pauses and kills, and none was judged wrongly.
+**An independent attempt.** A check tried 3,254 tokens under pauses and kills, and none was judged wrongly.

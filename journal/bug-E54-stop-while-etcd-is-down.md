@@ -1,6 +1,6 @@
 # E54. A clean stop while etcd is down loses answered writes
 
-**Open only where no coordinator can lead without etcd,** since [entry 246](246-a-stop-without-etcd.md). A tester of the fixes for clean stops found it, on real processes. 253b789 does the same.
+**Open only where no coordinator can lead without etcd,** since [entry 246](246-a-stop-without-etcd.md). An independent check of the fixes for clean stops found it, on real processes. 253b789 does the same.
 
 **How it showed.** etcd's members were stopped, and the nodes were stopped up to 4 s later. The next start rolled back, and 4 to 236 answered writes were lost in each of 13 runs. That breaks P52.
 Sessions were told, and nothing that was committed was lost. Machines that run both did this at every shutdown, until `deploy/tidemark.service` was ordered after `etcd.service`.
@@ -30,14 +30,14 @@ The older stories in `stops.rs`, and those of stops in `dying_workers.rs`, now a
 
 In 3a2bf89 a worker that gave up also wrote its uncommitted versions to a file, and its next process [adopted](100-a-worker-that-dies.md) them. A stop of the whole cluster then cost no rollback, if every node came back.
 
-That reopened [A31](bug-A31-snapshot-while-no-shard-serves.md) and [A35](bug-A35-snapshot-while-some-shards-serve.md), since a snapshot of the disks has those files too. A tester of the fix showed it on real processes:
+That reopened [A31](bug-A31-snapshot-while-no-shard-serves.md) and [A35](bug-A35-snapshot-while-some-shards-serve.md), since a snapshot of the disks has those files too. An independent check of the fix showed it on real processes:
 
 1. In an idle cluster etcd hung, one node was stopped and saved its file, and every disk was snapshotted.
 2. The node came back under the same leader, with no new era and no progress. A token debited a key on its shard.
 3. The snapshot was started. The adopter was asked to flush for the rollback, which closed its shard through the version of the lost debit.
 
 The token was told that its debit was committed in 15 of at most 40 starts of five nodes. A rollback at a stop is far less bad, so the file is gone. No release wrote one.
-`a_start_from_disks_commits_no_version_of_a_worker_that_gave_up_waiting` in `sim/tests/stops.rs` guards against its return, and fails with the file. In the tester's case, the token now got `ROLLBACK` in 30 starts of 30, or `BADTOKEN` if the original had moved on.
+`a_start_from_disks_commits_no_version_of_a_worker_that_gave_up_waiting` in `sim/tests/stops.rs` guards against its return, and fails with the file. In the independent check's case, the token now got `ROLLBACK` in 30 starts of 30, or `BADTOKEN` if the original had moved on.
 In the first rerun of that case, the original was not healthy 40 s after the node's return, on a heavily loaded machine. Its logs were not kept, and over 70 more runs did not repeat it. The cause is unknown.
 
 Two smaller repairs were considered. By reading, neither is enough.
@@ -49,12 +49,12 @@ A later attempt could remove the file durably before offering it, and begin an e
 
 ## An independent attempt
 
-The same tester found two more things, and both are fixed.
+The same check found two more things, and both are fixed.
 
 - The last reports waited for the lease to end, and a lease of 6 s or more outlasted the stop. There was a rollback in four runs of four.
 - Two stories in `dying_workers.rs` passed even when the leader, or a standby, did not keep workers for one that was being freed. Both now fail with the first of those faults, and one with the second.
 
-The tester judged the tests that the fix had changed to be as strict as before, or stricter. A second tester ran 183 rounds of stops and returns on the result, and found [D67](bug-D67-last-reports-keep-a-successor-out.md).
+The independent check judged the tests that the fix had changed to be as strict as before, or stricter. A second check ran 183 rounds of stops and returns on the result, and found [D67](bug-D67-last-reports-keep-a-successor-out.md).
 
 ## A successor that never leads
 

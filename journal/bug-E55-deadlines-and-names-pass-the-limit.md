@@ -1,6 +1,6 @@
 # E55. Deadlines and longer names took a worker far past its memory limit
 
-**Found by** the tester of the promises, on real processes. 253b789 does the same.
+**Found by** the independent check of the promises, on real processes. 253b789 does the same.
 
 **How it showed.** A worker was full at a limit of 16 MiB. Then 400,000 `EXPIRE`s took it to 34 MiB, and as many `SMOVE`s to sets with names of 1,000 bytes took it to 395 MiB. `RENAME` did the like. That breaks P45.
 
@@ -13,4 +13,4 @@ That covers `GETEX` too, and replaces the rule for long names.
 
 **Cost.** A full worker takes only about 40,000 new deadlines until some keys go. Redis takes any number. `DEL`, and a deadline that has passed, always work.
 
-**An independent attempt.** A tester compared 18,000 requests at the limit with a model, through six kills. Of those, 2,245 got `OOM`. No answer was wrong, and the memory stayed within the 2 MiB.
+**An independent attempt.** A check compared 18,000 requests at the limit with a model, through six kills. Of those, 2,245 got `OOM`. No answer was wrong, and the memory stayed within the 2 MiB.

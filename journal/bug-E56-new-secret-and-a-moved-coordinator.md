@@ -1,6 +1,6 @@
 # E56. Changing the peer secret while the coordinator moved ended every token
 
-**Found by** a tester of the operator's tools, on real processes. It came with the fix for [C5](bug-C5-token-key-in-etcd.md).
+**Found by** an independent check of the operator's tools, on real processes. It came with the fix for [C5](bug-C5-token-key-in-etcd.md).
 
 **How it showed.** One stop both moved the only coordinator and changed the peer secret, each as the guide says. Every token then got `BADTOKEN`, and nothing was logged. That breaks P32.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A private file in `run/` on every node. Each already holds the peer secret.
 
-**An independent attempt.** A tester changed the secret and moved coordinators among 27 faults under load, and found nothing.
+**An independent attempt.** A check changed the secret and moved coordinators among 27 faults under load, and found nothing.

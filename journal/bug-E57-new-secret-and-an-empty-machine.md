@@ -1,6 +1,6 @@
 # E57. Changing the peer secret as a coordinator's machine comes back empty ends every token
 
-It is what the fix of [E56](bug-E56-new-secret-and-a-moved-coordinator.md) left. A tester of the operator's tools found it by reading, and a test showed it on real processes.
+It is what the fix of [E56](bug-E56-new-secret-and-a-moved-coordinator.md) left. An independent check of the operator's tools found it by reading, and a test showed it on real processes.
 
 **How it showed.** The secret was changed, and the first coordinator to lead afterwards ran on a machine that never had the old one, or had lost its disk. It drew a new key, and every older token got `BADTOKEN`. That breaks P32.
 

@@ -1,6 +1,6 @@
 # E58. On a full disk, one expired key failed the reads that were pipelined with it
 
-**Found by** the tester of the promises, on real processes. 253b789 does the same.
+**Found by** the independent check of the promises, on real processes. 253b789 does the same.
 
 **How it showed.** A shard served only reads, and `lock` was past its deadline. On the fast and durable ports, `GET gold; GET lock; GET name` gave three `TRYAGAIN`s. That breaks P57.
 A write in the pipeline did the like on the fast port, by reading.
@@ -15,6 +15,6 @@ Writes get none. Nothing changes before the timeout, since long requests are def
 **Cost.** The live reads are answered only after the timeout, even those ahead of the expired key. If the shard stops answering just then, their `TRYAGAIN` comes up to a quarter of the timeout later than before.
 So can that of a command which falls due just after the batch. A batch that is in flight at its deadline still fails whole. That takes a reply slower than 20 ms.
 
-**The attack.** A tester of the fix sent 2,083 writes as space returned. None ran twice, or after its `TRYAGAIN`. But the fix made some pipelines crawl: [D61](bug-D61-held-back-writes-each-wait.md).
+**The attack.** An independent check of the fix sent 2,083 writes as space returned. None ran twice, or after its `TRYAGAIN`. But the fix made some pipelines crawl: [D61](bug-D61-held-back-writes-each-wait.md).
 
 **What is left.** The reads that meet the expired key themselves, and the session port: [E59](bug-E59-expired-key-on-a-full-disk.md).

@@ -1,6 +1,6 @@
 # E59. On a full disk, a read that meets an expired key is refused
 
-**Open.** The tester of the promises found it on real processes, along with [E58](bug-E58-deferred-command-fails-its-neighbours.md). 253b789 does the same.
+**Open.** The independent check of the promises found it on real processes, along with [E58](bug-E58-deferred-command-fails-its-neighbours.md). 253b789 does the same.
 
 **How it shows.** A shard serves only reads, and one of its keys passes its deadline. `GET` of that key gets `TRYAGAIN` until the disk has room. So does `KEYS`, or a page of `SCAN`, that would match the key, so a whole scan cannot end. That breaks P57.
 On the session port the error halts the session, and the reads that travel in one request with it fail too. `DBSIZE` counts the key meanwhile. Nothing is lost.

@@ -1,6 +1,6 @@
 # E62. A halted library whose writes were all long never heard `HALTED`
 
-**Found by** the tester of the fix for [B43](bug-B43-repeated-write-told-not-run.md), on real processes. That fix caused it.
+**Found by** the independent check of the fix for [B43](bug-B43-repeated-write-told-not-run.md), on real processes. That fix caused it.
 
 **How it showed.** Default redis-py wrote 2,000 bytes at a time to the session port, and one stall halted it. On the healthy cluster each later write got `INDOUBT` at once, and nothing said to send `SESSION RESET`.
 
@@ -10,7 +10,7 @@
 An `INDOUBT` that stands for `HALTED` now says that the session is halted, and to send `SESSION RESET`.
 
 **Tests.** `a_library_whose_writes_are_all_long_hears_that_a_timeout_has_halted_it` and `a_write_that_is_in_doubt_behind_a_halt_is_told_how_to_end_the_halt`, in `crates/server/tests/gateway/repeat.rs`. Both failed before the fix.
-The tester's script then gave `HALTED` to 6 writes of 6.
+The independent check's script then gave `HALTED` to 6 writes of 6.
 
 **Cost.** A repeat that pauses for the whole timeout between two pieces counts as new work, even if the first was unanswered for that time.
 

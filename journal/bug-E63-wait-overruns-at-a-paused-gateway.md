@@ -1,6 +1,6 @@
 # E63. A wait for commit overran its timeout at a paused gateway
 
-**Found by** a tester of the clients, and then shown on real processes.
+**Found by** an independent check of the clients, and then shown on real processes.
 
 **How it showed.** With the gateways paused, Python's `wait_committed(0.1)` took the connection's whole `socket_timeout`, which is 10 s by default. With no `socket_timeout` it did not return.
 The asyncio and TypeScript libraries did the same. Their comments say that a timeout bounds the wait.

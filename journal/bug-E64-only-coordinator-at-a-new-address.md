@@ -1,6 +1,6 @@
 # E64. The guide could not replace the only coordinator's machine at a new address
 
-**Found by** a tester of the operator's tools, and shown again on real processes.
+**Found by** an independent check of the operator's tools, and shown again on real processes.
 
 **How it showed.** Three nodes had two copies and no etcd, and node 0's machine was lost. The guide said to start its replacement with `coordinator = false`, which fails with `no node runs a coordinator`.
 With `true`, it said to wait for `healthy`, which never came. That breaks P63. Nothing was lost.

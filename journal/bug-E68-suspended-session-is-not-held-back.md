@@ -19,4 +19,4 @@ A native client reads the clocks once more for each batch, which was not measure
 
 **What is left.** A suspension of under 10 ms is not counted, nor one that the wall clock does not show.
 
-**An independent attempt.** A tester made 153 steps of 15 ms to two days, both ways, under 108,000 operations, with no error or rollback. With long versions the tester found [E70](bug-E70-clock-step-halts-a-session.md). The native client was not tried.
+**An independent attempt.** A check made 153 steps of 15 ms to two days, both ways, under 108,000 operations, with no error or rollback. With long versions the independent check found [E70](bug-E70-clock-step-halts-a-session.md). The native client was not tried.

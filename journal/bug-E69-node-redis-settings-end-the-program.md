@@ -1,6 +1,6 @@
 # E69. The settings for node-redis could end the caller's program
 
-**Found by** a tester of P72, with node-redis 6.4 and a real cluster behind a proxy.
+**Found by** an independent check of P72, with node-redis 6.4 and a real cluster behind a proxy.
 
 **How it showed.** The connection broke during `SESSION BEGIN`, and Node exited with `Unhandled 'error' event`. Nothing was lost or run twice.
 

@@ -1,6 +1,6 @@
 # E70. A step of the wall clock could halt a session on a healthy cluster
 
-**Found by** the tester of the fix for [E68](bug-E68-suspended-session-is-not-held-back.md), on real processes. That fix had caused it, and no release had it.
+**Found by** the independent check of the fix for [E68](bug-E68-suspended-session-is-not-held-back.md), on real processes. That fix had caused it, and no release had it.
 
 **How it showed.** With `--checkpoint-ms 8000 --max-loss-ms 30000`, the wall clock was set a minute ahead between two writes. The second got `TRYAGAIN`, and the session was halted, in three runs of three.
 

@@ -208,6 +208,11 @@ enum tidemark_status tidemark_end_action(struct tidemark_session session);
 // `TIDEMARK_ROLLBACK` for those.
 enum tidemark_status tidemark_abandon_action(struct tidemark_session session);
 
+// For a wrapper that has itself refused one of an action's calls, since another was under way.
+// Such an action is not replayed, and ends with `TIDEMARK_ROLLBACK` instead. A call that gets
+// `TIDEMARK_BUSY` from this library has the same effect. It may be called during a call.
+enum tidemark_status tidemark_note_overlap(struct tidemark_session session);
+
 // Waits until every command so far is committed, and so will survive any failure.
 enum tidemark_status tidemark_wait_committed(struct tidemark_session session);
 

@@ -182,8 +182,10 @@ class Use {
         // An action may have captured the session that it runs on.
         if (holder == NOBODY && state_->runner.load() == std::this_thread::get_id() && state_->runner_depth == InCallback::depth)
             holder = state_->last_holder;
-        if (!state_->holder.compare_exchange_strong(holder, holder | IN_CALL))
-            throw Error(TIDEMARK_BUSY, "a session runs one call at a time");
+        Holder found = holder;
+        if (state_->holder.compare_exchange_strong(found, holder | IN_CALL)) return;
+        if (holder != NOBODY && found == (holder | IN_CALL)) tidemark_note_overlap(state_->handle);
+        throw Error(TIDEMARK_BUSY, "a session runs one call at a time");
     }
     Use(Use &&) = default;
     ~Use() { if (state_) state_->holder &= ~IN_CALL; }

@@ -296,6 +296,7 @@ namespace Tidemark
             lock (shared)
             {
                 if (shared.IsDisposed) throw new TidemarkException(Status.BadHandle, "the session has been disposed of");
+                if (shared.IsBusy && shared.Holder != null && MayCall) Native.tidemark_note_overlap(handle);
                 if (shared.IsBusy || !MayCall) throw new TidemarkException(Status.Busy, "a session runs one call at a time");
                 shared.IsBusy = true;
                 return handle;
@@ -455,6 +456,7 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_begin_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_end_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_abandon_action(ulong session);
+        [DllImport(Library)] internal static extern Status tidemark_note_overlap(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_wait_committed(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_resolve(ulong session, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_get_rollback(ulong session, out Rollback rollback);

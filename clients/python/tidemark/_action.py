@@ -37,6 +37,10 @@ class Entry(NamedTuple):
     number: int | None
 
 
+def _copy_of_result(result: object) -> object:
+    return result if isinstance(result, Exception) else deepcopy(result)
+
+
 def _comparable(value: Any) -> Any:
     """Errors are equal only as text, which their `repr` may leave out."""
     if isinstance(value, dict):
@@ -72,12 +76,12 @@ class ActionLog:
             logged, reply, number = self._entries[self._reached]
             if logged != command:
                 raise ResponseError(DIVERGED)
-            result = self._state.result_of(command, deepcopy(reply), conversion) if number else reply
+            result = self._state.result_of(command, deepcopy(reply), conversion) if number else _copy_of_result(reply)
             outcome = Outcome(self._state.progress, result)
         else:
             outcome = yield from self._send(command, conversion)
             number = outcome.progress.issued if outcome.progress.issued > before else None
-            self._entries.append(Entry(command, outcome.raw_reply if number else outcome.result, number))
+            self._entries.append(Entry(command, outcome.raw_reply if number else _copy_of_result(outcome.result), number))
             self._has_changed_course |= bool(self._lost) and _comparable(self._lost.pop(0)) != _comparable(self._entries[-1])
         self._reached += 1
         return outcome

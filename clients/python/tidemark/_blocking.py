@@ -90,14 +90,20 @@ class Client:
             if isinstance(step, Request):
                 kind = step.server, step.is_aside, step.has_fallback, step.timeout_s < math.inf
                 groups.setdefault(call if step.blocks_s else kind, {})[call] = step
-        replies = self._connections.exchange([list(group.values()) for group in groups.values()])
-        for group, own in zip(groups.values(), replies):
-            results.update(zip(group, own))
+        ended_s = dict.fromkeys(steps, time.monotonic())
+        exchanges = self._connections.exchange([list(group.values()) for group in groups.values()])
+        for group, exchange in zip(groups.values(), exchanges):
+            results.update(zip(group, exchange.results))
+            ended_s.update(dict.fromkeys(group, exchange.ended_s))
+        if blocking := [call for call, it in steps.items() if isinstance(it, Request) and it.blocks_s]:
+            unblocked_s = max(ended_s[call] for call in blocking)
+            for call in steps:
+                call._session._state.held_up_s += max(0.0, unblocked_s - ended_s[call])
         self._perform(max((it for it in steps.values() if not isinstance(it, Request)), default=0))
         return results
 
     def _exchange(self, request: Request) -> list[Any]:
-        return self._connections.exchange([[request]])[0]
+        return self._connections.exchange([[request]])[0].results
 
 
 class Session(BaseSession):

@@ -79,8 +79,8 @@ class Connections:
         self._idle: dict[tuple[int, Server, bool], list[Connection]] = {}
         self._pings: dict[tuple[int, Server], Background[Any]] = {}
 
-    def exchange(self, groups: list[list[Request]]) -> list[list[Any]]:
-        """Sends each request once, and gives what came of it. Each group has one server and one connection."""
+    def exchange(self, groups: list[list[Request]]) -> list["Exchange"]:
+        """Sends each request once, and gives the ended exchanges. Each group has one server and one connection."""
         exchanges = going = [Exchange(self, requests) for requests in groups]
         try:
             while going := [it for it in going if it.advance()]:
@@ -89,7 +89,7 @@ class Connections:
             for it in exchanges:
                 if it.connection:  # It has failed, or the call was interrupted.
                     it.connection.close()
-        return [it.results for it in exchanges]
+        return exchanges
 
     def take(self, request: Request) -> Connection | None:
         idle = self._idle.get((os.getpid(), request.server, request.is_aside), [])
@@ -114,7 +114,7 @@ class Connections:
         ping = self._pings.get((os.getpid(), server))
         if ping is None or ping.outcome is not None or time.monotonic() >= ping.began_s + ASIDE_TIMEOUT_S:
             request = aside(server)._replace(timeout_s=PING_LIMIT_S)
-            ping = self._pings[os.getpid(), server] = Background(lambda: self.exchange([[request]])[0][0])
+            ping = self._pings[os.getpid(), server] = Background(lambda: self.exchange([[request]])[0].results[0])
         return ping
 
     def close(self) -> None:
@@ -138,6 +138,7 @@ class Exchange:
         self._ping: Background[Any] | None = None
         self.unsent = memoryview(b"".join(it.packed for it in requests))
         self.results: list[Any] = []
+        self.ended_s = math.inf
         self.may_read = False
         # How soon it must be advanced again, even if its socket is not ready.
         self.wait_s = 0.0
@@ -153,10 +154,12 @@ class Exchange:
             if self.connection and len(self.results) == self._count:
                 connection, self.connection = self.connection, None
                 self._connections.put_back(self._first, connection)
+                self.ended_s = time.monotonic()
                 return False
             self.wait_s = min(self._check_time(), self._watch(), MAX_WAIT_S if self.connection else CONNECT_POLL_S)
         except redis.RedisError as error:
             self.results += [failure(NoAnswer if self.connection else NotSent, error)] * (self._count - len(self.results))
+            self.ended_s = time.monotonic()
             return False
         return True
 

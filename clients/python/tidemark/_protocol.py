@@ -124,6 +124,8 @@ class SessionState:
         self._keeps_raw_reply = False
         # The worker of the latest command, which is also the first to be asked about the session.
         self._worker: Worker | None = None
+        # How long its calls have waited in batches for other sessions' blocking commands.
+        self.held_up_s = 0.0
 
     @property
     def is_closed(self) -> bool:
@@ -239,9 +241,9 @@ class SessionState:
     def wait_committed(self, timeout_s: float | None, is_action: bool = False) -> Steps[bool]:
         self._check_usable()
         self.sending = None
-        deadline = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
+        deadline = self._clock_s() + (float("inf") if timeout_s is None else timeout_s)
         while self.progress.committed < self.progress.issued:
-            left_s = max(0.0, deadline - time.monotonic())
+            left_s = max(0.0, deadline - self._clock_s())
             wait = ("WAIT", round(1000 * min(left_s, WAIT_SLICE_S)), self.progress.token)
             patience_s = min(left_s, self._patience_s)
             try:
@@ -250,7 +252,7 @@ class SessionState:
                 if self._gateways.is_closed:
                     raise
                 yield FIRST_PAUSE_S
-            if time.monotonic() >= deadline:
+            if self._clock_s() >= deadline:
                 break
         if not is_action:
             self._tell_unfinished()
@@ -359,13 +361,13 @@ class SessionState:
         patience_s = self._patience_s if patience_s is None else patience_s
         refusals = Refusals(self._gateways.count)
         if self._worker and self._worker.is_reachable:
-            timeout_s = max(0.0, deadline - time.monotonic()) + WAIT_GRACE_S
+            timeout_s = max(0.0, deadline - self._clock_s()) + WAIT_GRACE_S
             result = yield Request(self._worker, packed, True, timeout_s, has_fallback=True)
             if self._is_workers_answer(result):
                 return result
         for pause_s, gateway, has_fallback in self._attempts(patience_s, refusals):
             yield pause_s
-            if (timeout_s := deadline + WAIT_GRACE_S - time.monotonic()) <= 0:
+            if (timeout_s := deadline + WAIT_GRACE_S - self._clock_s()) <= 0:
                 break
             result = yield Request(gateway, packed, args[0] != "NEW", timeout_s, has_fallback or is_optional)
             refusals.note_silence(gateway, result)
@@ -389,23 +391,27 @@ class SessionState:
         """How long to sleep before each attempt, where to send it, and whether to leave a gateway
         that is silent, until patience runs out or every gateway has refused. After a gateway's first
         refusal, the next is always asked. Time in which a command may have blocked takes no patience."""
-        deadline = time.monotonic() + patience_s
+        deadline = self._clock_s() + patience_s
         pause_s, gateway = 0.0, self._gateways.preferred
         while not self._gateways.is_closed:
             refused_before = len(refusals.by_gateway)
             # One that seems silent may only be slow. It is waited for if no other is better, and there is time.
             has_other = len(refusals.silent - {gateway}) < self._gateways.count - 1
-            lacks_time = patience_s > 0 and time.monotonic() + (self._gateways.timeout_s(gateway) or math.inf) > deadline
-            sent_at = time.monotonic() + pause_s
+            lacks_time = patience_s > 0 and self._clock_s() + (self._gateways.timeout_s(gateway) or math.inf) > deadline
+            sent_at = self._clock_s() + pause_s
             yield pause_s, gateway, has_other or lacks_time
             if refusals.was_last_sent:
-                deadline += min(blocks_s, max(time.monotonic() - sent_at, 0))
+                deadline += min(blocks_s, max(self._clock_s() - sent_at, 0))
             gateway = self._pass_over(gateway)
             pause_s = min(max(2 * pause_s, FIRST_PAUSE_S), LONGEST_PAUSE_S)
             is_new_refusal = len(refusals.by_gateway) > refused_before
-            is_late = time.monotonic() + pause_s >= deadline
+            is_late = self._clock_s() + pause_s >= deadline
             if refusals.are_unanimous() or (is_late and not is_new_refusal):
                 return
+
+    def _clock_s(self) -> float:
+        """The clock for patience and timeouts. It stands still while a batch holds the session up."""
+        return time.monotonic() - self.held_up_s
 
     def _pass_over(self, gateway: int) -> int:
         following = (gateway + 1) % self._gateways.count

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tidemark_client::{Options, discover, seeds_in};
 use tidemark_node::{Process, Role, up};
-use tidemark_runtime::Security;
+use tidemark_runtime::{Security, TextFile};
 
 use crate::random::Stripe;
 use crate::report::{Outcome, Report};
@@ -313,7 +313,7 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
 }
 
 fn read(path: &Path) -> Result<String> {
-    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    TextFile::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn print(outcome: Outcome, is_json: bool) -> Result<()> {

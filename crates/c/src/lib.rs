@@ -274,6 +274,14 @@ pub extern "C" fn tidemark_abandon_action(session: tidemark_session) -> tidemark
     status_of(|| handles::get::<Slot>(session.id).map(|slot| slot.abandon_action()))
 }
 
+/// For a wrapper that has itself refused one of an action's calls, since another was under way.
+/// Such an action is not replayed, and ends with `TIDEMARK_ROLLBACK` instead. A call that gets
+/// `TIDEMARK_BUSY` from this library has the same effect. It may be called during a call.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidemark_note_overlap(session: tidemark_session) -> tidemark_status {
+    status_of(|| handles::get::<Slot>(session.id).map(|slot| slot.note_overlap()))
+}
+
 /// Waits until every command so far is committed, and so will survive any failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidemark_wait_committed(session: tidemark_session) -> tidemark_status {

@@ -39,11 +39,17 @@ pub struct Slot {
     state: Mutex<Option<Box<State>>>,
     /// The next call drops the action. So one can be abandoned even while a call has the state.
     is_action_abandoned: AtomicBool,
+    /// The next call passes this on to the action's log.
+    has_overlapped: AtomicBool,
 }
 
 impl Slot {
     pub fn abandon_action(&self) {
         self.is_action_abandoned.store(true, Relaxed);
+    }
+
+    pub fn note_overlap(&self) {
+        self.has_overlapped.store(true, Relaxed);
     }
 }
 
@@ -103,17 +109,24 @@ pub fn open(session: Session, timeout: Option<Duration>) -> u64 {
     let state =
         State { session, timeout, command, chain, action, unseen, rollback, token, reply, lost };
     let state = Mutex::new(Some(Box::new(state)));
-    handles::insert(Arc::new(Slot { state, is_action_abandoned: AtomicBool::new(false) }))
+    let (is_action_abandoned, has_overlapped) = Default::default();
+    handles::insert(Arc::new(Slot { state, is_action_abandoned, has_overlapped }))
 }
 
 pub fn lease(id: u64) -> Checked<Lease> {
     let slot = handles::get::<Slot>(id)?;
     let state = lock(&slot.state).take();
-    let mut state =
-        state.ok_or_else(|| fail(TIDEMARK_BUSY, "a session runs one call at a time"))?;
+    let Some(mut state) = state else {
+        slot.note_overlap();
+        return Err(fail(TIDEMARK_BUSY, "a session runs one call at a time"));
+    };
     if slot.is_action_abandoned.load(Relaxed) {
         slot.is_action_abandoned.store(false, Relaxed);
         state.action = None;
+    }
+    if slot.has_overlapped.load(Relaxed) {
+        slot.has_overlapped.store(false, Relaxed);
+        state.action.iter_mut().for_each(ActionLog::note_overlap);
     }
     Ok(Lease { id, slot, state: Some(state) })
 }

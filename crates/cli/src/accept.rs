@@ -109,21 +109,26 @@ fn accept_lost_shards(options: &Options) -> anyhow::Result<()> {
 fn accept(risk: Risk, options: &Options) -> anyhow::Result<()> {
     let admin = Admin::new(&options.target.cluster()?);
     ensure!(admin.is_offered(risk).context(NOT_OFFERED)?, NOT_OFFERED);
+    let mut shown = None;
     let warning = match risk {
         Risk::NoEtcd => NO_ETCD,
         Risk::OneWitness => ONE_WITNESS,
         Risk::OldDisk(node) => &what_a_disk_loses(&admin, node)?,
         Risk::LostShard(_) => SHARDS_GO_BACK,
         Risk::LostCommits => {
-            let sides = admin.status().err().context(NOT_OFFERED)?;
-            &format!("{sides}.\n\n{LOST_COMMITS}")
+            let sides = &shown.insert(admin.dispute()?.context(NOT_OFFERED)?).words;
+            &format!("the coordinator says: {sides}.\n\n{LOST_COMMITS}")
         }
     };
     println!("{warning}");
     if !options.yes {
         confirm("accept")?;
     }
-    println!("Accepted. Node {} leads.", admin.accept(risk)?.leader);
+    let status = match shown {
+        Some(dispute) => admin.give_up(dispute)?,
+        None => admin.accept(risk)?,
+    };
+    println!("Accepted. Node {} leads.", status.leader);
     Ok(())
 }
 

@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
-use tidemark_node::up;
+use tidemark_node::{read_password, up};
 use tidemark_runtime::{Security, TlsFiles};
 
 #[derive(clap::Args)]
@@ -22,15 +21,10 @@ pub struct Args {
 }
 
 pub fn run(Args { bench, password_file, tls_ca }: Args) -> anyhow::Result<()> {
-    let read = |path: PathBuf| {
-        let text = std::fs::read_to_string(&path);
-        let text = text.with_context(|| format!("cannot read the password in {}", path.display()));
-        text.map(|text| text.trim_end_matches(['\r', '\n']).to_owned())
-    };
     let Security { password, tls, .. } = match bench.dir() {
         Some(dir) => up::open(dir)?.security(),
         None => Security {
-            password: password_file.map(read).transpose()?,
+            password: password_file.as_deref().map(read_password).transpose()?,
             tls: tls_ca.map(TlsFiles::trusting),
             peer_secret: None,
         },

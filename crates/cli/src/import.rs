@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_import::{ConnectionInfo, Options, Pass};
-use tidemark_node::read_secret;
+use tidemark_node::read_password;
 
 use crate::target::Target;
 
@@ -71,7 +71,7 @@ fn server(url: &str, password_file: Option<&Path>) -> anyhow::Result<ConnectionI
     let mut server = address(url)?;
     if let Some(path) = password_file {
         ensure!(server.redis.password.is_none(), "give a password in a file or a URL, not in both");
-        server.redis.password = Some(read_secret(path)?);
+        server.redis.password = Some(read_password(path)?);
     }
     Ok(server)
 }

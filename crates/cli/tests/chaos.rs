@@ -6,16 +6,25 @@ use std::process::Command;
 
 use common::{Cluster, Load, Signal, signal, skip, tidemark};
 
+/// A run fails if a request takes a second with no fault, so it has a high priority, as in `.ci/chaos`.
+/// Where the kernel shares time by session, that takes a session of its own. Only root may ask for it.
+fn ahead_of_other_work(command: &Command) -> Command {
+    let script = r#"{ echo -15 >/proc/self/autogroup; } 2>/dev/null; exec nice -n -15 "$@""#;
+    let mut wrapped = Command::new("setsid");
+    wrapped.args(["--wait", "bash", "-c", script, "bash"]);
+    wrapped.arg(command.get_program()).args(command.get_args());
+    wrapped.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    wrapped
+}
+
 /// Returns what it printed, having found no violation.
 #[track_caller]
 fn chaos(flags: &str) -> String {
-    // A run fails if a request takes a second with no fault, so it goes ahead of other work, as in
-    // `.ci/chaos`. Only root may ask for that.
-    _ = rustix::process::setpriority_process(None, -15);
     let scratch = Cluster::stopped();
     let light =
         format!("--rate 3000 --sessions 100 --gateway-sessions 8 --port {}", scratch.ports.first);
-    let output = scratch.command(&format!("chaos --seed 1 {light} {flags}")).output().unwrap();
+    let run = scratch.command(&format!("chaos --seed 1 {light} {flags}"));
+    let output = ahead_of_other_work(&run).output().unwrap();
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success(), "{said}");
     assert!(scratch.dir().join("timeline.svg").exists());

@@ -252,6 +252,19 @@ fn every_master_of_a_redis_cluster_is_copied() {
 }
 
 #[test]
+fn a_cluster_is_refused_unless_every_slot_has_a_known_master() {
+    let place = Cluster::stopped();
+    let flags = "--cluster-enabled yes --cluster-require-full-coverage no";
+    let Some(redis) = Redis::start(&place, 0, flags) else { return };
+    let cluster = Cluster::up(FLAGS);
+    let (is_ok, output) = import(&cluster, &redis.address);
+    assert!(!is_ok && output.contains("knows of no slots"), "{output}");
+    run_all(&mut Client::connect(&redis.address), "CLUSTER ADDSLOTSRANGE 0 8000");
+    let (is_ok, output) = import(&cluster, &redis.address);
+    assert!(!is_ok && output.contains("knows no master of slot 8001"), "{output}");
+}
+
+#[test]
 fn a_url_that_names_a_database_is_refused_and_nothing_is_deleted() {
     let place = Cluster::stopped();
     let Some(redis) = Redis::start(&place, 0, "") else { return };

@@ -63,7 +63,7 @@ use table::{Key, Table, Until};
 use tidemark_dpr::{
     ClientId, NodeId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time,
 };
-use tidemark_proto::{Links, Point, Release, RestoreId, TrustedToWorker, View};
+use tidemark_proto::{Links, NameDigest, Point, Release, RestoreId, TrustedToWorker, View};
 pub use token_age::TokenAge;
 use waiters::Waiters;
 
@@ -165,6 +165,11 @@ impl<T> Core<T> {
     /// Replaces the workers that it turns to first for its view.
     pub fn reseed(&mut self, seeds: Vec<SocketAddr>) {
         self.subscription.seeds = seeds;
+    }
+
+    /// A seed's address may have passed to another cluster.
+    pub fn require_name(&mut self, name: &str) {
+        self.subscription.name = Some(NameDigest::of(name));
     }
 
     /// For a gateway, whose first seed is a worker of its own node. It then tells the leader of the workers

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClusterId, Incarnation, NodeId, Now, ShardId, Stamp, Time, Version, WorldLine};
 use tidemark_proto::{
-    ClientToWorker, Eras, Feed, Link, Links, Point, TokenKey, TrustedToWorker, View,
+    ClientToWorker, Eras, Feed, Link, Links, NameDigest, Point, TokenKey, TrustedToWorker, View,
 };
 
 use super::gaps::elapsed;
@@ -78,6 +78,8 @@ pub struct Subscription {
     pub point: Point,
     /// If it has one, it takes no view of any other.
     pub lineage: Option<Lineage>,
+    /// If it has one, its first view comes from a cluster of that name.
+    pub name: Option<NameDigest>,
     pub seeds: Vec<SocketAddr>,
     /// Whether it runs on the node of its first seed, so that its broken links are that node's.
     pub is_on_a_node: bool,
@@ -134,13 +136,23 @@ impl Subscription {
     pub fn tick(&mut self, now: Time, hello: &ClientToWorker, links: &mut Links) {
         self.dismiss_standby(links);
         if now < self.due {
-            self.standby = self.choose_standby().map(|it| (subscribe(it, hello, links), it));
+            self.standby = self.choose_standby().map(|it| (self.subscribe(it, hello, links), it));
             return;
         }
         self.heard_at.get_or_insert(now);
         let was_silent = self.source.take().map(|source| links.close(source.link)).is_some();
         let Some(address) = self.choose(was_silent) else { return };
-        self.adopt(now, subscribe(address, hello, links), address, links);
+        self.adopt(now, self.subscribe(address, hello, links), address, links);
+    }
+
+    fn subscribe(&self, address: SocketAddr, hello: &ClientToWorker, links: &mut Links) -> Link {
+        let link = links.connect(address);
+        links.send(link, hello);
+        if let Some(name) = self.name.filter(|_| self.view.is_none()) {
+            links.send(link, &ClientToWorker::OnlyIfNamed(name));
+        }
+        links.send(link, &ClientToWorker::Subscribe);
+        link
     }
 
     /// Whether what has come on this link is the feed. A standby that speaks becomes the source.
@@ -374,11 +386,4 @@ impl Subscription {
             has_fence: before.is_none_or(|(_, fenced)| fenced != after.fenced),
         })
     }
-}
-
-fn subscribe(address: SocketAddr, hello: &ClientToWorker, links: &mut Links) -> Link {
-    let link = links.connect(address);
-    links.send(link, hello);
-    links.send(link, &ClientToWorker::Subscribe);
-    link
 }

@@ -5,9 +5,10 @@
 //! knew to be [`Announced`], and each node shows its own as it joins. If the record that is led or
 //! claimed lacks that commit, there is a *dispute*:
 //!
-//! - The node is not admitted, so nothing on its disk changes. A leader steps down.
+//! - The node is not admitted, so its record and logs stay as they are. A leader steps down.
 //! - No record is claimed that lacks a commit which the store or a node shows.
-//! - The commit is noted in the store, so the refusal outlasts that node and this process.
+//! - The commit is noted in the store and on every node, so the refusal outlasts that node, this process
+//!   and the store.
 //!
 //! It ends when a record with the commit is claimed, when the node is back on the disk that the store
 //! names for it, or when an operator gives the commit up. A change that was written and never announced
@@ -46,9 +47,10 @@ impl Disputes {
         self.given_up.iter().any(|from| !other.given_up.contains(from))
     }
 
-    /// Gives up the open ones, and all else of their eras that `view` lacks.
-    pub fn give_up(&mut self, view: &View) {
-        for Announced { point, .. } in std::mem::take(&mut self.open).into_values() {
+    /// Gives up these commits, and all else of their eras that `view` lacks.
+    pub fn give_up(&mut self, commits: &[(NodeId, Announced)], view: &View) {
+        for &(_, commit @ Announced { point, .. }) in commits {
+            self.open.retain(|_, it| *it != commit);
             let kept = view.eras.end_of(point.era, &view.frontier);
             self.add(Point { progress: kept.map_or(0, |it| it.progress + 1), ..point });
         }
@@ -68,6 +70,25 @@ impl Disputes {
     }
 }
 
+/// What a history took over from 0.2.0, whose records do not say which commits were announced.
+///
+/// That release began a change only once the witnesses had accepted the one before. So a leader's death
+/// leaves a disk at most one change ahead, and one that is further ahead shows that others went back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Inherited {
+    pub changes: u64,
+}
+
+impl Inherited {
+    /// As much of `commit` as was surely announced. Its era was, since that began in an earlier change.
+    fn sure_part_of(self, commit: &Announced) -> Point {
+        match commit.edition.mark.count > self.changes + 1 {
+            true => commit.point,
+            false => Point { progress: 0, ..commit.point },
+        }
+    }
+}
+
 /// Whether the history that has led to `view` lacks `commit`. Another cluster's does not count, nor does
 /// one that this history's own last [rewind](crate::rewind) left behind.
 ///
@@ -77,12 +98,14 @@ pub(super) fn lacks(
     view: &View,
     lineage: &Lineage,
     rewound: Option<Rewound>,
+    inherited: Option<Inherited>,
     commit: &Announced,
 ) -> bool {
     let is_left_behind =
         |it: Rewound| it.has_passed(&commit.edition.mark) && commit.lineage != lineage.id();
+    let point = inherited.map_or(commit.point, |it| it.sure_part_of(commit));
     commit.edition.mark.cluster == view.cluster
-        && (view.eras.lack(commit.point) || commit.point.progress > view.point().progress)
+        && (view.eras.lack(point) || point.progress > view.point().progress)
         && !rewound.is_some_and(is_left_behind)
         && !planted("later commits are no evidence")
 }
@@ -96,11 +119,12 @@ pub(super) fn describe(commit: &Announced) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_dpr::WallTime;
+    use tidemark_dpr::{ShardId, WallTime};
+    use tidemark_proto::Change;
 
     use super::*;
-    use crate::record::Record;
-    use crate::standby::tests::{config, gone_on};
+    use crate::record::{self, Deltas, Record};
+    use crate::standby::tests::{config, gone_on, kept};
     use crate::{Contents, CoordinatorStore, Rewind, StoreRequest};
 
     fn rewound(mut store: Contents, at: u8) -> Contents {
@@ -127,6 +151,48 @@ mod tests {
         Record::decode(own).unwrap().lacks(&commit)
     }
 
+    /// The store after its leader, of 0.2.0, has made so many more commits.
+    fn committed_by_0_2_0(mut store: Contents, commits: u64) -> Contents {
+        let Record { mut view, mut marking, positions, leader, .. } =
+            Record::decode(&store).unwrap();
+        let mut deltas = Deltas::new(&view, &positions);
+        for _ in 0..commits {
+            view.frontier.cut[ShardId(0)].0 += 1;
+            marking.mark.count += 1;
+            let (mut swap, changes) =
+                (store.swap_to(&store), [Change::Cut(view.frontier.cut.clone())]);
+            record::write(&mut swap, &mut deltas, (&view, &positions), leader, &marking, &changes);
+            store.call(StoreRequest::Swap(swap));
+        }
+        store.entries.get_mut("head").unwrap()[0] = 6;
+        store
+    }
+
+    /// What a node with this record shows as it joins.
+    fn shown(store: &Contents) -> Announced {
+        let shown = kept(store.clone()).announced();
+        assert_eq!(shown, Record::decode(store).unwrap().marking.announced);
+        shown.unwrap()
+    }
+
+    #[test]
+    fn a_disk_of_0_2_0_is_evidence_unless_a_leaders_death_explains_it() {
+        let mut config = config();
+        config.settings.shards = 16;
+        let first = gone_on(&config, Contents::default(), 1);
+        let snapshot = committed_by_0_2_0(first.clone(), 2);
+        let restarted = committed_by_0_2_0(gone_on(&config, first.clone(), 2), 0);
+        config.entropy = [2; 32];
+        for own in [gone_on(&config, snapshot.clone(), 50), snapshot] {
+            let own = Record::decode(&own).unwrap();
+            for commits in 0..12 {
+                let commit = shown(&committed_by_0_2_0(first.clone(), commits));
+                assert_eq!(own.lacks(&commit), commits > 3, "{commits}");
+            }
+            assert!(own.lacks(&shown(&restarted)));
+        }
+    }
+
     #[test]
     fn a_copy_and_its_original_lack_each_others_commits_whatever_the_clocks_say() {
         let first = gone_on(&config(), Contents::default(), 1);
@@ -144,6 +210,7 @@ mod tests {
         assert!(!is_disputed(&late, &snapshot, 20));
         assert!(!is_disputed(&late, &early, 20));
         assert!(is_disputed(&snapshot, &early, 20));
+        assert!(is_disputed(&early, &snapshot, 20));
         assert!(is_disputed(&early, &late, 40));
         assert!(is_disputed(&early, &rewound(early.clone(), 30), 40));
     }

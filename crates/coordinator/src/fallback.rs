@@ -8,6 +8,7 @@
 //!   own memory. To the witnesses' rules that is only an old or empty store.
 //! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
 //!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
+//! - The nodes keep a note of any [dispute](crate::disputes), so doing without the store ends none.
 //! - A leader whose store is [too slow](crate::store_timing) copies that into its memory, and leads on.
 //! - While it leads so, it keeps trying to write its record to the real store. Once that stays quick, it steps
 //!   down, and the next claim is an ordinary one. So it does, with nothing written, if that store

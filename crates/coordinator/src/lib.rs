@@ -56,6 +56,7 @@ pub use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife};
 use self::leaderless::Leaderless;
 use self::log_checks::LogChecks;
+pub use self::record::copies_on_record;
 pub use self::rewind::Rewind;
 pub use self::sealing::SealingKey;
 pub use self::site::Site;
@@ -298,7 +299,12 @@ impl Coordinator {
     /// Tells an operator why this standby does not lead.
     fn send_excuse(&mut self, now: Time, link: Link) {
         let Role::Standby(standby) = &self.role else { return };
-        let excuse = match self.fallback.problem() {
+        let excuse = self.excuse(now, standby);
+        self.links.send(link, &CoordinatorToOperator::Refused(excuse));
+    }
+
+    fn excuse(&self, now: Time, standby: &Standby) -> String {
+        match self.fallback.problem() {
             Some(problem) if self.awaits_etcd() => {
                 format!("{problem}. {}", Risk::NoEtcd.advice())
             }
@@ -306,8 +312,7 @@ impl Coordinator {
             None => (self.write_failure.excuse(now))
                 .or_else(|| self.excuse_for_absent_founder(now))
                 .unwrap_or(standby.excuse().into()),
-        };
-        self.links.send(link, &CoordinatorToOperator::Refused(excuse));
+        }
     }
 
     fn handle_verdict(&mut self, now: Time, link: Link, verdict: Verdict) {

@@ -7,7 +7,7 @@ use tidemark_proto::{
     NodeToCoordinator, OperatorToCoordinator, Probe, Risk,
 };
 
-use crate::{Coordinator, Role};
+use crate::{Coordinator, Role, wrong_disk};
 
 impl Coordinator {
     pub(super) fn handle_message(&mut self, now: Now, link: Link, message: Encoded<'_>) {
@@ -44,13 +44,17 @@ impl Coordinator {
                 leader.handle_lateness(now, worker, lateness)
             }
             (NodeToCoordinator::ProbeLost(worker), Role::Leader(leader)) => {
-                leader.handle_probe_lost(now, worker)
+                leader.handle_probe_lost(worker)
             }
             (NodeToCoordinator::Late(..) | NodeToCoordinator::ProbeLost(_), Role::Standby(_)) => {}
             (NodeToCoordinator::Ping(sent), _) => {
                 self.links.send(link, &CoordinatorToNode::Echo(sent))
             }
             (NodeToCoordinator::Join(join), _) => {
+                if let Some(reason) = wrong_disk::other_name(&self.config.site.cluster_name, &join)
+                {
+                    return self.links.send(link, &CoordinatorToNode::Foreign(reason));
+                }
                 let worker = join.worker;
                 self.visitors.insert(link, Some(join.clone()));
                 self.newest_links.insert(worker, link);
@@ -204,13 +208,18 @@ impl Coordinator {
         }
         match (&message, &mut self.role) {
             (OperatorToCoordinator::Accept(Risk::NoEtcd), _) => self.fallback.accept_risk(now),
-            (OperatorToCoordinator::Accept(Risk::LostCommits), Role::Standby(standby)) => {
-                standby.accept_lost_commits(now)
+            (OperatorToCoordinator::GiveUp(commits), Role::Standby(standby)) => {
+                standby.accept_lost_commits(now, commits.clone())
             }
             _ => {}
         }
         if matches!(message, OperatorToCoordinator::Found) {
             self.request_founding(now);
+        }
+        if let (OperatorToCoordinator::GetDispute, Role::Standby(standby)) = (message, &self.role)
+            && let Some(dispute) = standby.dispute(&self.excuse(now, standby))
+        {
+            return self.links.send(link, &CoordinatorToOperator::Dispute(dispute));
         }
         self.send_excuse(now, link);
     }

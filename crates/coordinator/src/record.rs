@@ -15,10 +15,10 @@ use tidemark_proto::{
     Announced, Change, Date, Edition, EraId, Eras, Kept, Layout, Mark, Node, Phase, Placement,
     Restore, Revision, Settings, Term, TokenKey, Uptime, View,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) use self::deltas::Deltas;
-use super::disputes::{self, Disputes};
+use super::disputes::{self, Disputes, Inherited};
 use super::domains::Domains;
 use super::lost::LostOperations;
 use super::rewind::{GivenUp, Rewound};
@@ -62,6 +62,8 @@ const STOPPED: &str = "stopped-nodes";
 const DISPUTES: &str = "disputes";
 /// Only a store that was upgraded from before there were terms has this.
 const UPGRADED_AT: &str = "upgraded-at";
+/// Only a store that was upgraded from format 6 has this.
+const INHERITED: &str = "inherited-changes";
 /// Only a leader that keeps a recovery cut writes this.
 const WATCHED: &str = "watched-since";
 /// A store of format 5 or earlier lacks this.
@@ -114,7 +116,7 @@ pub(super) struct Lineage {
 impl Lineage {
     /// Names its rewinds. A copy shares them with its original.
     pub fn id(&self) -> u64 {
-        xxh3_64(&entry(LINEAGE, &Lineage { rewinds: self.rewinds.clone(), copied_by: None }).1)
+        Announced::lineage_of(&self.rewinds)
     }
 }
 
@@ -146,8 +148,14 @@ pub(super) struct Record {
     pub dated_era: Option<(EraId, Date)>,
     /// The last change that a release from before there were terms made to it.
     pub upgraded_at: Option<Mark>,
+    pub inherited: Option<Inherited>,
     pub watched: Watched,
     pub lost: LostOperations,
+}
+
+/// How many copies the cluster was founded with.
+pub fn copies_on_record(kept: &Kept) -> Option<usize> {
+    Some(Record::decode_kept(kept).ok()?.view.settings.copies)
 }
 
 impl CoordinatorConfig {
@@ -238,6 +246,7 @@ impl Record {
             disputes: Disputes::default(),
             dated_era: None,
             upgraded_at: None,
+            inherited: None,
             watched: Watched::default(),
             lost: LostOperations::default(),
         }
@@ -307,6 +316,12 @@ impl Record {
         marking.since = read_if_any(contents, WITNESSES_SINCE)?.unwrap_or(marking.edition());
         marking.stopped = read_if_any(contents, STOPPED)?.unwrap_or_default();
         marking.announced = read_if_any(contents, Announced::ENTRY)?;
+        let mut inherited = read_if_any(contents, INHERITED)?;
+        if format == Announced::INFERRED_IN_FORMAT {
+            let (point, edition) = (view.eras.last_progress(&view.frontier), marking.edition());
+            marking.announced = Some(Announced { point, edition, lineage: lineage.id() });
+            inherited = Some(Inherited { changes: edition.mark.count });
+        }
         let is_sealed = contents.entries.contains_key(TOKEN_KEY);
         if !is_sealed && view.token_key == NO_KEY {
             return Err(format!("`{TOKEN_KEY}` is missing"));
@@ -339,6 +354,7 @@ impl Record {
             disputes,
             dated_era: read(contents, DATED_ERA).ok(),
             upgraded_at,
+            inherited,
             watched,
             lost,
         })
@@ -360,7 +376,7 @@ impl Record {
 
     /// Whether its history lacks `commit`, and no operator has given that up.
     pub fn lacks(&self, commit: &Announced) -> bool {
-        disputes::lacks(&self.view, &self.lineage, self.rewound, commit)
+        disputes::lacks(&self.view, &self.lineage, self.rewound, self.inherited, commit)
             && !self.disputes.is_given_up(commit)
     }
 
@@ -423,6 +439,7 @@ impl Record {
             disputes,
             dated_era,
             upgraded_at,
+            inherited,
             ..
         } = self;
         let mut entries = BTreeMap::from([
@@ -451,6 +468,7 @@ impl Record {
         entries.extend(marking.announced.iter().map(|it| entry(Announced::ENTRY, it)));
         entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
         entries.extend(upgraded_at.iter().map(|it| entry(UPGRADED_AT, it)));
+        entries.extend(inherited.iter().map(|it| entry(INHERITED, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
@@ -459,7 +477,7 @@ impl Record {
                 .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
-                || name.as_str() == AHEAD
+                || [AHEAD, INHERITED].contains(&name.as_str())
                 || deltas::is_delta(name)
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())

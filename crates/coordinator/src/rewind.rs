@@ -49,10 +49,9 @@ impl Rewound {
         mark.count < self.0.count && self.precedes(mark)
     }
 
-    /// Whether it comes after `mark`, by count or by time. If only by count, the mark has
-    /// [outlived](Self::is_outlived_at) it, which is refused too.
+    /// Whether it comes after `mark` in time.
     pub fn has_passed(&self, mark: &Mark) -> bool {
-        mark.count < self.0.count || !self.precedes(mark)
+        !self.precedes(mark)
     }
 
     fn is_missing_from(&self, other: &Record) -> bool {
@@ -64,10 +63,10 @@ impl Rewound {
     }
 }
 
-/// What a rewind gave up, as far as the first claim after it could see.
+/// What a rewind gave up, as far as it could see, and then as far as the first claim after it could.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GivenUp {
-    /// The witnesses that gave that claim a record of this history.
+    /// The nodes that were seen to have a record of this history.
     nodes: Nodes,
     /// Of the newest of those records.
     lineage: Lineage,
@@ -105,6 +104,7 @@ pub struct Rewind {
     found: Contents,
     record: Record,
     source: Source,
+    given_up: Option<GivenUp>,
 }
 
 impl Rewind {
@@ -114,7 +114,7 @@ impl Rewind {
             mark: record.marking.mark,
             is_one_of_two_histories: !record.disputes.open.is_empty(),
         });
-        Ok(Rewind { record, found, source })
+        Ok(Rewind { record, found, source, given_up: None })
     }
 
     /// Starts from a node's record, whatever was `found` in the store. Other nodes may have another history.
@@ -122,7 +122,7 @@ impl Rewind {
         let mut record = Record::decode_kept(kept)?;
         record.view.revision = record.view.revision.max(found.revision);
         let source = Source { mark: record.marking.mark, is_one_of_two_histories: true };
-        Ok(Rewind { found, record, source })
+        Ok(Rewind { found, record, source, given_up: None })
     }
 
     pub fn is_one_of_two_histories(&self) -> bool {
@@ -156,6 +156,12 @@ impl Rewind {
         }
         *self = new;
         Ok(())
+    }
+
+    /// Notes what these nodes have now, so that no clock can make their later commits seem given up.
+    pub fn note_records(&mut self, records: impl Iterator<Item = (NodeId, Kept)>) {
+        let own = records.filter(|(_, it)| it.edition.mark.cluster == self.record.view.cluster);
+        self.given_up = GivenUp::of(&own.collect());
     }
 
     /// Where each node's first worker listens, which may not be where a config says.
@@ -205,7 +211,7 @@ impl Rewind {
         now: WallTime,
         entropy: [u8; 32],
     ) -> Swap {
-        let Rewind { found, mut record, source } = self;
+        let Rewind { found, mut record, source, given_up } = self;
         let (mark, view) = (record.marking.mark, &mut record.view);
         let leaps = 1 + seen
             .map_or(0, |it| (it.count / LEAP_CHANGES).saturating_sub(mark.count / LEAP_CHANGES));
@@ -235,7 +241,7 @@ impl Rewind {
         let known_at = seen.map_or(mark.at, |it| it.at.max(mark.at));
         let mark = Mark { count, id, at: now, ..mark };
         let at = now.max(known_at);
-        (record.rewound, record.given_up) = (Some(Rewound(Mark { at, ..mark })), None);
+        (record.rewound, record.given_up) = (Some(Rewound(Mark { at, ..mark })), given_up);
         // The operator has vouched for the store, so a witness with another disk, or no record, is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());

@@ -16,6 +16,7 @@ use tidemark_proto::{Layout, Member, WorkerId, Zones};
 /// Where this coordinator's config says that the cluster runs. The default trusts every address.
 #[derive(Clone, Debug, Default)]
 pub struct Site {
+    pub cluster_name: String,
     /// The address of each node's first worker.
     pub nodes: BTreeMap<NodeId, SocketAddr>,
     /// The nodes that run a coordinator.
@@ -36,10 +37,12 @@ impl Site {
     pub(super) fn elsewhere(&self, own: NodeId, layout: &Layout) -> Option<SocketAddr> {
         let has_own = layout.members().any(|(worker, _)| worker.node == own);
         let judged = || layout.members().filter(|(worker, _)| worker.node == own || !has_own);
-        let is_here = |(worker, member): (WorkerId, Member)| {
-            self.nodes.get(&worker.node) == Some(&member.node_address(worker))
-        };
         let (_, member) = judged().next()?;
-        (!self.nodes.is_empty() && !judged().any(is_here)).then_some(member.address)
+        (!judged().any(|(worker, it)| self.lists(worker, it))).then_some(member.address)
+    }
+
+    /// Whether the config has that worker's node, at that address.
+    pub(super) fn lists(&self, worker: WorkerId, member: Member) -> bool {
+        self.nodes.is_empty() || self.nodes.get(&worker.node) == Some(&member.node_address(worker))
     }
 }

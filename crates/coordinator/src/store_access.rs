@@ -30,7 +30,7 @@ impl Coordinator {
         if !self.fallback.is_active() {
             self.fallback.note_reply(now.time, &reply);
             self.handle_reply(now, reply);
-        } else if self.awaits_etcd() && matches!(reply, StoreReply::Contents(_)) {
+        } else if self.watches_for_store() && matches!(reply, StoreReply::Contents(_)) {
             self.fallback.leave(now.time);
             self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
         } else if !matches!(reply, StoreReply::Revision(_)) {
@@ -132,6 +132,12 @@ impl Coordinator {
             && matches!(&self.role, Role::Standby(standby) if standby.lacks_sound_witness())
     }
 
+    /// Whether a standby with the store in memory waits for the real one, or else for an operator.
+    fn watches_for_store(&self) -> bool {
+        let is_in_dispute = matches!(&self.role, Role::Standby(it) if it.is_in_dispute());
+        self.awaits_etcd() || (is_in_dispute && self.fallback.is_unreadable())
+    }
+
     pub(super) fn do_others_lack_a_leader(&self, now: Time) -> bool {
         self.leaderless.do_colleagues_agree(now, self.config.site.coordinators.len())
             || self.leaderless.do_nodes_agree(now, &self.nodes_in_touch(now))
@@ -147,6 +153,8 @@ impl Coordinator {
         }
         if self.awaits_etcd() {
             reached("coordinator: waits for its store, since every witness has restarted");
+        }
+        if self.watches_for_store() {
             self.fallback.note_waiting(now);
         }
         // No cluster is founded without its store, and an earlier release's witnesses have no record.
@@ -168,7 +176,11 @@ impl Coordinator {
         } else {
             return;
         }
-        self.role = Role::Standby(Box::new(Standby::new(now, self.cluster())));
+        let mut standby = Standby::new(now, self.cluster());
+        if self.fallback.is_active() {
+            standby.do_without_store();
+        }
+        self.role = Role::Standby(Box::new(standby));
     }
 
     pub(super) fn must_await_store(&self) -> bool {
@@ -194,7 +206,9 @@ impl Coordinator {
                 .fallback
                 .poll_probe(now.time)
                 .or_else(|| self.store_timing.poll_sample(now.time)),
-            Role::Standby(_) => self.fallback.poll_read(now.time).filter(|_| self.awaits_etcd()),
+            Role::Standby(_) => {
+                self.fallback.poll_read(now.time).filter(|_| self.watches_for_store())
+            }
         }
     }
 }

@@ -22,19 +22,30 @@ const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 /// It takes both, so that an election of etcd's, or a pause of this process, does not count.
 const SLOW_REQUESTS: usize = 3;
 const SLOW_FOR: Duration = Duration::from_secs(4);
-const RECENT: Duration = Duration::from_secs(20);
 const MIN_PROBATION: Duration = Duration::from_secs(3);
 const MAX_PROBATION: Duration = Duration::from_secs(24);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 
+/// How long a slow request counts. Three that take a fifth of the time span ten times their length.
+fn counts_for(took: Duration) -> Duration {
+    (10 * took).clamp(Duration::from_secs(20), Duration::from_secs(100))
+}
+
 struct Request {
     sent: Time,
     /// Nobody knows how large the answer to a whole read should be.
     has_known_size: bool,
+    is_write: bool,
     slow_after: Duration,
     is_logged: bool,
+}
+
+/// A request that failed slowly.
+struct Timeout {
+    took: Duration,
+    is_write: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +53,8 @@ pub(super) struct StoreTiming {
     request: Option<Request>,
     /// How long the last request took, if it was slow.
     delay: Option<Duration>,
+    /// The last request, if it timed out. An outage counts as one slow request, when it ends.
+    timeout: Option<Timeout>,
     /// When each recent slow request ended, and how long it took.
     slow: VecDeque<(Time, Duration)>,
     /// The end and the length of the latest.
@@ -58,26 +71,37 @@ impl StoreTiming {
         let slow_after =
             (lease / SLOW_SHARE_OF_LEASE).max(MIN_SLOW) + TIME_PER_BYTE * bytes.unwrap_or(0);
         let has_known_size = !matches!(request, StoreRequest::Read);
-        self.request = Some(Request { sent: now, has_known_size, slow_after, is_logged: false });
+        let is_write = matches!(request, StoreRequest::Swap(_));
+        self.request =
+            Some(Request { sent: now, has_known_size, is_write, slow_after, is_logged: false });
     }
 
     pub fn note_reply(&mut self, now: Time, reply: &StoreReply) {
-        let Some(Request { sent, has_known_size, slow_after, .. }) = self.request.take() else {
-            return;
+        let Some(request) = self.request.take() else { return };
+        let Request { sent, is_write, .. } = request;
+        self.delay = Some(now - sent).filter(|&took| took > request.slow_after);
+        let counted = if matches!(reply, StoreReply::Failed(_)) {
+            self.timeout = self.delay.map(|took| Timeout { took, is_write });
+            None
+        } else {
+            match self.timeout.take() {
+                // A store that is only out of space fails a write, and answers the next read at once.
+                Some(timeout) if !timeout.is_write || self.delay.is_some() => {
+                    Some(timeout.took + (now - sent))
+                }
+                _ => self.delay.filter(|_| request.has_known_size),
+            }
         };
-        self.delay = Some(now - sent).filter(|&took| took > slow_after);
-        // An outage says nothing of how quick the store is once it is back.
-        let Some(took) = self.delay.filter(|_| !matches!(reply, StoreReply::Failed(_))) else {
-            return;
-        };
-        if has_known_size {
-            self.slow.retain(|&(ended, _)| now - ended < RECENT);
+        if let Some(took) = counted {
+            self.slow.retain(|&(ended, took)| now - ended < counts_for(took));
             self.slow.push_back((now, took));
+        } else if self.delay.is_none() {
+            return;
         }
         let total: Duration = self.slow.iter().map(|it| it.1).sum();
         let length = match self.probation {
             Some((end, length)) if sent < end => length,
-            _ if !has_known_size || self.slow.len() < SLOW_REQUESTS || total < SLOW_FOR => return,
+            _ if counted.is_none() || self.slow.len() < SLOW_REQUESTS || total < SLOW_FOR => return,
             Some((end, length)) if sent - end < RELAPSE_WITHIN => MAX_PROBATION.min(2 * length),
             _ => MIN_PROBATION,
         };
@@ -132,16 +156,65 @@ mod tests {
     use super::*;
     use crate::Contents;
 
-    /// After writes that take so long, one straight after another.
-    fn is_too_slow(writes_ms: &[u64]) -> bool {
+    #[derive(Clone, Copy)]
+    enum Call {
+        Write,
+        FailedWrite,
+        Read,
+        FailedRead,
+    }
+
+    /// After calls that take so long, one straight after another.
+    fn is_too_slow_after(calls_ms: &[(Call, u64)]) -> bool {
         let (mut timing, mut now) = (StoreTiming::default(), Time(0));
         let write = StoreRequest::Swap(Contents::default().swap_to(&Contents::default()));
-        for &ms in writes_ms {
-            timing.note_request(now, &write, Duration::from_millis(600));
+        for &(call, ms) in calls_ms {
+            let failed = StoreReply::Failed("timed out".into());
+            let (request, reply) = match call {
+                Call::Write => (&write, StoreReply::Swapped),
+                Call::FailedWrite => (&write, failed),
+                Call::Read => (&StoreRequest::Read, StoreReply::Contents(Contents::default())),
+                Call::FailedRead => (&StoreRequest::Read, failed),
+            };
+            timing.note_request(now, request, Duration::from_millis(600));
             now = now + Duration::from_millis(ms);
-            timing.note_reply(now, &StoreReply::Swapped);
+            timing.note_reply(now, &reply);
         }
         timing.is_too_slow(now)
+    }
+
+    fn is_too_slow(writes_ms: &[u64]) -> bool {
+        is_too_slow_after(&Vec::from_iter(writes_ms.iter().map(|&ms| (Call::Write, ms))))
+    }
+
+    #[test]
+    fn a_store_that_keeps_hanging_is_too_slow() {
+        let hang = [(Call::FailedWrite, 5000), (Call::Read, 3500), (Call::Write, 10)];
+        let then_quick_for =
+            |seconds: usize| [&hang[..], &vec![(Call::Write, 100); 10 * seconds]].concat();
+        for (seconds, is_too_slow) in [(0, true), (2, true), (30, true), (60, false)] {
+            assert_eq!(
+                is_too_slow_after(&[&then_quick_for(seconds).repeat(2)[..], &hang].concat()),
+                is_too_slow
+            );
+        }
+        assert!(is_too_slow_after(&[(Call::FailedRead, 5000), (Call::Read, 10)].repeat(3)));
+    }
+
+    #[test]
+    fn one_outage_or_a_lack_of_space_does_not_make_a_store_too_slow() {
+        let outage = [&[(Call::FailedRead, 5000); 10][..], &[(Call::Read, 1000)]].concat();
+        assert!(!is_too_slow_after(&outage));
+        assert!(!is_too_slow_after(&[(Call::FailedWrite, 5000), (Call::Read, 10)].repeat(10)));
+    }
+
+    #[test]
+    fn a_request_that_times_out_starts_the_probation_again() {
+        let then = [(Call::Read, 10), (Call::Write, 10)];
+        for failure in [Call::FailedRead, Call::FailedWrite] {
+            let calls = [&[(Call::Write, 2500); 3][..], &[(failure, 5000)], &then].concat();
+            assert!(is_too_slow_after(&calls));
+        }
     }
 
     #[test]

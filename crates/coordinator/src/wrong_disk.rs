@@ -30,6 +30,18 @@ pub(super) fn refusal(view: &View, positions: &[Position], join: &Join) -> Optio
     ))
 }
 
+/// The refusal for a worker that is of no cluster yet, and whose config has another name than `own`.
+pub(super) fn other_name(own: &str, join: &Join) -> Option<String> {
+    let theirs = &join.disk.cluster_name;
+    let is_new = join.is_blank && join.disk.cluster.is_none() && join.seen.is_none();
+    (is_new && theirs != own).then(|| {
+        format!(
+            "its config names the cluster {theirs:?}, and the coordinator's names {own:?}. Correct \
+             `name`, or delete the nodes that have left from the config"
+        )
+    })
+}
+
 /// What to tell an operator if the records of `node` and the coordinator each have commits of their own.
 pub(super) fn two_histories(node: NodeId) -> String {
     format!(

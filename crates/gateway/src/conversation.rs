@@ -64,6 +64,8 @@ pub struct Conversation {
     pub is_go_redis: bool,
     /// Its library may be repeating what another connection left unanswered, and nothing more.
     pub may_be_resuming: bool,
+    /// That was so at its start, so another connection may resume this one.
+    pub repeats_unanswered: bool,
     /// Set by the first wait of such a connection, while more may be repeats.
     pub repeats_until: Option<Time>,
     /// What is unanswered. One or the other is empty.
@@ -107,6 +109,8 @@ pub struct Conversation {
     pub has_sent_multi_or_exec: bool,
     /// Set from when the gateway begins to stop until this connection is over.
     pub stopping: Option<Box<Stopping>>,
+    /// In a stop: when its plain commands must have ended, even once it takes no more.
+    pub stop_cutoff: Time,
     /// No further command will run.
     pub is_over: bool,
     /// Nothing more may be sent either, so the connection must be abandoned.
@@ -140,6 +144,7 @@ impl Conversation {
             patience: Patience::default(),
             is_go_redis: false,
             may_be_resuming: false,
+            repeats_unanswered: false,
             repeats_until: None,
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
@@ -163,6 +168,7 @@ impl Conversation {
             has_sent_data: false,
             has_sent_multi_or_exec: false,
             stopping: None,
+            stop_cutoff: Time(u64::MAX),
             is_over: false,
             is_broken: false,
             client_id,
@@ -376,7 +382,12 @@ impl Conversation {
     /// Ends without a word, and frees all that it holds. Its requests must not be completed.
     pub fn abandon(&mut self) {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
+        let writes = std::mem::take(&mut self.plain.writes);
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
+        // A wait for them may still come on another connection.
+        if self.repeats_unanswered {
+            self.plain.writes = writes;
+        }
         (self.withheld, self.watched, self.subscriber) = Default::default();
         (self.unsent_run, self.is_over) = (None, true);
     }

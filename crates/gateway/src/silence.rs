@@ -75,6 +75,10 @@ impl Silence {
         self.keeps_replies = KEEPERS_OF_REPLIES.iter().any(|it| name.starts_with(it));
     }
 
+    pub fn keeps_replies(&self) -> bool {
+        self.keeps_replies
+    }
+
     /// For how long the client has been owed nothing, at least.
     pub fn idle_for(&self, turn: &Turn) -> Duration {
         if self.is_owed { Duration::ZERO } else { turn.now.time - self.since }
@@ -156,13 +160,14 @@ impl Conversation {
     }
 
     /// When all plain commands must have ended. Of the clients that are still there only go-redis
-    /// needs that, since any reply breaks another library's silence.
+    /// needs that before a stop, since any reply breaks another library's silence.
     #[inline]
     pub fn plain_cutoff(&self, turn: &Turn) -> Time {
         if self.silence.is_forsaken && self.has_written_without_token {
             return turn.now.time;
         }
-        if self.is_go_redis { self.last_moment(turn, true) } else { Time(u64::MAX) }
+        let cutoff = if self.is_go_redis { self.last_moment(turn, true) } else { Time(u64::MAX) };
+        cutoff.min(self.stop_cutoff)
     }
 
     /// Whether a pipeline's first write must wait for the plain commands before it. They were sent

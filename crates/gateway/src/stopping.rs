@@ -10,6 +10,11 @@
 //! sooner only if it keeps silent through ever longer pauses, and goes on each time that it gets them.
 //! A client that goes on sending without them has no pipelines, and repeats only unanswered commands.
 //!
+//! Some libraries are known to repeat no more than that, and may never pause. They are let go before
+//! anything is refused, or they would send again the command behind a refused one, in a new session.
+//! If they have a backlog, it is refused all the same, since they drop the rest of a pipeline that is cut.
+//! Such a client, or an unknown one, that never pauses is let go when the gateway can wait no longer.
+//!
 //! A command that waits for data has its connection closed. If its pipeline has written, it first gets an error.
 //!
 //! A client with no token may still run writes twice: if it leaves its replies unread until the gateway
@@ -28,6 +33,12 @@ pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 pub const HELD_BYTES: usize = 4;
 /// What is left of a pipeline after this long is refused, so that all of it is answered in time.
 pub const RUN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Commands that were started, but still wait for their turn after this long, fail.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+/// After this long, a client that [repeats only what is unanswered](Repeats::Unanswered) need not pause.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(4);
+/// The packets of one long pipeline hardly ever end between commands so many times in a row.
+const STREAM_PIECES: u32 = 8;
 /// How long the last bytes are held back, at each try. The first outlasts the resending of a lost
 /// packet, and the last is well within a library's timeout.
 const PAUSES: [Duration; 3] =
@@ -70,10 +81,23 @@ impl Pieces {
     }
 }
 
+/// What a client may send again if its connection closes now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Repeats {
+    Unanswered,
+    Unknown,
+    /// It is known to wait for each pipeline's replies, so it will pause.
+    Pipeline,
+}
+
 pub struct Stopping {
     began_at: Time,
+    /// The connection was [patient](crate::patience), so its client takes any error for final.
+    pub was_patient: bool,
     pause: Pause,
     short_pieces: u32,
+    /// How many pieces have come since one ended within a command.
+    whole_pieces: u32,
     /// How many times in a row the client has gone on as soon as it had all its replies.
     waits_shown: usize,
     /// Since when no bytes have been held back.
@@ -84,11 +108,13 @@ pub struct Stopping {
 }
 
 impl Stopping {
-    pub fn new(now: Time) -> Stopping {
+    pub fn new(now: Time, was_patient: bool) -> Stopping {
         Stopping {
             began_at: now,
+            was_patient,
             pause: Pause::since(now),
             short_pieces: 0,
+            whole_pieces: 0,
             waits_shown: 0,
             released_at: None,
             has_paused: false,
@@ -98,6 +124,7 @@ impl Stopping {
 
     pub fn note_input(&mut self, bytes: usize) {
         self.short_pieces = if bytes < MIN_PIECE_BYTES { self.short_pieces + 1 } else { 0 };
+        self.whole_pieces = self.whole_pieces.saturating_add(1);
     }
 
     pub fn begin_turn(&mut self, now: Time, input: Input) {
@@ -120,7 +147,25 @@ impl Stopping {
     }
 
     /// Returns whether the connection should take no more commands.
-    pub fn end_turn(&mut self, now: Time, input: Input, may_go_on: bool) -> bool {
+    pub fn end_turn(&mut self, now: Time, input: Input, may_go_on: bool, repeats: Repeats) -> bool {
+        let has_ended = self.has_pipeline_ended(now, input, may_go_on);
+        if input == Input::Midway {
+            self.whole_pieces = 0;
+        }
+        let streams = self.whole_pieces >= STREAM_PIECES && !self.refuses_commands(now);
+        let limit = match repeats {
+            Repeats::Unanswered if self.was_patient || streams => {
+                Some(self.began_at + STREAM_TIMEOUT)
+            }
+            Repeats::Unanswered | Repeats::Unknown => Some(self.began_at + OPEN_TIMEOUT),
+            Repeats::Pipeline => None,
+        };
+        let limit = limit.filter(|_| input == Input::AllStarted);
+        self.alarm = self.alarm.into_iter().chain(limit).min();
+        has_ended || limit.is_some_and(|at| now >= at)
+    }
+
+    fn has_pipeline_ended(&mut self, now: Time, input: Input, may_go_on: bool) -> bool {
         let pause = PAUSES[if may_go_on { self.waits_shown } else { 0 }];
         let closes_at = self.began_at + OPEN_TIMEOUT;
         self.alarm = match input {

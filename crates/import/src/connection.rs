@@ -1,63 +1,145 @@
-//! A connection whose replies time out, and which a pause of this process does not break.
+//! A connection that ends after a minute's silence, and which a pause of this process does not break.
 //!
-//! Linux fails a read after a stop signal if its socket has a timeout, and the client library then skips a
-//! reply. So a thread reads with no timeout, and its caller keeps the time.
+//! Linux fails a read after a stop signal if its socket has a timeout, and the client library's own
+//! connection then skips a reply. So the socket is kept here, and the library only parses.
 
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
-use redis::{RedisResult, Value};
+use anyhow::{Context, bail, ensure};
+use redis::{ConnectionAddr, Parser, Value};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use socket2::Socket;
+use tidemark_runtime::{TextFile, tls_provider};
 
-/// It is counted a second at a time, so that a pause takes only one.
-const REPLY_TIMEOUT_S: u32 = 60;
+/// A reply may take any time, so long as its bytes keep coming.
+const MAX_SILENCE: Duration = Duration::from_secs(60);
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
+trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
 pub struct Connection {
-    client: redis::Client,
-    /// Commands, and how many they are.
-    requests: Sender<(Vec<u8>, usize)>,
-    replies: Receiver<RedisResult<Value>>,
+    stream: Box<dyn Stream>,
+    parser: Parser,
 }
 
 impl Connection {
-    pub fn open(client: redis::Client) -> RedisResult<Connection> {
-        let mut socket = client.get_connection_with_timeout(CONNECT_TIMEOUT)?;
-        let ((requests, asked), (answers, replies)) = (channel::<(Vec<u8>, usize)>(), channel());
-        std::thread::spawn(move || {
-            let outcome = asked.iter().try_for_each(|(commands, count)| {
-                socket.send_packed_command(&commands)?;
-                (0..count)
-                    .try_for_each(|_| socket.recv_response().map(|it| _ = answers.send(Ok(it))))
-            });
-            if let Err(error) = outcome {
-                _ = answers.send(Err(error));
+    pub fn open(address: &ConnectionAddr) -> anyhow::Result<Connection> {
+        let stream: Box<dyn Stream> = match address {
+            ConnectionAddr::Tcp(host, port) => Box::new(connect(host, *port)?),
+            ConnectionAddr::TcpTls { insecure: true, .. } => {
+                bail!("leave out #insecure, and put the server's authority in SSL_CERT_FILE")
             }
-        });
-        Ok(Connection { client, requests, replies })
+            ConnectionAddr::TcpTls { host, port, .. } => {
+                let config = ClientConfig::builder_with_provider(tls_provider())
+                    .with_safe_default_protocol_versions()?
+                    .with_root_certificates(authorities()?);
+                let name = ServerName::try_from(host.clone())?;
+                let tls = ClientConnection::new(config.with_no_client_auth().into(), name)?;
+                Box::new(StreamOwned::new(tls, connect(host, *port)?))
+            }
+            ConnectionAddr::Unix(path) => {
+                Box::new(Timed::new(UnixStream::connect(path)?.into(), MAX_SILENCE)?)
+            }
+        };
+        Ok(Connection { stream, parser: Parser::new() })
     }
 
     /// After an error the connection is of no more use.
     pub fn exchange(&mut self, commands: &[u8], count: usize) -> anyhow::Result<Vec<Value>> {
-        self.requests.send((commands.to_vec(), count))?;
-        (0..count).map(|_| self.next_reply()).collect()
+        self.stream.write_all(commands)?;
+        self.stream.flush()?;
+        (0..count).map(|_| Ok(self.parser.parse_value(&mut self.stream)?)).collect()
     }
+}
 
-    /// A large reply may take any time, so it waits for as long as the server answers new connections.
-    fn next_reply(&self) -> anyhow::Result<Value> {
-        let within_a_second = |_| self.replies.recv_timeout(Duration::from_secs(1)).ok();
-        loop {
-            if let Some(reply) = (0..REPLY_TIMEOUT_S).find_map(within_a_second) {
-                return Ok(reply?);
-            }
-            self.ping().context("no reply for a minute")?;
+fn connect(host: &str, port: u16) -> io::Result<Timed> {
+    let mut socket = Err(io::Error::other("the name has no address"));
+    for address in (host, port).to_socket_addrs()? {
+        socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+    }
+    Timed::new(socket?.into(), MAX_SILENCE)
+}
+
+/// The system's, or those that the environment names.
+fn authorities() -> anyhow::Result<RootCertStore> {
+    let mut found = rustls_native_certs::load_native_certs();
+    // That library skips a certificate that follows a byte-order mark.
+    if let Some(path) = std::env::var_os("SSL_CERT_FILE") {
+        let failed = || format!("cannot use SSL_CERT_FILE, {}", path.display());
+        let pem = TextFile::read_lossy(Path::new(&path)).with_context(failed)?;
+        for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+            found.certs.push(certificate.with_context(failed)?);
         }
     }
+    ensure!(found.errors.is_empty(), "cannot read the trusted authorities: {}", found.errors[0]);
+    let mut roots = RootCertStore::empty();
+    found.certs.into_iter().try_for_each(|it| roots.add(it))?;
+    Ok(roots)
+}
 
-    fn ping(&self) -> RedisResult<()> {
-        let mut other = self.client.get_connection_with_timeout(CONNECT_TIMEOUT)?;
-        other.set_read_timeout(Some(CONNECT_TIMEOUT))?;
-        redis::cmd("PING").exec(&mut other)
+/// A socket with a timeout, which starts again when a signal interrupts it.
+struct Timed {
+    socket: Socket,
+    timeout: Duration,
+}
+
+impl Timed {
+    fn new(socket: Socket, timeout: Duration) -> io::Result<Timed> {
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
+        Ok(Timed { socket, timeout })
+    }
+
+    fn transfer(&self, mut call: impl FnMut(&Socket) -> io::Result<usize>) -> io::Result<usize> {
+        loop {
+            match call(&self.socket) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    let why = format!("it was silent for {:?}", self.timeout);
+                    return Err(io::Error::new(ErrorKind::TimedOut, why));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+impl Read for Timed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.transfer(|mut socket| socket.read(buffer))
+    }
+}
+
+impl Write for Timed {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.transfer(|mut socket| socket.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_falls_silent_within_a_reply_ends_the_wait() {
+        let (near, mut far) = UnixStream::pair().unwrap();
+        let stream = Box::new(Timed::new(near.into(), Duration::from_millis(20)).unwrap());
+        let mut connection = Connection { stream, parser: Parser::new() };
+        far.write_all(b":1\r\n$5\r\nab").unwrap();
+        assert_eq!(connection.exchange(b"DBSIZE\r\n", 1).unwrap(), [Value::Int(1)]);
+        let error = connection.exchange(b"GET a\r\n", 1).unwrap_err();
+        assert!(error.to_string().contains("silent for"), "{error}");
     }
 }

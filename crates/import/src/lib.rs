@@ -10,6 +10,8 @@ mod contents;
 mod libraries;
 mod own_keys;
 mod server;
+mod sibling;
+mod sources;
 mod stream;
 mod writing;
 
@@ -20,12 +22,13 @@ use std::{slice, thread};
 
 use anyhow::{Context, anyhow, ensure};
 pub use redis::ConnectionInfo;
-use tidemark_command::{Database, slot_of};
+use tidemark_command::Database;
 
 use self::contents::{Contents, DEADLINE_TOLERANCE_MS, now_ms, read};
 use self::libraries::Libraries;
 use self::own_keys::OwnKeys;
 use self::server::{Server, Words, parse, words};
+use self::sources::Sources;
 use self::writing::Outcome;
 
 const WRITTEN_BY_ANOTHER: &str =
@@ -141,54 +144,6 @@ pub fn import(options: &Options, mut progress: impl FnMut(&Pass)) -> anyhow::Res
     unreachable!("the passes are bounded")
 }
 
-/// One server, or every master of a cluster.
-struct Sources {
-    masters: Vec<Server>,
-    /// The last slot of each range, and the master that has it.
-    slots: BTreeMap<u16, usize>,
-    is_cluster: bool,
-}
-
-impl Sources {
-    fn connect(address: &ConnectionInfo) -> anyhow::Result<Sources> {
-        let mut first = Server::connect_to_read(address)?;
-        let Some(ranges) = first.cluster_slots()? else {
-            return Ok(Sources {
-                masters: vec![first],
-                slots: BTreeMap::from([(u16::MAX, 0)]),
-                is_cluster: false,
-            });
-        };
-        let (mut places, mut masters, mut slots) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for (last_slot, place) in ranges {
-            if !places.contains(&place) {
-                masters.push(first.connect_to_sibling(&place)?);
-                places.push(place.clone());
-            }
-            slots.extend(places.iter().position(|it| *it == place).map(|at| (last_slot, at)));
-        }
-        Ok(Sources { masters, slots, is_cluster: true })
-    }
-
-    /// The databases that have keys, and how many.
-    fn key_counts(&mut self) -> anyhow::Result<BTreeMap<u32, u64>> {
-        let mut counts = BTreeMap::new();
-        for master in &mut self.masters {
-            if self.is_cluster {
-                master.require_settled_slots()?;
-            }
-            for (database, keys) in master.key_counts()? {
-                *counts.entry(database).or_default() += keys;
-            }
-        }
-        Ok(counts)
-    }
-
-    fn master_of(&self, key: &[u8]) -> usize {
-        self.slots.range(slot_of(key)..).next().map_or(0, |(_, &master)| master)
-    }
-}
-
 struct Import<'a> {
     sources: Sources,
     target: Server,
@@ -248,6 +203,7 @@ impl Import<'_> {
     }
 
     fn pass(&mut self, number: usize) -> anyhow::Result<Pass> {
+        self.sources.require_current()?;
         let counts = self.sources.key_counts()?;
         let mut pass = Pass { number, expected_keys: counts.values().sum(), ..Pass::default() };
         counts.keys().try_for_each(|&database| self.include(database))?;
@@ -272,6 +228,7 @@ impl Import<'_> {
                 }
             }
         }
+        self.sources.require_current()?;
         if self.options.may_overwrite {
             self.note_leftovers(&mut pass)?;
         }

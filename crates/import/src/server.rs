@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, ConnectionInfo, FromRedisValue, Value, from_owned_redis_value};
 
 use crate::connection::Connection;
+use crate::sibling::{self, HostAndPort};
 
 /// How many keys or elements are asked for, or written, with one command.
 pub const PAGE: usize = 1000;
@@ -16,8 +17,6 @@ const BATCH_BYTES: usize = 16 << 20;
 
 /// A command's name and arguments.
 pub type Words = Vec<Vec<u8>>;
-
-type HostAndPort = (String, u16);
 
 macro_rules! words {
     ($($word:expr),*) => { Words::from([$(AsRef::<[u8]>::as_ref(&$word).to_vec()),*]) };
@@ -37,23 +36,44 @@ pub struct Server {
 
 impl Server {
     pub fn connect(address: &ConnectionInfo) -> anyhow::Result<Server> {
-        let mut address = address.clone();
-        address.redis.protocol = redis::ProtocolVersion::RESP2;
-        let connection = Connection::open(redis::Client::open(address.clone())?)
-            .with_context(|| format!("cannot connect to {}", address.addr))?;
+        let failed = || format!("cannot connect to {}", address.addr);
         let mut server = Server {
-            connection,
-            address,
+            connection: Connection::open(&address.addr).with_context(failed)?,
+            address: address.clone(),
             database: 0,
             run_id: None,
             has_exact_deadlines: false,
             has_field_deadlines: false,
         };
+        server.authenticate().with_context(failed)?;
         let known: Vec<Value> =
             server.call(words![b"COMMAND", b"INFO", b"PEXPIRETIME", b"HPEXPIRETIME"])?;
         let has = |at| known.get(at).is_some_and(|it| *it != Value::Nil);
         (server.has_exact_deadlines, server.has_field_deadlines) = (has(0), has(1));
         Ok(server)
+    }
+
+    fn authenticate(&mut self) -> anyhow::Result<()> {
+        let Some(password) = self.address.redis.password.clone() else { return Ok(()) };
+        let plain = words![b"AUTH", password.clone()];
+        let named = self.address.redis.username.clone().map(|user| words![b"AUTH", user, password]);
+        let mut code = String::new();
+        for command in named.into_iter().chain([plain]) {
+            let Value::ServerError(error) = self.pipeline([command])?.remove(0) else {
+                return Ok(());
+            };
+            // The rest of the error may repeat the password.
+            code = error.code().to_owned();
+            // Before 6.0, Redis has no users.
+            if !error.details().is_some_and(|it| it.contains("wrong number of arguments")) {
+                break;
+            }
+        }
+        bail!("password authentication failed ({code})")
+    }
+
+    pub fn address(&self) -> &ConnectionAddr {
+        &self.address.addr
     }
 
     /// For a server that is only read. Redis may close an idle connection, and what was under way is
@@ -66,8 +86,13 @@ impl Server {
 
     /// A field of `INFO server`.
     pub fn info(&mut self, name: &str) -> anyhow::Result<Option<String>> {
-        let info: String = self.call(words![b"INFO", b"server"])?;
-        Ok(info.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(':')?.into())))
+        Ok(self.info_section("server")?.remove(name))
+    }
+
+    pub fn info_section(&mut self, section: &str) -> anyhow::Result<HashMap<String, String>> {
+        let info: String = self.call(words![b"INFO", section])?;
+        let fields = info.lines().filter_map(|line| line.split_once(':'));
+        Ok(fields.map(|(name, value)| (name.into(), value.into())).collect())
     }
 
     /// A server that has restarted may have lost keys, whose only copies the target then has.
@@ -83,18 +108,15 @@ impl Server {
         Ok(())
     }
 
-    /// With this one's credentials. An empty host is this one's.
-    pub fn connect_to_sibling(&self, (new_host, new_port): &HostAndPort) -> anyhow::Result<Server> {
-        let mut address = self.address.clone();
-        if let ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. } =
-            &mut address.addr
-        {
-            *port = *new_port;
-            if !new_host.is_empty() {
-                host.clone_from(new_host);
-            }
-        }
-        Server::connect_to_read(&address)
+    /// With this one's credentials. An empty host is this one's. `is_said_to_be_plain` is what the
+    /// source's settings show of that port.
+    pub fn connect_to_sibling(
+        &self,
+        place: &HostAndPort,
+        is_said_to_be_plain: bool,
+    ) -> anyhow::Result<Server> {
+        let addr = sibling::address(&self.address, place, is_said_to_be_plain, sibling::is_plain)?;
+        Server::connect_to_read(&ConnectionInfo { addr, ..self.address.clone() })
     }
 
     /// One reply for each command. A command's own error is a [`Value`].
@@ -145,6 +167,12 @@ impl Server {
         Ok(settings.and_then(|mut settings| settings.remove(name)))
     }
 
+    /// A setting that the server lacks is off. One that it hides may be on.
+    pub fn is_off(&mut self, name: &str) -> bool {
+        self.call::<HashMap<String, String>>(words![b"CONFIG", b"GET", name])
+            .is_ok_and(|settings| settings.get(name).is_none_or(|it| it == "no"))
+    }
+
     /// The last slot of each range, and its master's host and port. `None` if it is no cluster.
     pub fn cluster_slots(&mut self) -> anyhow::Result<Option<Vec<(u16, HostAndPort)>>> {
         if !self.call::<String>(words![b"INFO", b"cluster"])?.contains("cluster_enabled:1") {
@@ -158,19 +186,6 @@ impl Server {
         };
         let ranges: Vec<Value> = self.call(words![b"CLUSTER", b"SLOTS"])?;
         ranges.into_iter().map(|it| range(parse(it)?)).collect::<Result<_, _>>().map(Some)
-    }
-
-    /// Fails if this master of a cluster is taking or giving up a slot. Some of its keys may then be on a
-    /// node that owns no slot, which is not listed.
-    pub fn require_settled_slots(&mut self) -> anyhow::Result<()> {
-        let nodes: String = self.call(words![b"CLUSTER", b"NODES"])?;
-        let own = nodes.lines().filter(|line| line.contains("myself,"));
-        let open = own.flat_map(|line| line.split(' ').skip(8)).find(|it| it.starts_with('['));
-        let Some(slot) = open.and_then(|it| it[1..].split('-').next()) else { return Ok(()) };
-        bail!(
-            "{} has a move of slot {slot} under way. Finish it, as with `redis-cli --cluster fix`, and run this again",
-            self.address.addr
-        )
     }
 
     /// From lines such as `db0:keys=3,expires=1`.

@@ -1,15 +1,22 @@
-//! When large writes wait for the third copy of a shard.
+//! When large writes wait for the third copy of a shard, and more blocks are kept for it.
 
 mod common;
 
 use common::Rig;
 use tidemark_dpr::{Epoch, NodeId, Position};
-use tidemark_log::Limits;
+use tidemark_log::{Limits, Recipient};
+use tidemark_proto::CopyState;
+
+const TWO_BLOCKS: u64 = 8 << 10;
 
 /// Its third copy has been left behind, and refilled.
 fn refilled() -> Rig {
+    refilled_with(64 << 10)
+}
+
+fn refilled_with(retained_bytes: u64) -> Rig {
     let (mut rig, _) = Rig::in_memory::<3>(2);
-    let limits = Limits { retained_bytes: 64 << 10, log_window_bytes: 4096, ..Limits::default() };
+    let limits = Limits { retained_bytes, log_window_bytes: 4096, ..Limits::default() };
     rig.take_over(Epoch(2), Position::default(), limits);
     leave_behind(&mut rig);
     rig
@@ -83,4 +90,54 @@ fn a_copy_that_has_long_kept_up_is_like_one_that_was_never_left_behind() {
         leave_behind(rig);
         assert!(waited_ms(rig, 5, 100) > 1000);
     }
+}
+
+/// The third disk stalls for `millis`, and then while the others commit so many `blocks`.
+fn stall(rig: &mut Rig, millis: u64, blocks: usize) {
+    rig.stalled = Some(2);
+    rig.write("x");
+    rig.wait_ms(millis);
+    (0..blocks).for_each(|_| _ = rig.commit("x"));
+    rig.stalled = None;
+}
+
+#[test]
+fn a_refill_outlasts_eight_times_the_blocks_that_are_usually_kept() {
+    for (blocks, is_refilled) in [(16, true), (17, false)] {
+        let (rig, third) = (&mut refilled_with(TWO_BLOCKS), Recipient::One(NodeId(2)));
+        stall(rig, 0, 20);
+        rig.pump();
+        rig.writer.begin_snapshot(third, rig.now);
+        // These disks take no time, so the one that has taken the most counts as the fastest.
+        rig.writer.snapshot_chunk(third, vec![0; 1 << 20].into(), rig.now);
+        rig.pump();
+        stall(rig, 0, blocks);
+        rig.writer.end_snapshot(third, rig.now);
+        rig.pump();
+        assert_eq!(rig.state(2) == CopyState::Current, is_refilled, "{blocks} blocks");
+        assert_eq!(rig.writer.retained_bytes(), 0);
+    }
+}
+
+#[test]
+fn no_more_is_kept_for_a_copy_that_is_silent_or_slower_or_has_used_its_time() {
+    for (seconds, third_ms, silent_ms, is_kept) in
+        [(5, 100, 0, true), (5, 100, 510, false), (5, 150, 0, false), (100, 120, 0, false)]
+    {
+        let rig = &mut refilled_with(TWO_BLOCKS);
+        waited_ms(rig, seconds, third_ms);
+        stall(rig, silent_ms, 3);
+        rig.pump();
+        assert_eq!(!rig.writer.needs_refill(), is_kept, "{seconds} s, {third_ms}, {silent_ms} ms");
+    }
+}
+
+#[test]
+fn a_workers_budget_holds_for_a_copy_that_is_catching_up() {
+    let rig = &mut refilled_with(TWO_BLOCKS);
+    waited_ms(rig, 5, 100);
+    stall(rig, 0, 8);
+    assert!(rig.writer.retained_bytes() > 2 * TWO_BLOCKS);
+    rig.writer.trim_to(2 * TWO_BLOCKS);
+    assert!(rig.writer.retained_bytes() <= 2 * TWO_BLOCKS);
 }

@@ -26,7 +26,7 @@ use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_gateway::{GatewayConfig, Home};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Relay};
 use tidemark_proto::WorkerId;
-use tidemark_worker::Tuning;
+use tidemark_worker::{MarkFile, Tuning};
 
 use super::{Cluster, Machine, Role};
 use crate::access::{Credentials, Subscription, subscribe};
@@ -136,6 +136,17 @@ pub fn serve() -> Result<(), Failure> {
     }
 }
 
+/// The default for `copies` counts only at the founding. If a founder has left the config since, so
+/// that just two nodes are listed, only the node's record shows the number.
+fn has_two_copies(cluster: &Cluster, node: NodeId) -> bool {
+    let config = &cluster.config;
+    if config.copies.is_some() || config.founders.is_some() || config.nodes.len() != 2 {
+        return config.copies() > 1;
+    }
+    let kept = MarkFile::new(Arc::new(cluster.data_dir(node)), 0, Incarnation(0)).record();
+    kept.and_then(|it| tidemark_coordinator::copies_on_record(&it)).is_some_and(|it| it > 1)
+}
+
 fn serve_shards(
     cluster: &Cluster,
     orders: Orders,
@@ -144,7 +155,7 @@ fn serve_shards(
 ) -> Result<(), Failure> {
     let (machine, knobs) = (cluster.machine(orders.node)?, &cluster.config.tuning);
     let mut tuning = Tuning {
-        mirrors: knobs.mirrors && cluster.config.copies() > 1,
+        mirrors: knobs.mirrors && has_two_copies(cluster, orders.node),
         checkpoint: Duration::from_millis(knobs.checkpoint_ms),
         max_memory_bytes: knobs.max_memory.map(|all| (all.0 / u64::from(machine.workers)) as usize),
         ..Tuning::default()
@@ -199,7 +210,7 @@ fn serve_shards(
 fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let (machine, config) = (cluster.machine(node)?, &cluster.config);
     // With two copies, damage to any one disk must not need an operator.
-    let open = if config.copies() > 1 { open_or_set_aside } else { EmbeddedStore::open };
+    let open = if has_two_copies(cluster, node) { open_or_set_aside } else { EmbeddedStore::open };
     let store = open_store(cluster, machine, open)?;
     let workers_on = |id: usize| {
         let node = config.nodes.iter().find(|node| usize::from(node.id.0) == id);
@@ -216,6 +227,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             .filter(|&at| at != machine.address(Role::Coordinator))
             .collect(),
         site: Site {
+            cluster_name: config.name.clone(),
             nodes: cluster
                 .machines
                 .iter()
@@ -331,6 +343,7 @@ fn serve_redis(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
     let shares_memory = !knobs.no_shared_memory && usize::from(machine.workers) <= cores;
     let workers = (0..machine.workers).filter(|_| shares_memory).map(Role::Worker);
     Ok(gateway::run(GatewayOptions {
+        cluster_name: cluster.config.name.clone(),
         node,
         listen: cluster.gateway_ips(node),
         ports: machine.gateway_ports,

@@ -9,7 +9,7 @@ use tidemark_coordinator::SealingKey;
 use tidemark_dpr::NodeId;
 use tidemark_gateway::{Port, Ports};
 use tidemark_proto::{WorkerId, Zone};
-use tidemark_runtime::Security;
+use tidemark_runtime::{Security, TextFile};
 
 use super::config::{Config, FIRST_WORKER_PORT_OFFSET, NodeConfig, RELAY_PORT_OFFSET, require};
 use super::{NodeError, Role};
@@ -162,7 +162,7 @@ impl Cluster {
         }
         check_reachable(&machines)?;
         let peer_secret = config.peer_secret_file.as_deref().map(read_secret).transpose()?;
-        let password = config.password_file.as_deref().map(read_secret).transpose()?;
+        let password = config.password_file.as_deref().map(read_password).transpose()?;
         for (id, Machine { listen_ip, .. }) in &machines {
             require(
                 listen_ip.is_loopback() || (peer_secret.is_some() && password.is_some()),
@@ -173,7 +173,9 @@ impl Cluster {
             )?;
         }
         require(
-            password.is_none() || (peer_secret.is_some() && peer_secret != password),
+            password
+                .as_ref()
+                .is_none_or(|it| peer_secret.as_ref().is_some_and(|secret| !reveals(it, secret))),
             "a client that knows the password could pose as a node; \
              set `peer_secret_file`, to a secret other than the password",
         )?;
@@ -315,13 +317,29 @@ fn check_reachable(machines: &BTreeMap<NodeId, Machine>) -> Result<(), NodeError
     )
 }
 
-/// A file's text, without the end of its line.
-pub fn read_secret(path: &Path) -> Result<String, NodeError> {
-    let text =
-        std::fs::read_to_string(path).map_err(NodeError::file("read the secret in", path))?;
+/// The password in a file, as an editor shows it.
+pub fn read_password(path: &Path) -> Result<String, NodeError> {
+    password_in(read_secret(path)?, path)
+}
+
+pub(crate) fn password_in(written: String, path: &Path) -> Result<String, NodeError> {
+    TextFile(written).password().map_err(NodeError::file("use the password in", path))
+}
+
+/// A file's exact text, without the end of its line. Stored data is sealed with a key that is derived
+/// from the peer secret, so not even a byte-order mark may be dropped.
+pub(crate) fn read_secret(path: &Path) -> Result<String, NodeError> {
+    let TextFile(text) =
+        TextFile::read_exact(path).map_err(NodeError::file("read the secret in", path))?;
     let secret = text.trim_end_matches(['\r', '\n']);
     require(!secret.is_empty(), format!("{} is empty; put a secret in it", path.display()))?;
     Ok(secret.into())
+}
+
+/// Whether they differ only in what an editor does not show.
+pub(crate) fn reveals(password: &str, peer_secret: &str) -> bool {
+    password == peer_secret
+        || TextFile(peer_secret.into()).password().is_ok_and(|it| it == password)
 }
 
 #[cfg(test)]

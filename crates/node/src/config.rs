@@ -10,7 +10,7 @@ use tidemark_dpr::{Cut, NodeId};
 use tidemark_gateway::{Ports, WORKER_PORT_SHIFT};
 use tidemark_membership::LARGE_CLUSTER_WORKERS;
 use tidemark_proto::{Settings, Zone, Zones};
-use tidemark_runtime::TlsFiles;
+use tidemark_runtime::{TextFile, TlsFiles};
 
 use super::NodeError;
 use crate::stores::etcd;
@@ -319,7 +319,7 @@ pub(super) fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), N
 
 impl Config {
     pub fn load(path: &Path) -> Result<Config, NodeError> {
-        let text = std::fs::read_to_string(path).map_err(NodeError::file("read", path))?;
+        let text = TextFile::read(path).map_err(NodeError::file("read", path))?;
         let mut config: Config = toml::from_str(&text)
             .map_err(|error| NodeError::Invalid(format!("{}: {error}", path.display())))?;
         let path = std::path::absolute(path).map_err(NodeError::file("find", path))?;

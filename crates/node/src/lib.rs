@@ -39,7 +39,7 @@ use std::{fmt, io};
 
 pub(crate) use child::open_store;
 pub use child::{serve, spawn_coordinator};
-pub use cluster::{Cluster, Machine, read_secret};
+pub use cluster::{Cluster, Machine, read_password};
 pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths};
 pub use processes::{Process, ProcessList, State};
 use rustix::process::{Resource, getrlimit};

@@ -83,7 +83,8 @@ pub(super) struct Description(Vec<String>);
 
 impl Description {
     pub fn of(config: &Config) -> Description {
-        let mut lines = Description::of_shape(Some(config.shards), Some(config.copies())).0;
+        // The default number of copies follows the nodes that are listed, so it may have changed.
+        let mut lines = Description::of_shape(Some(config.shards), config.copies).0;
         lines.extend(config.nodes.iter().map(|node| {
             let port = node.port.unwrap_or(config.port);
             format!("node {} at {}, port {port}", node.id, node.address)
@@ -100,7 +101,9 @@ impl Description {
 
     /// Nodes may have left since. One that has been added and has run has a note of its own.
     fn fits(&self, noted: &Description) -> bool {
-        !noted.0.is_empty() && self.0.iter().all(|line| noted.0.contains(line))
+        let gives_copies = |line: &String| line.starts_with("copies: ");
+        let is_unknown = |line| gives_copies(line) && !noted.0.iter().any(gives_copies);
+        !noted.0.is_empty() && self.0.iter().all(|line| noted.0.contains(line) || is_unknown(line))
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Join {
 pub struct DiskOrigin {
     /// The cluster that its label or its files name.
     pub cluster: Option<ClusterId>,
+    /// The `name` in its node's config, which alone says where a blank disk belongs.
+    pub cluster_name: String,
     /// It is a copy of the disk of a node that ran at another address, and may still.
     pub is_copy: bool,
     /// As the worker last found it.

@@ -23,6 +23,7 @@ mod mark;
 mod masters;
 mod message;
 mod mirror;
+mod old_record;
 mod postings;
 pub mod problems;
 mod progress;
@@ -59,10 +60,12 @@ pub use join::{DiskOrigin, Join};
 pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};
 pub use loopback::{Endpoint, Loopback};
-pub use mark::{Announced, Answer, Ask, Edition, Kept, Mark, Run, Show, Term, Verdict};
+pub use mark::{
+    Announced, Answer, Ask, DisputeNote, Edition, Kept, Mark, Run, Show, Term, Verdict,
+};
 pub use masters::Masters;
 pub use message::{
-    ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator,
+    ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, NameDigest,
     NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker, WorkerToClient,
     WorkerToWorker,
 };
@@ -75,7 +78,7 @@ pub use progress::{
 };
 pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};
-pub use risk::Risk;
+pub use risk::{Dispute, Risk};
 pub use stamp::{DiskState, Stamp};
 pub use status::{ClusterStatus, RollbackStatus, ShardStatus, WorkerStatus};
 pub use ticket::seeds_ticket;

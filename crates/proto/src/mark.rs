@@ -1,13 +1,15 @@
 //! What a coordinator and its witnesses say to each other, so that the record never goes back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ClusterId, Incarnation, Version, WallTime};
+use tidemark_dpr::{ClusterId, Incarnation, NodeId, Version, WallTime};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{DiskState, Point, Revision, Stamp};
+use crate::{DiskState, Point, Revision, Stamp, old_record};
 
 /// Names one change to the coordinator's record. A claim keeps the mark, and changes the term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,26 @@ pub struct Announced {
 impl Announced {
     /// Its name among a record's entries. One of format 6 or earlier lacks it.
     pub const ENTRY: &str = "announced";
+    /// In a record of this format, the last commit stands in for it.
+    pub const INFERRED_IN_FORMAT: u32 = 6;
+
+    /// Names the rewinds that a history has had.
+    pub fn lineage_of(rewinds: &[u64]) -> u64 {
+        xxh3_64(&postcard::to_allocvec(&(rewinds, None::<()>)).expect("numbers can be encoded"))
+    }
+}
+
+/// What each side had when a cluster stopped over two histories. Every node keeps a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DisputeNote {
+    /// Those of the store's record and the nodes'. The note says nothing of a record with another.
+    pub terms: BTreeSet<Term>,
+    /// The commits that nodes showed, and that the store lacked.
+    pub of_nodes: Vec<(NodeId, Announced)>,
+    /// The store's last commit.
+    pub of_store: Option<Announced>,
+    /// The last commit that each node showed, whichever side it was on.
+    pub shown: Vec<(NodeId, Announced)>,
 }
 
 /// A whole record, as a witness keeps it.
@@ -96,8 +118,14 @@ pub struct Kept {
 
 impl Kept {
     pub fn announced(&self) -> Option<Announced> {
-        let (_, bytes) = self.entries.iter().rfind(|(name, _)| name == Announced::ENTRY)?;
-        postcard::from_bytes(bytes).ok()
+        match self.entry(Announced::ENTRY) {
+            Some(bytes) => postcard::from_bytes(bytes).ok(),
+            None => old_record::last_commit(self),
+        }
+    }
+
+    pub(crate) fn entry(&self, name: &str) -> Option<&Bytes> {
+        self.entries.iter().rfind(|it| it.0 == name).map(|(_, bytes)| bytes)
     }
 }
 
@@ -140,12 +168,14 @@ pub enum Ask {
     },
     /// Give the disk the stamp `to`, if it has that or `from`. `highest` is the highest committed version.
     Stamp { from: Option<Stamp>, to: Stamp, highest: Version },
+    /// Keep this in place of any earlier note, and give it with every report.
+    NoteDispute(Box<DisputeNote>),
 }
 
 impl Ask {
     /// Whether the answer may have to wait for a sync.
     pub fn writes(&self) -> bool {
-        matches!(self, Ask::Promise | Ask::Accept { .. } | Ask::Stamp { .. })
+        !matches!(self, Ask::Confirm | Ask::Report { .. })
     }
 }
 
@@ -178,6 +208,7 @@ pub enum Answer {
         /// The highest mark from before there were terms that has come to its disk since its newest
         /// record. If it has no record, any such mark counts.
         later_bare: Option<Mark>,
+        dispute: Option<Box<DisputeNote>>,
     },
     Promised,
     /// It has synced the record with this count.
@@ -188,6 +219,8 @@ pub enum Answer {
     Refused,
     /// Its disk gave this error.
     Failed(String),
+    /// It has synced the note of a dispute.
+    Noted,
 }
 
 impl Verdict {
@@ -199,11 +232,11 @@ impl Verdict {
         let answer = match ask {
             Ask::Confirm => Answer::Confirmed,
             Ask::Report { known } => {
-                Answer::Report { held: *known, record: None, later_bare: None }
+                Answer::Report { held: *known, record: None, later_bare: None, dispute: None }
             }
             Ask::Promise => Answer::Promised,
             Ask::Accept { mark, .. } => Answer::Accepted(mark.count),
-            Ask::Stamp { .. } => Answer::Refused,
+            Ask::Stamp { .. } | Ask::NoteDispute(_) => Answer::Refused,
         };
         let run = Run { incarnation, losses: 0 };
         Verdict {

@@ -12,11 +12,12 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Feed,
-    FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join, KeptOffer, LastReports,
-    Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, Probe, ProgressReport,
-    Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision, Risk, Show, StepResults,
-    Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId, WorkerId,
+    Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Dispute,
+    Feed, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join, KeptOffer,
+    LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, Point,
+    Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision,
+    Risk, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId,
+    WorkerId,
 };
 
 macro_rules! kinds {
@@ -73,6 +74,19 @@ pub enum ClientToWorker {
     /// [`Mirrored`](crate::Mirrored), if ever. So is each of the worker's later replies on this link, until
     /// the end of the next version. Those answers may come from its mirror.
     AwaitMirror(WorldLine, ShardId, Seq),
+    /// Before `Subscribe`, from a gateway that has had no view, and so knows no cluster's id. A worker
+    /// whose config has another name closes the link.
+    OnlyIfNamed(NameDigest),
+}
+
+/// Stands for a config's `name`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameDigest([u8; 32]);
+
+impl NameDigest {
+    pub fn of(name: &str) -> NameDigest {
+        NameDigest(blake3::hash(name.as_bytes()).into())
+    }
 }
 
 /// From a client that has the peer secret: a gateway, a backup or a restore.
@@ -262,6 +276,10 @@ pub enum OperatorToCoordinator {
     GetColleagues,
     /// From `tidemark init`, over and over until a leader answers.
     Found,
+    /// What would `tidemark accept lost-commits` give up? A standby that has no answer refuses.
+    GetDispute,
+    /// Give up these commits, which a `Dispute` named. It may be repeated, since it covers no others.
+    GiveUp(Vec<Point>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -270,6 +288,7 @@ pub enum CoordinatorToOperator {
     Refused(String),
     /// The other coordinators that have introduced themselves lately.
     Colleagues(Vec<SocketAddr>),
+    Dispute(Dispute),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,16 @@
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, ShardId};
 
+use crate::Point;
+
+/// What an operator is shown before accepting [`Risk::LostCommits`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dispute {
+    pub words: String,
+    /// The last commit of each node that the words name.
+    pub commits: Vec<Point>,
+}
+
 /// Something that the cluster waits for rather than guess, and that an operator may do without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Risk {

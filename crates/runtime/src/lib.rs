@@ -18,6 +18,7 @@ mod rings;
 mod security;
 pub mod signals;
 mod stream;
+mod text_file;
 mod tls;
 mod transport;
 
@@ -31,4 +32,5 @@ pub use polling::PollingPolicy;
 pub use release::Release;
 pub use security::{Security, TlsFiles};
 pub use stream::Stream;
-pub use tls::{Pems, Tls};
+pub use text_file::TextFile;
+pub use tls::{Pems, Tls, provider as tls_provider};

@@ -16,7 +16,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, Server
 use rustls::{SupportedCipherSuite, Tls12CipherSuite};
 use serde::{Deserialize, Serialize};
 
-use super::TlsFiles;
+use super::{TextFile, TlsFiles};
 
 static STAND_INS: RwLock<Vec<(TlsFiles, Arc<Pems>)>> = RwLock::new(Vec::new());
 
@@ -106,7 +106,9 @@ impl TlsFiles {
     pub fn read(&self) -> io::Result<Pems> {
         let read = |path: &Path| match path.as_os_str().is_empty() {
             true => Ok(Vec::new()),
-            false => std::fs::read(path).map_err(|error| bad_file(path, error)),
+            false => TextFile::read_lossy(path)
+                .map(String::into_bytes)
+                .map_err(|error| bad_file(path, error)),
         };
         Ok(Pems { ca: read(&self.ca)?, key: read(&self.key)?, cert: read(&self.cert)? })
     }
@@ -191,7 +193,7 @@ pub(crate) fn service_name() -> ServerName<'static> {
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is the simplest to build")]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         let mut provider = rustls::crypto::ring::default_provider();
         provider.cipher_suites.sort_by_key(|&suite| with_record_limit(suite).is_some());

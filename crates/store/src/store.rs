@@ -229,15 +229,16 @@ impl Store {
     /// The time as of which these steps of a chain run: that of their check, if it stopped a key's clock.
     pub fn time_of_steps(&self, hold: Option<&Hold>, steps: &[Command], now: WallTime) -> WallTime {
         let keys = steps.iter().flat_map(|step| step.keys().chain(step.destination()));
-        keys.filter_map(|key| hold?.stopped_at(key, self.seed())).fold(now, Ord::min)
+        keys.filter_map(|key| hold?.stopped_at(key)).fold(now, Ord::min)
     }
 
     pub fn functions(&self) -> Catalog<'_> {
         crate::commands::catalog_in(&self.keyspace)
     }
 
-    pub(crate) fn seed(&self) -> u64 {
-        self.keyspace.table().seed()
+    pub(crate) fn memory_bytes_of(&self, database: Database, name: &[u8]) -> usize {
+        let found = self.keyspace.databases().find(|&(it, ..)| it == database);
+        found.and_then(|(_, table, _)| table.get(table.key(name))).map_or(0, |it| it.memory_bytes())
     }
 
     pub fn holds(&mut self) -> &mut Holds {

@@ -5,7 +5,7 @@
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Caller, ClientId, ClusterId, Now, RanAt, SessionId, Time};
 use tidemark_proto::{
-    Ask, ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, Notice,
+    Ask, ClientToWorker, CoordinatorToNode, Encoded, Feed, FromMirror, Link, NameDigest, Notice,
     ONE_CHAIN_CLAIM, Pieces, Probe, ToMirror, Trust, TrustedToWorker, View, WorkerToClient,
     WorkerToWorker,
 };
@@ -111,6 +111,11 @@ impl Worker {
         let (cx, is_peer) = (&mut self.cx, visitor.trust == Trust::Peer);
         match message {
             ClientToWorker::Hello { client, cluster } => self.handle_hello(link, client, cluster),
+            ClientToWorker::OnlyIfNamed(name) => {
+                if name != NameDigest::of(&cx.config.disk.cluster_name) {
+                    self.close(now, link);
+                }
+            }
             ClientToWorker::Subscribe if cx.links.is_carried(link) => self.close(now, link),
             ClientToWorker::Subscribe => {
                 self.subscribers.add(link, visitor.trust, cx.view.as_ref(), &mut cx.links);

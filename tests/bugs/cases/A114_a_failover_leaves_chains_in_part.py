@@ -68,4 +68,7 @@ whole = sum(isinstance(it, list) for it in replies) - len(in_part())
 need(whole, "nothing was bought")
 rollbacks = fleet.status()["worldline"] - worldline
 gold = sum(int(fleet.client()("GET", tag + "gold")) - 10**9 for tag in places)
-finish(in_part() or gold, f"{len(in_part())} chains stand in part and {whole} are whole, after {rollbacks} rollbacks; gold is off by {gold}: {in_part()[:1]}")
+finish(
+    in_part() or gold,
+    f"{len(in_part())} chains stand in part and {whole} are whole, after {rollbacks} rollbacks; gold is off by {gold}: {in_part()[:1]}",
+)

@@ -17,7 +17,8 @@ from rig.client import DURABLE, FAST, Client, Command, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
-cluster = start(Cluster("cluster", "--shards", 17, "--workers", 17, "--on-crash", "rollback", "--lease-ms", 60000, "--op-timeout-ms", 90000))
+PATIENT = ("--lease-ms", 60000, "--max-loss-ms", 60000, "--op-timeout-ms", 90000)
+cluster = start(Cluster("cluster", "--shards", 17, "--workers", 17, "--on-crash", "rollback", *PATIENT))
 (MARKET, SELLER, BANK, ANN, *HOMES), GUILDS = range(7), range(7, 17)
 places, workers = tags(17), [cluster.worker_of(shard) for shard in range(17)]
 need(len(set(workers)) == 17, "two shards share a worker")

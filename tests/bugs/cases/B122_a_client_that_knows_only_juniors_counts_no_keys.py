@@ -22,7 +22,9 @@ need(all(call(0, "SET", f"k{number}", 1) == "OK" for number in range(KEYS)), "th
 
 async def main():
     seeds, checks = [glide.NodeAddress(address(0), CLUSTER_DURABLE)], glide.PeriodicChecksManualInterval(600)
-    client = await glide.GlideClusterClient.create(glide.GlideClusterClientConfiguration(seeds, request_timeout=5000, periodic_checks=checks))
+    client = await glide.GlideClusterClient.create(
+        glide.GlideClusterClientConfiguration(seeds, request_timeout=5000, periodic_checks=checks)
+    )
     fleet.nodes[3] = {"address": address(3)}
     fleet.write_config()
     fleet.start(3)

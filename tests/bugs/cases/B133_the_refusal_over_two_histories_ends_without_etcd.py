@@ -1,14 +1,18 @@
-# Expected to fail: open bug B133.
 """The refusal over two histories ends with no operator, and the cluster serves old values again.
 
 Promise: recovery.md, Two histories: "Nothing is then served or overwritten, even after restarts."
 
 Trigger: nodes 0 and 1 and etcd go back to snapshots, and node 2 shows later commits, so the cluster stops. Node 2 is switched off, as to
 copy its disk. etcd then goes down, and node 0 restarts. It does without etcd, and so without the note, though node 1 has read that.
+With `--emptied` node 0 comes back with an empty disk, and with `--empty-etcd` etcd does.
+With `--went-on` nodes 0 and 1 first commit more without etcd, which is back before the choice.
+Afterwards `accept lost-commits` must end the refusal.
 
 In the control etcd stays up.
 """
 
+import shutil
+import sys
 import time
 
 from rig.case import CONTROL, TMP, finish, need, say, until
@@ -38,7 +42,15 @@ for number, part in enumerate(parts):
 etcd.start()
 fleet.start(0, 1)
 need(settled(0, "SET", "other", 1) == "OK", "the snapshots did not serve")
+if "--went-on" in sys.argv:
+    time.sleep(3)
+    etcd.kill()
+    time.sleep(5)
+    need(settled(0, "SET", "more", 1, seconds=60) == "OK", "the cluster did not do without etcd")
 fleet.start(2)
+if "--went-on" in sys.argv:
+    time.sleep(3)
+    etcd.start()
 need(until(lambda: "another history" in str(fleet.complaints()), 30), "the cluster did not refuse")
 time.sleep(2)
 
@@ -46,7 +58,21 @@ fleet.kill(2)
 if not CONTROL:
     etcd.kill()
 fleet.kill(0)
+if "--emptied" in sys.argv:
+    shutil.rmtree(f"{fleet.dir}/0")
+if "--empty-etcd" in sys.argv:
+    shutil.rmtree(f"{TMP}/etcd")
+    etcd.start()
 fleet.start(0)
 value = settled(0, "GET", "key", seconds=30)
 say("a write gives", settled(0, "SET", "other", 2, seconds=1))
-finish(value == b"old", f"nobody has chosen a history, and a read gives {value}")
+if value == b"old":
+    finish(True, f"nobody has chosen a history, and a read gives {value}")
+
+if "--went-on" in sys.argv and not CONTROL:
+    etcd.start()
+    time.sleep(3)
+need(until(lambda: "accept lost-commits" in str(fleet.complaints()), 60), f"status names no choice: {fleet.complaints()}")
+say(fleet.run("accept", "lost-commits", "--yes"))
+value = settled(0, "GET", "other", seconds=90)
+finish(value not in (b"1", b"2"), f"the refusal lasted, and after the operator's choice a read gives {value}")

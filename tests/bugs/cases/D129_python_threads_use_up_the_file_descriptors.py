@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 import tidemark
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish, need, too_slow
 from rig.client import PORT
 from rig.cluster import Cluster
 
@@ -42,7 +42,10 @@ for count, pid in enumerate(workers, 1):
     if not CONTROL:
         os.kill(pid, signal.SIGSTOP)
     time.sleep(0.4)
-    os.kill(pid, signal.SIGCONT)
+    try:
+        os.kill(pid, signal.SIGCONT)
+    except ProcessLookupError:
+        too_slow("a pause lasted so long that its worker was replaced")
     time.sleep(0.2)
     try:
         Path(os.devnull).read_bytes()

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D179.
 """Promise: the cluster makes progress while its store works, and with two copies it does without an etcd that is down or keeps being slow.
 
 Trigger: three machines with two copies. Etcd is overloaded: 40% of its answers are prompt, and the rest take 2.5 s. None fails.
@@ -45,4 +44,6 @@ while time.time() < began + 60:
 for line in fleet.log("leading", "witnesses alone", "rolling back, because")[-12:]:
     say(line[:200])
 count = len(good_seconds & set(range(25, 60)))
-finish(count < 28, f"writes were confirmed in {count} of the last 35 seconds, and the lead was claimed {len(fleet.log('INFO leading'))} times")
+finish(
+    count < 28, f"writes were confirmed in {count} of the last 35 seconds, and the lead was claimed {len(fleet.log('INFO leading'))} times"
+)

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D188.
 """Promise: recovery.md, "etcd is down": with two copies the cluster "does without an etcd that spends a fifth of its time on slow requests".
 
 Trigger: three machines with two copies. Again and again, etcd hangs for 8.5 s and then works for half a second.
@@ -34,4 +33,6 @@ while time.time() < began + 60:
         good_seconds.add(int(time.time() - began))
     time.sleep(0.1)
 count = len(good_seconds & set(range(35, 60)))
-finish(count < 13, f"writes were confirmed in {count} of the last 25 seconds, and the lead was claimed {len(fleet.log('INFO leading'))} times")
+finish(
+    count < 13, f"writes were confirmed in {count} of the last 25 seconds, and the lead was claimed {len(fleet.log('INFO leading'))} times"
+)

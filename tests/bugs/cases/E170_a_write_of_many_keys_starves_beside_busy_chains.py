@@ -32,7 +32,11 @@ def trade() -> None:
     while True:
         for player in players:
             trades.append([player.read() for _ in range(5)][-1])
-            steps = [("DEBIT", payer + "gold", 1), ("INCRBY", payee + "gold", 1), *(("ZINCRBY", it, 1, "ann") for it in random.sample(boards, 30))]
+            steps = [
+                ("DEBIT", payer + "gold", 1),
+                ("INCRBY", payee + "gold", 1),
+                *(("ZINCRBY", it, 1, "ann") for it in random.sample(boards, 30)),
+            ]
             player.send(("MULTI", "CHAIN"), *steps, ("EXEC",))
 
 

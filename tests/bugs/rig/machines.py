@@ -6,18 +6,22 @@ import shutil
 import signal
 import time
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
 from typing import Any, Self
 
-from .case import CONTROL, TMP, finish, need, no_scene, say, until
+from .case import CONTROL, TMP, finish, need, no_scene, say, too_slow, until
 from .client import DURABLE, Client, Err, address, durable, is_refused
-from .cluster import Fleet, Settings
+from .cluster import LEASE, Fleet, Settings
 from .disks import copy
 from .network import between, nft
 from .processes import Process, kill_tree, sh, signal_all, spawn, tree
 from .servers import Etcd, etcd_command
 from .slots import keys_by_shard
+from .stalls import Stalls
 
 _FIRST_GROUP = 2000
+_PRIORITY = -15
 
 
 class Machines(Fleet):
@@ -117,8 +121,26 @@ class Blackout(Machines):
         finish(lost, f"{lost} of {len(values)} confirmed writes were replaced by older values, {kept} were kept, and status says {status}")
 
 
+def go_ahead_of_other_work() -> None:
+    """For a scene with one sick machine or zone. The rest must not wait for a processor, or they would be sick too.
+
+    Call it before starting them. Where the kernel shares time by session, a process's own priority counts only within that.
+    """
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, _PRIORITY)
+        if (session := Path("/proc/self/autogroup")).exists():
+            session.write_text(str(_PRIORITY))
+
+
+def need_sound(others: Stalls) -> None:
+    """A machine is sick only beside prompter ones. Gives no verdict if those were held up for half of what makes one sick."""
+    if (starved := others.longest_within(16 * LEASE)) >= LEASE:
+        too_slow(f"a machine that should be sound was held up for {starved:.1f} s of {16 * LEASE:.0f} s")
+
+
 def lose_large_packets(is_leader: bool) -> None:
     """One machine of five loses every packet of over 1,400 bytes, or in the control every packet. Finishes the case."""
+    go_ahead_of_other_work()
     sh("ip link set lo mtu 1500")
     machines, keys = Machines(5, members=(), etcd=[Etcd().start().url], shards=128, copies=2, workers=2).start(), keys_by_shard(128)
     need(machines.healthy(40), "the cluster did not start")

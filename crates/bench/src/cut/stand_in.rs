@@ -9,9 +9,9 @@ use tidemark_dpr::{
     Checkpoint, Cut, Incarnation, NodeId, Position, ShardId, Time, Version, Versions, WorldLine,
 };
 use tidemark_proto::{
-    Change, CoordinatorToNode, CopyState, CopyStatus, Feed, Join, Member, NodeToCoordinator, Phase,
-    Placement, ProgressReport, RenewalRequest, Revision, ShardReport, ShardState, Stage, Verdict,
-    WorkerId,
+    Change, CoordinatorToNode, CopyState, CopyStatus, DiskOrigin, Feed, Join, Member,
+    NodeToCoordinator, Phase, Placement, ProgressReport, RenewalRequest, Revision, ShardReport,
+    ShardState, Stage, Verdict, WorkerId,
 };
 
 use super::Plan;
@@ -79,7 +79,10 @@ impl StandIn {
             supervisor: Incarnation(0),
             dead: Vec::new(),
             is_blank: true,
-            disk: Default::default(),
+            disk: DiskOrigin {
+                cluster_name: tidemark_node::Config::default().name,
+                ..Default::default()
+            },
             seen: None,
             mark: None,
             tails: Vec::new(),

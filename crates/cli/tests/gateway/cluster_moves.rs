@@ -201,6 +201,7 @@ fn a_library_that_picks_workers_at_random_is_told_the_new_owner_and_is_served_if
         other.call(&format!("CLIENT SETINFO LIB-NAME {library}"));
         assert_eq!(other.call(&get), "1");
     }
+    assert_eq!(glide_at(third).call(&format!("WATCH {key}")), "+OK");
 }
 
 #[test]

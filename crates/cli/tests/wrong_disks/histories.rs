@@ -114,7 +114,7 @@ fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_wen
     for name in ["node-0", "coordinator"] {
         swap(&cluster.dir().join(name), &later.join(name));
     }
-    assert!(cluster.refusal(THREE_NODES).contains("has the record of another history"));
+    disputed(&mut cluster, "nodes 1 and 2 have the record of another history").stop();
     fs::remove_file(cluster.dir().join("coordinator/store.redb")).unwrap();
     fs::remove_dir_all(node_dir(&cluster, 0)).unwrap();
     cluster.start(THREE_NODES);
@@ -201,7 +201,7 @@ impl Histories {
     fn assert_refused(&self, parts: &[&str], nodes: u16) {
         self.swap("abandoned", parts);
         let mut running: Vec<_> = (0..nodes).map(|id| self.fleet.spawn(id)).collect();
-        wait_until_it_says(&running[0], "has the record of another history");
+        wait_until_it_says(&running[0], "the record of another history");
         running.iter_mut().for_each(Running::stop);
         self.swap("abandoned", parts);
         self.assert_counters(2);
@@ -271,6 +271,27 @@ fn a_disk_that_was_left_out_of_a_snapshot_is_refilled_once_an_operator_gives_its
         count_once(&fleet.0);
         assert_eq!(fleet.0.connect().counters(SHARDS), [3; SHARDS]);
     }
+}
+
+#[test]
+fn a_node_that_went_on_without_the_stores_rewind_stops_the_cluster_even_when_it_is_off() {
+    let histories = abandon_a_rewind(3, 2);
+    let fleet = &histories.fleet;
+    histories.swap("abandoned", &["coordinator", "node-0", "node-1"]);
+    let mut running = [0, 1, 2].map(|id| fleet.spawn(id));
+    fleet.wait_for_problem("run `tidemark accept lost-commits`");
+    running.iter_mut().for_each(Running::stop);
+
+    let mut running = [0, 1].map(|id| fleet.spawn(id));
+    fleet.wait_for_problem("run `tidemark accept lost-commits`");
+    fleet.run("accept lost-commits --yes");
+    let _last = fleet.spawn(2);
+    fleet.wait_until_healthy();
+    assert_eq!(fleet.0.connect().counters(SHARDS), [6; SHARDS]);
+    // Every commit now needs node 2's copies.
+    running[1].stop();
+    count_once(&fleet.0);
+    assert_eq!(fleet.0.connect().counters(SHARDS), [7; SHARDS]);
 }
 
 /// Whether the last change of witnesses, if there has been one, left just these nodes.

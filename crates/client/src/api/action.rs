@@ -71,6 +71,7 @@ pub struct ActionLog {
     follows_loss: bool,
     /// Whether the session could make a call before. If so, any doubt is the action's own.
     was_usable: bool,
+    has_overlapped: bool,
 }
 
 #[derive(PartialEq)]
@@ -97,11 +98,17 @@ impl ActionLog {
             has_changed_course: false,
             follows_loss: session.has_loss(),
             was_usable: session.check_current().is_ok(),
+            has_overlapped: false,
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// One of the action's calls was refused beside another. A replay might admit it, so there is none.
+    pub fn note_overlap(&mut self) {
+        self.has_overlapped = true;
     }
 
     pub fn on<'a>(&'a mut self, session: &'a mut Session) -> Action<'a> {
@@ -210,7 +217,8 @@ impl Action<'_> {
         let is_kept = |entry: &Entry| entry.number.is_some_and(|number| number <= rollback.kept);
         // Otherwise it has taken earlier work, or kept a command that went round this log.
         let logged = log.start + log.entries.iter().filter(|it| is_kept(it)).count() as u64;
-        if log.follows_loss || logged != rollback.kept {
+        let cannot_replay = log.has_overlapped && logged > log.start;
+        if log.follows_loss || logged != rollback.kept || cannot_replay {
             return Err(Error::Rollback(rollback));
         }
         let kept = log.entries.iter().rposition(is_kept).map_or(0, |last| last + 1);

@@ -51,14 +51,19 @@ impl Handover {
         self.final_stop_since = is_final_stop.then(|| self.final_stop_since.unwrap_or(now));
         (self.group, self.may_begin) = (None, false);
         if let Some(since) = self.final_stop_since {
+            let has_time = now - since < REROUTED_WITHIN;
             let may_be_rerouting = |node: &NodeId| {
-                now - since < REROUTED_WITHIN
+                has_time
                     && stored.witnesses.contains(node)
                     && !self.stopped.contains(node)
                     && !(works(*node) && witnesses.has_a_record(*node))
             };
-            let must_wait = stored.witnesses.iter().any(may_be_rerouting);
-            if must_wait || witnesses.are_prompt(now, &stored.witnesses) {
+            // On a busy machine, the witnesses or this leader may only be late.
+            let are_prompt = witnesses.are_prompt(now, &stored.witnesses);
+            let may_be_late =
+                has_time && !are_prompt && !planted("no handover awaits a late witness");
+            let must_wait = may_be_late || stored.witnesses.iter().any(may_be_rerouting);
+            if must_wait || are_prompt {
                 let may_work = |node| works(node) || may_be_rerouting(&node);
                 self.group =
                     witnesses_for_next_start(cx, &stored.witnesses, &self.stopped, may_work);

@@ -9,7 +9,7 @@ use tidemark_proto::{Answer, Ask, DiskState, Join, Show, Term, Verdict};
 
 use super::context::Context;
 use super::marks::Marks;
-use crate::disputes::{self, Disputes};
+use crate::disputes::{self, Disputes, Inherited};
 use crate::record::{Lineage, Record};
 use crate::rewind::{GivenUp, Rewound};
 
@@ -19,6 +19,7 @@ pub(super) struct History {
     pub rewound: Option<Rewound>,
     pub given_up: Option<GivenUp>,
     pub disputes: Disputes,
+    pub inherited: Option<Inherited>,
 }
 
 impl History {
@@ -26,7 +27,7 @@ impl History {
     pub fn is_disputed_by(&self, cx: &Context, marks: &Marks, disk: &DiskState) -> bool {
         disk.announced.is_some_and(|commit| {
             commit.edition.term != marks.stored().term
-                && disputes::lacks(&cx.view, &self.lineage, self.rewound, &commit)
+                && disputes::lacks(&cx.view, &self.lineage, self.rewound, self.inherited, &commit)
                 && !self.disputes.is_given_up(&commit)
         })
     }
@@ -34,6 +35,7 @@ impl History {
     /// Whether the joining node's mark shows that it went on after the last rewind, and without it.
     pub fn is_contested_by_mark(&self, join: &Join) -> bool {
         self.rewound.zip(join.mark).is_some_and(|(rewound, it)| rewound.is_outlived_at(&it.mark))
+            && !join.disk.state.announced.is_some_and(|it| self.disputes.is_given_up(&it))
     }
 
     /// Whether `node` reports a record that this leader's must not replace.

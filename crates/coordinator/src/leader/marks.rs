@@ -202,6 +202,10 @@ impl Marks {
             let ids: Vec<u16> = marking.witnesses.iter().map(|node| node.0).collect();
             tracing::info!("the witnesses of the store are now nodes {ids:?}");
         }
+        // A review may have come while the store wrote it, and the next change may come before another.
+        if self.handover.begins_with(&marking) {
+            self.wanted.clone_from(&marking.witnesses);
+        }
         (self.stored, cx.held) = (marking, Some((now, step)));
     }
 

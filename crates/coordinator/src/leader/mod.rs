@@ -104,7 +104,7 @@ impl Leader {
         vigil: Vigil,
         now: Now,
     ) -> Leader {
-        let Record { lineage, rewound, given_up, disputes, .. } = record;
+        let Record { lineage, rewound, given_up, disputes, inherited, .. } = record;
         let mut marks =
             Marks::new(record.marking, witnesses, lineage.id(), config.mark_seed(), now);
         let mut cx = Context::new(config, record.view, record.positions, vigil, now.time);
@@ -121,7 +121,7 @@ impl Leader {
             feeds: Feeds::default(),
             space: Space::default(),
             surveys: Surveys::default(),
-            history: History { lineage, rewound, given_up, disputes },
+            history: History { lineage, rewound, given_up, disputes, inherited },
             notes: Notes::default(),
             cx,
         }
@@ -358,8 +358,8 @@ impl Leader {
         self.cx.sickness.handle_lateness(now, worker, lateness);
     }
 
-    pub fn handle_probe_lost(&mut self, now: Time, worker: WorkerId) {
-        self.cut_offs.handle_probe_lost(now, worker.node);
+    pub fn handle_probe_lost(&mut self, worker: WorkerId) {
+        self.cut_offs.handle_probe_lost(worker.node);
     }
 
     pub fn handle_hears_more(&mut self, now: Time, standby: NodeId) {
@@ -402,6 +402,8 @@ impl Leader {
             OperatorToCoordinator::GetStatus
             | OperatorToCoordinator::GetColleagues
             | OperatorToCoordinator::Found
+            | OperatorToCoordinator::GetDispute
+            | OperatorToCoordinator::GiveUp(_)
             | OperatorToCoordinator::Accept(Risk::NoEtcd | Risk::LostCommits) => {}
             OperatorToCoordinator::Accept(Risk::OneWitness) => {
                 if self.publisher.marks.accept_one_witness(&self.cx, now) {

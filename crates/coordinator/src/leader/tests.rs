@@ -18,6 +18,7 @@ use crate::record::Record;
 use crate::witnesses::{MAX_WITNESSES, Witnesses};
 use crate::{Contents, CoordinatorConfig};
 
+mod handover;
 mod reach;
 mod retention;
 

@@ -24,6 +24,11 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 const OLD_COPY: &str = "it is an old copy, so put the newest back. If that is lost, \
                         `tidemark rewind` gives up what came after this one";
 
+const ANOTHER_CLUSTER: &str = "the coordinator's store is empty, and it is called by a cluster that \
+    has none of this config's nodes, as when this address was that cluster's. If so, take it out of \
+    that cluster's config, restart those nodes in turn, and then restart this one. If the cluster is \
+    this one, see that this config has its present addresses, and restart this node";
+
 /// What to do about the store's contents.
 pub(super) enum Plan {
     Wait,
@@ -53,9 +58,15 @@ impl Standby {
                 return Ok(Plan::Wait);
             }
         }
-        self.note_disputes(found.as_ref());
+        self.note_disputes(now, found.as_ref());
         let newer = self.newer_record(now, config, found.as_ref());
         let newer = newer.map(|source| decode(&source).map(|it| (it, source))).transpose()?;
+        if let Some((record, _)) = newer.as_ref().filter(|_| self.cluster.is_none())
+            && !self.evidence.listed.contains(&record.view.cluster)
+        {
+            self.explain_search(now, ANOTHER_CLUSTER.to_owned());
+            return Ok(Plan::Search);
+        }
         let newest = newer.as_ref().map(|(record, source)| (record, source));
         let newest = newest.or(found.as_ref().map(|record| (record, contents)));
         let judged = newest.and_then(|it| self.judge.judge(now, (found.as_ref(), contents), it));
@@ -146,11 +157,13 @@ impl Standby {
     }
 
     /// An operator may have given up some of the records that it has heard of, so it asks for them anew.
-    fn note_disputes(&mut self, found: Option<&Record>) {
+    fn note_disputes(&mut self, now: Time, found: Option<&Record>) {
         let disputes = found.map(|it| it.disputes.clone()).unwrap_or_default();
         if disputes.gives_up_more_than(&self.judge.stored) {
             (self.records, self.reported, self.parted, self.doubted) = Default::default();
+            self.outliver = None;
             self.evidence.marks.clear();
+            self.judge.await_records(now);
         }
         self.judge.stored = disputes;
     }

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_dpr::{ClusterId, NodeId};
 use tidemark_proto::{Edition, Join, Revision, Term};
 
+use crate::Site;
+
 /// What workers had said before the store was last asked. Anything said later could be the work
 /// of a leader that the answer does not show yet.
 #[derive(Default)]
@@ -15,6 +17,8 @@ pub(super) struct Evidence {
     pub marks: BTreeMap<NodeId, Edition>,
     /// The cluster that each node's disk is of.
     pub clusters: BTreeMap<NodeId, ClusterId>,
+    /// The clusters from which a worker has joined that the config lists.
+    pub listed: BTreeSet<ClusterId>,
 }
 
 impl Evidence {
@@ -27,6 +31,13 @@ impl Evidence {
         join.mark.into_iter().for_each(|mark| self.note_mark(join.worker.node, mark));
         let both = self.newest.into_iter().chain(join.seen);
         self.newest = both.max_by_key(|&(_, revision)| revision);
+    }
+
+    pub fn note_address(&mut self, site: &Site, join: &Join) {
+        let (seen, marked) = (join.seen.map(|it| it.0), join.mark.map(|it| it.mark.cluster));
+        if site.lists(join.worker, join.member) {
+            self.listed.extend([join.disk.cluster, seen, marked].into_iter().flatten());
+        }
     }
 
     pub fn note_mark(&mut self, node: NodeId, mark: Edition) {

@@ -12,6 +12,7 @@ mod disputes;
 mod evidence;
 mod excuses;
 mod histories;
+mod notes;
 mod setbacks;
 mod upgrade;
 
@@ -21,7 +22,8 @@ use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    Answer, DiskState, Edition, Join, Kept, Link, Links, Revision, Term, Verdict, WorkerId,
+    Answer, DiskState, Dispute, Edition, Join, Kept, Link, Links, Point, Revision, Term, Verdict,
+    WorkerId,
 };
 
 use self::choice::Plan;
@@ -194,6 +196,16 @@ impl Standby {
         self.claim.as_ref().is_some_and(|claim| claim.lacks_sound_witness)
     }
 
+    /// Whether it has found two histories, and waits for an operator to choose.
+    pub fn is_in_dispute(&self) -> bool {
+        self.judge.notes.is_spreading()
+    }
+
+    /// For one whose store is only [in memory](super::fallback).
+    pub fn do_without_store(&mut self) {
+        self.judge.notes.is_without_store = true;
+    }
+
     pub fn next_deadline(&self) -> Time {
         self.ask_at
     }
@@ -246,8 +258,14 @@ impl Standby {
         }
     }
 
-    pub fn accept_lost_commits(&mut self, now: Time) {
-        self.judge.accept_loss(now);
+    /// What an operator who is told `excuse` would give up, if that offers the choice.
+    pub fn dispute(&self, excuse: &str) -> Option<Dispute> {
+        let offer = self.judge.offer.as_ref().filter(|it| excuse.contains(&it.words))?;
+        Some(Dispute { words: excuse.to_owned(), commits: offer.commits.clone() })
+    }
+
+    pub fn accept_lost_commits(&mut self, now: Time, commits: Vec<Point>) {
+        self.judge.accept_loss(now, commits);
     }
 
     pub fn note_promise(&mut self, term: Term) {
@@ -316,6 +334,7 @@ impl Standby {
         links: &mut Links,
     ) {
         self.claim.iter_mut().for_each(|claim| claim.ask(now, visitors, links));
+        self.judge.notes.send(links);
     }
 
     pub fn handle_verdict(
@@ -346,7 +365,8 @@ impl Standby {
         claim.witnesses.handle_verdict(now, (node, link), &verdict);
         self.rivals.promised = self.rivals.promised.max(verdict.promised);
         let mut is_news = self.origins.note(join, &verdict.answer);
-        let Answer::Report { held, record, .. } = verdict.answer else { return };
+        let Answer::Report { held, record, dispute, .. } = verdict.answer else { return };
+        is_news |= self.judge.notes.handle_report((node, link), held, dispute.map(|it| *it));
         if let Some(held) = held {
             self.rivals.settled = self.rivals.settled.max(held.term);
             self.reported.insert(node, held);
@@ -354,6 +374,7 @@ impl Standby {
             is_news |= is_founding || (is_bare && own.is_some_and(|own| held.refutes(&own)));
         }
         if let Some(record) = record {
+            self.judge.notes.handle_record(&record);
             let (edition, cluster) = (record.edition, record.edition.mark.cluster);
             is_news |= is_founding || own.is_none_or(|own| edition.refutes(&own));
             let judged = draft.map(|draft| &draft.record).or(self.doubted.as_ref());
@@ -472,6 +493,7 @@ impl Standby {
         }
         for join in joins {
             self.lenders.note(join);
+            self.evidence.note_address(&config.site, join);
             // A copied disk may have gone on in another cluster. If it does speak for its node, it
             // will object as a witness, or to the leader that admits it.
             match join.disk.is_copy {

@@ -110,11 +110,16 @@ pub(crate) fn gone_on(config: &CoordinatorConfig, mut store: Contents, at: u64) 
     store
 }
 
-/// From a witness that has this record.
-fn report_of(theirs: Contents) -> Verdict {
+pub(crate) fn kept(theirs: Contents) -> Kept {
     let edition = Record::decode(&theirs).unwrap().marking.edition();
     let entries = theirs.entries.into_iter().map(|(name, value)| (name, value.into())).collect();
-    let record = Some(Box::new(Kept { entries, edition, revision: theirs.revision }));
+    Kept { entries, edition, revision: theirs.revision }
+}
+
+/// From a witness that has this record.
+fn report_of(theirs: Contents) -> Verdict {
+    let theirs = kept(theirs);
+    let (edition, record) = (theirs.edition, Some(Box::new(theirs)));
     Verdict {
         disk: Default::default(),
         unasked_for: Duration::ZERO,
@@ -124,7 +129,7 @@ fn report_of(theirs: Contents) -> Verdict {
         run: Run { incarnation: Incarnation(1), losses: 0 },
         is_suspect: true,
         promised: edition.term,
-        answer: Answer::Report { held: Some(edition), record, later_bare: None },
+        answer: Answer::Report { held: Some(edition), record, later_bare: None, dispute: None },
     }
 }
 
@@ -368,7 +373,9 @@ fn is_held_back(mut record: Contents, mut store: Contents, rounds: &[&[Disk]]) -
     for disks in rounds {
         for (node, &disk) in (0..).map(NodeId).zip(*disks) {
             let mut verdict = report_of(record.clone());
-            let Answer::Report { held, record, later_bare } = &mut verdict.answer else { panic!() };
+            let Answer::Report { held, record, later_bare, .. } = &mut verdict.answer else {
+                panic!()
+            };
             match disk {
                 Upgraded => {}
                 Marked(count, at) => *later_bare = Some(bare(count, at).mark),
@@ -564,7 +571,8 @@ fn do_vouch(own: u8, machines: &[u8], change: impl Fn(u8, &mut Verdict)) -> bool
 fn a_machine_that_was_replaced_while_it_ran_does_not_vouch_for_a_record() {
     let lose_disk = |machine, verdict: &mut Verdict| {
         if machine == 0 {
-            verdict.answer = Answer::Report { held: None, record: None, later_bare: None };
+            verdict.answer =
+                Answer::Report { held: None, record: None, later_bare: None, dispute: None };
         }
     };
     for own in [1, 2] {
@@ -586,7 +594,10 @@ fn neither_a_replaced_machine_nor_one_that_has_moved_keeps_sound_witnesses_waiti
 #[test]
 fn a_replaced_machine_that_has_restarted_does_not_make_up_for_a_lost_disk() {
     let change = |machine, verdict: &mut Verdict| match machine {
-        0 => verdict.answer = Answer::Report { held: None, record: None, later_bare: None },
+        0 => {
+            verdict.answer =
+                Answer::Report { held: None, record: None, later_bare: None, dispute: None }
+        }
         _ => verdict.is_suspect = machine == 2,
     };
     assert!(!do_vouch(1, &[0, 1, 2], change), "it counts as any other suspect");

@@ -378,7 +378,7 @@ impl Witnesses {
         match answer {
             Answer::Failed(reason) => witness.failure = Some(reason.clone()),
             _ if promised > term && term != Term::default() => {}
-            Answer::Refused | Answer::Stamped(_) => {}
+            Answer::Refused | Answer::Stamped(_) | Answer::Noted => {}
             Answer::Promised if peer.promised_by.is_some() => {}
             Answer::Promised => {
                 self.round += 1;

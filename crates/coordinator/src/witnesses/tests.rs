@@ -55,7 +55,7 @@ fn a_newcomer_is_cleared_though_the_record_never_rests() {
             let peer = &witnesses.nodes[&node].peers[&link];
             let reply = match peer.promised_by {
                 None => Answer::Promised,
-                Some(_) => Answer::Report { held, record: None, later_bare: None },
+                Some(_) => Answer::Report { held, record: None, later_bare: None, dispute: None },
             };
             let accepted = peer.is_writing.then_some(Answer::Accepted(marking.mark.count));
             let stamp = Some(stamp(if step < 3 { 1 } else { 2 }));

@@ -53,6 +53,11 @@ impl Gateway {
         !self.slots.iter().flatten().any(|slot| slot.connection.is_at_work())
     }
 
+    /// Whether the peer has written, and is known to close its end when it has read to the end of this one.
+    pub fn closes_once_it_has_read(&self, id: ConnectionId) -> bool {
+        self.connection(id).closes_once_it_has_read()
+    }
+
     /// Whether the peer has sent anything.
     pub fn has_spoken(&self, id: ConnectionId) -> bool {
         self.connection(id).has_spoken()

@@ -13,6 +13,7 @@
 //! that have already left the queue, unless it may have been [`parted`] from them.
 
 mod lanes;
+mod losses;
 mod parted;
 mod pipeline;
 mod queue;
@@ -20,11 +21,12 @@ mod split;
 mod wait;
 
 pub use lanes::{BatchId, session_after};
+pub use losses::{ClosedWrites, Losses, Origin};
 pub use pipeline::Pipeline;
 pub use queue::EntryId;
 use split::Split;
 use tidemark_command::{Command, CrossSlot};
-pub use wait::Wait;
+pub use wait::{Wait, Writes};
 
 use super::cluster::{Applicant, slot_for_clients};
 use super::conversation::Conversation;

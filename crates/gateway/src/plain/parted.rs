@@ -3,14 +3,15 @@
 //! Some libraries replace a broken connection, and repeat only what was unanswered. Nothing tells that
 //! from a new pipeline. So if such a library opens a connection with a wait among its first commands, that
 //! wait answers for every write in the cluster. It *probes* each shard for the version to await, and is
-//! refused if there has just been a rollback. If it fails, so do the waits that came with it, which may be
-//! those of other tasks.
+//! refused if its host has one of the recorded [losses](super::losses). It is also refused if there has
+//! just been a rollback, since its write may have gone through another process. If it fails, so do the
+//! waits that came with it, which may be those of other tasks.
 
 use std::time::Duration;
 
 use tidemark_dpr::ShardId;
 
-use super::Wait;
+use super::{Origin, Wait};
 use crate::conversation::Conversation;
 use crate::port::Port;
 use crate::refusal::Refusal;
@@ -32,6 +33,11 @@ impl Conversation {
             && self.cluster_client.is_none()
             && !self.has_sent_data
             && LIBRARIES.iter().any(|library| name.starts_with(library));
+        self.repeats_unanswered |= self.may_be_resuming;
+    }
+
+    pub fn origin(&self) -> Option<Origin> {
+        self.repeats_unanswered.then(|| Origin { host: self.peer.ip(), client_id: self.client_id })
     }
 
     /// Call it before the silence is resumed.
@@ -76,7 +82,10 @@ impl Conversation {
         let may_be_resuming = std::mem::take(&mut self.may_be_resuming);
         let is_after_rollback =
             turn.gaps.rollback_heard_at.is_some_and(|at| turn.now.time < at + RECONNECT_TIME);
-        if may_be_resuming && is_after_rollback {
+        // A wait that fails anyway claims no loss, since that may be a later client's.
+        let has_own_loss = self.plain.writes.has_unreported_loss();
+        let losses = &turn.shared.losses;
+        if may_be_resuming && (is_after_rollback || has_own_loss || losses.claim(self.peer.ip())) {
             self.plain.doubt_others();
         } else if may_be_resuming {
             let view = turn.view();

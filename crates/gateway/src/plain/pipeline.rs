@@ -26,7 +26,7 @@ pub struct Pipeline {
     is_durable: bool,
     queue: Queue,
     lanes: Lanes,
-    writes: Writes,
+    pub writes: Writes,
     /// Of the connection's tokens too.
     pub timeouts: Timeouts,
     pub is_for_go_redis: bool,

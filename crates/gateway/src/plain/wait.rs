@@ -21,6 +21,8 @@ pub struct Writes {
     newest: HashMap<ShardId, Seq>,
     /// The world-line that began with the first loss that no wait has reported.
     unreported: Option<WorldLine>,
+    /// The same for the latest loss, until that is among the [losses](super::losses).
+    unrecorded: Option<WorldLine>,
     pub others: Others,
     /// A wait that answered for those has failed.
     has_doubted_others: bool,
@@ -63,7 +65,7 @@ impl Writes {
         let cut = frontier.cut_of(ended).filter(|_| !planted("report a write that survived"));
         let has_survived = |(shard, seq)| cut.is_some_and(|cut| cut.reaches(shard, seq));
         if !self.newest.drain().all(has_survived) && !planted("forget a lost plain write") {
-            self.unreported.get_or_insert(ended.next());
+            self.note_loss(ended.next());
         }
     }
 
@@ -89,8 +91,22 @@ impl Writes {
         if worldline == frontier.worldline {
             self.note(at, &frontier.cut);
         } else if !frontier.cut_of(worldline).is_some_and(|cut| at.is_in(cut)) {
-            self.unreported.get_or_insert(worldline.next());
+            self.note_loss(worldline.next());
         }
+    }
+
+    fn note_loss(&mut self, began: WorldLine) {
+        self.unreported.get_or_insert(began);
+        self.unrecorded = Some(began);
+    }
+
+    pub fn has_unreported_loss(&self) -> bool {
+        self.unreported.is_some()
+    }
+
+    pub fn take_unrecorded_loss(&mut self, frontier: &Frontier) -> Option<WorldLine> {
+        self.follow(frontier);
+        self.unrecorded.take()
     }
 
     #[inline]
@@ -106,7 +122,7 @@ impl Writes {
     }
 
     /// The one that is likely to be committed last.
-    fn last_uncommitted(&mut self, cut: &Cut) -> Option<RanAt> {
+    pub fn last_uncommitted(&mut self, cut: &Cut) -> Option<RanAt> {
         self.drop_committed(cut);
         let last = self.newest.iter().map(|(&shard, &seq)| (seq, shard)).max();
         last.map(|(seq, shard)| RanAt::new(shard, seq))

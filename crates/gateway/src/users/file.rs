@@ -99,7 +99,7 @@ impl Edit {
 }
 
 fn words(line: &str) -> Vec<&str> {
-    line.trim_start_matches('\u{feff}').split_whitespace().collect()
+    line.split_whitespace().collect()
 }
 
 fn about_default() -> String {

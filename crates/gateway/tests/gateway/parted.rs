@@ -50,6 +50,79 @@ fn a_first_wait_that_may_be_a_repeat_is_refused_just_after_a_rollback() {
     }
 }
 
+/// A rollback takes a write that ioredis was answered.
+fn lose_write(rig: &mut Rig, before_rollback: impl Fn(&mut Rig, ConnectionId)) -> ConnectionId {
+    let id = connect(rig, IOREDIS);
+    rig.send(id, "INCR a");
+    rig.serve_all(|_| Some(&Reply::Int(1)));
+    assert_eq!(rig.hear(id), ":1");
+    before_rollback(rig, id);
+    rig.roll_back();
+    rig.confirm();
+    id
+}
+
+fn close(rig: &mut Rig, id: ConnectionId) {
+    rig.gateway.handle_reset(id);
+    rig.settle();
+    rig.remove(id);
+}
+
+/// What a new connection's first wait gets, two minutes from now.
+fn late_first_wait(rig: &mut Rig) -> String {
+    for _ in 0..4 {
+        rig.confirm();
+        rig.pass_ms(30_000);
+    }
+    let id = connect(rig, IOREDIS);
+    let early = write_and_wait(rig, id);
+    early.strip_prefix(":1").unwrap().trim().to_owned() + &commit(rig, id)
+}
+
+#[test]
+fn a_lost_write_fails_one_late_first_wait_whether_or_not_the_break_was_seen() {
+    for is_seen in [true, false] {
+        let rig = &mut Rig::new();
+        lose_write(rig, if is_seen { close } else { |_: &mut Rig, _| {} });
+        let early = connect(rig, IOREDIS);
+        assert_eq!(write_and_wait(rig, early), ":1 -ERR");
+        assert_eq!([late_first_wait(rig), late_first_wait(rig)], ["-ERR", ":1"]);
+    }
+}
+
+#[test]
+fn a_closed_connections_write_that_survived_fails_no_late_wait() {
+    let rig = &mut Rig::new();
+    lose_write(rig, |rig, id| {
+        close(rig, id);
+        rig.commit();
+    });
+    assert_eq!(late_first_wait(rig), ":1");
+}
+
+#[test]
+fn a_reported_loss_is_kept_since_its_client_may_not_have_read_that() {
+    for waits_again in [true, false] {
+        let rig = &mut Rig::new();
+        let id = lose_write(rig, |_, _| {});
+        assert_eq!(rig.say_codes(id, "SESSION WAIT 0"), "-ROLLBACK");
+        if waits_again {
+            rig.pass_ms(REPEATS_SPAN_MS);
+            assert_eq!(rig.say_codes(id, "SESSION WAIT 0"), ":1");
+        }
+        assert_eq!(late_first_wait(rig), "-ERR");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug A148:")]
+fn a_late_repeat_is_refused_though_another_client_of_its_host_came_first() {
+    let rig = &mut Rig::new();
+    lose_write(rig, close);
+    late_first_wait(rig);
+    assert_eq!(late_first_wait(rig), "-ERR", "open bug A148: the wait confirms a lost write");
+}
+
 #[test]
 fn a_first_wait_still_tells_of_its_own_connections_loss_once() {
     for waits_first in [false, true] {

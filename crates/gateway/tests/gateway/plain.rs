@@ -23,6 +23,13 @@ fn commit(rig: &mut Rig) {
     rig.publish();
 }
 
+fn send_oversized_write(rig: &mut Rig, id: ConnectionId, key: &str) {
+    let words =
+        ["APPEND", key, &"x".repeat(100_000)].map(|it| format!("${}\r\n{it}\r\n", it.len()));
+    rig.gateway.handle_input(id, format!("*3\r\n{}", words.concat()).as_bytes());
+    rig.settle();
+}
+
 /// The worker then refuses the requests that it held, since they are of the old world-line.
 fn roll_back(rig: &mut Rig) {
     let held = rig.requests().len();
@@ -70,6 +77,45 @@ fn a_pipeline_that_takes_longer_than_the_timeout_fails_only_if_it_stops_moving()
     }
     rig.pass_ms(OP_TIMEOUT_MS / 4);
     assert_eq!(rig.hear_codes(id), "-INDOUBT -REFUSED");
+}
+
+#[test]
+#[should_panic(expected = "open bug E203:")]
+fn each_oversized_write_of_a_moving_pipeline_has_its_whole_time() {
+    let (mut rig, id) = connected(Port::Fast);
+    (0..4).for_each(|_| send_oversized_write(&mut rig, id, "{a}"));
+    for _ in 0..4 {
+        rig.pass_ms(OP_TIMEOUT_MS * 2 / 3);
+        assert_eq!(rig.hear_codes(id), "", "open bug E203: a write failed early");
+        rig.serve();
+        assert_eq!(rig.hear_codes(id), ":1");
+    }
+}
+
+#[test]
+fn an_oversized_write_gives_no_time_to_a_pipeline_that_is_stuck() {
+    let (mut rig, id) = connected(Port::Fast);
+    (0..2).for_each(|_| send_oversized_write(&mut rig, id, "{a}"));
+    rig.pass_ms(OP_TIMEOUT_MS * 2 / 3);
+    send_oversized_write(&mut rig, id, "{b}");
+    rig.skip_request();
+    rig.serve();
+    rig.pass_ms(OP_TIMEOUT_MS / 3);
+    assert_eq!(rig.hear_codes(id), "-INDOUBT -INDOUBT :1");
+}
+
+#[test]
+fn an_oversized_write_gives_no_time_just_after_a_timeout() {
+    let (mut rig, id) = connected(Port::Fast);
+    rig.send(id, "INCR {a}");
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(rig.hear_codes(id), "-INDOUBT");
+    (0..2).for_each(|_| send_oversized_write(&mut rig, id, "{b}"));
+    rig.pass_ms(OP_TIMEOUT_MS / 2);
+    rig.skip_request();
+    rig.serve();
+    rig.pass_ms(OP_TIMEOUT_MS / 2);
+    assert_eq!(rig.hear_codes(id), ":1 -INDOUBT");
 }
 
 #[test]

@@ -145,6 +145,98 @@ fn a_client_that_never_pauses_is_answered_for_exactly_what_ran() {
     });
 }
 
+/// Sends a long `command` every 100 ms until the connection ends, and returns the codes of the replies.
+/// The gateway is told to stop after the first, and would exit after the hundredth.
+fn stream_through_stop(rig: &mut Rig, id: ConnectionId, command: &str) -> Vec<String> {
+    let piece = format!("{command} {}", "x".repeat(1400));
+    rig.send(id, &piece);
+    rig.stop_gateway();
+    for _ in 0..95 {
+        work(rig);
+        pause(rig, 99);
+        rig.send(id, &piece);
+    }
+    let codes = rig.hear_codes(id);
+    assert!(rig.gateway.is_finished(id), "after {codes}");
+    codes.split(' ').map(str::to_owned).collect()
+}
+
+#[test]
+fn a_library_that_keeps_its_replies_and_never_pauses_is_let_go_before_any_refusal() {
+    on_each_port(|rig, id| {
+        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        assert_eq!(stream_through_stop(rig, id, "SET k"), vec![":1"; rig.ran]);
+    });
+}
+
+#[test]
+fn its_backlog_is_refused_since_it_would_drop_the_rest_of_a_pipeline() {
+    for (is_served, replies) in [(true, ":1 :1 -INDOUBT"), (false, ":1 -INDOUBT -INDOUBT")] {
+        let mut rig = Rig::new();
+        let id = rig.connect_stock(Port::Session);
+        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        rig.send(id, &format!("SET k {}", "x".repeat(1400)));
+        rig.stop_gateway();
+        for _ in 0..35 {
+            work(&mut rig);
+            pause(&mut rig, 99);
+        }
+        rig.send(id, "DECR k");
+        rig.send(id, "INCR k");
+        rig.pass_ms(2000);
+        if is_served {
+            work(&mut rig);
+        }
+        rig.pass_ms(2000);
+        pause(&mut rig, PAUSE_MS);
+        assert_eq!(rig.hear_codes(id), replies);
+        assert!(rig.gateway.is_finished(id));
+    }
+}
+
+#[test]
+fn an_unknown_client_that_never_pauses_is_let_go_with_every_reply() {
+    on_each_port(|rig, id| {
+        let codes = stream_through_stop(rig, id, "SET k");
+        assert_eq!(codes, [&[":1"; 50][..], &["-INDOUBT"; 40]].concat());
+        assert_eq!(rig.ran, 50);
+    });
+}
+
+#[test]
+fn a_library_that_repeats_whole_pipelines_is_let_go_only_at_a_pause() {
+    on_each_port(|rig, id| {
+        let piece = format!("SET k {}", "x".repeat(1400));
+        rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
+        rig.send(id, &piece);
+        rig.stop_gateway();
+        for _ in 1..95 {
+            work(rig);
+            pause(rig, 99);
+            rig.send(id, &piece);
+        }
+        assert_eq!(finish(rig, id).split(' ').count(), 95);
+    });
+}
+
+#[test]
+fn a_patient_client_is_let_go_and_not_refused_even_if_the_gateway_stalls() {
+    for step_ms in [100, 6000] {
+        let mut rig = Rig::new();
+        let id = rig.connect_stock(Port::Durable);
+        let broadcast = format!("PUBLISH socket.io#/# {}\n", "x".repeat(1400));
+        rig.send(id, &broadcast);
+        rig.stop_gateway();
+        for _ in 0..6000 / step_ms {
+            work(&mut rig);
+            rig.gateway.handle_input(id, broadcast.as_bytes());
+            rig.pass_ms(step_ms);
+        }
+        assert_eq!(rig.read(id), vec![":1"; rig.ran]);
+        assert!(rig.gateway.is_finished(id));
+    }
+}
+
 #[test]
 fn an_open_transaction_may_be_finished_one_command_at_a_time() {
     on_each_port(|rig, id| {

@@ -1,12 +1,16 @@
-//! When large writes wait for a copy that has been left behind.
+//! How a copy that has been left behind is helped to catch up.
 //!
 //! Commits go at the pace of the fastest copies. Under a load that saturates those, an equally fast
 //! copy could never make up for its refill. So large writes wait for it, but only for a bounded time,
 //! and never for a slower disk.
+//!
+//! The log still grows meanwhile, by small writes, chains' steps and writes near their deadlines. So more
+//! blocks are kept for that copy too. Dropping one that it lacks would start its refill again.
 
 use std::time::Duration;
 
 use tidemark_dpr::Time;
+use tidemark_dpr::probe::planted;
 
 use super::copy::{FORGIVE_AFTER, Follower};
 use super::{Limits, Writer};
@@ -17,6 +21,8 @@ const LEAST_SPEED_SHARE: f64 = 0.75;
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A write is large if this many would fill a copy's window. By default that is 1 KiB.
 const LARGE_WRITES_A_WINDOW: u64 = 8192;
+/// So many times the usual blocks are kept for such a copy. Its worker's own budget may allow fewer.
+const RETAINED_FACTOR: u64 = 8;
 
 /// It lasts from when a copy is left behind until that has kept up by itself for [`FORGIVE_AFTER`].
 #[derive(Clone, Copy)]
@@ -45,11 +51,27 @@ impl Writer {
         is_waiting.then_some(self.limits.large_write_bytes())
     }
 
+    /// The bound on the committed blocks that are kept for copies that lag.
+    pub(super) fn max_retained_bytes(&self) -> u64 {
+        let needs_them = |copy: &Follower| {
+            let progress = copy.stream().and_then(|stream| stream.progress);
+            progress.is_some_and(|at| at.sent < self.committed()) && self.can_catch_up(copy)
+        };
+        let is_raised =
+            self.copies.iter().any(needs_them) && !planted("keep no more for a catch-up");
+        self.limits.retained_bytes.saturating_mul(if is_raised { RETAINED_FACTOR } else { 1 })
+    }
+
     fn waits_for(&self, copy: &Follower) -> bool {
+        copy.is_outrun(self.tip(), &self.limits, self.now) && self.can_catch_up(copy)
+    }
+
+    /// Whether it has been left behind, works about as fast as the others, and has time left.
+    fn can_catch_up(&self, copy: &Follower) -> bool {
         let is_faster =
             |it: &Follower| LEAST_SPEED_SHARE * it.speed.bytes_per_s() > copy.speed.bytes_per_s();
         copy.catch_up.is_some_and(|it| it.waited < MAX_WAIT)
-            && copy.is_outrun(self.tip(), &self.limits, self.now)
+            && copy.is_responsive(self.now)
             && !self.are_enough(is_faster)
     }
 

@@ -182,16 +182,20 @@ impl Follower {
         !self.is_unwritable() && self.stream().is_some_and(|stream| stream.floor.is_some())
     }
 
+    /// Whether it is doing its jobs.
+    pub fn is_responsive(&self, now: Time) -> bool {
+        !self.is_unwritable() && self.silent_for(now) < WAITED_FOR
+    }
+
     /// Whether it is doing its jobs, and has not lately failed or been left behind.
     pub fn is_working(&self, now: Time) -> bool {
-        self.trouble.is_none() && !self.is_unwritable() && self.silent_for(now) < WAITED_FOR
+        self.trouble.is_none() && self.is_responsive(now)
     }
 
     /// Whether it is working, and has more blocks to take than its window holds.
     pub fn is_outrun(&self, tip: Position, limits: &Limits, now: Time) -> bool {
         self.stream().is_some_and(|stream| stream.holds_back_blocks(tip, limits))
-            && !self.is_unwritable()
-            && self.silent_for(now) < WAITED_FOR
+            && self.is_responsive(now)
     }
 
     /// Whether its host answers an `Open`, but its disk has long made no progress with it.

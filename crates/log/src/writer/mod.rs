@@ -37,7 +37,7 @@ const LATE_AFTER: Duration = Duration::from_secs(1);
 /// The bounds on a writer's queues. A window may be overshot by one block or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// Committed blocks kept for copies that lag.
+    /// Committed blocks kept for copies that lag. One that is catching up may have several times as much.
     pub retained_bytes: u64,
     /// Unacknowledged blocks, for each copy.
     pub log_window_bytes: u64,
@@ -418,7 +418,7 @@ impl Writer {
 
     /// Updates the writer's state after any change in the copies or in what is committed.
     fn settle(&mut self) {
-        self.trim(self.limits.retained_bytes);
+        self.trim(self.max_retained_bytes());
         self.settle_snapshots();
         let committed = self.committed();
         self.copies.iter_mut().for_each(|copy| copy.review(committed));

@@ -6,17 +6,17 @@
 //! An editor may empty or remove a file for a moment, so a change counts only once it has been read
 //! twice. A file that is missing or has a mistake in it changes nothing, and is reported in the log.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use tidemark_gateway::{Edit, UserFile};
-use tidemark_runtime::{Pems, TlsFiles};
+use tidemark_runtime::{Pems, TextFile, TlsFiles};
 
 use super::{Edited, Publisher, spawn, tls_sets};
-use crate::cluster::read_secret;
+use crate::cluster::{password_in, read_secret, reveals};
 use crate::{Cluster, NodeError, up};
 
 const READ_EVERY: Duration = Duration::from_millis(200);
@@ -129,26 +129,20 @@ impl<T: Clone + PartialEq> Readings<T> {
 fn read_passwords(path: &Path, peer_secret: Option<&String>) -> Result<Vec<String>, String> {
     let mut next = path.as_os_str().to_owned();
     next.push(".next");
+    // A program that reads the file gives all of it, and a person only what an editor shows.
+    let forms = |path: &Path| {
+        let written = read_secret(path)?;
+        Ok([written.clone(), password_in(written, path)?])
+    };
     // In this order, a rename between the two readings does not hide the new password.
-    let next = match read_secret(Path::new(&next)) {
+    let next = match forms(Path::new(&next)) {
         Err(NodeError::File { error, .. }) if error.kind() == ErrorKind::NotFound => None,
         next => Some(next),
     };
-    let passwords: Result<Vec<_>, _> = next.into_iter().chain([read_secret(path)]).collect();
-    let mut passwords = passwords.map_err(|error| error.to_string())?;
-    // A program that reads the file gives all of it, and a person only what an editor shows.
-    for written in passwords.clone() {
-        match written.trim_start_matches('\u{feff}').trim() {
-            "" => {
-                return Err(format!(
-                    "{} or its `.next` is blank; put a password in it",
-                    path.display()
-                ));
-            }
-            shown => passwords.extend((shown != written).then(|| shown.to_owned())),
-        }
-    }
-    if peer_secret.is_some_and(|secret| passwords.contains(secret)) {
+    let passwords: Result<Vec<_>, _> = next.into_iter().chain([forms(path)]).collect();
+    let mut passwords = passwords.map_err(|error| error.to_string())?.concat();
+    passwords.dedup();
+    if peer_secret.is_some_and(|secret| passwords.iter().any(|it| reveals(it, secret))) {
         return Err("a client could pose as a node; choose a password other than its secret".into());
     }
     Ok(passwords)
@@ -188,7 +182,7 @@ impl UsersFile {
     /// Gives a text that parses.
     fn read(&self) -> Result<String, String> {
         let may_be_absent = !self.is_named && self.publisher.credentials().users_since.is_empty();
-        let text = match fs::read_to_string(&self.path) {
+        let text = match TextFile::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound && may_be_absent => Ok(String::new()),
             text => text.map_err(NodeError::file("read the users in", &self.path)),
         };
@@ -232,6 +226,8 @@ fn lock_beside(path: &Path) -> std::io::Result<File> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -259,6 +255,15 @@ mod tests {
         }
         fs::write(&file, "\u{feff}\r\n").unwrap();
         assert!(read_passwords(file.path(), None).is_err());
+    }
+
+    #[test]
+    fn a_password_in_utf_16_or_that_shows_the_peer_secret_is_a_mistake() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "n\0e\0w\0").unwrap();
+        assert!(read_passwords(file.path(), None).unwrap_err().contains("UTF-16"));
+        fs::write(&file, "new").unwrap();
+        assert!(read_passwords(file.path(), Some(&"\u{feff}new".to_owned())).is_err());
     }
 
     #[test]

@@ -20,8 +20,8 @@ use tidemark_proto::problems::{
     IS_A_STANDBY, last_witness, still_a_witness, why_no_only_witness, why_no_taker,
 };
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToOperator, Event, Frames, Links, OperatorToCoordinator, RestoreId,
-    RestoreStep, Risk, ShardStatus, Trust,
+    ClusterStatus, CoordinatorToOperator, Dispute, Event, Frames, Links, OperatorToCoordinator,
+    RestoreId, RestoreStep, Risk, ShardStatus, Trust,
 };
 use tidemark_runtime::{Hub, Security};
 
@@ -43,6 +43,8 @@ pub enum AdminError {
     NoAnswer(String),
     #[error("the coordinator says: {0}")]
     Refused(String),
+    #[error("the coordinator says: {}", .0.words)]
+    Disputed(Dispute),
     #[error("node {0} is no longer draining; someone has undone it")]
     Undone(NodeId),
     #[error(
@@ -126,6 +128,24 @@ impl Admin {
         self.ask(&OperatorToCoordinator::Accept(risk), ACCEPT_TIMEOUT)
     }
 
+    /// What [`Risk::LostCommits`] stands for, or `None` if a coordinator leads.
+    pub fn dispute(&self) -> Result<Option<Dispute>, AdminError> {
+        let deadline = Instant::now() + ACCEPT_TIMEOUT;
+        loop {
+            match self.ask(&OperatorToCoordinator::GetDispute, ASK_TIMEOUT) {
+                Err(AdminError::Disputed(dispute)) => return Ok(Some(dispute)),
+                Err(AdminError::Refused(_) | AdminError::NoAnswer(_))
+                    if Instant::now() < deadline => {}
+                outcome => return outcome.map(|_| None),
+            }
+        }
+    }
+
+    /// Gives up that dispute's commits and no others, and waits until a leader answers.
+    pub fn give_up(&self, dispute: Dispute) -> Result<ClusterStatus, AdminError> {
+        self.ask(&OperatorToCoordinator::GiveUp(dispute.commits), ACCEPT_TIMEOUT)
+    }
+
     /// The step has been taken once the view shows it. An answer alone does not make it durable.
     pub(crate) fn restore(&self, id: RestoreId, step: RestoreStep) -> Result<(), AdminError> {
         self.ask(&OperatorToCoordinator::Restore(id, step), 5 * ASK_TIMEOUT).map(drop)
@@ -187,7 +207,7 @@ impl Admin {
         let mut hub = Hub::new(None, &self.security, Trust::Peer)?;
         let (mut links, mut events, mut refusal) = (Links::default(), Vec::new(), None);
         let mut asked: BTreeMap<_, _> = self.coordinators.iter().map(|&it| (it, None)).collect();
-        let mut refusers = BTreeSet::new();
+        let (mut refusers, mut dispute) = (BTreeSet::new(), None);
         let (mut next_round, deadline) = (Instant::now(), Instant::now() + timeout);
         while Instant::now() < deadline {
             if Instant::now() >= next_round {
@@ -221,13 +241,15 @@ impl Admin {
                         let ours = all.into_iter().filter(|it| !self.foreign.contains(it));
                         ours.for_each(|address| _ = asked.entry(address).or_default());
                     }
+                    Some(CoordinatorToOperator::Dispute(latest)) => dispute = Some(latest),
                     None => {}
                 }
                 links.close(link);
             }
         }
         let silence = || AdminError::NoAnswer(hub.last_failure().unwrap_or("timed out").into());
-        Err(refusal.map_or_else(silence, AdminError::Refused))
+        let refusal = refusal.map_or_else(silence, AdminError::Refused);
+        Err(dispute.map_or(refusal, AdminError::Disputed))
     }
 }
 

@@ -124,6 +124,9 @@ impl Plan {
         let seen_at = marks.iter().map(|it| it.at).max().unwrap_or(mark.at);
         let owners = candidates.values().filter_map(|nodes| owner_among(cluster, nodes));
         let disks: BTreeMap<_, _> = owners.map(|node| open(&node)).collect();
+        rewind.note_records(disks.iter().filter_map(|(&node, disk)| {
+            Some((node, MarkFile::new(disk.clone(), 0, Incarnation(0)).record()?))
+        }));
         let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
         let is_empty = |node: &NodeId| {
             let has_no_mark = |disk| MarkFile::new(disk, 0, Incarnation(0)).newest().is_none();

@@ -64,7 +64,9 @@ pub enum BackupError {
     NoSuchShard(ShardId, usize),
     #[error("that backup was taken without shard {0}; use an earlier one")]
     LeftOut(ShardId),
-    #[error("the shards serve, but may lack scripts and functions ({0}); run this again")]
+    #[error(
+        "some shards may lack scripts and functions ({0}); see `tidemark status`, and run this again"
+    )]
     NoFunctions(String),
     #[error("the backup was interrupted: {0}")]
     Interrupted(String),

@@ -30,6 +30,13 @@ pub fn lost_shards(status: &ClusterStatus) -> Vec<ShardId> {
     lost.map(|it| it.shard).collect()
 }
 
+/// A dead worker's shards stay in service on record until the rollback, so they are left out.
+fn serving_shards(status: &ClusterStatus) -> BTreeSet<ShardId> {
+    let up: BTreeSet<_> = status.workers.iter().filter(|it| it.is_up).map(|it| it.worker).collect();
+    let serving = status.shards.iter().filter(|it| it.serves() && up.contains(&it.worker));
+    serving.map(|it| it.shard).collect()
+}
+
 /// Puts lost shards back in service with no keys.
 pub fn start_empty(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupError> {
     give_up(cluster, shards)?;
@@ -45,8 +52,7 @@ pub fn start_empty(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupEr
 /// Finishes a [`start_empty`] that was interrupted once its shards served. Returns whether any shard
 /// lacked a script or a function.
 pub fn share_code(cluster: &Cluster) -> Result<bool, BackupError> {
-    let serving = status(cluster)?.shards.into_iter().filter(|it| it.serves());
-    let serving: Vec<_> = serving.map(|it| it.shard).collect();
+    let serving = Vec::from_iter(serving_shards(&status(cluster)?));
     if serving.is_empty() {
         return Ok(false);
     }
@@ -156,7 +162,10 @@ fn give_up(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupError> {
         match admin.status() {
             Ok(status) => {
                 let mut wanted = shards.iter().map(|shard| &status.shards[shard.index()]);
-                let Some(out) = wanted.find(|it| !it.serves()) else { return Ok(()) };
+                let serving = serving_shards(&status);
+                let Some(out) = wanted.find(|it| !serving.contains(&it.shard)) else {
+                    return Ok(());
+                };
                 trouble = format!("shard {}: {}", out.shard, out.problem.as_deref().unwrap_or(""));
                 for shard in lost_shards(&status).into_iter().filter(|it| shards.contains(it)) {
                     if admin.accept(Risk::LostShard(shard)).is_ok() && given_up.insert(shard) {

@@ -151,8 +151,11 @@ fn restore(
     write: impl FnOnce(&mut Db, Key, PopId, &mut Owed) -> Result<(), Fail>,
 ) -> Outcome {
     let note = Note::decode(note)?;
-    let name = db.take_name_of(note.pop, name)?;
-    let key = db.key(&name);
+    let present_name = db.take_name_of(note.pop, name)?;
+    if *present_name != *name {
+        db.respect_holds_on(&present_name)?;
+    }
+    let key = db.key(&present_name);
     let (is_new, (left, deadline)) = (!db.exists(key), note.end_loans(db, key)?);
     if db.entry(key).is_some_and(|entry| entry.kind() != kind) {
         return Ok(out.string(None));

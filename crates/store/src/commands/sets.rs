@@ -134,6 +134,7 @@ fn spop(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let count = if args.len() > 1 { Err(SYNTAX) } else { args.optional_count() }?;
     let set = db.fields(key, Kind::Set)?;
     if count.is_some_and(|count| count >= set.len()) {
+        db.expect_whole_draw(set)?;
         db.charge(set.len() * cost::step(set.spread()))?;
         let done = out.item(Item::Set(set.len()));
         set.for_each(|(member, _)| _ = out.bulk(member));

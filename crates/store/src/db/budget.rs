@@ -5,6 +5,7 @@
 
 use tidemark_command::Command;
 use tidemark_command::args::{Decimal, float_work, parse_float};
+use tidemark_command::chain::MAX_STEP_REPLY_BYTES;
 use tidemark_dpr::{WallTime, long_turn};
 
 use super::Db;
@@ -85,6 +86,12 @@ impl Db<'_> {
         }
     }
 
+    /// The same for all the members. That reply is measured exactly, unless draws share the limit.
+    pub fn expect_whole_draw(&self, set: Fields) -> Result<(), Refusal> {
+        let is_shared = self.limits.drawn_bytes < MAX_STEP_REPLY_BYTES;
+        if is_shared { self.expect_draw(set, set.len()) } else { Ok(()) }
+    }
+
     /// Whether to remove so many elements one by one, and not log `kept_bytes` to [rebuild](Self::rebuild)
     /// their list. That is more work, so it is only for disks that are short of room, and only if a
     /// request may do that much.
@@ -116,11 +123,19 @@ impl Db<'_> {
             && self.limits.keeps_holds
             && command.is_write()
         {
-            let (seed, now) = (self.table().seed(), WallTime(self.now_ms as u64));
-            if !self.keyspace.observers.holds.admits(command, seed, now) {
+            let now = WallTime(self.now_ms as u64);
+            if !self.keyspace.observers.holds.admits(command, now) {
                 self.refuse(Refusal::Held);
             }
         }
+    }
+
+    /// The same for a change to a key that the command does not name.
+    pub fn respect_holds_on(&mut self, name: &[u8]) -> Result<(), Refusal> {
+        let (holds, now) = (&mut self.keyspace.observers.holds, WallTime(self.now_ms as u64));
+        let is_free =
+            holds.is_empty() || !self.limits.keeps_holds || holds.admits_change_of(name, now);
+        if is_free { Ok(()) } else { Err(self.refuse(Refusal::Held)) }
     }
 
     /// Whether what is due in a key may go. If a chain has stopped its clock, the request must wait instead.
@@ -128,9 +143,7 @@ impl Db<'_> {
     pub(super) fn may_expire(&self, key: Key) -> bool {
         let holds = &self.keyspace.observers.holds;
         let is_stopped = holds.stops_clocks()
-            && holds
-                .stopped_at(key.name, self.table().seed())
-                .is_some_and(|at| at.0 < self.now_ms as u64);
+            && holds.stopped_at(key.name).is_some_and(|at| at.0 < self.now_ms as u64);
         if is_stopped && self.limits.keeps_holds {
             self.refuse(Refusal::Held);
         }

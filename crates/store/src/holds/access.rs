@@ -4,7 +4,7 @@
 //! safe. The list only lets the common writes share a busy key.
 
 use tidemark_command::{Command, Keys, args, parse_int};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A set of properties of a key, or of a hash's field. One that is absent has all but [`UNCHANGED`].
 pub type Properties = u8;
@@ -43,17 +43,36 @@ pub struct Access {
 }
 
 impl Access {
+    /// It needs the key unchanged, and may break anything.
+    pub fn alone(id: u64) -> Access {
+        Access { id, needs: UNCHANGED, breaks: ALL, amount: 0 }
+    }
+
+    /// Whether the steps that it sums up could fail each other, or overflow a counter, on other data.
+    pub fn is_at_risk(self) -> bool {
+        self.needs & self.breaks & !UNCHANGED != 0
+            || self.needs & COUNTER != 0 && self.amount >= COUNTER_RANGE
+    }
+
     pub fn conflicts_with(self, needs: Properties, breaks: Properties) -> bool {
         self.needs & breaks != 0 || self.breaks & needs != 0
     }
 }
 
-pub fn id_of(key: &[u8], seed: u64) -> u64 {
-    xxh3_64_with_seed(key, seed)
+/// Ids are logged, so they must not follow the store's seed, which changes with the key for tokens.
+pub fn id_of(key: &[u8]) -> u64 {
+    xxh3_64(key).max(EVERY_KEY + 1)
 }
 
 pub fn is_counter(number: i64) -> bool {
     number.unsigned_abs() < COUNTER_RANGE
+}
+
+/// Whether its work grows with what others add to its key.
+pub fn is_trim(command: Command) -> bool {
+    let mut needs = 0;
+    for_each(command, |it| needs |= it.needs);
+    needs & BOUNDED != 0
 }
 
 /// Whether it is a transaction or a script.
@@ -62,14 +81,14 @@ pub fn is_compound(command: Command) -> bool {
 }
 
 /// Visits the accesses of a write. A transaction or a script has none but those of its commands.
-pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
+pub fn for_each(command: Command, mut visit: impl FnMut(Access)) {
     if is_compound(command) {
         return;
     }
     let (name, mut args) = (command.spec().name, command.args());
-    let keys = command.keys().chain(command.destination()).map(|it| id_of(it, seed));
-    let key = id_of(args.next().unwrap_or_default(), seed);
-    let field = |name: &[u8]| xxh3_64_with_seed(name, key);
+    let keys = command.keys().chain(command.destination()).map(id_of);
+    let key = id_of(args.next().unwrap_or_default());
+    let field = |name: &[u8]| xxh3_64_with_seed(name, key).max(EVERY_KEY + 1);
 
     let within = |id, kind: Properties| Access { id, needs: kind, breaks: ALL & !kind, amount: 0 };
     let count = args.len();
@@ -82,7 +101,6 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
         let amount = work.saturating_mul(COUNTER_RANGE / MAX_ADDED_WORK);
         Access { amount, ..if is_large { within(key, kind) } else { keeping(kind) } }
     };
-    let alone = |id| Access { id, needs: UNCHANGED, breaks: ALL, amount: 0 };
     let removal = |id| Access { id, needs: 0, breaks: UNCHANGED, amount: 0 };
     let assignment = |id, value: &[u8]| {
         let kind = if parse_int(value).is_some_and(is_counter) { COUNTER } else { 0 };
@@ -139,7 +157,7 @@ pub fn for_each(command: Command, seed: u64, mut visit: impl FnMut(Access)) {
         | "bzpopmax" | "getdel" | "xtrim" | "xdel" | "xack" | "xreadgroup" => {
             keys.for_each(|key| visit(Access { needs: UNCHANGED, ..removal(key) }));
         }
-        _ => keys.map(alone).for_each(visit),
+        _ => keys.map(Access::alone).for_each(visit),
     }
 }
 

@@ -19,10 +19,10 @@ use smallvec::SmallVec;
 use tidemark_command::{Command, varint};
 use tidemark_dpr::{ChainNumber, ShardId, WallTime};
 
-pub(crate) use self::access::is_counter;
 use self::access::{
     Access, BOUNDED, COUNTER, COUNTER_RANGE, EVERY_KEY, HASH, PROPERTIES, Properties, UNCHANGED,
 };
+pub(crate) use self::access::{is_counter, is_trim};
 
 /// Whoever is next loses its place if it has not asked again for this long.
 const NEXT_LIFE_MS: u64 = 250;
@@ -45,36 +45,28 @@ impl Hold {
     /// So must a key at which one step may break what another needs. Whether it does can depend on
     /// anything, as `SET NX` depends on whether the key exists.
     pub(crate) fn new<'a>(
-        seed: u64,
         checked_at: WallTime,
         commands: impl Iterator<Item = (Command<'a>, bool)> + Clone,
     ) -> Hold {
-        let hold = Hold { accesses: Hold::merged(seed, commands.clone()), checked_at };
-        let at_risk = hold.accesses.iter().filter(|it| it.needs & it.breaks & !UNCHANGED != 0);
+        let hold = Hold { accesses: Hold::merged(commands.clone()), checked_at };
+        let at_risk = hold.accesses.iter().filter(|it| it.is_at_risk());
         let at_risk: Vec<u64> = at_risk.map(|it| it.id).collect();
         if at_risk.is_empty() {
             return hold;
         }
         let commands = commands.map(|(command, mut is_delicate)| {
-            access::for_each(command, seed, |it| {
-                is_delicate |= at_risk.binary_search(&it.id).is_ok()
-            });
+            access::for_each(command, |it| is_delicate |= at_risk.binary_search(&it.id).is_ok());
             (command, is_delicate)
         });
-        Hold { accesses: Hold::merged(seed, commands), checked_at }
+        Hold { accesses: Hold::merged(commands), checked_at }
     }
 
     /// It has one access for each id, in order.
-    fn merged<'a>(
-        seed: u64,
-        commands: impl Iterator<Item = (Command<'a>, bool)>,
-    ) -> SmallVec<[Access; 2]> {
+    fn merged<'a>(commands: impl Iterator<Item = (Command<'a>, bool)>) -> SmallVec<[Access; 2]> {
         let mut all = SmallVec::<[Access; 2]>::new();
         for (command, is_delicate) in commands {
             let needs = if is_delicate { UNCHANGED } else { 0 };
-            access::for_each(command, seed, |it| {
-                all.push(Access { needs: it.needs | needs, ..it })
-            });
+            access::for_each(command, |it| all.push(Access { needs: it.needs | needs, ..it }));
         }
         if all.iter().any(|it| it.needs & UNCHANGED != 0) {
             all.push(Access { id: EVERY_KEY, needs: UNCHANGED, breaks: 0, amount: 0 });
@@ -92,12 +84,12 @@ impl Hold {
     }
 
     /// When it stopped this key's clock, if it did.
-    pub(crate) fn stopped_at(&self, name: &[u8], seed: u64) -> Option<WallTime> {
-        let at = self.accesses.binary_search_by_key(&access::id_of(name, seed), |it| it.id).ok()?;
+    pub(crate) fn stopped_at(&self, name: &[u8]) -> Option<WallTime> {
+        let at = self.accesses.binary_search_by_key(&access::id_of(name), |it| it.id).ok()?;
         (self.accesses[at].needs & UNCHANGED != 0).then_some(self.checked_at)
     }
 
-    /// Appends its form in a log. Its ids mean the same to any store with the same seed.
+    /// Appends its form in a log. Its ids mean the same to any store.
     pub fn encode(&self, out: &mut Vec<u8>) {
         for access in &self.accesses {
             out.extend(access.id.to_le_bytes());
@@ -217,8 +209,8 @@ impl Holds {
     }
 
     /// When the key's clock was stopped, if it is.
-    pub(crate) fn stopped_at(&self, name: &[u8], seed: u64) -> Option<WallTime> {
-        self.stopped(access::id_of(name, seed))
+    pub(crate) fn stopped_at(&self, name: &[u8]) -> Option<WallTime> {
+        self.stopped(access::id_of(name))
     }
 
     fn stopped(&self, id: u64) -> Option<WallTime> {
@@ -287,20 +279,33 @@ impl Holds {
     /// Whether a write that is no step of a chain may run now. A transaction or a script that must
     /// wait first runs to its end, to show all its keys, and is then undone.
     #[cold]
-    pub(crate) fn admits(&mut self, command: Command, seed: u64, now: WallTime) -> bool {
+    pub(crate) fn admits(&mut self, command: Command, now: WallTime) -> bool {
         self.sweep(now);
-        let mut attempt = self.attempt.take().unwrap_or_default();
-        attempt.is_compound |= access::is_compound(command);
-        access::for_each(command, seed, |access| {
-            let access = Access { needs: 0, ..access };
-            attempt.accesses.push(access);
-            attempt.must_wait |= !self.ask(access, None, now);
-            if let Some(key) = self.keys.get_mut(&access.id).filter(|_| !attempt.must_wait) {
-                key.drift = key.drift.saturating_add(access.amount);
-            }
-        });
-        let attempt = self.attempt.insert(attempt);
-        attempt.is_compound || !attempt.must_wait
+        self.attempt.get_or_insert_default().is_compound |= access::is_compound(command);
+        access::for_each(command, |access| self.attempt(access, now));
+        self.may_go_on()
+    }
+
+    /// The same for any change to a key that the running write does not name.
+    #[cold]
+    pub(crate) fn admits_change_of(&mut self, name: &[u8], now: WallTime) -> bool {
+        self.attempt(Access::alone(access::id_of(name)), now);
+        self.may_go_on()
+    }
+
+    fn attempt(&mut self, access: Access, now: WallTime) {
+        let access = Access { needs: 0, ..access };
+        let is_allowed = self.ask(access, None, now);
+        let attempt = self.attempt.get_or_insert_default();
+        attempt.accesses.push(access);
+        attempt.must_wait |= !is_allowed;
+        if let Some(key) = self.keys.get_mut(&access.id).filter(|_| !attempt.must_wait) {
+            key.drift = key.drift.saturating_add(access.amount);
+        }
+    }
+
+    fn may_go_on(&self) -> bool {
+        self.attempt.as_ref().is_none_or(|it| it.is_compound || !it.must_wait)
     }
 
     /// Call it after each request. Returns whether that must be undone, and wait.

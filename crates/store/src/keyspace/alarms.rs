@@ -13,7 +13,7 @@ impl Keyspace {
         let holds = &self.observers.holds;
         let is_stopped = move |hash| {
             let found = table.find_by(hash, |entry| table.key(entry.key()).hash == hash);
-            found.is_some_and(|(_, entry)| holds.stopped_at(entry.key(), table.seed()).is_some())
+            found.is_some_and(|(_, entry)| holds.stopped_at(entry.key()).is_some())
         };
         let stops_clocks = holds.stops_clocks();
         alarms.filter(move |&(_, hash)| !(stops_clocks && is_stopped(hash)))

@@ -25,7 +25,7 @@ use rand::rngs::SmallRng;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tidemark_dpr::{MAX_SLOTS, Time};
-use tidemark_node::OnCrash;
+use tidemark_node::{OnCrash, read_password};
 use tidemark_runtime::Security;
 
 use self::cluster::Cluster;
@@ -311,9 +311,8 @@ fn crash_in_flood(injector: &mut Injector, requests: usize) -> Result<()> {
 }
 
 fn watch_cluster(args: &Args, seed: u64, is_interrupted: &AtomicBool) -> Result<History> {
-    let password = args.password_file.as_ref().map(fs::read_to_string).transpose()?;
-    let security =
-        Security { password: password.map(|text| text.trim().into()), ..Security::default() };
+    let password = args.password_file.as_deref().map(read_password).transpose()?;
+    let security = Security { password, ..Security::default() };
     let resolve = |name: &String| {
         name.to_socket_addrs()
             .ok()

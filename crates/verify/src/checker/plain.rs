@@ -24,7 +24,7 @@ pub(super) struct Connection {
     suspects: usize,
     /// The waits that got `ROLLBACK` over the same time.
     reports: usize,
-    /// Until a wait has given 1, one on the fast port may be awaiting every write in the cluster.
+    /// Until a wait has given 1, one that may be a repeat awaits every write in the cluster.
     has_confirmed: bool,
     /// Each such wait, and writes of which it takes at least this many to have been lost.
     losses: Vec<(At, Vec<OpIndex>, usize)>,
@@ -42,7 +42,9 @@ impl Checker<'_> {
     fn step_plain(&mut self, connection: &mut Connection, at: At) {
         let event = self.event(at);
         let op = if let Ask::Do(id) = event.ask { Some(self.add_op(id, at)) } else { None };
-        let may_await_all = self.kind_of(at) == SessionKind::Fast && !connection.has_confirmed;
+        let may_await_all = self.kind_of(at) == SessionKind::Fast
+            && self.history.sessions[at.session as usize].may_be_resuming
+            && !connection.has_confirmed;
         let has_unsettled = may_await_all || !connection.unsettled.is_empty();
         match (op, &event.outcome) {
             (Some(op), &Outcome::Value(value)) if value != Value::Garbled => {
@@ -81,13 +83,27 @@ impl Checker<'_> {
         }
     }
 
-    /// Such a wait is refused only for a recent rollback, or while a fault keeps a shard out of reach.
+    /// Such a wait is refused only for a recent rollback, for a write that it may have left behind, or
+    /// while a fault keeps a shard out of reach.
     fn may_be_parted(&self, at: At) -> bool {
         let event = self.event(at);
         let earlier = Time(0) + (event.sent - Time(0)).saturating_sub(RECONNECT_TIME);
         self.kind_of(at) == SessionKind::Fast
             && (self.may_roll_back(earlier, event.replied)
-                || self.faults_between(event.sent, event.replied).next().is_some())
+                || self.faults_between(event.sent, event.replied).next().is_some()
+                || self.may_follow_a_loss(at))
+    }
+
+    /// Whether it is of a library that resumes, and another such connection may have lost a command.
+    fn may_follow_a_loss(&self, at: At) -> bool {
+        let sessions = &self.history.sessions;
+        let mut of_others = (sessions.iter().zip(0..))
+            .filter(|&(log, session)| {
+                session != at.session && log.may_be_resuming && log.kind == SessionKind::Fast
+            })
+            .filter_map(|(log, _)| log.events.iter().find(|it| matches!(it.ask, Ask::Do(_))));
+        sessions[at.session as usize].may_be_resuming
+            && of_others.any(|first| self.may_roll_back(first.sent, self.event(at).replied))
     }
 
     /// Nothing is rolled back without a fault. So a command survived if its shard went on to commit

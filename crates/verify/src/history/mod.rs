@@ -164,11 +164,20 @@ pub struct SessionLog {
     pub is_over: bool,
     /// Its first token was asked for no earlier than this.
     pub began: Time,
+    /// Set it if the gateway takes this connection's first wait for a possible repeat, as it does
+    /// for ioredis. That wait covers every write in the cluster.
+    pub may_be_resuming: bool,
 }
 
 impl SessionLog {
     pub fn new(kind: SessionKind) -> SessionLog {
-        SessionLog { kind, events: Vec::new(), is_over: false, began: Time(0) }
+        SessionLog {
+            kind,
+            events: Vec::new(),
+            is_over: false,
+            began: Time(0),
+            may_be_resuming: false,
+        }
     }
 
     /// `replied` is when the outcome became known, even if that was by giving up.

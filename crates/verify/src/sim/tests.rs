@@ -27,8 +27,7 @@ macro_rules! are_caught {
         fn $test() {
             const MAX_SEEDS: u64 = 10_000;
             let sound = $sound;
-            let first = if sound.has_chains { $crate::sim::tests::chains::E188_SEED + 1 } else { 0 };
-            let results = Campaign { bug: Some($bug), ..sound }.run(first..MAX_SEEDS);
+            let results = Campaign { bug: Some($bug), ..sound }.run(0..MAX_SEEDS);
             let (&seed, _) = results.failures.first_key_value().expect("it goes unnoticed");
             sound.run_one(seed).0.expect("the seed fails without the bug too");
         }

@@ -20,6 +20,9 @@ pub(super) const URGENT_BYTES_PER_S: u64 = 512 << 20;
 const GIVE_ROOM_BACK_AFTER: Duration = Duration::from_millis(700);
 /// How long, in all, the faster copies of one snapshot wait for slower ones.
 const DETACH_AFTER: Duration = Duration::from_millis(250);
+/// A refill's window grows with the logs' queue too, or overload would starve it. But it is read fast
+/// enough to fill any window, and blocks wait behind that. So it grows only to this many of the usual.
+const MAX_REFILL_WINDOWS: u64 = 4;
 
 #[derive(Clone)]
 pub(super) struct Snapshot {
@@ -98,7 +101,12 @@ impl Snapshot {
             return cx.timers.set_by(Timer::Tend, now);
         }
         let is_urgent = self.pace.bytes_per_s == URGENT_BYTES_PER_S;
-        shard.writer.widen_snapshot_window(to, if is_urgent { 0 } else { window_bytes });
+        let max_window_bytes = match is_urgent {
+            true if self.is_refill => MAX_REFILL_WINDOWS * tuning.log.snapshot_window_bytes,
+            true => 0,
+            false => u64::MAX,
+        };
+        shard.writer.widen_snapshot_window(to, window_bytes.min(max_window_bytes));
         if should_yield && !is_urgent && self.read_in.is_none() {
             reached("worker: a snapshot gives way to the log");
             return self.pace.pause(now, logged_bytes);

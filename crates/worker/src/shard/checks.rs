@@ -116,6 +116,8 @@ impl Shard {
             Some((_, StepFailure::Limit(Refusal::Work | Refusal::Reply))) if !is_final => {
                 return StepResult::TooLong;
             }
+            // Its hold has kept the steps fit, and they are not bound by that limit.
+            Some((_, StepFailure::Limit(Refusal::Work))) if keeps_hold => None,
             Some((_, StepFailure::Limit(Refusal::Held))) => return StepResult::Later,
             Some((place, StepFailure::Limit(limit))) => Some((indices[place], limit.to_string())),
             Some((place, StepFailure::Error(error))) => Some((indices[place], error)),

@@ -18,8 +18,8 @@ use crate::run::Run;
 
 /// A shard's open chains may take this much, and then one more.
 const MAX_RECORD_BYTES: usize = 32 << 20;
-/// A step has passed its check within [`MAX_WORK`], but others may since have made its keys larger.
-const MAX_STEP_WORK: usize = 2 * MAX_WORK;
+/// For a step that no hold guards, as in a restore. It once passed a check within [`MAX_WORK`].
+const MAX_UNHELD_STEP_WORK: usize = 2 * MAX_WORK;
 
 /// What running a step takes from the worker.
 pub(crate) struct StepContext<'a> {
@@ -200,8 +200,10 @@ impl Shard {
         let is_final = budget.allows_long()
             && !(budget.is_backlogged() || self.bound.is_raised() || is_throttled);
         let mut limits = Limits { memory_bytes: usize::MAX, ..budget.limits(is_final, || 0) };
+        let hold = self.reservations.hold_of(id.home, id.chain);
         if is_final {
-            limits.work = MAX_STEP_WORK;
+            // A hold bounds how many more elements a trim meets than in its check, but not their sizes.
+            limits.work = if hold.is_some() { Limits::NONE.work } else { MAX_UNHELD_STEP_WORK };
         }
         let (spent, memory_bytes, mut lacks_disk) =
             (budget.excess_bytes, self.memory_bytes(), false);
@@ -214,7 +216,6 @@ impl Shard {
             });
             !lacks_disk
         };
-        let hold = self.reservations.hold_of(id.home, id.chain);
         let time = self.store.time_of_steps(hold, &[step.command], now.wall);
         let redo_start = self.changes.redo_len();
         let Execution { work, reply_bytes, padded_bytes, refusal, .. } =
@@ -245,7 +246,7 @@ impl Shard {
 
     /// Runs a step for a restore, which keeps the receipt as it does for any of its writes.
     pub(super) fn import_step(&mut self, at: WallTime, step: Step, out: &mut Vec<u8>) {
-        let limits = (at, Limits { work: MAX_STEP_WORK, ..Limits::NONE });
+        let limits = (at, Limits { work: MAX_UNHELD_STEP_WORK, ..Limits::NONE });
         let on = (&mut self.store, &mut self.changes);
         if let Some(refusal) = StepRunner::default().run(step, on, limits, |_| true, out).refusal {
             step.role.write_result(Item::Error(&refusal.to_string()), out);

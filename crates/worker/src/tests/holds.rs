@@ -188,6 +188,43 @@ fn a_chain_is_refused_if_any_draw_of_its_spop_would_be_too_long() {
 }
 
 #[test]
+fn a_second_draw_is_checked_on_what_the_first_might_leave() {
+    let mut bank = Bank::new();
+    bank.call(&format!("sadd a {} {} z", "x".repeat(600_000), "y".repeat(600_000)));
+    for _ in 0..8 {
+        assert_error(bank.chain("debit b 1;incr c;spop a;spop a 2"), "the reply is too long");
+    }
+    bank.call("sadd {a}deck 1 2 3 4");
+    assert_whole(bank.chain("debit b 1;spop {a}deck;spop {a}deck 2"));
+}
+
+#[test]
+fn nobody_uses_up_the_range_that_a_step_needs() {
+    let (huge, last) = (4 * 10i64.pow(18), u64::MAX);
+    for (setup, steps, rival) in [
+        (format!("set a -{huge}"), format!("incrby a {}", 2 * huge), format!("set a {huge}")),
+        (
+            format!("set a -{huge}"),
+            format!("incrby a {huge};incrby a {huge}"),
+            format!("set a {huge}"),
+        ),
+        (
+            format!("hset a f -{huge}"),
+            format!("hincrby a f {}", 2 * huge),
+            format!("hset a f {huge}"),
+        ),
+        (format!("xadd a {last}-{} f v", last - 1), "xadd a * f v".into(), "xadd a * f v".into()),
+    ] {
+        let mut bank = Bank::new();
+        bank.call(&setup);
+        bank.stall(&format!("debit b 30;incr {{a}}first;{steps}"));
+        assert_eq!(bank.call(&rival), None, "{steps}");
+        bank.pass_ms(5);
+        assert_whole(bank.closed.pop());
+    }
+}
+
+#[test]
 fn small_additions_cannot_add_up_to_an_overflow_under_a_hold() {
     let mut bank = Bank::new();
     bank.stall(TRADE);

@@ -21,7 +21,7 @@ use tidemark_proto::{
 use super::records::{Found, Records};
 use super::slots::{Slot, Slots};
 use super::stamps::{Entry, Stamps};
-use super::{Job, Question};
+use super::{Job, Question, disputes};
 
 pub(super) const FOREIGN_DISK: &str = "its disk is another cluster's";
 
@@ -119,6 +119,10 @@ impl MarkFile {
                 Job::NoteCommit(version) => {
                     self.note_commit(&stamps, run, accepted, version)?;
                     Ok((slots.of_node().promised, Answer::Confirmed))
+                }
+                Job::NoteDispute(note) => {
+                    disputes::write(&*self.volume, self.index, &note)?;
+                    Ok((slots.of_node().promised, Answer::Noted))
                 }
                 Job::Stamp { from, to, highest } => {
                     let promised = slots.of_node().promised;
@@ -246,7 +250,8 @@ impl MarkFile {
         let is_known = accepted.is_none_or(|it| it.term == term);
         let later_bare = records.later_bare(slots).filter(|_| is_known);
         let record = records.newest.filter(is_wanted).map(Box::new);
-        Ok((promised, Answer::Report { held: accepted, record, later_bare }))
+        let dispute = disputes::read(&*self.volume)?;
+        Ok((promised, Answer::Report { held: accepted, record, later_bare, dispute }))
     }
 
     fn promise(&self, slots: &Slots, term: Term) -> io::Result<(Term, Answer)> {

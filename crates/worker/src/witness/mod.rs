@@ -3,9 +3,10 @@
 //!
 //! Any worker can answer for its node, so one that is paused or dead holds nothing up. This file is
 //! the event loop's part: it queues the questions for two threads, of which one never waits for a
-//! sync. They answer with a [`MarkFile`], which is made of `slots`, `records` and `stamps`.
+//! sync. They answer with a [`MarkFile`], which is made of `slots`, `records`, `stamps` and `disputes`.
 
 mod answers;
+mod disputes;
 mod image;
 mod records;
 mod slots;
@@ -24,7 +25,8 @@ use serde::de::DeserializeOwned;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, ShardId, Time, Version};
 use tidemark_proto::{
-    Answer, Ask, Edition, Kept, Link, NodeToCoordinator, Run, Show, Stamp, Term, Verdict,
+    Answer, Ask, DisputeNote, Edition, Kept, Link, NodeToCoordinator, Run, Show, Stamp, Term,
+    Verdict,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,6 +61,7 @@ enum Job {
     Accept { record: Kept, cleared: Option<Run> },
     Stamp { from: Option<Stamp>, to: Stamp, highest: Version },
     NoteCommit(Version),
+    NoteDispute(Box<DisputeNote>),
 }
 
 impl Question {
@@ -149,6 +152,7 @@ impl Witness {
             Ask::Confirm => Job::Confirm,
             Ask::Report { known } => Job::Report { known },
             Ask::Promise => Job::Promise,
+            Ask::NoteDispute(note) => Job::NoteDispute(note),
             Ask::Stamp { from, to, highest } => Job::Stamp { from, to, highest },
             Ask::Accept { same, entries, mark, revision, cleared } => {
                 let Some(entries) = self.complete(link, same, entries) else {

@@ -325,3 +325,21 @@ fn a_running_worker_writes_back_a_stamp_that_is_lost_but_leaves_that_of_another_
         assert_eq!(Witness::start(disk, 1).0.disk().stamp, Some(expected));
     }
 }
+
+#[test]
+fn every_worker_of_a_node_reports_the_last_note_of_a_dispute_that_any_of_them_was_given() {
+    let disk = &MemDisk::new();
+    for (worker, terms) in [(0, 9), (17, 1), (0, 3)] {
+        let terms = (0..terms).map(term).collect();
+        let note = Box::new(DisputeNote {
+            terms,
+            of_nodes: Vec::new(),
+            of_store: None,
+            shown: Vec::new(),
+        });
+        let job = Job::NoteDispute(note.clone());
+        assert_eq!(Witness::start(disk, worker).ask(Term::default(), job).answer, Answer::Noted);
+        let report = Witness::start(disk, 3).ask(Term::default(), Job::Report { known: None });
+        assert!(matches!(report.answer, Answer::Report { dispute, .. } if dispute == Some(note)));
+    }
+}

@@ -5,7 +5,8 @@
 //! where the host is up, and keeps up with another owner's log.
 //!
 //! A heartbeat says if its path to the leader loses large packets. If that goes for most nodes, the
-//! fault is the leader's, and it gives way.
+//! fault is the leader's, and it gives way. After a pause, nodes are heard again in any order, so "most"
+//! is of all that were heard in the last few seconds, not counting the leader's own pauses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,18 +22,27 @@ const UNREACHED_NODES: usize = 2;
 /// A host that has just come back is probed again well within this time, and every node probes the leader.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_LEASES: u32 = 5;
+/// A probe takes this long to count as lost, so a node that says so again sooner speaks of the same one.
+const SAME_LOSS_LEASES: u32 = 2;
+/// For the rest of a longer gap between two reviews, the leader was itself held up.
+const REVIEW_GAP_SHARE_OF_LEASE: u32 = 4;
 
 #[derive(Default)]
 pub struct CutOffs {
     /// For each worker, the hosts that it cannot reach, and since when that has been held against it.
     hosts: BTreeMap<WorkerId, BTreeMap<WorkerId, Time>>,
+    reviewed_at: Time,
+    /// The clock of `talked_at` and `lost_probes`. It stands still while the leader is held up.
+    listened: Time,
+    talked_at: BTreeMap<NodeId, Time>,
     /// When each node first and last said that its probes of the leader are lost.
     lost_probes: BTreeMap<NodeId, (Time, Time)>,
     is_leader_cut_off: bool,
 }
 
 impl CutOffs {
-    pub fn handle_probe_lost(&mut self, now: Time, node: NodeId) {
+    pub fn handle_probe_lost(&mut self, node: NodeId) {
+        let now = self.listened;
         self.lost_probes.entry(node).or_insert((now, now)).1 = now;
     }
 
@@ -55,15 +65,31 @@ impl CutOffs {
     pub fn review(&mut self, cx: &mut Context, now: Time) {
         let timeout = MIN_TIMEOUT.max(cx.view.settings.lease * TIMEOUT_LEASES);
         self.review_hosts(cx, now, timeout);
-        self.lost_probes.retain(|_, (_, last)| now - *last < cx.view.settings.lease);
-        let is_leaders_fault = 2 * self.lost_probes.len() >= cx.view.layout.nodes.len()
-            || cx.sickness.is_out(now, cx.config.node);
+        self.review_probes(cx, now, timeout);
+    }
+
+    fn review_probes(&mut self, cx: &mut Context, now: Time, timeout: Duration) {
+        let (lease, nodes) = (cx.view.settings.lease, &cx.view.layout.nodes);
+        let gap = now - std::mem::replace(&mut self.reviewed_at, now);
+        let counts_pauses = planted("forget lost probes in a pause");
+        let most = if counts_pauses { gap } else { lease / REVIEW_GAP_SHARE_OF_LEASE };
+        let listened = self.listened + gap.min(most);
+        self.listened = listened;
+        self.lost_probes.retain(|_, (_, last)| listened - *last < lease * SAME_LOSS_LEASES);
+        if self.lost_probes.is_empty() {
+            self.is_leader_cut_off = false;
+            return;
+        }
+        let remembers = !planted("count only the nodes heard just now");
+        self.talked_at.retain(|_, at| listened - *at < timeout && remembers);
+        let talking = nodes.keys().filter(|&&it| cx.roster.is_node_talking(now, it));
+        self.talked_at.extend(talking.map(|&it| (it, listened)));
+
+        let is_leaders_fault =
+            2 * self.lost_probes.len() >= nodes.len() || cx.sickness.is_out(now, cx.config.node);
         let lasting = self.lost_probes.iter().filter(|(_, it)| it.1 - it.0 > timeout);
-        self.is_leader_cut_off = !self.lost_probes.is_empty() && {
-            let talking =
-                cx.view.layout.nodes.keys().filter(|&&it| cx.roster.is_node_talking(now, it));
-            2 * lasting.clone().count() > talking.count().max(UNREACHED_NODES)
-        };
+        self.is_leader_cut_off =
+            2 * lasting.clone().count() > self.talked_at.len().max(UNREACHED_NODES);
         if !is_leaders_fault && !self.is_leader_cut_off {
             for (&node, _) in lasting {
                 blame(cx, now, node, "loses large packets on its path to the leader");

@@ -56,6 +56,12 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
             causes.entry(worker).or_insert(HAS_NOT_JOINED);
         }
     }
+    let on_sick_machines = at_risk().filter(|&shard| is_on_sick_machine(cx, now, shard));
+    let evicted: BTreeSet<_> = on_sick_machines.map(|shard| cx.placement(shard).owner).collect();
+    let is_evicted = |shard| {
+        evicted.contains(&cx.placement(shard).owner)
+            && (cx.has_well_copy(now, shard) || may_have_well_copy(cx, now, shard))
+    };
     let cause_of = |shard: ShardId| {
         let is_stalled = stalled.contains(&shard);
         let of_worker = (!causes.is_empty()).then(|| causes.get(&layout.owner(shard))).flatten();
@@ -71,7 +77,7 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
         (of_worker.copied())
             .or(is_abandoned.then_some("could not persist what its predecessor had run"))
             .or(is_stalled.then_some("could not persist its log"))
-            .or_else(|| is_on_sick_machine(cx, now, shard).then_some(IS_TOO_SLOW))
+            .or_else(|| is_evicted(shard).then_some(IS_TOO_SLOW))
             .or_else(|| has_too_few_copies(cx, shard, &silent).then_some(LOST_ITS_COPIES))
     };
     at_risk().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
@@ -165,6 +171,15 @@ fn is_on_sick_machine(cx: &Context, now: Time, shard: ShardId) -> bool {
     cx.sickness.is_overdue(now, cx.placement(shard).owner)
         && cx.view.settings.copies > 1
         && cx.has_well_copy(now, shard)
+}
+
+/// No stay evicts twice. So a shard must not be left behind because its other copies' workers are late
+/// at that moment, as most are when the leader has just been held up.
+fn may_have_well_copy(cx: &Context, now: Time, shard: ShardId) -> bool {
+    let Placement { owner, copies, .. } = cx.placement(shard);
+    let is_lost = |node| cx.roster.is_lost(now, cx.view.layout.worker_on(node, shard));
+    copies.iter().any(|&it| it != *owner && !cx.sickness.is_out(now, it) && !is_lost(it))
+        && !planted("evict only shards whose copies are prompt")
 }
 
 /// Holds a rollback against the worker that caused it, and against its machine.

@@ -55,12 +55,18 @@ struct Stay {
     has_failed: bool,
 }
 
+struct Report {
+    at: Time,
+    total: Duration,
+    only_hearer: Option<SocketAddr>,
+}
+
 pub struct Sickness {
     lease: Duration,
     /// When this leader began.
     since: Time,
-    /// Of the workers that have any to speak of, with when they said so.
-    lateness: BTreeMap<WorkerId, (Time, Duration)>,
+    /// Of the workers that have any to speak of.
+    lateness: BTreeMap<WorkerId, Report>,
     /// With when a worker last found each slow.
     slow_hearers: BTreeMap<SocketAddr, Time>,
     /// The nodes that were sick at the last review.
@@ -91,12 +97,18 @@ impl Sickness {
     }
 
     pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Lateness) {
-        self.slow_hearers.extend(lateness.slow_hearers.into_iter().map(|it| (it, now)));
-        let is_hearers_fault =
-            lateness.only_hearer.is_some_and(|it| self.slow_hearers.contains_key(&it))
-                && !planted("blame a worker for its only hearer");
-        if !is_hearers_fault && !lateness.total.is_zero() {
-            self.lateness.insert(worker, (now, lateness.total));
+        let Lateness { total, only_hearer, slow_hearers } = lateness;
+        for hearer in slow_hearers {
+            // A new leader gets the reports of a fault that is under way in any order.
+            let is_news = self.slow_hearers.insert(hearer, now).is_none();
+            if is_news && !planted("excuse only later reports") {
+                self.lateness.retain(|_, report| report.only_hearer != Some(hearer));
+            }
+        }
+        let is_hearers_fault = only_hearer.is_some_and(|it| self.slow_hearers.contains_key(&it))
+            && !planted("blame a worker for its only hearer");
+        if !is_hearers_fault && !total.is_zero() {
+            self.lateness.insert(worker, Report { at: now, total, only_hearer });
         }
     }
 
@@ -114,7 +126,7 @@ impl Sickness {
     pub(in crate::leader) fn review(&mut self, now: Time, view: &View, heard: &[Heard]) {
         let lease = self.lease;
         self.slow_hearers.retain(|_, at| now - *at < lease * HEARER_STAYS_SLOW);
-        self.lateness.retain(|_, (at, _)| now - *at < lease * REPORT_LASTS);
+        self.lateness.retain(|_, report| now - report.at < lease * REPORT_LASTS);
         self.stays.retain(|_, stay| now - stay.until < lease * REMEMBERED);
         self.sick.clear();
         if now >= self.sample_at {
@@ -125,7 +137,7 @@ impl Sickness {
         if self.lateness.is_empty() || now - self.since < lease {
             return;
         }
-        let of_worker = |worker| self.lateness.get(&worker).map_or(Duration::ZERO, |it| it.1);
+        let of_worker = |worker| self.lateness.get(&worker).map_or(Duration::ZERO, |it| it.total);
         let of_node = |node, workers: usize| {
             median((0..workers as u16).map(|index| of_worker(WorkerId { node, index })))
         };

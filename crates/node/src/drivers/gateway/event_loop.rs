@@ -64,12 +64,19 @@ struct Client {
     is_probed: bool,
     /// Set once the gateway has finished with it.
     linger_until: Option<Time>,
+    /// It has been shut, and will close when it has read its replies.
+    will_close: bool,
 }
 
 impl Client {
     fn has_received_all(&mut self) -> bool {
         self.linger_until.is_some()
             && unacknowledged_bytes(self.stream.socket()).is_ok_and(|bytes| bytes <= 1)
+    }
+
+    /// Once this process has gone, the client's next write draws a reset, which destroys unread replies.
+    fn may_be_left(&mut self, now: Time) -> bool {
+        self.has_received_all() && (!self.will_close || self.linger_until <= Some(now))
     }
 }
 
@@ -162,7 +169,7 @@ impl Driver {
         let now = self.reactor.now().time;
         if self.stop_review_at <= Some(now) {
             self.stop_review_at = Some(now + LAST_LINGER);
-            let is_delivered = self.clients.iter_mut().all(|(_, it)| it.has_received_all());
+            let is_delivered = self.clients.iter_mut().all(|(_, it)| it.may_be_left(now));
             if std::mem::replace(&mut self.was_delivered, is_delivered) {
                 return true;
             }
@@ -336,6 +343,7 @@ impl Driver {
             is_queued: false,
             is_probed: false,
             linger_until: None,
+            will_close: false,
         });
         let now = self.reactor.now();
         self.gateway.handle_accept(now, self.reactor.core(), ConnectionId(key), peer, port);
@@ -434,6 +442,7 @@ impl Driver {
         let client = &mut self.clients[key];
         let is_owed_records = || client.stream.has_unsent() && !self.gateway.is_abandoned(id);
         if self.gateway.is_finished(id) && !is_owed_records() {
+            client.will_close = self.gateway.closes_once_it_has_read(id);
             self.gateway.remove(self.reactor.core(), id);
             if client.has_ended || client.stream.socket().shutdown(Shutdown::Write).is_err() {
                 return self.close(key);

@@ -47,6 +47,7 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
+    pub cluster_name: String,
     pub node: NodeId,
     /// Each of these addresses has all three ports, and the two seeds for cluster clients.
     pub listen: Vec<IpAddr>,
@@ -182,6 +183,7 @@ fn serve(
         None => Reactor::connecting_as(Trust::Peer, &options.for_client()),
     };
     let mut reactor = reactor.map_err(io::Error::other)?;
+    reactor.core().require_name(&options.cluster_name);
     if index == 0 {
         reactor.core().check_paths_from(options.node);
     }

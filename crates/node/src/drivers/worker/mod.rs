@@ -91,6 +91,7 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
     let marks = MarkFile::new(volume.clone(), worker.index, options.incarnation);
     (disk.state, disk.was_turned_away) = (marks.disk(), options.was_turned_away);
     disk.former_keys = options.former_keys;
+    disk.cluster_name.clone_from(&options.cluster_name);
     let heartbeats = Heartbeats::new(worker, &coordinators, &relays, options.lease)
         .timing_from(options.advertise.ip());
     spawn_heartbeats(heartbeats, options.source_ip, &options.security)?;

@@ -195,6 +195,35 @@ fn in_calm_a_wait_is_refused_only_within_a_minute_of_a_possible_rollback() {
 }
 
 #[test]
+fn a_later_wait_is_refused_only_if_it_may_have_left_a_lost_write_behind() {
+    for flaw in ["another waiter", "another writer", "written since"] {
+        guards(Rule::Protocol, &[SessionKind::Fast; 2], |s, broken| {
+            let has = |it| broken && flaw == it;
+            s.history.sessions[0].may_be_resuming = !has("another waiter");
+            s.history.sessions[1].may_be_resuming = !has("another writer");
+            let [push] = s.on_one_key([Push]);
+            s.sleep(if has("written since") { 10_000 } else { 0 });
+            s.run(1, push, Int(1));
+            s.ends_with(push, &[push.value()]);
+            s.sleep(120_000);
+            s.say(0, Ask::Info, Outcome::MayBeParted);
+        });
+    }
+}
+
+#[test]
+fn a_wait_behind_no_write_gives_0_only_if_it_may_be_a_repeat() {
+    for flaw in ["another library", "not its first"] {
+        guards(Rule::Protocol, &[SessionKind::Fast], |s, broken| {
+            let has = |it| broken && flaw == it;
+            s.history.sessions[0].may_be_resuming = !has("another library");
+            s.commit(0, has("not its first").into());
+            s.commit(0, 0);
+        });
+    }
+}
+
+#[test]
 fn no_write_that_was_told_lost_may_run_after_all() {
     for culprit in 0..2 {
         guards(Rule::ToldExactly, &[Token], |s, broken| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_dpr::{Time, Version};
 use tidemark_proto::{
-    CoordinatorToOperator, Event, Frames, Link, Links, OperatorToCoordinator, Risk,
+    CoordinatorToOperator, Event, Frames, Link, Links, OperatorToCoordinator, Point, Risk,
 };
 
 use crate::sim::env::Env;
@@ -23,6 +23,8 @@ pub struct Operator {
     due: Time,
     /// The highest that any status has shown for each shard.
     committed: Vec<Version>,
+    /// The commits that it was shown when it began to accept their loss.
+    shown: Option<Vec<Point>>,
 }
 
 #[derive(Clone)]
@@ -40,6 +42,10 @@ impl Operator {
             CoordinatorToOperator::Refused(excuse) => Some(excuse),
             CoordinatorToOperator::Status(status) => status.shards[0].problem.as_ref(),
             CoordinatorToOperator::Colleagues(_) => None,
+            CoordinatorToOperator::Dispute(dispute) => {
+                self.shown.get_or_insert_with(|| dispute.commits.clone());
+                None
+            }
         };
         if let Some((problem, lost)) = problem.zip(env.lost)
             && problem.contains(&format!("node {lost} has not answered"))
@@ -65,13 +71,16 @@ impl Operator {
     }
 
     /// A drain may be refused, so every other question is for the status alone.
-    fn question(env: &mut Env) -> OperatorToCoordinator {
+    fn question(env: &mut Env, shown: Option<Vec<Point>>) -> OperatorToCoordinator {
         let mut draining = env.status.iter().flat_map(|(_, status)| status.draining.clone());
         let is_wanted = |node| Some(node) == env.draining || env.still_draining.contains(&node);
         match (draining.find(|&node| !is_wanted(node)), env.draining) {
             (Some(unwanted), _) => OperatorToCoordinator::SetDraining(unwanted, false),
             (None, Some(node)) if env.dice.chance(0.5) => {
                 OperatorToCoordinator::SetDraining(node, true)
+            }
+            _ if env.accepting == Some(Risk::LostCommits) => {
+                shown.map_or(OperatorToCoordinator::GetDispute, OperatorToCoordinator::GiveUp)
             }
             _ => env
                 .accepting
@@ -89,6 +98,7 @@ impl Program for Operator {
         }
         if self.due <= env.now {
             self.due = env.now + ASK_EVERY;
+            self.shown.take_if(|_| env.accepting != Some(Risk::LostCommits));
             self.lines.resize(env.shape.coordinators, None);
             for (line, address) in self.lines.iter_mut().zip(env.coordinators()) {
                 let is_dead = |(link, asked): &mut (Link, Option<Asked>)| {
@@ -99,7 +109,7 @@ impl Program for Operator {
                 let (link, asked) = line.get_or_insert_with(|| (self.links.connect(address), None));
                 if asked.is_none() {
                     *asked = Some(Asked { at: env.now, committed: self.committed.clone() });
-                    self.links.send(*link, &Operator::question(env));
+                    self.links.send(*link, &Operator::question(env, self.shown.clone()));
                 }
             }
         }

@@ -3,8 +3,6 @@
 use super::*;
 
 const SEEDS_PER_CORE: u64 = 50;
-/// With rollbacks it shows the open bug E188, so it has a test of its own.
-pub(super) const E188_SEED: u64 = 2;
 
 fn with_chains(on_crash: OnCrash) -> Campaign {
     Campaign { on_crash, has_chains: true, ..Campaign::default() }
@@ -13,20 +11,10 @@ fn with_chains(on_crash: OnCrash) -> Campaign {
 #[test]
 fn chains_are_whole_or_not_at_all_through_random_faults() {
     for on_crash in [OnCrash::Rollback, OnCrash::Recover] {
-        let mut results = with_chains(on_crash).run(0..SEEDS_PER_CORE * cores() as u64);
-        results.failures.retain(|&seed, _| (on_crash, seed) != (OnCrash::Rollback, E188_SEED));
+        let results = with_chains(on_crash).run(0..SEEDS_PER_CORE * cores() as u64);
         assert!(results.failures.is_empty(), "{results}");
         let paths = results.reached.keys().filter(|path| path.starts_with("chains: "));
         assert!(paths.count() >= 5, "the runs have become too tame\n{results}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug E188:")]
-fn a_copy_catches_up_soon_after_the_last_fault() {
-    if let Err(failure) = with_chains(OnCrash::Rollback).run_one(E188_SEED).0 {
-        assert!(failure.contains("slower than the shard's writes"), "{failure}");
-        panic!("open bug E188: {failure}");
     }
 }
 

@@ -76,7 +76,6 @@ fn machines_that_come_back_one_by_one_after_a_blackout_cost_one_rollback() {
 }
 
 #[test]
-#[ignore = "it takes half a minute of processor time"]
 fn a_thousand_machines_start_and_come_back_from_a_blackout_with_one_rollback() {
     start_twice(0, 1000, Duration::from_secs(5)).unwrap();
 }

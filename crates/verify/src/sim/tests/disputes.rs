@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use tidemark_coordinator::Contents;
 use tidemark_dpr::Incarnation;
 use tidemark_proto::{Kept, Risk, ShardStatus};
 use tidemark_worker::MarkFile;
 
 use super::former_witnesses::{Snapshot, put_back, snapshot, with_three_witnesses};
-use super::old_store::{CLAIMS, does_with, end, needs_the_rule, power_off_all};
+use super::old_store::{CLAIMS, coordinator_on, does_with, end, needs_the_rule, power_off_all};
 use super::stops::stop_nodes;
 use super::*;
 use crate::sim::env::{OPERATOR_HOST, STORE_HOST};
 use crate::sim::run::{DISPUTE, settle};
+
+const GIVES_UP: &str = "coordinator: an operator gives up another history";
+const ONLY_IN_THE_STORE: &str = "a dispute is kept only in the store";
 
 type Bug = Option<&'static str>;
 
@@ -172,6 +176,133 @@ fn a_leader_that_did_without_etcd_does_not_overwrite_its_later_commits() {
             return true;
         }
         assert!(does_with(None, world, 1000, DISPUTE));
+        end_on(world, newest);
+        false
+    });
+}
+
+/// Node 2 has stopped the other two, and is off again. Gives the store from before that.
+fn stopped_by_a_node_that_is_off(
+    bug: Bug,
+    coordinators: usize,
+    starts: usize,
+) -> (World, Contents) {
+    let mut world = led_from_snapshots(3, coordinators, starts).0;
+    power_off_all(&mut world);
+    play(&mut world, 100);
+    let store = world.env.store.copy();
+    (0..3).for_each(|host| world.boot(host));
+    probe::observe(bug, || play(&mut world, 4000));
+    world.power_off(2);
+    (world, store)
+}
+
+fn cut_off_the_store(world: &mut World) {
+    world.env.network.cuts = (0..world.env.nodes).map(|host| (host, STORE_HOST)).collect();
+}
+
+#[test]
+fn doing_without_etcd_ends_no_dispute_until_an_operator_gives_the_commits_up() {
+    for (starts, restarted) in [(1, 1), (5, 1), (1, 2), (5, 2)] {
+        needs_the_rule(ONLY_IN_THE_STORE, |bug| {
+            let world = &mut stopped_by_a_node_that_is_off(bug, 3, starts).0;
+            cut_off_the_store(world);
+            (0..restarted).for_each(|host| world.power_off(host));
+            (0..restarted).for_each(|host| world.boot(host));
+            // A coordinator that has read the store would know of the dispute by itself.
+            (restarted..2).for_each(|host| pause_coordinator(world, host));
+            world.env.accepting = Some(Risk::NoEtcd);
+            if does_with(bug, world, 40_000, CLAIMS) {
+                return true;
+            }
+            world.env.accepting = Some(Risk::LostCommits);
+            assert!(does_with(None, world, 5000, GIVES_UP));
+            world.env.accepting = Some(Risk::NoEtcd);
+            assert!(does_with(None, world, 5000, CLAIMS));
+            false
+        });
+    }
+}
+
+fn pause_coordinator(world: &mut World, host: Host) {
+    let until = world.env.now + Duration::from_secs(30);
+    world.pause(coordinator_on(world, host), until);
+}
+
+#[test]
+fn an_empty_or_old_store_ends_no_dispute_until_an_operator_gives_the_commits_up() {
+    for (coordinators, starts, is_empty) in
+        [(1, 1, true), (1, 5, false), (3, 5, true), (3, 1, false)]
+    {
+        needs_the_rule(ONLY_IN_THE_STORE, |bug| {
+            let (mut world, old) = stopped_by_a_node_that_is_off(bug, coordinators, starts);
+            let world = &mut world;
+            power_off_all(world);
+            play(world, 100);
+            world.env.store.put(world.env.now, if is_empty { Contents::default() } else { old });
+            (0..2).for_each(|host| world.boot(host));
+            if does_with(bug, world, 8000, CLAIMS) {
+                return true;
+            }
+            world.env.network.cuts.clear();
+            world.env.accepting = Some(Risk::LostCommits);
+            assert!(does_with(None, world, 5000, CLAIMS));
+            play(world, 3000);
+            world.env.accepting = None;
+            world.boot(2);
+            await_health(world).unwrap();
+            false
+        });
+    }
+}
+
+#[test]
+fn a_node_on_the_stores_side_keeps_the_dispute_while_it_is_off_and_the_store_is_empty() {
+    for (starts, is_given_up) in [(1, true), (5, true), (1, false), (5, false)] {
+        let (mut world, newest) = led_from_snapshots(3, 3, starts);
+        let world = &mut world;
+        for (store, nodes) in
+            [(newest[0].1.clone(), 3), (newest[0].1.clone(), 2), (Contents::default(), 2)]
+        {
+            power_off_all(world);
+            play(world, 100);
+            world.env.store.put(world.env.now, store);
+            (0..nodes).for_each(|host| world.boot(host));
+            assert!(!does_with(None, world, 8000, CLAIMS), "{starts} {nodes}");
+        }
+        if is_given_up {
+            world.env.network.cuts.clear();
+            world.env.accepting = Some(Risk::LostCommits);
+            assert!(does_with(None, world, 5000, CLAIMS));
+            play(world, 3000);
+            world.env.accepting = None;
+            world.boot(2);
+            await_health(world).unwrap();
+        } else {
+            power_off_all(world);
+            world.env.store.put(world.env.now, newest[0].1.clone());
+            end_on(world, newest);
+        }
+    }
+}
+
+#[test]
+fn etcds_later_commits_stop_the_cluster_even_when_it_is_down_again() {
+    needs_the_rule(ONLY_IN_THE_STORE, |bug| {
+        let (mut world, newest) = on_snapshots_beside_a_newer_store();
+        let world = &mut world;
+        cut_off_the_store(world);
+        world.env.accepting = Some(Risk::NoEtcd);
+        assert!(does_with(None, world, 30_000, CLAIMS));
+        world.env.network.cuts = (0..3).map(|host| (host, OPERATOR_HOST)).collect();
+        probe::observe(bug, || play(world, 6000));
+        cut_off_the_store(world);
+        power_off_all(world);
+        (0..3).for_each(|host| world.boot(host));
+        if does_with(bug, world, 40_000, CLAIMS) {
+            return true;
+        }
+        world.env.accepting = None;
         end_on(world, newest);
         false
     });

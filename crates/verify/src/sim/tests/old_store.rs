@@ -743,7 +743,7 @@ fn play_to_claim(bug: Option<&'static str>, world: &mut World) {
     assert!((0..22_000).any(|_| step().contains_key(CLAIMS)));
 }
 
-fn coordinator_on(world: &World, host: Host) -> Pid {
+pub(super) fn coordinator_on(world: &World, host: Host) -> Pid {
     let is_it = |it: &&Process| (it.me.host, it.role) == (host, Role::Coordinator);
     world.processes().find(is_it).unwrap().me.pid
 }

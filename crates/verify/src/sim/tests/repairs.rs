@@ -9,6 +9,7 @@ use tidemark_node::admin::is_spare_copy;
 use tidemark_proto::CopyState;
 use tidemark_worker::Tuning;
 
+use super::long_jobs::guards_against;
 use super::{allow_rollbacks, cluster, cluster_with, play, status, worker_on};
 use crate::history::Fault;
 use crate::sim::run::{await_health, finish, note_fault, settle};
@@ -180,6 +181,36 @@ fn copies_that_are_all_outrun_break_no_promise_and_catch_up_while_the_writes_go_
     });
     assert!(reached["log: a copy falls too far behind"] >= 16);
     assert!(reached.contains_key("worker: defers a write for a copy that is outrun"));
+}
+
+/// The disks are alike, but one pauses for longer than the usual blocks last. The players' deadlines are
+/// too short for their writes to wait that out.
+#[test]
+fn a_copy_that_is_catching_up_is_not_left_behind_again_by_writes_that_cannot_wait() {
+    guards_against("keep no more for a catch-up", |seed| {
+        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+            (shape.settings.shards, shape.roaming) = (1, 1);
+            (shape.max_disk_us, shape.max_latency_us, shape.max_store_us) = (400, 100, 400);
+            (shape.op_timeout, shape.min_checkpoint) =
+                (Duration::from_millis(150), Duration::from_secs(3600));
+            shape.retune = |_| Tuning {
+                checkpoint: Duration::from_millis(10),
+                log: Limits { log_window_bytes: 8192, retained_bytes: 16_384, ..Limits::default() },
+                ..Tuning::default()
+            };
+        });
+        world.env.machines.iter_mut().for_each(|it| it.disk_delay = Duration::from_millis(6));
+        for _ in 0..5 {
+            play(world, 2000);
+            world.env.machines[2].disk_stalled_until = world.env.now + Duration::from_millis(200);
+        }
+        play(world, 1000);
+        world.env.history.faults[0].ended = world.env.now;
+        match probe::times_reached("log: a copy falls too far behind") {
+            1 => finish(world).map(drop),
+            times => Err(format!("it was left behind {times} times")),
+        }
+    });
 }
 
 #[test]

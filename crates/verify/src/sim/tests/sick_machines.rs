@@ -7,7 +7,7 @@ use tidemark_node::OnCrash;
 
 use super::bad_links::leader;
 use super::long_jobs::{guards_against, play_until};
-use super::zones::within;
+use super::zones::{await_leader_outside, guards_in_some_seed, within};
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::nemesis::pause_node;
 use crate::sim::network::Host;
@@ -191,6 +191,23 @@ fn the_sick_one_of_the_last_two_coordinators_machines_is_blamed() {
     });
 }
 
+/// The new leader's machine times only the old one's, and may say so before the others name that.
+#[test]
+fn a_new_leader_blames_no_machine_for_its_only_hearer_whoever_reports_first() {
+    guards_in_some_seed("excuse only later reports", |seed| {
+        let world = &mut six_nodes(3 * seed);
+        allow_rollbacks(world);
+        world.power_off(2);
+        play(world, 4000);
+        let (sick, sound) = (leader(world), 1 - leader(world));
+        let others = (0..NODES).filter(|&other| other != sick);
+        world.env.network.narrow_paths.extend(others.flat_map(|it| [(sick, it), (it, sick)]));
+        await_leader_outside(world, &[sick])?;
+        within(world, 10_000, "it is out", |world| is_out(world, sick))?;
+        ensure(!is_named(world, sound), "the sound one is blamed")
+    });
+}
+
 #[test]
 fn a_machines_own_relay_does_not_hide_that_it_is_slow() {
     guards_against("time a relay on the same machine", |seed| {
@@ -217,6 +234,32 @@ fn a_sick_machine_whose_shards_cannot_move_loses_them_in_a_rollback() {
             world.hold(worker, world.env.now + Duration::from_millis(3300));
             play(world, 3290);
         }
+        ensure(is_out(world, SICK), "it is not out")?;
+        heal_and_finish(world, 1)
+    });
+}
+
+#[test]
+fn a_sick_machine_also_loses_the_shards_whose_other_copies_are_late_just_then() {
+    guards_in_some_seed("evict only shards whose copies are prompt", |seed| {
+        let world = &mut cluster_with(seed, NODES, 2, 3, |shape| {
+            (shape.settings.shards, shape.is_large, shape.max_think_us) = (36, false, 1_000_000);
+            (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+            shape.retune = |_| Default::default();
+        });
+        allow_rollbacks(world);
+        let hold = |world: &mut World, host, ms| {
+            world.hold(worker_on(world, host), world.env.now + Duration::from_millis(ms));
+        };
+        let mut placements = status(world).shards.iter().map(|it| &it.placement);
+        let copies = placements.find(|it| it.owner == NodeId(SICK as u16)).unwrap().copies.clone();
+        delay(world, SICK, 140);
+        hold(world, SICK, 12_000);
+        play(world, 5000);
+        for host in copies.iter().map(|it| it.0.into()).filter(|&it| it != SICK) {
+            hold(world, host, 3500);
+        }
+        play(world, 6500);
         ensure(is_out(world, SICK), "it is not out")?;
         heal_and_finish(world, 1)
     });

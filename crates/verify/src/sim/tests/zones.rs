@@ -6,14 +6,16 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, WorldLine, probe};
 use tidemark_proto::{Phase, ShardStatus};
 
+use super::bad_links::leader;
 use super::long_jobs::guards_against;
+use super::old_store::needs_the_rule;
 use super::stops::stop_nodes;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::sim::env::FIRST_WORKER_PORT;
-use crate::sim::nemesis::cut_off_zone;
+use crate::sim::nemesis::{cut_off_zone, pause_node};
 use crate::sim::network::Host;
 use crate::sim::run::{add_players, await_health, finish, settle};
-use crate::sim::world::{Role, World};
+use crate::sim::world::{Process, Role, World};
 
 type Outcome = Result<(), String>;
 
@@ -100,16 +102,97 @@ fn lose_zone(world: &mut World, host: Host) {
     world.env.zone_around(host).into_iter().for_each(|host| world.power_off(host));
 }
 
+/// Returns the machines behind it, of six.
+fn narrow_the_leaders_uplink(world: &mut World) -> Vec<Host> {
+    let inside = world.env.zone_around(status(world).leader.0.into());
+    for other in (0..6).filter(|it| !inside.contains(it)) {
+        let paths = inside.iter().flat_map(|&host| [(host, other), (other, host)]);
+        world.env.network.narrow_paths.extend(paths);
+    }
+    inside
+}
+
+fn kept_out(world: &World) -> Vec<Host> {
+    let out = status(world).workers.iter().filter(|it| it.out_for.is_some());
+    out.map(|it| it.worker.node.0.into()).collect()
+}
+
+/// A leader that has not given way after a while, as in D206, is paused until another has taken over.
+pub(super) fn await_leader_outside(world: &mut World, sick: &[Host]) -> Outcome {
+    let is_outside = |world: &World| !sick.contains(&leader(world));
+    within(world, 15_000, "it has given way", is_outside).or_else(|_| {
+        let is_sick = |it: &&Process| it.role == Role::Coordinator && sick.contains(&it.me.host);
+        let pids: Vec<_> = world.processes().filter(is_sick).map(|it| it.me.pid).collect();
+        let until = world.env.now + Duration::from_secs(2);
+        pids.into_iter().for_each(|pid| world.pause(pid, until));
+        within(world, 5000, "a sound machine leads", is_outside)
+    })
+}
+
+#[test]
+#[should_panic(expected = "open bug D206:")]
+fn a_leader_whose_zone_loses_large_packets_gives_way_though_every_report_is_small() {
+    for seed in 0..6 {
+        let world = &mut in_zones(3 * seed, 6, THREE_ZONES);
+        let inside = narrow_the_leaders_uplink(world);
+        let outcome =
+            within(world, 20_000, "another zone leads", |world| !inside.contains(&leader(world)));
+        assert!(outcome.is_ok(), "open bug D206: {outcome:?}");
+    }
+}
+
+/// The others cannot reach that zone's two machines, which seem to keep up with some logs.
+#[test]
+fn a_new_leader_blames_only_the_zone_that_loses_large_packets() {
+    (0..4)
+        .try_for_each(|seed| {
+            let world = &mut in_zones(2 * seed + 1, 6, THREE_ZONES);
+            let inside = narrow_the_leaders_uplink(world);
+            await_leader_outside(world, &inside)?;
+            within(world, 10_000, "just that zone is out", |world| kept_out(world) == inside)
+        })
+        .unwrap();
+}
+
+#[test]
+fn a_sound_leader_stays_though_the_sick_machines_are_heard_first_after_a_pause() {
+    guards_in_some_seed("count only the nodes heard just now", |seed| {
+        let world = &mut in_zones(seed, 6, THREE_ZONES);
+        let inside = narrow_the_leaders_uplink(world);
+        await_leader_outside(world, &inside)?;
+        play(world, 10_000);
+        let abdications = probe::times_reached("coordinator: abdicates");
+        for host in 0..6 {
+            let ms = if host == leader(world) || inside.contains(&host) { 350 } else { 500 };
+            pause_node(world, host, world.env.now + Duration::from_millis(ms));
+        }
+        play(world, 2000);
+        let has_stayed = probe::times_reached("coordinator: abdicates") == abdications;
+        has_stayed.then_some(()).ok_or("the sound leader gave way".into())
+    });
+}
+
+#[test]
+fn a_leader_whose_zone_loses_large_packets_gives_way_though_every_machine_keeps_pausing() {
+    guards_in_some_seed("forget lost probes in a pause", |seed| {
+        let world = &mut in_zones(2 * seed + 1, 6, THREE_ZONES);
+        let inside = narrow_the_leaders_uplink(world);
+        let gives_way = (0..10).any(|_| {
+            let until = world.env.now + Duration::from_millis(1300);
+            (0..6).for_each(|host| pause_node(world, host, until));
+            play(world, 3300);
+            !inside.contains(&leader(world))
+        });
+        gives_way.then_some(()).ok_or("it still leads".into())
+    });
+}
+
 /// Its own worker times a relay in the same zone, and so finds nothing wrong.
 #[test]
 fn with_relays_a_leader_whose_zone_loses_large_packets_gives_way() {
     guards_in_some_seed("probe only relays", |seed| {
         let world = &mut in_zones(2 * seed + 1, 6, THREE_ZONES);
-        let inside = world.env.zone_around(status(world).leader.0.into());
-        for other in (0..6).filter(|it| !inside.contains(it)) {
-            let paths = inside.iter().flat_map(|&host| [(host, other), (other, host)]);
-            world.env.network.narrow_paths.extend(paths);
-        }
+        let inside = narrow_the_leaders_uplink(world);
         let is_outside = |node: NodeId| !inside.contains(&node.0.into());
         within(world, 25_000, "the other zones lead and serve", |world| {
             let is_served = |it: &ShardStatus| it.serves() && is_outside(it.placement.owner);
@@ -432,6 +515,31 @@ fn after_a_stop_in_turn_the_cluster_starts_without_any_one_zone() {
                 .map_err(|why| format!("seed {seed}, {nodes} nodes, {by_zone}: {why}"))
         });
     }
+}
+
+/// Nodes 2 and 5 are left, which are one zone. The first has the last coordinator.
+fn before_the_last_stop() -> World {
+    let mut world = in_zones(0, 6, THREE_ZONES);
+    settle(&mut world).unwrap();
+    stop_nodes(&mut world, &[(3, 0), (0, 1000), (4, 2000), (1, 3000)]).unwrap();
+    play(&mut world, 1000);
+    world
+}
+
+/// Whether the witnesses change just once, by a handover.
+fn does_last_stop_hand_over(bug: Option<&'static str>, world: &mut World) -> bool {
+    let (_, paths) = probe::observe(bug, || stop_nodes(world, &[(2, 0)]));
+    paths.contains_key("coordinator: hands over to the witnesses for the next start")
+        && paths.get("coordinator: changes its witnesses") == Some(&1)
+}
+
+#[test]
+fn the_last_stop_waits_for_a_witness_that_is_only_late() {
+    needs_the_rule("no handover awaits a late witness", |bug| {
+        let world = &mut before_the_last_stop();
+        world.env.machines[5].disk_delay = Duration::from_millis(700);
+        !does_last_stop_hand_over(bug, world)
+    });
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A shard with a second copy, on another node.
 
 use tidemark_log::{Recipient, Replica};
+use tidemark_proto::copy::{Job, Work};
 
 use super::*;
 
@@ -26,14 +27,19 @@ impl Bench {
         std::iter::from_fn(|| self.rig.worker.links().poll_action()).find_map(link_to_it).unwrap()
     }
 
-    fn do_jobs(&mut self, link: Link, replica: &mut Replica) {
-        let (sent, now) = (std::mem::take(self.rig.worker.links().out(link)), self.now.time);
+    fn take_jobs(&mut self, link: Link) -> Vec<Job> {
+        let sent = std::mem::take(self.rig.worker.links().out(link));
         let jobs = Frames(&sent).filter_map(|frame| {
             let Ok(Frame::Message(message)) = frame else { return None };
             let WorkerToWorker::Job(_, _, job) = message.decode()? else { return None };
             Some(job)
         });
-        for ack in replica.run(jobs.collect::<Vec<_>>()) {
+        jobs.collect()
+    }
+
+    fn do_jobs(&mut self, link: Link, replica: &mut Replica) {
+        let now = self.now.time;
+        for ack in replica.run(self.take_jobs(link)) {
             self.writer().handle_ack(OTHER, ack, now);
         }
     }
@@ -63,4 +69,35 @@ fn a_stalled_copy_holds_up_a_snapshot_for_a_quarter_of_a_second() {
     assert!((240..=260).contains(&held_up.as_millis()), "{held_up:?}");
     bench.wait(2);
     assert!(bench.files(0).iter().all(|(name, _)| name.ends_with(".snap")), "its own log is cut");
+}
+
+#[test]
+fn a_refills_window_grows_with_the_logs_queue_to_four_times_its_size() {
+    for (queued_kib, window_kib) in [(0, 64), (150, 150), (500, 256)] {
+        // Its log is never cut, so its files are past the limit at which snapshots stop giving way.
+        let mut tuning =
+            Tuning { min_log_bytes: u64::MAX, snapshot_chunk_bytes: 14 * KIB, ..Tuning::default() };
+        (tuning.snapshot_step_bytes, tuning.log.snapshot_window_bytes) = (KIB, 64 << 10);
+        let mut bench = Bench::new(1, tuning);
+        (0..2000).for_each(|key| assert!(bench.set(0, key, 250)));
+        bench.wait(1);
+        // This coordinator commits without reports.
+        let shard = bench.rig.worker.cx.shards.get_mut(SHARD).unwrap();
+        shard.reported.0 = shard.writer.committed();
+        let link = bench.add_copy();
+        let mut replica = Replica::new(MemDisk::new().fs("shard"), bench.rig.view.cluster, SHARD);
+        bench.do_jobs(link, &mut replica);
+
+        // From here on, neither disk answers.
+        (0..queued_kib).for_each(|key| assert!(bench.set(0, key, KIB)));
+        for _ in 0..200 {
+            bench.now.time = bench.now.time + Duration::from_millis(1);
+            bench.rig.worker.tick(bench.now);
+        }
+        let jobs = bench.take_jobs(link);
+        let chunks = jobs.iter().filter(|job| matches!(job.work, Work::Chunk(_)));
+        let sent_kib =
+            chunks.map(|job| job.work.bytes().next_multiple_of(4 * KIB)).sum::<usize>() / KIB;
+        assert!(sent_kib.abs_diff(window_kib) < 32, "{sent_kib} KiB beside {queued_kib} KiB");
+    }
 }

@@ -201,7 +201,8 @@ impl<'a> Proxy<'a> {
     }
 
     fn new_log(&self) -> SessionLog {
-        SessionLog { is_over: true, ..SessionLog::new(self.kind) }
+        let may_be_resuming = self.name.starts_with("ioredis") && !self.is_cluster;
+        SessionLog { is_over: true, may_be_resuming, ..SessionLog::new(self.kind) }
     }
 
     fn blame(&self, connection: &Connection, who: End) {

@@ -1,7 +1,7 @@
-# Testers
+# Independent checks
 
-**Method.** Testers who had not written the code were given it, the promises and the known bugs, and tried to make real processes lose confirmed data or answer wrongly.
-A find had to repeat, and to pass with its trigger left out. Five took a part each: every promise, the core, the gateway and clients, the native clients, and the operator's tools. Then a new tester attacked each fix.
+**Method.** Independent checks started from the code, the promises and the known bugs, and tried to make real processes lose confirmed data or answer wrongly.
+A find had to repeat, and to pass with its trigger left out. Five took a part each: every promise, the core, the gateway and clients, the native clients, and the operator's tools. Then a new check attacked each fix.
 
 **What they found.** Random faults under load found no lost commit and no wrong answer, in some 9,000 faults. Every find came from reading the code and then staging what it suggested.
 
@@ -16,12 +16,12 @@ A find had to repeat, and to pass with its trigger left out. Five took a part ea
 
 Three fixes were undone, since they caused worse bugs: the refusal of long writes for E14b, the note outside the directory for A28, and the comparison with the wall clock for B30.
 
-**What follows.** Most of the lost data needed a start from a snapshot of every disk, or an upgrade that was backed out. The testers of fixes kept finding more, so the newest fixes deserve the least trust.
+**What follows.** Most of the lost data needed a start from a snapshot of every disk, or an upgrade that was backed out. The independent checks of fixes kept finding more, so the newest fixes deserve the least trust.
 Each bug's entry says who found it, and what was run against its fix.
 
-## A second set of testers
+## A second set of checks
 
-Four more took acc411f: every promise, the core, the clients, and the operator's tools. In over 4,000 random faults they again saw no lost commit. A new tester then attacked each group of fixes.
+Four more took acc411f: every promise, the core, the clients, and the operator's tools. In over 4,000 random faults they again saw no lost commit. A new check then attacked each group of fixes.
 
 | Part | Bugs |
 | --- | --- |
@@ -37,7 +37,7 @@ About one fix in three caused a bug of its own, and the fixes' own tests caught 
 
 ## A third set
 
-Three more took 539d363, and new testers again attacked the fixes. In 1,176 random faults they saw no lost commit.
+Three more took 539d363, and new checks again attacked the fixes. In 1,176 random faults they saw no lost commit.
 
 | Part | Bugs |
 | --- | --- |

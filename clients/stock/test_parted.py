@@ -1,0 +1,53 @@
+"""README.md's advice for commands that a broken connection must not part (A163 and B149)."""
+
+import subprocess
+import unittest
+
+from rig import DURABLE, HERE, HOST, Cluster, Proxy, codes, connect, documented_settings, eventually
+from test_settings import LONG_LEASE
+
+CHAIN_IN_A_PIPELINE = """
+import Redis from "ioredis";
+const client = new Redis(Number(process.argv[2]), process.argv[1]).on("error", () => {});
+const chain = client.pipeline().call("MULTI", "CHAIN").call("DEBIT", "gold:{b}", 30).incrby("gold:{a}", 30).call("EXEC");
+await chain.exec();
+await client.get("gold:{a}");
+client.disconnect();
+"""
+
+
+class PartedCommands(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = Cluster(self, *LONG_LEASE, "--op-timeout-ms", "50000")
+
+    def test_with_the_settings_a_credit_is_not_sent_again_without_its_refused_debit(self) -> None:
+        proxy = Proxy(self, self.cluster.port)
+        call = connect(self, "ioredis", proxy.port, documented_settings("On the fast and durable ports", "ioredis"))
+        # A lone EXEC halts the session, as a stall would.
+        self.assertEqual(codes(call("EXEC")), ["-INDOUBT"])
+        proxy.cuts_after = b"-INDOUBT"
+        debit, credit = call("DECRBY gold:{b} 30", "INCRBY gold:{a} 30")
+        self.assertRegex(debit, "^-")
+        self.assertRegex(str(credit), "^-")
+        self.assertEqual(call("GET gold:{b}", "GET gold:{a}"), [None, None])
+
+    def test_by_default_a_chain_in_a_pipeline_runs_whole_or_not_at_all(self) -> None:
+        self.cluster.call("SET gold:{b} 100")
+        proxy = Proxy(self, self.cluster.port)
+        proxy.cuts_after = b"+QUEUED"
+        command = ["node", "--input-type=module", "--eval", CHAIN_IN_A_PIPELINE, HOST, str(proxy.port)]
+        subprocess.run(command, cwd=HERE, check=True, timeout=120)
+        self.assertIsNone(proxy.cuts_after)
+        eventually("the gold to add up", lambda: sum(int(self.cluster.call(f"GET gold:{{{tag}}}") or 0) for tag in "ab") == 100)
+
+    def test_with_the_settings_a_transaction_does_not_run_without_its_watch(self) -> None:
+        for port in self.cluster.port, self.cluster.port + DURABLE:
+            with self.subTest(port=port):
+                proxy = Proxy(self, port)
+                call = connect(self, "ioredis", proxy.port, documented_settings("Commands that belong together", "ioredis"))
+                self.assertEqual(call("SET swords 2", "WATCH swords", "MULTI", "DECR swords", "EXEC")[-1], [1])
+                self.assertEqual(call("WATCH swords", "GET swords"), ["OK", "1"])
+                self.cluster.call("SET swords 0")
+                proxy.cut()
+                self.assertRegex(str(call("MULTI", "DECR swords", "EXEC")[-1]), "^-")
+                self.assertEqual(self.cluster.call("GET swords"), "0")

@@ -1,0 +1,11 @@
+# D206. A leader that loses large packets stays while small reports arrive
+
+**Open.** The simulator showed it, during the work on [D201](bug-D201-pauses-mislead-a-leader-about-lost-packets.md).
+
+- **Promise:** the contract's "Progress", and "A sick machine loses its shards".
+- **Trigger:** the leader's zone loses large packets, in a cluster with so few shards that every report is small.
+- **How it shows:** it still led after 40 s in 14 of 24 seeds, though it cannot send the other zones a view.
+- **Cause:** `must_lead` (crates/coordinator/src/leader/stops.rs) holds while the leader hears every owner.
+- **A fix that was undone:** give way whenever most probes are lost. That caused [D203](bug-D203-leader-gives-way-to-nobody.md), which stops every shard. The leader must first learn that a standby's probes do arrive.
+
+**Test.** The story `a_leader_whose_zone_loses_large_packets_gives_way_though_every_report_is_small`.

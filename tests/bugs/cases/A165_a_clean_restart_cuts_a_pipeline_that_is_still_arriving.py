@@ -1,0 +1,37 @@
+"""A clean restart cuts a pipeline of default ioredis that is still arriving, and the command behind it commits.
+
+Promise: before SESSION BEGIN, a client that reconnects unseen makes no gap (P96, P8).
+Trigger: over a link of 2 Mbit, the client sends a pipeline of debits and a credit behind it. Its node is stopped and started.
+With --control the link has no limit.
+"""
+
+from rig.case import CONTROL, finish, need, until
+from rig.client import DURABLE, FAST, PORT, Client
+from rig.cluster import start_up
+from rig.processes import sh, spawn
+from rig.restarts import Restart
+
+DEBITS = 70_000
+APP = """
+const [, port, count] = process.argv, client = new (require("ioredis"))(Number(port)).on("error", () => {});
+client.once("ready", () => {
+  const debits = client.pipeline();
+  for (let debit = 0; debit < count; debit++) debits.decr("payer");
+  Promise.allSettled([debits.exec(), client.set("credit", count)]).then(() => process.exit());
+});
+"""
+
+cluster = start_up()
+if not CONTROL:
+    sh("ip link set lo mtu 1500 gso_max_segs 1")
+    sh("tc qdisc add dev lo root handle 1: htb")
+    sh("tc class add dev lo parent 1: classid 1:1 htb rate 2mbit")
+    sh(f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {PORT} 0xffff flowid 1:1")
+app = spawn(["node", "-e", APP, PORT, DEBITS])
+need(until(lambda: Client(FAST)("EXISTS", "payer") == 1, 60, 0.02), "the pipeline did not begin")
+restart = Restart(cluster)
+app.wait(90)
+debited, credited = -int(Client(DURABLE)("GET", "payer")), int(Client(DURABLE)("GET", "credit") or 0)
+if credited > debited:
+    restart.need_unhurried()
+finish(credited > debited, f"{debited} of {DEBITS} debits are committed, and a credit of {credited}")
