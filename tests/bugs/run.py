@@ -51,7 +51,9 @@ class Case:
         return self.name.partition("_")[0]
 
     def judge(self, verdict: Verdict, is_machine_busy: bool) -> Outcome:
-        if verdict is Verdict.SHOWS_BUG:
+        if verdict is Verdict.WRONG:
+            return Outcome.BROKEN
+        if verdict in (Verdict.SHOWS_BUG, Verdict.LATE):
             return Outcome.OPEN if self.is_open else Outcome.BROKEN
         if verdict in NO_VERDICT:
             return Outcome.BUSY if verdict is Verdict.TOO_SLOW and is_machine_busy else Outcome.NO_SCENE

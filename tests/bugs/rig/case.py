@@ -41,7 +41,19 @@ def _end(verdict: Verdict, line: str) -> NoReturn:
 
 
 def finish(shows_bug: object, line: str) -> NoReturn:
+    """A verdict that no stall of the machine can change, as on lost, repeated or wrong data."""
     _end(Verdict.SHOWS_BUG if shows_bug else Verdict.HOLDS, line)
+
+
+def finish_timed(is_late: object, line: str) -> NoReturn:
+    """A verdict on a time, a rate, a deadline, or a timeout or rollback that nothing should have caused. A stall of the machine voids it."""
+    _end(Verdict.LATE if is_late else Verdict.ON_TIME, line)
+
+
+def forbid(is_wrong: object, line: str) -> None:
+    """For lost, repeated or wrong data in a case whose verdict is timed. It fails the run, whatever the machine did and whatever the case's mark."""
+    if is_wrong:
+        _end(Verdict.WRONG, line)
 
 
 def no_scene(why: str) -> NoReturn:

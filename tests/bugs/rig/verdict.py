@@ -10,3 +10,6 @@ class Verdict(IntEnum):
     SHOWS_BUG = 11
     NO_SCENE = 12
     TOO_SLOW = 13
+    ON_TIME = 14
+    LATE = 15
+    WRONG = 16
